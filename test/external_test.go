@@ -25,7 +25,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -302,18 +301,21 @@ func TestTheMoveRefusesBesideARunningGateway(t *testing.T) {
 }
 
 func TestTheMoveRefusesBesideASilentGateway(t *testing.T) {
-	knownbug.Expect(t, "S43")
+	t.Parallel()
 	n := backedUp(t)
 	silent := must(net.Listen("tcp", must(cluster.LoadConfig(n.path("cluster/gateway-1/node.json"))).Listen))
 	defer silent.Close()
 	if out := n.tryMove(t); !bytes.Contains(out, []byte("gateway-1")) {
 		t.Errorf("the move went on: %s", out)
 	}
+	if out := n.tryMove(t, "--accept-loss --without gateway-1"); !bytes.Contains(out, []byte("database")) {
+		t.Errorf("the move did not go on without a gateway that was named: %s", out)
+	}
 }
 
 // tryMove returns what a move says whose database does not exist.
-func (n *network) tryMove(t *testing.T) []byte {
-	out, _ := n.command(t.Context(), "restore last --dir cluster --database postgres://127.0.0.1:1/none --blobs s3://none").CombinedOutput()
+func (n *network) tryMove(t *testing.T, flags ...string) []byte {
+	out, _ := n.command(t.Context(), "restore last --dir cluster --database postgres://127.0.0.1:1/none --blobs s3://none", strings.Join(flags, " ")).CombinedOutput()
 	return out
 }
 

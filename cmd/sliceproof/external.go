@@ -210,7 +210,7 @@ func (c *restoreCmd) move(
 	moved := *operator
 	moved.External = to
 	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
-	move := admin.Move{Admin: operator, Backup: m, AcceptLoss: c.AcceptLoss, Here: here}
+	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
 	if err := move.Run(ctx, func() error { return load(&moved) }); err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ import (
 type Move struct {
 	Admin  *cluster.Config
 	Backup *backup.Manifest
+	// Without names gateways that the operator knows to be switched off.
+	Without []string
 	// AcceptLoss takes the operator's word in place of the seal. The stores must then be stopped, and those in Here
 	// are kept from starting.
 	AcceptLoss bool
@@ -32,6 +34,9 @@ type Move struct {
 // Run calls load, which copies the backup to the new storage. If Run succeeds, that storage may take the stores' place.
 // It may be run again after an interruption.
 func (m Move) Run(ctx context.Context, load func() error) error {
+	if err := checkNames(m.Admin, m.Without); err != nil {
+		return err
+	}
 	credentials, err := rpc.LoadCredentials(m.Admin)
 	if err != nil {
 		return err
@@ -53,7 +58,7 @@ func (m Move) Run(ctx context.Context, load func() error) error {
 }
 
 func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bool) (err error) {
-	if err := checkStopped(ctx, credentials, nil, m.Admin.Gateways); err != nil {
+	if err := m.checkStopped(ctx, credentials, nil); err != nil {
 		return err
 	}
 	request := &member.SealRequest{Seal: state.SealAt(m.Backup.Meta), OnlyAsk: onlyAsk}
@@ -91,13 +96,13 @@ func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, load fu
 		}
 		defer lock.Close()
 	}
-	if err := checkStopped(ctx, credentials, credentials.Stores(), m.Admin.Gateways); err != nil {
+	if err := m.checkStopped(ctx, credentials, credentials.Stores()); err != nil {
 		return err
 	}
 	if err := load(); err != nil {
 		return err
 	}
-	if err := checkStopped(ctx, credentials, credentials.Stores(), m.Admin.Gateways); err != nil {
+	if err := m.checkStopped(ctx, credentials, credentials.Stores()); err != nil {
 		return fmt.Errorf("the cluster has not been moved: %w", err)
 	}
 	for _, config := range m.Here {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 // stoppedAfter is how long a node that neither answers nor refuses the connection is waited for. It may only be slow.
 const stoppedAfter = 20 * time.Second
 
-// checkStopped returns an error if any of those stores or gateways answers, wherever it runs. A gateway would go on
-// serving from its memory.
-func checkStopped(ctx context.Context, credentials *rpc.Credentials, stores, gateways []cluster.Peer) error {
+// checkStopped returns an error if a gateway, or one of those stores, answers. A gateway would go on serving from its
+// memory, so a silent one counts as stopped only on the operator's word.
+func (m Move) checkStopped(ctx context.Context, credentials *rpc.Credentials, stores []cluster.Peer) error {
+	gateways := m.Admin.Gateways
 	calls, cancel := context.WithTimeout(ctx, stoppedAfter)
 	defer cancel()
 	running := make([]error, len(stores)+len(gateways))
@@ -31,8 +33,11 @@ func checkStopped(ctx context.Context, credentials *rpc.Credentials, stores, gat
 	}
 	for i, peer := range gateways {
 		asking.Go(func() {
-			if _, err := rpc.PingCall.Call(calls, credentials, peer, &struct{}{}); err == nil {
+			switch _, err := rpc.PingCall.Call(calls, credentials, peer, &struct{}{}); {
+			case err == nil:
 				running[len(stores)+i] = fmt.Errorf("%s is running: stop every gateway first", peer.Name)
+			case !isOff(err) && !slices.Contains(m.Without, peer.Name):
+				running[len(stores)+i] = fmt.Errorf("%s does not answer, and may be running: switch it off, and name it with --without: %w", peer.Name, err)
 			}
 		})
 	}
