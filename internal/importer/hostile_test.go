@@ -79,7 +79,7 @@ func TestASecondMeaningIsNotTracedToTies(t *testing.T) {
 type trial struct {
 	Path            string
 	Inputs, outputs map[string][][]float32
-	Nudge           float64 // is added to the results of softmaxes and normalizations, by ONNX Runtime alone
+	Nudge           float64 // is for ONNX Runtime alone: see tracedToTies
 }
 
 // newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
@@ -140,12 +140,12 @@ func askOracle(t *testing.T, trials ...trial) []verdict {
 	return verdicts
 }
 
-// tracedToTies reports whether an output differs only where the result of a softmax or a normalization, which are proved in
-// fixed point, is within margin of a tie. ONNX Runtime shows where that is: its own values change there when those
-// results are nudged up or down. A second meaning would show in the other values too, of which there must be plenty.
+// tracedToTies reports whether an output differs only where a result that we round by a documented rule is within 0.0002 of a tie.
+// Those are a softmax, a normalization, and a product with a float bias. ONNX Runtime shows where that is: its own values change there
+// when those results are nudged up or down. A second meaning would show in the other values too, of which there must be plenty.
 func tracedToTies(t *testing.T, ours trial, name string, theirs []float32, margin float64) bool {
 	mine := slices.Concat(ours.outputs[name]...)
-	for nudge := margin / 8; nudge <= margin; nudge *= 2 {
+	for _, nudge := range []float64{2.5e-5, 5e-5, 1e-4, 2e-4} {
 		up, down := ours, ours
 		up.Nudge, down.Nudge = nudge, -nudge
 		nudged := askOracle(t, up, down)

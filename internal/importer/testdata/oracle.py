@@ -11,16 +11,18 @@ import onnxruntime as ort
 
 DTYPES = {"tensor(float)": np.float32, "tensor(int8)": np.int8, "tensor(uint8)": np.uint8, "tensor(int64)": np.int64}
 FIXED_POINT = {"Softmax", "LayerNormalization", "SimplifiedLayerNormalization", "RMSNormalization"}
+ROUNDED_BIAS = {"Conv", "ConvTranspose", "Gemm"}
 
 
 def nudged(path, nudge):
-    """Returns the file with a small number added to the result of each operator that is proved in fixed point."""
+    """Returns the file with a small number added to the result of each inner node that is proved in fixed point, or whose bias is rounded."""
     import onnx  # few cases need it, and it would slow every fork
 
     model = onnx.load(path)
     graph = model.graph
     graph.node.append(onnx.helper.make_node("Constant", [], ["nudge"], value=onnx.numpy_helper.from_array(np.float32(nudge))))
-    for node in [n for n in graph.node if n.op_type in FIXED_POINT]:
+    rounded = [n for n in graph.node if n.op_type in FIXED_POINT or n.op_type in ROUNDED_BIAS and len(n.input) > 2]
+    for node in [n for n in rounded if n.output[0] not in [y.name for y in graph.output]]:
         result = node.output[0]
         node.output[0] += " before the nudge"
         graph.node.append(onnx.helper.make_node("Add", [node.output[0], "nudge"], [result]))
