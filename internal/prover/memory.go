@@ -25,7 +25,7 @@ type budget struct {
 	tasks, hostTasks int64
 	// versions is for the weights and keys of the versions that it keeps loaded.
 	versions int64
-	// pair is the most that two versions may take: all that the tasks leave of the limit at which it would be killed.
+	// pair is the most that two versions may take: all that one small task leaves of the limit at which it would be killed.
 	pair int64
 }
 
@@ -43,7 +43,7 @@ func newBudget(machine, configured int64, cores int) budget {
 		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
 		tasks: min(total/8*5, hostTasks), hostTasks: hostTasks, versions: min(total/4, machine/6),
 	}
-	b.pair = max(b.versions, min(machine, cmp.Or(configured, machine))-b.tasks-256<<20)
+	b.pair = max(b.versions, min(machine, cmp.Or(configured, machine))-min(b.tasks, 1<<30)-256<<20)
 	return b
 }
 

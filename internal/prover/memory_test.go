@@ -12,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 const mib, gib = 1 << 20, 1 << 30
@@ -38,10 +39,22 @@ func TestBudget(t *testing.T) {
 	}
 }
 
-// A version of the 60M model takes about half a GiB.
+// A version of the 60M model takes from 550 to 645 MiB, by its cuts.
 func TestOnlyAProverWithRoomOffersToHoldTwoLargeVersions(t *testing.T) {
-	if small, larger := newBudget(2*gib, 0, 2), newBudget(4*gib, 0, 2); small.pair > 800*mib || larger.pair < 1200*mib {
-		t.Errorf("%+v and %+v", small, larger)
+	if small := newBudget(2*gib, 0, 2); small.pair > 800*mib {
+		t.Errorf("%+v", small)
+	}
+	for _, larger := range []budget{newBudget(3*gib, 0, 2), newBudget(4*gib, 0, 2), newBudget(64*gib, 3*gib, 2), newBudget(64*gib, 4*gib, 2)} {
+		if larger.pair < 2*645*mib {
+			t.Errorf("%+v", larger)
+		}
+	}
+}
+
+func TestTwoLargeVersionsAndTheLargestTasksFitInTheLimit(t *testing.T) {
+	knownbug.Expect(t, "K17")
+	if b := newBudget(4*gib, 0, 2); min(b.pair, 2*645*mib)+b.tasks+b.tasks/3 > 4*gib {
+		t.Errorf("with the boundaries, these may take more than 4 GiB: %+v", b)
 	}
 }
 

@@ -1,13 +1,15 @@
 # K17: two versions took a prover past its limit
 
-An independent review of 09d26a3 found this bug.
+An independent review of 09d26a3 found this bug. It is partly fixed.
 
 **How it showed.** With a limit of 2,048 MiB and two versions of the 60M model, a prover peaked at 2,205 MiB. A kernel would have killed it, and then its successor.
 
 **Cause.** The first two versions were loaded whatever their size. Each takes about 550 MiB, and the tasks had been promised 1,024.
 
-**Fix.** A prover says how much two versions may take: its limit, less its tasks' share and 256 MiB. It is given a second version only if both fit. Otherwise the versions take turns (K8).
+**Fix.** A prover says how much two versions may take: its limit, less 1 GiB for a task and 256 MiB. The first fix left out the tasks' whole share, which was too much (C36). With the fix the prover peaked at 1,651 MiB. It is given a second version only if both fit. Otherwise the versions take turns (K8).
 
 **Test.** `TestTwoVersionsThatAProverCannotHoldTakeTurns`, and `TestAFloodOfTwoVersionsKeepsAProverWithinItsLimit` in `make check-floods`.
 
-**Cost.** A prover needs about 3 GiB to roll out the 60M model under load. With less, a publication fails unless the version in use is idle, and two versions in use are each busy about half of the time. The boundaries that a prover keeps are not in that sum, and the largest batches were not tried under a limit.
+**Cost.** A prover needs about 3 GiB to roll out the 60M model under load. With less, a publication fails unless the version in use is idle, and two versions in use are each busy about half of the time.
+
+**What is left.** By the predictions, two such versions, the largest tasks and their boundaries can pass a limit of 3 or 4 GiB. That has not been seen. `TestTwoLargeVersionsAndTheLargestTasksFitInTheLimit` is expected to fail.

@@ -30,7 +30,8 @@ func (p *Planner) countTime() {
 	}
 	for _, v := range p.catalog.Versions {
 		able := func(prover *fleet.Prover) bool {
-			return prover.Responsive(p.clock.Now) && prover.Memory >= v.Shape.LeastMemory()
+			ban, _ := prover.Suspension(p.clock.Now)
+			return ban == 0 && prover.Responsive(p.clock.Now) && prover.Memory >= v.Shape.LeastMemory()
 		}
 		v.Queue.Count(passed, v.Queue.Open() > 0 && v.Menu != nil && slices.ContainsFunc(v.Eligible, able))
 	}

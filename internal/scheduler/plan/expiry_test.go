@@ -71,6 +71,18 @@ func TestOnlyTimeWithAQuorumAndAProverCountsTowardsFailure(t *testing.T) {
 	}
 }
 
+func TestTimeWithOnlyABannedProverDoesNotCountTowardsFailure(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	for range 3 * deadline / time.Second {
+		for ban, _ := s.prover("a").Suspension(s.now); ban == 0; ban, _ = s.prover("a").Suspension(s.now) {
+			s.catch(s.prover("a"))
+		}
+		s.wait(time.Second)
+	}
+	s.expect(len(commands[command.Expire](s)) == 0, "it should wait for an honest prover")
+}
+
 func TestAPauseOfTheSchedulerCountsForOneTick(t *testing.T) {
 	s := newStory(t, "a")
 	s.accept(1)

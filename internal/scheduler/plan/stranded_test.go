@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -157,3 +158,34 @@ func TestAnUnevenFleetTakesALightLoad(t *testing.T) {
 // In this world the provers are healthy, and unequal in speed and memory. In a flood one task stalls, and its copy
 // is on time on a slow prover.
 func TestASlowTaskIsNotTakenForAStrandedOne(t *testing.T) { playWorld(t, 10616) }
+
+// Only the large prover can hold both versions, and it stops delivering.
+func TestASecondVersionDoesNotWaitForTheOnlyProverThatHoldsTwo(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("it restarts: ", restarts), func(t *testing.T) {
+			t.Parallel()
+			s := newCluster(t, 1, prompt, separate(3, 4))
+			for _, p := range s.provers[1:] {
+				p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
+			}
+			for id := range byte(2) {
+				m := scorer(id)
+				m.Resident = 500 << 20
+				s.mustPublish(m)
+			}
+			s.steadily(time.Minute, 1, 1)
+			s.provers[0].delay = never
+			if restarts {
+				s.kill(s.provers[0])
+				s.run(0, time.Minute)
+				s.join(s.provers[0])
+			}
+			s.reset()
+			s.steadily(15*time.Minute, 1, 1)
+			s.expectNoneFailed()
+			if 5*s.refused[0] > 4*s.offered[0] || 5*s.refused[1] > 4*s.offered[1] {
+				t.Error("a version is shut out:", s.refused[:2], s.offered[:2])
+			}
+		})
+	}
+}

@@ -18,6 +18,9 @@ func (c *Batcher) RescueStranded() {
 		return
 	}
 	for _, b := range slices.Clone(c.work.Batches) {
+		if b.Trial() && slices.ContainsFunc(b.Tasks, c.stuck) {
+			c.catalog.Spread(b.Version)
+		}
 		if !b.Trial() && c.stranded(b) {
 			c.work.Requeue(b)
 			c.work.Refresh()

@@ -75,7 +75,7 @@ type Catalog struct {
 
 	loads []*Version // those that provers should keep loaded, the longest in use first
 	// versions bounds the memory that those may take together.
-	versions ceiling
+	versions, pair ceiling
 	// refreshed is when the forecasts were made, or zero if they are out of date.
 	refreshed time.Time
 }

@@ -66,6 +66,7 @@ func (c *Catalog) Spread(v *Version) {
 	}
 	if largest != nil {
 		c.versions.lower(c.clock, largest.RoomForVersions())
+		c.pair.lower(c.clock, largest.RoomForPair())
 		c.Invalidate()
 	}
 }

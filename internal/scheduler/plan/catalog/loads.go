@@ -135,7 +135,7 @@ func (c *Catalog) room() (most room) {
 	for _, prover := range c.fleet.Live() {
 		most = room{max(most.usual, prover.RoomForVersions()), max(most.pair, prover.RoomForPair())}
 	}
-	return room{min(most.usual, c.versions.at(c.clock.Now)), most.pair}
+	return room{min(most.usual, c.versions.at(c.clock.Now)), min(most.pair, c.pair.at(c.clock.Now))}
 }
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.

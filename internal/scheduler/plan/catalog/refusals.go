@@ -49,6 +49,10 @@ func (c *Catalog) WhyUnloadable(v *Version) string {
 	if v.listed.IsZero() && len(c.loads) == duty.MaxLoads {
 		return fmt.Sprintf("the provers keep at most %d versions loaded, and that many are in use", duty.MaxLoads)
 	}
+	if v.listed.IsZero() && len(c.loads) == 1 {
+		return fmt.Sprintf("no prover has the memory for it beside the version that is in use: the two need %d MiB, and may have %d MiB; "+
+			"give the provers more memory, or publish while that version is idle", (v.Shape.Resident+c.loads[0].Shape.Resident)>>20, c.room().pair>>20)
+	}
 	return fmt.Sprintf("the provers' memory is full of versions that are in use: it needs %d MiB, and no prover has more than %d MiB for all its versions; "+
 		"give the provers more memory, or use fewer versions at once", v.Shape.Resident>>20, c.room().usual>>20)
 }

@@ -1,0 +1,13 @@
+# C35: one stalled prover had every model refused
+
+An independent tester found this bug in the fix for K17.
+
+**How it showed.** Only one prover of three could hold two versions, and it stalled. Both models were then refused for minutes, and some accepted requests failed, beside two idle provers.
+
+**Cause.** When work is stuck, the scheduler lists fewer versions so that smaller provers can take it. That did not apply to the new bound on the first two versions, nor to a trial that was stuck.
+
+**Fix.** It applies to both.
+
+**Test.** `TestASecondVersionDoesNotWaitForTheOnlyProverThatHoldsTwo`.
+
+**Cost.** The versions take turns while the large prover does not deliver.
