@@ -113,8 +113,8 @@ func (a *acceptances) save() error {
 
 // scored says which file or folder has a result that is about to be asked for again, and of which request if that is known.
 type scored struct {
-	where       string
-	fingerprint *receipt.Digest
+	where, modelName string
+	fingerprint      *receipt.Digest
 }
 
 // disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
@@ -125,7 +125,7 @@ func (r *run) disbelieve(request *receipt.Request, err error) error {
 		return err
 	}
 	stored, _ := r.scored.Load(request.ID)
-	if s, ok := stored.(scored); ok && (s.fingerprint == nil || *s.fingerprint == request.Fingerprint()) {
+	if s, ok := stored.(scored); ok && (s.fingerprint == nil || *s.fingerprint == request.Fingerprint() && s.modelName == request.Model) {
 		return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, s.where, err)
 	}
 	if !r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: request.ID, ModelName: request.Model, Fingerprint: request.Fingerprint()}] {

@@ -221,13 +221,24 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 }
 
 func TestACorrectedClaimIsOnlyAConflict(t *testing.T) {
-	first := job(t, operator(t, history(0), signers, nil), key, t.TempDir(), 0)
-	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, first.Out)
-	corrected := *proved().requests[1]
-	corrected.ID = proved().requests[0].ID
-	first.NoReceipts, again.NoReceipts, again.Results, again.Input = true, true, first.Results, bytes.NewReader(must(corrected.MarshalJSON()))
-	must(first.Run(t.Context()))
-	if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
-		t.Errorf("%v, and the refusals %v", err, summary.Refusals)
+	corrected, renamed := *proved().requests[1], *proved().requests[0]
+	corrected.ID, renamed.Model = renamed.ID, "other"
+	for name, c := range map[string]struct {
+		request    *receipt.Request
+		firstKey   string
+		noReceipts bool
+	}{
+		"other values": {&corrected, key, true}, "another model": {&renamed, key, true},
+		"a new folder": {&corrected, key, false}, "no key at first": {&corrected, "", true},
+	} {
+		first := job(t, operator(t, history(0), signers, nil), c.firstKey, t.TempDir(), 0)
+		again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, t.TempDir())
+		first.NoReceipts, again.NoReceipts = c.noReceipts, c.noReceipts
+		again.Results, again.Input = first.Results, bytes.NewReader(must(c.request.MarshalJSON()))
+		again.Config.Pinned["other"] = again.Config.Pinned[corrected.Model]
+		must(first.Run(t.Context()))
+		if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
+			t.Errorf("%s: %v, and the refusals %v", name, err, summary.Refusals)
+		}
 	}
 }

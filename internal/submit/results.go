@@ -24,7 +24,8 @@ type Line struct {
 	Tenant  string           `json:"tenant,omitempty"`
 	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
-	// Fingerprint is the request's. It is given only if no receipt is kept, so that a later run can tell whether a claim has been changed.
+	// ModelName and Fingerprint are the request's, so that a later run can tell whether it has been changed.
+	ModelName   string          `json:"model_name,omitempty"`
 	Fingerprint *receipt.Digest `json:"fingerprint,omitempty"`
 	Error       string          `json:"error,omitempty"`
 }
@@ -65,7 +66,7 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	defer r.mu.Unlock()
 	s := &r.summary
 	if err != nil {
-		line.Fingerprint = nil
+		line.ModelName, line.Fingerprint = "", nil
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
 		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
@@ -114,7 +115,7 @@ func (r *run) checkOldResults(ids map[string]bool) error {
 		if line.Tenant != r.Config.Tenant || !ids[line.ID] {
 			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
 		}
-		r.scored.Store(line.ID, scored{r.Results, line.Fingerprint})
+		r.scored.Store(line.ID, scored{r.Results, line.ModelName, line.Fingerprint})
 	}
 	return nil
 }

@@ -100,6 +100,9 @@ func checkUnsent(ctx context.Context, c *client.Client, ids []string) error {
 func checkKey(ctx context.Context, c *client.Client, in *input) error {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
+	// The first error is kept before the others are stopped, or one of theirs could take its place.
+	var first atomic.Pointer[error]
+	abort := func(err error) { first.CompareAndSwap(nil, &err); stop() }
 	var group errgroup.Group
 	group.SetLimit(submitters)
 	var same atomic.Bool
@@ -116,7 +119,7 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 		group.Go(func() error {
 			known, err := c.Known(asking, request.ID)
 			if err != nil {
-				stop() // or each further ID would wait as long for a network that is down
+				abort(err) // or each further ID would wait as long for a network that is down
 			}
 			if !known {
 				return err
@@ -129,7 +132,7 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 				return fmt.Errorf("the request %s has been sent before with another salt key or other values, so nothing was sent: "+
 					"give the key that it was sent with, or leave out the claims that have been sent", request.ID)
 			case ending(err) == "":
-				stop()
+				abort(err)
 				return err
 			}
 			return nil
@@ -137,6 +140,9 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 		return nil
 	})
 	doubt := group.Wait()
+	if cause := first.Load(); cause != nil && errors.Is(doubt, context.Canceled) {
+		doubt = *cause
+	}
 	if err != nil && err != enough {
 		return err
 	}

@@ -3,6 +3,7 @@ package submit_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -177,5 +178,22 @@ func TestARateLimitDoesNotStopTheFirstRun(t *testing.T) {
 	j.NewSaltKey = func() (*client.SaltKey, error) { return &client.SaltKey{2}, nil }
 	if _, err := j.Run(t.Context()); err != nil || sent.Load() != 1 {
 		t.Errorf("it sent %d: %v", sent.Load(), err)
+	}
+}
+
+func TestTheFirstRefusalIsTheOneThatIsReported(t *testing.T) {
+	url := operator(t, history(1), signers, answering(http.MethodGet, "", http.StatusUnauthorized))
+	var input []byte
+	for i := range 500 {
+		r := *proved().requests[0]
+		r.ID, r.Salt = fmt.Sprint("claim-", i), nil
+		input = append(input, must(r.MarshalJSON())...)
+	}
+	for range 50 {
+		j := saltless(t, url, t.TempDir(), &client.SaltKey{1})
+		j.Input = bytes.NewReader(input)
+		if _, err := j.Run(t.Context()); !errors.Is(err, &client.Error{Status: http.StatusUnauthorized}) {
+			t.Fatal(err)
+		}
 	}
 }

@@ -177,10 +177,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 		group.Go(func() error {
 			leave := sync.OnceFunc(func() { <-submitting })
 			defer leave()
-			line := Line{Index: index, ID: request.ID}
-			if r.NoReceipts && r.logKey != nil {
-				line.Fingerprint = new(request.Fingerprint())
-			}
+			line := Line{Index: index, ID: request.ID, ModelName: request.Model, Fingerprint: new(request.Fingerprint())}
 			if kept, err := r.kept(ctx, request); kept != nil || err != nil {
 				return r.record(line, kept, kept != nil, err)
 			}

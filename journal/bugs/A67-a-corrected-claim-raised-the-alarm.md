@@ -6,7 +6,7 @@ An independent tester found this bug at dfa11fa.
 
 **Cause.** The file of results did not say which values an ID had been scored for, so an honest 409 looked like a result being taken back.
 
-**Fix.** With no receipts, each result has its request's fingerprint. A refusal of another request than that ends only its own claim.
+**Fix.** Each result has its request's fingerprint. At first only some had, which an independent tester broke (A83). A refusal of another request than that ends only its own claim.
 
 **Test.** `TestACorrectedClaimIsOnlyAConflict`.
 
