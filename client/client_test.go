@@ -235,16 +235,30 @@ func TestRefusalsAreNotPassedToTheScheduler(t *testing.T) {
 
 func TestTheSchedulersGatewayIsNotSparedIfNoOtherTakesAnything(t *testing.T) {
 	t.Parallel()
-	busy := func() string { return (&gateway{before: answering(429)}).start(t) }
+	var refused atomic.Int32
+	busy := func() string {
+		return (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodPut {
+				return false
+			}
+			refused.Add(1)
+			return answering(429)(w, r)
+		}}).start(t)
+	}
 	c := connect(busy(), busy(), (&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
 		w.Header().Set(api.HeaderElsewhere, "scheduling")
 		return false
 	}}).start(t))
 	time.Sleep(client.ExcludeTime)
+	start := time.Now()
 	for i := range 20 {
 		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
 			t.Fatal(i, err)
 		}
+	}
+	// A gateway that has lost the scheduler takes seconds to refuse, so each is asked only once in a while.
+	if n := refused.Load(); n > 2*(1+int32(time.Since(start)/client.ExcludeTime)) {
+		t.Errorf("%d submissions waited for a refusal first", n)
 	}
 }
 

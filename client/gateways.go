@@ -141,8 +141,8 @@ type call struct {
 	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
-	// poll says that the gateway is asked to hold the call for extraTime, until it has news.
-	poll bool
+	// unheld is set if the gateway is asked to hold the call until it has news. It is the path that asks for an answer at once.
+	unheld string
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
 	// sharing says that other bodies may be on the uplink. If no gateway answers and one has timed out, the call ends with errSlow.
@@ -203,12 +203,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				continue
 			}
 			failedAt := g.failedAt.Load()
-			began := time.Now()
 			a, err := gs.try(ctx, g, c)
-			// A gateway that can't serve says so sooner, and one that has frozen misses a ping. So this one was waiting, as it was asked to.
-			if c.poll && time.Since(began) > answerTime && err != errStalled {
-				giveUp = time.Time{}
-			}
 			// The attempt's error may be the context's cause, and that another request's refusal.
 			if err != nil && ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
@@ -252,6 +247,10 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			return nil, errSlow
 		case giveUp.IsZero():
 			giveUp = time.Now().Add(gs.patience)
+		}
+		// A call that was held and then cut off does not show whether a gateway is there.
+		if c.unheld != "" {
+			c.path, c.extraTime = c.unheld, 0
 		}
 		// A cluster that comes and goes may serve other calls, and be away at each of this one's few attempts.
 		served := time.Since(time.Unix(0, gs.servedAt.Load())) < gs.patience && time.Since(giveUp) < (maxPatiences-1)*gs.patience
@@ -333,16 +332,18 @@ func (gs *gateways) probe(c call) (_ *gateway, at int64) {
 }
 
 // order spreads calls over the gateways. It puts first the one that is probed, if any. After the healthy ones come those
-// that have asked to be spared. Those that have failed come last, however long ago that was, since each call at a gateway
+// that have asked to be spared, and then those that take nothing, since a refusal may be slow. Those that have failed come last, however long ago that was, since each call at a gateway
 // that is cut off may take seconds. A probe brings them back, or a call that the others did not answer.
 func (gs *gateways) order(c call, probed *gateway) []*gateway {
-	var first, healthy, spared, down []*gateway
+	var first, healthy, spared, refusing, down []*gateway
 	for _, g := range gs.all {
 		switch {
 		case g == probed:
 			first = append(first, g)
 		case g.failedAt.Load() != 0:
 			down = append(down, g)
+		case c.submission && recent(g.busyAt.Load()) && !recent(gs.acceptedAt.Load()):
+			refusing = append(refusing, g)
 		case recent(g.excludedAt.Load()):
 			spared = append(spared, g)
 		default:
@@ -354,7 +355,7 @@ func (gs *gateways) order(c call, probed *gateway) []*gateway {
 		return slices.Concat(s[start:], s[:start])
 	}
 	hash := maphash.String(gs.seed, c.path+c.about)
-	return rotate(slices.Concat(first, rotate(healthy, hash), rotate(spared, hash), rotate(down, hash)), uint64(c.turn))
+	return rotate(slices.Concat(first, rotate(healthy, hash), rotate(spared, hash), rotate(refusing, hash), rotate(down, hash)), uint64(c.turn))
 }
 
 // jitter keeps callers that failed together from coming back together.

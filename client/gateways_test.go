@@ -94,26 +94,24 @@ func TestATokenThatNoGatewayKnowsIsRefused(t *testing.T) {
 	}
 }
 
-// The gateway is restarted twice, and holds a poll for longer than the client's patience in between.
+// Every poll that the gateway holds is cut off, as by a restart or a proxy, for longer than the client's patience.
 func TestAPollThatWasHeldIsNotTimeWithoutAGateway(t *testing.T) {
 	t.Parallel()
-	var polls atomic.Int32
+	var held atomic.Int32
 	url := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-		if !r.URL.Query().Has("wait") {
+		switch wait := r.URL.Query().Get("wait"); {
+		case wait == "" || held.Load() >= 4:
 			return false
+		case wait == "0":
+			return answering(http.StatusAccepted)(w, r)
 		}
-		switch polls.Add(1) {
-		case 1:
-			panic(http.ErrAbortHandler)
-		case 2:
-			time.Sleep(16 * time.Second)
-			panic(http.ErrAbortHandler)
-		}
-		return false
+		held.Add(1)
+		time.Sleep(time.Second)
+		panic(http.ErrAbortHandler)
 	}}).start(t)
-	c := must(client.New(client.Config{Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: 10 * time.Second}))
-	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil || polls.Load() < 3 {
-		t.Errorf("after %d polls: %v", polls.Load(), err)
+	c := must(client.New(client.Config{Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: 500 * time.Millisecond}))
+	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil || held.Load() < 4 {
+		t.Errorf("after %d polls: %v", held.Load(), err)
 	}
 }
 

@@ -91,7 +91,7 @@ func (c *Client) wait(ctx context.Context, s Submission) (own []byte, proof rece
 func (c *Client) waitAlone(ctx context.Context, s Submission) (own []byte, proof receipt.Digest, _ error) {
 	poll := call{method: http.MethodGet, owed: true, expected: ErrFailed, decided: s.Decided}
 	if !s.Decided {
-		poll.extraTime, poll.poll = pollTime, true
+		poll.extraTime, poll.unheld = pollTime, "/v1/requests/"+s.ID+"/receipt?proof=omit&wait=0"
 	}
 	poll.path = fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, poll.extraTime.Seconds())
 	for ; ; poll.turn++ {

@@ -144,7 +144,9 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int) (
 		return reply, err
 	}
 	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?wait=%.0f", pollTime.Seconds())
-	a, err := c.call(ctx, call{method: http.MethodPost, path: path, about: wanted.IDs[0], body: body, extraTime: pollTime, poll: true, turn: turn})
+	a, err := c.call(ctx, call{
+		method: http.MethodPost, path: path, unheld: "/v1/receipts?wait=0", about: wanted.IDs[0], body: body, extraTime: pollTime, turn: turn,
+	})
 	if err != nil {
 		return reply, err
 	}

@@ -6,8 +6,10 @@ An independent tester found this bug at dfa11fa.
 
 **Cause.** The minute of patience began at the first round in which every gateway had failed, and the long polls that healthy gateways then held were counted in it.
 
-**Fix.** The patience starts again after a poll that was held for over 15 s. A gateway that is cut off or frozen is found out sooner than that. A publication is not treated so, since a proxy that always cuts it would make it go on for ever.
+**Fix.** After a round of polls has failed, the client asks with no wait. Any answer to that is a success, and the next poll has its own patience. A publication is not treated so.
+
+**Fixes that failed.** At first the patience began again after a poll that was held for over 15 s. An independent tester broke that with restarts 10 s apart (A85).
 
 **Test.** `TestAPollThatWasHeldIsNotTimeWithoutAGateway`.
 
-**Cost.** Behind a proxy that holds every poll for over 15 s and then fails, a wait ends only at its own limit.
+**Cost.** One more call after each poll that fails.
