@@ -168,7 +168,7 @@ func TestASealFitsOnlyItsBackupAndEndsAllPromises(t *testing.T) {
 		t.Fatal("the seal of another state was taken")
 	}
 	s.do(Command{Barrier: &Barrier{}})
-	if s.do(Command{Seal: &last}).Refused || s.do(Command{Seal: &last}).Refused {
+	if first, again := s.do(Command{Seal: &last}), s.do(Command{Seal: &last}); first.Refused || again.Refused {
 		t.Fatal("the seal was refused")
 	}
 	sealed := s.Meta()
