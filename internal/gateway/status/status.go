@@ -102,6 +102,7 @@ func (h *Handler) Summary(ctx context.Context) (api.Status, error) {
 	}
 	s.Ready = health.Ready && h.TokensHeard() && s.Clock == "" && s.Scheduler != "" && s.Provers > 0
 	for _, st := range health.Stores {
+		s.Redundant = s.Redundant && !st.LostModel
 		s.Stores = append(s.Stores, api.Store{
 			Name: st.Name, Phase: st.Phase, Quorum: st.Quorum, CaughtUp: st.CaughtUp,
 			Full: st.Full, Segments: st.Segments, Detail: st.Detail,

@@ -66,6 +66,19 @@ func Unreadable(ctx context.Context, stores store.Models, model store.Digest, pa
 	return failures
 }
 
+// Complete reports whether a version has all its files. It reads only the list of the pieces, which must be there if has says so.
+func Complete(has func(name string) bool, read func(name string) ([]byte, error)) (bool, error) {
+	if !has(store.CardFile) || !has(store.ManifestFile) || !has(store.ONNXFile) {
+		return false, nil
+	}
+	var f File
+	list, err := read(store.ONNXFile)
+	if err == nil {
+		err = codec.Unmarshal(list, &f)
+	}
+	return err == nil && !slices.ContainsFunc(f.Pieces, func(hash store.Digest) bool { return !has(pieceName(hash)) }), err
+}
+
 // impatient bounds each read of a file, since a store keeps trying one that is damaged.
 type impatient struct {
 	store.Models

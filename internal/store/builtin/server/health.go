@@ -3,13 +3,19 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // health proves what it reports: it reads through a quorum, waits a moment for the archive
@@ -26,6 +32,10 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 	if committed, err := s.member.Inventory(ctx, none); err == nil {
 		h.Quorum, h.Detail = true, ""
 		h.CaughtUp = s.syncer.AwaitAll(ctx, committed.Incarnation, committed.Inventory) == nil
+		if lost := s.lostModels(ctx); len(lost) > 0 {
+			h.LostModel = true
+			h.Detail = fmt.Sprintf("files of the active version of %s are lost: publish the same file again", strings.Join(lost, ", "))
+		}
 		_, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
 			return none, s.member.CompareDigests(ctx, v)
 		})
@@ -36,4 +46,38 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 	head, _ := s.archive.Head()
 	h.Segments = head.Number
 	return h, nil
+}
+
+// lostModels returns the names whose active version is known to lack a file. A store that can't tell is not caught up or not
+// sound, and health says that already.
+func (s *server) lostModels(ctx context.Context) []string {
+	lost, _ := member.WithQuorum(ctx, s.member, func(_ context.Context, v *voter.Voter) ([]string, error) {
+		return voter.Read(v, func(view *state.View) (lost []string, _ error) {
+			catalog, err := view.Catalog()
+			for name, active := range catalog.Active {
+				if complete, err := s.hasFiles(view, active.Model); !complete && err == nil {
+					lost = append(lost, name)
+				}
+			}
+			return lost, err
+		})
+	})
+	slices.Sort(lost)
+	return lost
+}
+
+func (s *server) hasFiles(view *state.View, model store.Digest) (bool, error) {
+	has := func(name string) bool {
+		_, err := view.File(store.ModelKey{Model: model, Name: name})
+		return !errors.Is(err, store.ErrNotFound)
+	}
+	return modelfile.Complete(has, func(name string) (data []byte, _ error) {
+		blobs, err := view.File(store.ModelKey{Model: model, Name: name})
+		for i := 0; err == nil && i < len(blobs); i++ {
+			var blob []byte
+			blob, err = s.archive.Get(archive.Item{Hash: blobs[i]})
+			data = append(data, blob...)
+		}
+		return data, err
+	})
 }

@@ -1,0 +1,38 @@
+package server_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+)
+
+// withoutPieces stores a model's file as a go-on leaves it that has given up its pieces.
+type withoutPieces struct{ store.Models }
+
+func (w withoutPieces) PutFile(ctx context.Context, model store.Digest, name string, data []byte) error {
+	if name != store.ONNXFile {
+		return nil
+	}
+	return w.Models.PutFile(ctx, model, name, data)
+}
+
+func TestHealthNamesAnActiveModelThatLacksAFile(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin() // whose version has only a card
+	expect := func(lost bool) {
+		t.Helper()
+		d.await("the store says whether a file is lost", func(h store.Health) bool {
+			s := h.Stores[0]
+			return h.Sound && s.LostModel == lost && strings.Contains(s.Detail, "publish the same file again") == lost
+		})
+	}
+	expect(true)
+	check(d.client.PutFile(d.ctx, d.version.Model, store.ManifestFile, []byte("manifest")))
+	check(modelfile.Put(d.ctx, d.client, d.version.Model, []byte("weights")))
+	expect(false)
+	check(modelfile.Put(d.ctx, withoutPieces{d.client}, d.version.Model, []byte("other weights")))
+	expect(true)
+}
