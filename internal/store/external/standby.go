@@ -38,6 +38,9 @@ const (
 
 	// As a rule the first commit is seen. Each further one is watched for longer, in case the two calls arrive apart.
 	looksPerCommit, leastCommits, leastWatch = 100, 30, time.Second
+	// A standby on fast storage may answer before the watcher has had a core. So the commits that follow a miss carry
+	// a message in the write-ahead log, which doubles so many times, and takes the standby longer and longer.
+	firstPadding, paddedCommits = 32 << 10, 9
 	// keptLoads is more than the connections, each of which may have its own time of loading.
 	keptLoads = 64
 )
@@ -55,18 +58,22 @@ func (s *Store) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 	}
 	defer other.Release()
 	for n, began := 1, time.Now(); n <= leastCommits || time.Since(began) < leastWatch; n++ {
-		if waited, err := watchCommit(ctx, conn, other, n*looksPerCommit); waited || err != nil {
+		commit := flush
+		if misses := n - 2; misses >= 0 && misses < paddedCommits {
+			commit += fmt.Sprintf(`, pg_logical_emit_message(true, 'sliceproof', repeat(' ', %d))`, firstPadding<<misses)
+		}
+		if waited, err := watchCommit(ctx, conn, other, commit, n*looksPerCommit); waited || err != nil {
 			return err
 		}
 	}
 	return errNoWait
 }
 
-func watchCommit(ctx context.Context, watcher, committer *pgxpool.Conn, looks int) (waited bool, err error) {
+func watchCommit(ctx context.Context, watcher, committer *pgxpool.Conn, statement string, looks int) (waited bool, err error) {
 	query := fmt.Sprintf(waitsForStandby, looks, committer.Conn().PgConn().PID())
 	committed := make(chan error, 1)
 	go func() {
-		_, err := committer.Exec(ctx, `BEGIN; `+flush+`; COMMIT`)
+		_, err := committer.Exec(ctx, `BEGIN; `+statement+`; COMMIT`)
 		committed <- err
 	}()
 	for !waited && err == nil && len(committed) == 0 {

@@ -4,11 +4,14 @@ package external_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -96,6 +99,35 @@ func TestServiceResumesOnceCommitsWait(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hang)
 	defer cancel()
 	must(s.Head(ctx))
+}
+
+// With all the servers' processes on one core, the standby answers an empty commit before the watcher has run.
+func TestAStandbyThatAnswersAtOnceIsSeen(t *testing.T) {
+	dir, err := os.MkdirTemp("/dev/shm", "")
+	if err != nil {
+		t.Skip("needs a folder in memory:", err)
+	}
+	defer os.RemoveAll(dir)
+	pair := must(servers.StartPair(t.Context(), dir, "127.0.0.1", [2]int{must(deploy.FreePort()), must(deploy.FreePort())}))
+	defer pair.Stop()
+	var cores, one unix.CPUSet
+	check(unix.SchedGetaffinity(0, &cores))
+	for core := 0; one.Count() == 0; core++ {
+		if cores.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	s := open(t, found(t, pair.Primary))
+	for range 20 {
+		for _, server := range []servers.Database{pair.Primary, pair.Standby} {
+			var pids []int
+			check(server.Query(t.Context(), `SELECT array_agg(pid) FROM pg_stat_activity`, &pids))
+			for _, pid := range pids {
+				unix.SchedSetaffinity(pid, &one) // the query's own process has ended
+			}
+		}
+		check(s.Found(t.Context()))
+	}
 }
 
 // The checkpointer is late with a reload. When it reads the file, that names no standby, and no session has been told so.
