@@ -10,4 +10,4 @@ Having the scheduler resign, and stand only with a bucket, was rejected. An outa
 
 **Test.** `TestARivalTakesOverFromASchedulerThatHasLostTheBucket` and `TestTheSchedulerStaysWhileNobodyHasTheBucket`, in `internal/store/external`.
 
-**Cost.** Each gateway makes one more read of the bucket a second. The state has a new field, and the bucket may have an empty object named `probe`.
+**Cost.** Each gateway makes one more read of the bucket a second. The state has a new field, and the bucket may have an object named `probe`, which was empty until [X30](X30-a-path-that-lost-large-packets-stopped-the-cluster.md).

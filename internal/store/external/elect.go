@@ -16,7 +16,8 @@ const (
 	probeEvery, probeTime = time.Second, 2 * time.Second
 	// When the bucket returns for all, the scheduler's next probe comes before a rival has had so many succeed.
 	failuresToYield, successesToTakeOver = 3, 5
-	probeName                            = "probe"
+	// The probe takes more than one packet on any network, since a path may lose only the large ones.
+	probeName, probeSize = "probe", 16 << 10
 )
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
@@ -37,16 +38,21 @@ func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader s
 	return leader, err
 }
 
-// probeBucket writes only after another write has failed, since a bucket may keep every version of an object.
+// probeBucket writes only if its object can't be read or another write has failed, since a bucket may keep every version of an object.
 func (s *Store) probeBucket() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTime)
 	defer cancel()
-	if s.bucket.LastWriteFailed() {
-		if err := s.bucket.Put(ctx, probeName, nil); err != nil {
-			return err
-		}
+	if probe, err := s.bucket.Get(ctx, probeName); err == nil && len(probe) == probeSize && !s.bucket.LastWriteFailed() {
+		return nil
 	}
-	return s.checkBucket(ctx)
+	if err := s.checkBucket(ctx); err != nil {
+		return err
+	}
+	if err := s.bucket.Put(ctx, probeName, make([]byte, probeSize)); err != nil {
+		return err
+	}
+	_, err := s.bucket.Get(ctx, probeName)
+	return err
 }
 
 // A reach counts the latest probes that ended alike.

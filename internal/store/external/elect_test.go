@@ -67,6 +67,28 @@ func TestARivalTakesOverFromASchedulerThatHasLostTheBucket(t *testing.T) {
 	}
 }
 
+func TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects(t *testing.T) {
+	t.Parallel()
+	const packet = 1400
+	config := found(t, shared.Primary)
+	first := &candidate{Store: open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength <= packet {
+			return false
+		}
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
+		return true
+	}))}
+	rival := newCandidate(t, config, "")
+	first.elect(t, "first")
+	go first.PutFile(t.Context(), store.Digest{}, "name", make([]byte, 2*packet))
+	for began := time.Now(); rival.elect(t, "rival") != "rival"; time.Sleep(100 * time.Millisecond) {
+		if first.elect(t, "first"); time.Since(began) > hang {
+			t.Fatal("the scheduler has stayed")
+		}
+	}
+}
+
 func TestTheSchedulerStaysWhileNobodyHasTheBucket(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
