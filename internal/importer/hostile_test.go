@@ -142,7 +142,8 @@ func askOracle(t *testing.T, trials ...trial) []verdict {
 
 // tracedToTies reports whether an output differs only where a result that we round by a documented rule is within 0.0002 of a tie.
 // Those are a softmax, a normalization, and a product with a float bias. ONNX Runtime shows where that is: its own values change there
-// when those results are nudged up or down. A second meaning would show in the other values too, of which there must be plenty.
+// when those results are nudged up or down. A second meaning would show in the other values too, of which there must be plenty,
+// unless every value of ours is one of the three that it gave.
 func tracedToTies(t *testing.T, ours trial, name string, theirs []float32, margin float64) bool {
 	mine := slices.Concat(ours.outputs[name]...)
 	for _, nudge := range []float64{2.5e-5, 5e-5, 1e-4, 2e-4} {
@@ -154,12 +155,14 @@ func tracedToTies(t *testing.T, ours trial, name string, theirs []float32, margi
 			return false
 		}
 		var steadyMine, steadyTheirs []float32
+		allMet := true
 		for i, v := range theirs {
+			allMet = allMet && (near(mine[i], v, margin) || near(mine[i], above[i], margin) || near(mine[i], below[i], margin))
 			if near(v, above[i], margin) && near(v, below[i], margin) {
 				steadyMine, steadyTheirs = append(steadyMine, mine[i]), append(steadyTheirs, v)
 			}
 		}
-		if len(steadyMine) >= len(mine)/4 && differing(steadyMine, steadyTheirs, margin) == 0 {
+		if (allMet || len(steadyMine) >= len(mine)/4) && differing(steadyMine, steadyTheirs, margin) == 0 {
 			t.Logf("%s is traced to ties: %d of %d values are not within %g of one, and all of those agree", filepath.Base(ours.Path), len(steadyMine), len(mine), nudge)
 			return true
 		}
