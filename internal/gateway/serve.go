@@ -102,6 +102,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 func (g *gateway) divideBudget() { g.resources.Divide(g.tokens.Tenants() + 1) }
 
 func (g *gateway) followTokens(ctx context.Context) {
+	g.tokens.Patience = 50 * time.Millisecond // calls are being served now, so the next revocation must not wait for the disk
 	for process.Sleep(ctx, 300*time.Millisecond) {
 		g.readTokens(ctx)
 	}

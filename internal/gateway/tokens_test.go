@@ -142,6 +142,24 @@ func TestRevocationsComeIntoForceWhileTheDiskHangs(t *testing.T) {
 	until(func() bool { return holder(alice) == "" && holder(bob) == "" })
 }
 
+func TestARunningGatewayDoesNotWaitForOneWriteBeforeItReadsTheNextRevocation(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() && g.tokens.Save() == nil })
+	g.tokens.Patience = time.Hour // as at the start, only longer
+	g.tokens.WriteFile = func(string, ...[]byte) error { <-t.Context().Done(); return nil }
+	ended := make(chan struct{})
+	go func() { g.followTokens(t.Context()); close(ended) }()
+	t.Cleanup(func() { <-ended })
+	for _, tenant := range []string{alice, bob} {
+		_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[tenant]): true}})
+		h.must(err)
+		until(func() bool {
+			return g.holder(&http.Request{Header: http.Header{"Authorization": {"Bearer " + h.Tenants[tenant]}}}) == ""
+		})
+	}
+}
+
 func TestARevocationThatWasNeverSavedStands(t *testing.T) {
 	h := newHarness(t)
 	g := h.newGateway()
@@ -489,5 +507,25 @@ func TestAGatewayThatStopsWaitsForItsTokensToBeSaved(t *testing.T) {
 	case <-over:
 	default:
 		t.Error("it stopped first")
+	}
+}
+
+func TestAGatewayThatStopsSavesTheTokensThatCameBehindASlowWrite(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	thaw, write := make(chan struct{}), g.tokens.WriteFile
+	g.tokens.WriteFile = func(path string, parts ...[]byte) error { <-thaw; return write(path, parts...) }
+	g.tokens.Patience = 0
+	for _, tenant := range []string{"first", "second"} {
+		g.tokens.Merge(store.Tokens{Issued: map[string]string{cluster.HashToken(tenant): tenant}})
+		g.tokens.Save()
+	}
+	close(thaw)
+	g.tokens.Finish(time.Minute)
+	restarted := h.newGateway().tokens
+	for _, tenant := range []string{"first", "second"} {
+		if holder := restarted.Caller(&http.Request{Header: http.Header{"Authorization": {"Bearer " + tenant}}}); holder != tenant {
+			t.Errorf("the %s token's holder is %q", tenant, holder)
+		}
 	}
 }

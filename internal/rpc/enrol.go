@@ -42,12 +42,12 @@ const enrolTime = 3 * time.Second
 func (c *Credentials) Enrol(ctx context.Context, key crypto.Signer) (name string, _ error) {
 	// The token and the authorities may have been replaced. If the file can't be read, the last good one serves.
 	c.readKeys(nil)
-	c.reading.Lock()
+	c.changing.Lock()
 	keys := c.Keys()
 	if len(keys.Trusted) == 0 {
 		keys = c.held // a retired authority still vouches for the next
 	}
-	c.reading.Unlock()
+	c.changing.Unlock()
 	public, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return "", err
@@ -85,8 +85,8 @@ func (c *Credentials) useEnrolled(key crypto.Signer, reply *enrolled) (name stri
 	if err := errors.Join(err, trusted.UnmarshalText(reply.Trusted)); err != nil {
 		return "", err
 	}
-	c.reading.Lock()
-	defer c.reading.Unlock()
+	c.changing.Lock()
+	defer c.changing.Unlock()
 	c.held = new(*c.held)
 	c.held.Node, c.held.Trusted, c.held.NoticeKeys = pair, trusted, reply.Notices
 	c.use(c.held.Without(*c.retired.Load()))

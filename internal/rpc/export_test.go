@@ -13,3 +13,7 @@ var (
 )
 
 func (c *Credentials) AskAboutKeysEvery(pause time.Duration) { c.settledPause = pause }
+
+func (c *Credentials) WriteKeysWith(write func(path string, parts ...[]byte) error) {
+	c.writeFile = write
+}

@@ -35,7 +35,7 @@ func (c *Credentials) replaced(_ context.Context, from pki.Identity, p *cluster.
 	if slices.ContainsFunc(c.Stores(), func(q cluster.Peer) bool { return q.Name == p.Name && q.Generation > p.Generation }) {
 		return nil, ErrSuperseded
 	}
-	err := c.learn(*p)
+	c.learn(*p)
 	// Raft's streams never end by themselves, so the replaced store's open connections must be closed.
 	c.hangUp()
 	for r := range c.callers.Range {
@@ -43,7 +43,9 @@ func (c *Credentials) replaced(_ context.Context, from pki.Identity, p *cluster.
 			connOf(r).Close()
 		}
 	}
-	return &struct{}{}, err
+	c.disk.Lock()
+	defer c.disk.Unlock()
+	return &struct{}{}, cluster.SaveStore(c.config.Path, *p)
 }
 
 func (c *Credentials) fromReplaced(r *http.Request) bool {
@@ -56,8 +58,8 @@ func (c *Credentials) isReplaced(leaf *x509.Certificate) bool {
 	})
 }
 
-// learn notes a store's replacement, in the node's configuration file as well.
-func (c *Credentials) learn(p cluster.Peer) error {
+// learn notes a store's replacement.
+func (c *Credentials) learn(p cluster.Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stores = cluster.WithStore(c.stores, p)
@@ -65,5 +67,4 @@ func (c *Credentials) learn(p cluster.Peer) error {
 		t.CloseIdleConnections()
 		delete(c.transports, p.Name)
 	}
-	return cluster.SaveStore(c.config.Path, p)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/process"
 )
@@ -87,8 +86,8 @@ var ErrOldCopy = &Error{"old-copy", "the node has seen a change of keys that the
 
 // readKeys starts using keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
 func (c *Credentials) readKeys(wanted []byte) error {
-	c.reading.Lock()
-	defer c.reading.Unlock()
+	c.disk.Lock()
+	defer c.disk.Unlock()
 	file, err := os.ReadFile(c.config.Keys)
 	write := wanted != nil && !bytes.Equal(file, wanted)
 	if write {
@@ -96,41 +95,65 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	} else if err != nil || c.keysFile != nil && bytes.Equal(file, c.keysFile) {
 		return err
 	}
-	keys, err := pki.ParseKeys(file)
+	keys, err := c.parseOwn(file)
 	if err == nil {
-		err = c.checkOwn(keys)
+		err = c.checkNotOld(keys, write)
+	}
+	if err == nil && write {
+		err = c.writeFile(c.config.Keys, file)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.config.Keys, err)
 	}
+
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	keys, retired := c.merge(keys) // afresh, since more may have been retired during the write
+	usable := keys.Without(retired)
+	c.keysFile, c.held = file, keys
+	c.retired.Store(&retired)
+	c.use(usable)
+	c.log.Info("the keys have changed", "authorities", len(usable.Trusted), "expires", c.expiries())
+	return nil
+}
+
+// merge returns what the node would hold, and know to be retired, with a file's keys. It needs c.changing.
+func (c *Credentials) merge(file *pki.Keys) (*pki.Keys, pki.Retirements) {
+	keys := new(*file)
 	retired := c.retired.Load().Under(keys).With(keys.NoticeKeys, slices.Concat(keys.Retired, c.heard))
 	if c.held != nil && c.config.Name == cluster.Replica {
 		// A replica keeps what it was given when it enrolled, which may be newer than its file.
-		keys.Node = c.held.Node
+		keys.Node, keys.Trusted = c.held.Node, slices.Clone(keys.Trusted)
 		for _, root := range c.held.Trusted {
 			if !slices.ContainsFunc(keys.Trusted, root.Equal) {
 				keys.Trusted = append(keys.Trusted, root)
 			}
 		}
 	}
-	usable := keys.Without(retired)
-	switch now := c.Keys(); {
+	return keys, retired
+}
+
+// checkNotOld refuses an old copy of the keys. It is stricter with those that the operator has sent.
+func (c *Credentials) checkNotOld(file *pki.Keys, sent bool) error {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	keys, retired := c.merge(file)
+	switch now, lost := c.Keys(), keys.Without(retired).Lost; {
 	case now == nil:
-	case write && !keys.Has(now.Last()), write && keys.Node != nil && now.Node != nil && pki.Generation(keys.Node.Leaf) < pki.Generation(now.Node.Leaf):
-		err = ErrOldCopy
-	case len(usable.Lost) > len(now.Lost):
-		err = fmt.Errorf("it is an old copy, in which every %s has been retired", strings.Join(usable.Lost, " and "))
-	case write:
-		err = durable.WriteFile(c.config.Keys, file)
+	case sent && !keys.Has(now.Last()), sent && keys.Node != nil && now.Node != nil && pki.Generation(keys.Node.Leaf) < pki.Generation(now.Node.Leaf):
+		return ErrOldCopy
+	case len(lost) > len(now.Lost):
+		return fmt.Errorf("it is an old copy, in which every %s has been retired", strings.Join(lost, " and "))
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.config.Keys, err)
-	}
-	c.keysFile, c.held = file, keys
-	c.retired.Store(&retired)
-	c.use(usable)
-	c.log.Info("the keys have changed", "authorities", len(usable.Trusted), "expires", c.expiries())
 	return nil
+}
+
+func (c *Credentials) parseOwn(file []byte) (*pki.Keys, error) {
+	keys, err := pki.ParseKeys(file)
+	if err != nil {
+		return nil, err
+	}
+	return keys, c.checkOwn(keys)
 }
 
 // checkOwn refuses another node's keys, as when the wrong file was copied.
@@ -163,12 +186,16 @@ func (c *Credentials) use(keys *pki.Keys) {
 }
 
 func (c *Credentials) setKeys(_ context.Context, _ pki.Identity, file *[]byte) (*struct{}, error) {
+	// The file's retirements come into force at once, since the disk may hang.
+	if keys, err := c.parseOwn(*file); err == nil && c.checkNotOld(keys, true) == nil {
+		c.retire(keys.Retired)
+	}
 	return &struct{}{}, c.readKeys(*file)
 }
 
 func (c *Credentials) reportKeys(context.Context, pki.Identity, *struct{}) (*KeysReport, error) {
-	c.reading.Lock()
-	defer c.reading.Unlock()
+	c.changing.Lock()
+	defer c.changing.Unlock()
 	return &KeysReport{sha256.Sum256(c.keysFile), c.expiries()}, nil
 }
 

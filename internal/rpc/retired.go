@@ -82,16 +82,16 @@ func (c *Credentials) FollowRetirements(ctx context.Context) {
 // HearOfRetired gives a gateway's credentials the notices that it has saved, or that the stores have. Until it is
 // sure, which takes the stores' answer, it certifies no replica.
 func (c *Credentials) HearOfRetired(notices []string, sure bool) {
-	c.reading.Lock()
+	c.changing.Lock()
 	c.heard = notices
-	c.reading.Unlock()
+	c.changing.Unlock()
 	c.retire(notices)
 	c.unsure.Store(!sure)
 }
 
 func (c *Credentials) retire(notices []string) {
-	c.reading.Lock()
-	defer c.reading.Unlock()
+	c.changing.Lock()
+	defer c.changing.Unlock()
 	retired := c.retired.Load().With(c.held.NoticeKeys, notices)
 	c.retired.Store(&retired)
 	if next, now := c.held.Without(retired), c.Keys(); !slices.Equal(next.Fingerprints(), now.Fingerprints()) || next.CanSign() != now.CanSign() {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/turns"
 )
@@ -36,13 +37,18 @@ type Credentials struct {
 	// crowded paces the warning that a replica was refused.
 	crowded rate.Sometimes
 
+	// disk is held while the node's files are read or written. It is taken before the other locks, which are never held
+	// across such work, so that a disk that hangs holds up no revocation.
+	disk      sync.Mutex
+	writeFile func(path string, parts ...[]byte) error // durable.WriteFile, except in tests
+
 	keys          atomic.Pointer[pki.Keys]
 	foreignPublic atomic.Pointer[tls.Certificate]
-	reading       sync.Mutex                      // held while keys.json is read or written
-	keysFile      []byte                          // from which held came
+	changing      sync.Mutex                      // held while the keys in use are changed
+	keysFile      []byte                          // from which held came; replaced while disk is held too
 	held          *pki.Keys                       // keys, with the retired ones still among them
 	heard         []string                        // the stores' notices, of which a later keys.json may verify more
-	retired       atomic.Pointer[pki.Retirements] // replaced while reading is held, and never changed in place
+	retired       atomic.Pointer[pki.Retirements] // replaced while changing is held, and never changed in place
 	unsure        atomic.Bool                     // whether a gateway has yet to hear what the stores know to be retired
 	settledPause  time.Duration                   // between calls about keys that a gateway was sure of
 
@@ -58,6 +64,7 @@ type Credentials struct {
 func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, transports: map[string]*http.Transport{}}
 	c.crowded.Interval, c.settledPause = time.Minute, 30*time.Second
+	c.writeFile = durable.WriteFile
 	if c.config.WallClock == nil {
 		c.config.WallClock = time.Now
 	}

@@ -45,6 +45,8 @@ const (
 type Table struct {
 	// WriteFile is durable.WriteFile, except in a test of a disk that hangs.
 	WriteFile func(path string, parts ...[]byte) error
+	// Patience is how long Save waits for a write that it begins. No later revocation is read meanwhile.
+	Patience time.Duration
 
 	config  *cluster.Config
 	keys    func() *pki.Keys // which name the admin's tokens
@@ -77,7 +79,7 @@ type view struct {
 
 // Load reads the changes that were last saved, and puts them into force.
 func Load(config *cluster.Config, keys func() *pki.Keys) *Table {
-	t := &Table{WriteFile: durable.WriteFile, config: config, keys: keys}
+	t := &Table{WriteFile: durable.WriteFile, Patience: slowWrite, config: config, keys: keys}
 	var saved store.Tokens
 	data, err := os.ReadFile(t.Path())
 	t.loaded = err == nil && decode(data, &saved)
@@ -203,14 +205,15 @@ func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	})
 }
 
-// savePatience is how long Save waits for the disk.
-const savePatience = 3 * time.Second
+// slowWrite is how long a write may take before Save reports it.
+const slowWrite = 3 * time.Second
 
 var errStillSaving = errors.New("the disk has yet to finish the write")
 
 // A write is an attempt to replace the file. Its results are set once done is closed.
 type write struct {
 	revoked map[string]bool
+	begun   time.Time
 	done    chan struct{}
 	err     error
 	removed bool
@@ -223,7 +226,7 @@ func (t *Table) Save() error {
 	if t.unsaved {
 		t.apply()
 	}
-	patience := savePatience
+	patience := t.Patience
 	if t.writing != nil {
 		patience = time.Millisecond
 	} else if t.unsaved {
@@ -235,6 +238,9 @@ func (t *Table) Save() error {
 	select {
 	case <-w.done:
 	case <-time.After(patience):
+		if time.Since(w.begun) < slowWrite {
+			return nil
+		}
 		return errStillSaving
 	}
 	t.writing, t.unsaved = nil, t.unsaved || w.err != nil
@@ -245,18 +251,29 @@ func (t *Table) Save() error {
 	return w.err
 }
 
-// Finish waits for a write that Save has left in progress, but not beyond the limit.
+// Finish waits for a write that Save has left in progress, and then writes what the file still lacks. It gives up at the limit.
 func (t *Table) Finish(limit time.Duration) {
-	if t.writing != nil {
+	late := time.After(limit)
+	if w := t.writing; w != nil {
 		select {
-		case <-t.writing.done:
-		case <-time.After(limit):
+		case <-w.done:
+			if w.err != nil {
+				t.unsaved = true
+			}
+		case <-late:
+			return
+		}
+	}
+	if t.unsaved {
+		select {
+		case <-t.startWrite().done:
+		case <-late:
 		}
 	}
 }
 
 func (t *Table) startWrite() *write {
-	w := &write{revoked: maps.Clone(t.changes.Revoked), done: make(chan struct{})}
+	w := &write{revoked: maps.Clone(t.changes.Revoked), begun: time.Now(), done: make(chan struct{})}
 	data, err := encode(t.changes)
 	go func() {
 		defer close(w.done)
