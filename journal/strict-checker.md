@@ -63,7 +63,8 @@ The drills were written from these bugs' reproductions, so this shows that the c
 One demand was wrong: a store with fsyncs of 2.5 s falls behind with its archive, so `crash-beside-slow-disk` waits for every store to vote, and not for redundancy.
 
 With the fixes, every other drill passed once. So did one round of all the faults with `--timed`, on three stores. Two runs with `--rest 30s`, one on each kind of storage, were stopped for want of time after 10 and 8 faults, with nothing unexplained and no last reading.
-Neither `make check` nor its runs with a calm or `--on-time` have been made with `--timed` yet.
+At 94b4a99 two more such runs, of 12 and 9 other faults, passed, and so did a calm of 100 s. None of these runs found a new bug.
+The whole of `make check` has not been run with `--timed`, and nor have its two runs with `--on-time`. The drills that no bug above needed have not been seen to catch one.
 
 ## What it still forgives
 
