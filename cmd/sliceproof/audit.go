@@ -104,10 +104,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 			return nil, unreachableError(err)
 		}
 		log.Source, log.Ends = stores, append(log.Ends, audit.Head(head))
-		log.Reach = func(ctx context.Context) error {
-			_, err := committedHead(ctx, operator, stores)
-			return err
-		}
+		log.Reach = func(ctx context.Context) error { return reachStores(ctx, operator, stores) }
 	}
 	if c.Folder == "" {
 		report, err := log.Audit(ctx, options)
@@ -140,9 +137,23 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	return audit.Files(ctx, receipts, options)
 }
 
+// externalTime bounds a question to PostgreSQL and S3, whose client would otherwise keep trying.
+const externalTime = 10 * time.Second
+
+// reachStores asks all that an audit reads from. On external storage, the head alone would not need the bucket.
+func reachStores(ctx context.Context, operator *cluster.Config, stores store.Store) error {
+	if database, ok := stores.(*external.Store); ok {
+		ctx, cancel := context.WithTimeout(ctx, externalTime)
+		defer cancel()
+		return database.Reach(ctx)
+	}
+	_, err := committedHead(ctx, operator, stores)
+	return err
+}
+
 func committedHead(ctx context.Context, operator *cluster.Config, stores store.Store) (store.Head, error) {
 	if database, ok := stores.(*external.Store); ok {
-		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, externalTime)
 		defer cancel()
 		return database.Committed(ctx)
 	}

@@ -6,7 +6,7 @@ An independent tester found this bug at dfa11fa.
 
 **Cause.** Each segment had one attempt of 30 s, and any error was a finding.
 
-**Fix.** A segment that got no answer is read again once the stores can be reached. It is a finding only if it gets none then either, and they can still be reached afterwards. If they stay away, the audit exits 3 with no verdict, unless it has found a problem already.
+**Fix.** A segment that got no answer is read again once the stores can be reached. It is a finding only if it gets none then either, and they can still be reached afterwards. If they stay away, the audit exits 3 with no verdict, unless it has found a problem already. On PostgreSQL and S3 that held only for the database, until [A82](A82-an-outage-of-the-bucket-failed-a-sound-audit.md).
 
 **Test.** `TestAnOutageIsNoFinding`.
 

@@ -102,3 +102,30 @@ func TestATransferThatStallsIsMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+// An audit takes a segment for lost only if Reach succeeds.
+func TestReachTellsAnOutageOfTheBucketFromLostObjects(t *testing.T) {
+	t.Parallel()
+	var status atomic.Int32
+	s := open(t, proxied(t, found(t, shared.Primary), func(w http.ResponseWriter, r *http.Request) bool {
+		switch code := int(status.Load()); code {
+		case 0:
+			return false
+		case http.StatusNotFound:
+			w.WriteHeader(code)
+			io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+		default:
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.WriteHeader(code)
+			io.WriteString(w, "not what was put")
+		}
+		return true
+	}))
+	check(s.Reach(t.Context()))
+	for code, reached := range map[int32]bool{http.StatusServiceUnavailable: false, http.StatusNotFound: true, http.StatusOK: true} {
+		status.Store(code)
+		if err := s.Reach(t.Context()); reached != (err == nil) {
+			t.Errorf("with the status %d, Reach returned %v", code, err)
+		}
+	}
+}

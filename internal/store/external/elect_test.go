@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A candidate is a gateway whose way to the bucket can be cut. It then has the calls of some method refused, or else lost.
@@ -69,10 +70,20 @@ func TestARivalTakesOverFromASchedulerThatHasLostTheBucket(t *testing.T) {
 
 func TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects(t *testing.T) {
 	t.Parallel()
-	const packet = 1400
+	yieldsBehindALimit(t, 1400, hang) // a packet
+}
+
+func TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "X24")
+	yieldsBehindALimit(t, 1<<20, 20*time.Second)
+}
+
+// yieldsBehindALimit refuses the scheduler's writes of more than so many bytes, while it keeps trying one.
+func yieldsBehindALimit(t *testing.T, limit int64, patience time.Duration) {
 	config := found(t, shared.Primary)
 	first := &candidate{Store: open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.ContentLength <= packet {
+		if r.ContentLength <= limit {
 			return false
 		}
 		io.Copy(io.Discard, r.Body)
@@ -81,9 +92,9 @@ func TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects(t *testing.T) 
 	}))}
 	rival := newCandidate(t, config, "")
 	first.elect(t, "first")
-	go first.PutFile(t.Context(), store.Digest{}, "name", make([]byte, 2*packet))
+	go first.PutFile(t.Context(), store.Digest{}, "name", make([]byte, 2*limit))
 	for began := time.Now(); rival.elect(t, "rival") != "rival"; time.Sleep(100 * time.Millisecond) {
-		if first.elect(t, "first"); time.Since(began) > hang {
+		if first.elect(t, "first"); time.Since(began) > patience {
 			t.Fatal("the scheduler has stayed")
 		}
 	}

@@ -138,6 +138,19 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 }
 
+// Reach returns an error unless both the database and the bucket answer. It reads the election's probe, which is larger
+// than a packet. That the object is missing or damaged is an answer too, or whoever harmed the archive could feign an outage.
+func (s *Store) Reach(ctx context.Context) error {
+	if _, err := s.Committed(ctx); err != nil {
+		return err
+	}
+	_, err := s.bucket.Get(ctx, probeName)
+	if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged) {
+		return nil
+	}
+	return store.Unavailable(err)
+}
+
 var errForeignBucket = errors.New("the bucket does not hold this cluster's objects")
 
 // checkBucket reads the object that Found wrote.

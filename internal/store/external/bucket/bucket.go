@@ -28,6 +28,9 @@ import (
 // ErrExists means that Create found an object of that name.
 var ErrExists = errors.New("the object exists")
 
+// ErrDamaged means that Get received a whole object, which does not match its checksum.
+var ErrDamaged = errors.New("damaged")
+
 // A Bucket is safe for concurrent use.
 type Bucket struct {
 	client       *minio.Client
@@ -96,7 +99,7 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	}
 	data := object[:max(0, len(object)-sha256.Size)]
 	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], object[len(data):]) {
-		return nil, b.explain(fmt.Errorf("%s is damaged", b.key(name)))
+		return nil, b.explain(fmt.Errorf("%s is %w", b.key(name), ErrDamaged))
 	}
 	return data, b.explain(nil)
 }
