@@ -127,7 +127,7 @@ func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) e
 }
 
 // lostModelFiles reads the files of every published version, and returns a line for each that can't be read.
-func lostModelFiles(ctx context.Context, s store.Store) (problems []string, _ error) {
+func lostModelFiles(ctx context.Context, s *external.Store) (problems []string, _ error) {
 	const patience = 30 * time.Second
 	listing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -137,7 +137,15 @@ func lostModelFiles(ctx context.Context, s store.Store) (problems []string, _ er
 	}
 	for name, versions := range catalog.Published {
 		for _, model := range versions {
-			for file, err := range modelfile.Unreadable(ctx, s, model, patience) {
+			var lost map[string]error
+			_, outage := s.Examine(ctx, func() error {
+				lost = modelfile.Unreadable(ctx, s, model, patience)
+				return errors.Join(slices.Collect(maps.Values(lost))...)
+			})
+			if outage != nil {
+				return nil, outage
+			}
+			for file, err := range lost {
 				problems = append(problems, fmt.Sprintf("the %s of %s, version %x: %v; publish the same file again to mend it", file, name, model[:], err))
 			}
 		}

@@ -129,3 +129,24 @@ func TestReachTellsAnOutageOfTheBucketFromLostObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestFsckTakesNoOutageOfTheBucketForDamage(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	for _, first := range []string{marker(2), segment(2)} {
+		for _, lasts := range []bool{false, true} {
+			var began atomic.Bool
+			s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+				fails := strings.Contains(r.URL.Path, first) && !began.Swap(true) || lasts && began.Load()
+				if fails {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return fails
+			}))
+			f, err := s.Fsck(t.Context(), func(int, int) {})
+			if lasts && !errors.Is(err, store.ErrUnavailable) || !lasts && (err != nil || len(f.Problems) > 0 || f.Outcomes != 4) {
+				t.Errorf("with an outage at %s (lasting: %v), fsck gave %+v and %v", first, lasts, f, err)
+			}
+		}
+	}
+}

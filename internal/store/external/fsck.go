@@ -30,16 +30,20 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	// From the head down, so that each segment is checked against the hash that its child has.
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
 		progress(int(head.Number-want.Number), int(head.Number))
-		marked, markerErr := s.readMarker(ctx, want.Number)
-		if errors.Is(markerErr, store.ErrNotFound) && s.checkSegment(ctx, want) == nil {
-			marked, markerErr = want, s.bucket.Create(ctx, markerName(want.Number), want.Hash[:])
+		damage, err := s.Examine(ctx, func() error { return s.checkMarker(ctx, want) })
+		if err != nil {
+			return nil, err
 		}
-		if markerErr != nil || marked != want {
+		if damage != nil {
 			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
 		}
-		segment, err := s.readSegment(ctx, want)
+		var segment *store.Segment
+		damage, err = s.Examine(ctx, func() (err error) { segment, err = s.readSegment(ctx, want); return err })
 		if err != nil {
-			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, err))
+			return nil, err
+		}
+		if damage != nil {
+			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, damage))
 			break
 		}
 		f.Outcomes += len(segment.Outcomes)
@@ -53,6 +57,31 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 		want = store.Head{Number: want.Number - 1, Hash: segment.Parent}
 	}
 	return f, nil
+}
+
+// Examine tells damage from an outage. A check's failure is damage only if it comes twice, and the storage answers after each.
+func (s *Store) Examine(ctx context.Context, check func() error) (damage, outage error) {
+	for range 2 {
+		if damage = check(); damage == nil {
+			break
+		}
+		if err := patiently(ctx, s.Reach); err != nil {
+			return nil, err
+		}
+	}
+	return damage, nil
+}
+
+// checkMarker makes a head's marker again if it is lost.
+func (s *Store) checkMarker(ctx context.Context, want store.Head) error {
+	marked, err := s.readMarker(ctx, want.Number)
+	switch {
+	case errors.Is(err, store.ErrNotFound) && s.checkSegment(ctx, want) == nil:
+		return s.bucket.Create(ctx, markerName(want.Number), want.Hash[:])
+	case err == nil && marked != want:
+		return errForked
+	}
+	return err
 }
 
 func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
