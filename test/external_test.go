@@ -55,6 +55,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a cluster outgrows its stores", s.outgrow)
 	t.Run("the stores run from another folder", s.moveFromAfar)
 	t.Run("the stores have left their first folder", s.moveFromAStaleFolder)
+	t.Run("a move ends among the configurations", s.finishMove)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
@@ -222,6 +223,50 @@ func backedUp(t *testing.T, commands ...string) *network {
 		eventually(t, func() bool { return n.command(t.Context(), command, "--dir cluster").Run() == nil })
 	}
 	return n
+}
+
+func (s storage) finishMove(t *testing.T) {
+	n, flags, other := backedUp(t), s.flags(t, "half"), s.flags(t, "second")
+	running := n.command(t.Context(), "node --config cluster/store-1/node.json")
+	check(t, running.Start())
+	defer func() { running.Process.Kill(); running.Wait() }()
+	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
+	refused := func(want, command, flags string) {
+		t.Helper()
+		if out, err := n.command(t.Context(), command, "--dir cluster", flags).CombinedOutput(); err == nil || !bytes.Contains(out, []byte(want)) {
+			t.Fatalf("%s: %v, %s; want %q", command, err, out, want)
+		}
+	}
+	check(t, os.Rename(n.path("cluster/gateway-1"), n.path("away")))
+	refused("copy it back", "restore last", flags)
+	check(t, os.Rename(n.path("away"), n.path("cluster/gateway-1")))
+	n.run(t, 0, nil, "backup --out last --dir cluster") // the stores are not sealed
+
+	const operator, gateway = "cluster/admin/node.json", "cluster/gateway-1/node.json"
+	before := map[string][]byte{operator: n.read(operator), gateway: n.read(gateway)}
+	putBack := func(name string) { check(t, os.WriteFile(n.path(name), before[name], 0o600)) }
+	n.run(t, 0, nil, "restore last --dir cluster", flags)
+	// A second load would be refused if a gateway had served, and here it would begin a new incarnation.
+	incarnation := func() store.Incarnation {
+		database := must(external.Open(must(deploy.LoadAdmin(n.path("cluster")))))
+		defer database.Close()
+		return must(database.Incarnation(t.Context()))
+	}
+	first := incarnation()
+
+	putBack(operator) // as if the move had been killed before its last step
+	refused("sealed them", "backup --out last", "")
+	refused("has put gateway-1 on other", "restore last", other)
+	putBack(gateway) // as in an old copy of the operator's folder
+	refused("has sealed the stores", "restore last", other)
+	n.run(t, 0, nil, "restore last --dir cluster", flags)
+	putBack(operator)
+	running.Process.Kill()
+	running.Wait()
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", flags)
+	if must(deploy.LoadAdmin(n.path("cluster"))).External == nil || incarnation() != first {
+		t.Error("the move was not finished, or loaded the backup again")
+	}
 }
 
 func (s storage) startDuringMove(t *testing.T) {

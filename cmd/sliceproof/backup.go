@@ -41,6 +41,10 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	if m.Meta.Sealed {
+		return fmt.Errorf("%s holds what the stores have, but nothing that was confirmed since a move to external storage sealed them: "+
+			"run that `sliceproof restore` again to finish it", c.Out)
+	}
 	con.result(describeBackup(m), "%s holds %d segments, and all else that was acknowledged before %s.",
 		c.Out, m.Inventory.Head.Number, m.Time.Format(time.RFC3339))
 	return nil

@@ -186,7 +186,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	moving := operator.External == nil
 	switch {
 	case moving:
-		err = c.move(ctx, operator, m, named, load)
+		err = c.move(ctx, operator, m, contents.Point, named, load)
 	case named != nil && *named != *operator.External:
 		err = usageError(errors.New("the cluster is on other external storage already"))
 	default:
@@ -208,19 +208,49 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	return nil
 }
 
-// move changes the configurations last, once the stores can confirm nothing more.
+// move changes the configurations last, once the stores can confirm nothing more. A gateway may serve as soon as its
+// own is changed. So a move that an earlier run has taken that far is only finished, and on the same storage.
 func (c *restoreCmd) move(
-	ctx context.Context, operator *cluster.Config, m *backup.Manifest, to *cluster.External, load func(*cluster.Config) error,
+	ctx context.Context, operator *cluster.Config, m *backup.Manifest, at store.Point, to *cluster.External,
+	load func(*cluster.Config) error,
 ) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
+	}
+	gateways, err := deploy.MovedGateways(c.Dir)
+	if err != nil {
+		return err
+	}
+	for name, has := range gateways {
+		if (has.Database != to.Database || has.Blobs != to.Blobs) && !c.AcceptLoss {
+			return fmt.Errorf("an earlier move has put %s on other external storage: %s", name, finishThatMove)
+		}
 	}
 	moved := *operator
 	moved.External = to
 	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
 	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
-	if err := move.Run(ctx, func() error { return load(&moved) }); err != nil {
+	err = move.Run(ctx, func(sealed bool) error {
+		if !sealed && len(gateways) == 0 {
+			return load(&moved)
+		}
+		var loaded bool
+		err := withExternal(&moved, func(s *external.Store) (err error) { loaded, err = s.Holds(ctx, at); return err })
+		switch {
+		case err != nil || loaded:
+			return err
+		case sealed:
+			return errors.New("an earlier move has sealed the stores, and this database and bucket do not hold what it loaded: " + finishThatMove)
+		}
+		return load(&moved)
+	})
+	if err != nil {
 		return err
 	}
-	return deploy.MoveToExternal(c.Dir, to)
+	if err := deploy.MoveToExternal(c.Dir, to); err != nil {
+		return fmt.Errorf("the move is not complete, so run it again: %w", err)
+	}
+	return nil
 }
+
+const finishThatMove = "run this with that move's --database and --blobs; or to undo all that was done there, stop the stores and add --accept-loss"

@@ -1,11 +1,41 @@
 package deploy
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
+
+// MovedGateways returns the external storage of each gateway that has some, by the gateway's name. It fails unless every
+// configuration that MoveToExternal will change can be read.
+func MovedGateways(dir string) (map[string]*cluster.External, error) {
+	l, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	moved := map[string]*cluster.External{}
+	for _, name := range l.gatewayNames() {
+		var c cluster.Config
+		if err := cluster.ReadJSON(filepath.Join(dir, name, cluster.ConfigFile), &c); err != nil {
+			return nil, fmt.Errorf("the move changes the configuration of %s, so copy it back from its host: %w", name, err)
+		}
+		if c.External != nil {
+			moved[name] = c.External
+		}
+	}
+	return moved, nil
+}
+
+func (l *Layout) gatewayNames() (names []string) {
+	for _, n := range l.Nodes {
+		if n.Role == cluster.Gateway {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
 
 // MoveToExternal puts external storage in the place of a cluster's stores, in the gateways' and the operator's
 // configurations. The stores' folders stay as they are. It may be run again if it is interrupted.
@@ -18,14 +48,8 @@ func MoveToExternal(dir string, external *cluster.External) error {
 	if err := l.save(dir); err != nil {
 		return err
 	}
-	var names []string
-	for _, n := range l.Nodes {
-		if n.Role == cluster.Gateway {
-			names = append(names, n.Name)
-		}
-	}
 	// The operator's configuration is changed last, since commands read it to learn whether the move is done.
-	for _, name := range append(names, string(cluster.Admin)) {
+	for _, name := range append(l.gatewayNames(), string(cluster.Admin)) {
 		path := filepath.Join(dir, name, cluster.ConfigFile)
 		var c cluster.Config
 		if err := cluster.ReadJSON(path, &c); err != nil {

@@ -71,6 +71,23 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 	return r.finish(ctx, c.Incarnation)
 }
 
+// Holds reports whether a Load of contents at that point has finished, into this database and this bucket. They may have
+// been used since.
+func (s *Store) Holds(ctx context.Context, p store.Point) (bool, error) {
+	var now state
+	err := patiently(ctx, func(ctx context.Context) error {
+		return s.commit(ctx, func(t *txn) error { now = t.state; return nil })
+	})
+	if err != nil && !errors.Is(err, errOld) { // which is what an empty database says
+		return false, explain(err)
+	}
+	if now.Backup != p || now.Old == loading {
+		return false, nil
+	}
+	last, err := s.newRepair(loading).lastIncarnation(ctx)
+	return last >= now.Incarnation.Counter, err
+}
+
 // survey returns the bucket's last marked head and the marker of a change, if they are beyond the database's.
 func (s *Store) survey(ctx context.Context) (last store.Head, change string, _ error) {
 	var now state

@@ -32,8 +32,9 @@ type Move struct {
 }
 
 // Run calls load, which copies the backup to the new storage. If Run succeeds, that storage may take the stores' place.
-// It may be run again after an interruption.
-func (m Move) Run(ctx context.Context, load func() error) error {
+// It may be run again after an interruption. load is told if an earlier run has sealed the stores, since gateways may
+// then have served from the storage that that run loaded.
+func (m Move) Run(ctx context.Context, load func(sealed bool) error) error {
 	if err := checkNames(m.Admin, m.Without); err != nil {
 		return err
 	}
@@ -43,39 +44,40 @@ func (m Move) Run(ctx context.Context, load func() error) error {
 	}
 	defer credentials.Close()
 	if m.AcceptLoss {
-		return m.abandon(ctx, credentials, load)
+		return m.abandon(ctx, credentials, func() error { return load(false) })
 	}
-	if err := m.seal(ctx, credentials, true); err != nil {
+	sealed, err := m.seal(ctx, credentials, true)
+	if err != nil {
 		return err
 	}
-	if err := load(); err != nil {
+	if err := load(sealed); err != nil {
 		return err
 	}
-	if err := m.seal(ctx, credentials, false); err != nil {
+	if _, err := m.seal(ctx, credentials, false); err != nil {
 		return fmt.Errorf("the move is not complete: %w", err)
 	}
 	return nil
 }
 
-func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bool) (err error) {
+func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bool) (sealed bool, err error) {
 	if err := m.checkStopped(ctx, credentials, nil); err != nil {
-		return err
+		return false, err
 	}
 	request := &member.SealRequest{Seal: state.SealAt(m.Backup.Meta), OnlyAsk: onlyAsk}
 	for start := time.Now(); time.Since(start) < backupPatience && ctx.Err() == nil; process.Sleep(ctx, 200*time.Millisecond) {
 		allOff := true
 		for _, peer := range credentials.Stores() {
 			asking, cancel := context.WithTimeout(ctx, 5*time.Second)
-			var fits *bool
-			fits, err = member.SealCall.Call(asking, credentials, peer, request)
+			var reply *member.SealReply
+			reply, err = member.SealCall.Call(asking, credentials, peer, request)
 			cancel()
 			switch {
 			case err != nil:
 				allOff = allOff && isOff(err)
-			case *fits:
-				return nil
+			case reply.Fits:
+				return reply.Sealed, nil
 			default:
-				return errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
+				return false, errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
 					"or to undo what came after it, stop the stores and add --accept-loss")
 			}
 		}
@@ -83,7 +85,7 @@ func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bo
 			break
 		}
 	}
-	return fmt.Errorf("only a quorum of running stores can show that the backup lacks nothing, and none answers (%v): "+
+	return false, fmt.Errorf("only a quorum of running stores can show that the backup lacks nothing, and none answers (%v): "+
 		"start the stores where they last ran, and run this again; or if they are lost, add --accept-loss", errors.Join(err, ctx.Err()))
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
-// SealCall is answered by a store with a quorum. It returns whether the seal fits the stores' state.
-var SealCall = rpc.Method[SealRequest, bool]{Path: "/peer/seal", Callers: []cluster.Role{cluster.Admin}}
+// SealCall is answered by a store with a quorum.
+var SealCall = rpc.Method[SealRequest, SealReply]{Path: "/peer/seal", Callers: []cluster.Role{cluster.Admin}}
 
 // A SealRequest asks the stores to commit a seal, or with OnlyAsk to say whether they would.
 type SealRequest struct {
@@ -18,14 +18,18 @@ type SealRequest struct {
 	OnlyAsk bool
 }
 
+// A SealReply says whether the seal fits the stores' state, and whether they are sealed.
+type SealReply struct{ Fits, Sealed bool }
+
 // Seal answers SealCall.
-func (m *Member) Seal(ctx context.Context, r SealRequest) (fits bool, _ error) {
-	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (bool, error) {
+func (m *Member) Seal(ctx context.Context, r SealRequest) (SealReply, error) {
+	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (SealReply, error) {
 		if r.OnlyAsk {
 			err := v.Sync(ctx)
-			return r.Seal == state.SealAt(v.Machine().Meta()), err
+			meta := v.Machine().Meta()
+			return SealReply{Fits: r.Seal == state.SealAt(meta), Sealed: meta.Sealed}, err
 		}
 		result, err := v.Propose(ctx, state.Command{Seal: &r.Seal})
-		return !result.Refused, err
+		return SealReply{Fits: !result.Refused, Sealed: !result.Refused}, err
 	})
 }

@@ -18,7 +18,7 @@ import (
 func (d *drill) move(dir string, meanwhile func() error) error {
 	m, _, err := backup.Open(d.ctx, dir)
 	check(err)
-	return admin.Move{Admin: d.config("admin"), Backup: m}.Run(d.ctx, meanwhile)
+	return admin.Move{Admin: d.config("admin"), Backup: m}.Run(d.ctx, func(bool) error { return meanwhile() })
 }
 
 func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
