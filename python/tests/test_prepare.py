@@ -748,6 +748,15 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"x": normal(400, 8)}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
 
+    def test_a_rounded_quantity_that_is_compared_with_a_float_is_reported(self):
+        text = "(float[N, 2] x, float[N, 1] l) => (float[N, 1] y) { s = ReduceSum(x, axis) f = Floor(s) m = Mul(f, k) c = Greater(m, l) y = Cast<to = 1>(c) }"
+        for k in (1, 2.5):
+            with self.subTest(k=k):
+                model = self.model(text, axis=[1], k=np.float32(k))
+                self.accurate(model, {"x": np.float32(random.uniform(50, 120, (1000, 2))), "l": np.float32(k * random.uniform(100, 240, (1000, 1)))}, 0.05)
+                n, p = random.integers(150, 200, (100, 1)), random.uniform(70, 90, (100, 1))
+                self.marked_unless_right(model, {"x": np.float32(np.c_[p, n - p + 0.005 * normal(100, 1)]), "l": np.float32(k * (n - 0.5))}, atol=0.01)
+
     def test_many_comparisons_get_the_precision_that_marks_few_results(self):
         text = "(float[N, 32] x) => (float[N, 45] y) { s = MatMul(x, w) c = Greater(s, zero) y = Cast<to = 1>(c) }"
         model = self.model(text, w=normal(32, 45), zero=np.float32(0))
@@ -984,6 +993,37 @@ class PrepareTest(unittest.TestCase):
             text = "(float[N, 4] x) => (float[N, 4] y) { both = SequenceConstruct(x, x) %s y = SequenceAt(s, first) }"
             with self.assertRaisesRegex(sliceproof.Refused, r"node '[so]' \(\w+\): prepare doesn't know"):
                 sliceproof.prepare(self.model(text % node, first=0), {"x": normal(8, 4)}, self.out)
+
+    def test_an_output_of_wide_integers_has_their_values(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (int64[N, 1] y) { %s }"
+        for nodes in ("d = Sub(a, b) y = Max(d, zero)", "y = Sub(a, b)", "m = Mul(a, three) y = Add(m, b)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, zero=0, three=3)
+                self.accurate(model, {"a": random.lognormal(9, 1, (2000, 1)).astype(int), "b": random.integers(60_000, 100_000, (2000, 1))})
+                self.agrees(model, {"a": random.integers(0, 150_000, (200, 1)), "b": random.integers(60_000, 100_000, (200, 1))}, rtol=0)
+
+    def test_an_output_of_wide_integers_that_would_be_rounded_is_refused(self):
+        text = "(float[N, 2] x) => (int64[N, 1] y) { s = ReduceSum(x, axis) %s }"
+        for nodes in ("y = Cast<to = 7>(s)", "c = Greater(s, k) y = Where(c, id, other)"):
+            with self.subTest(nodes), self.assertRaisesRegex(sliceproof.Refused, "output 'y' has integers .* make it a float"):
+                model = self.model(text % nodes, axis=[1], k=np.float32(50_000), id=100_003, other=70_001)
+                sliceproof.prepare(model, {"x": np.float32(random.uniform(0, 50_000, (400, 2)))}, self.out, quiet=True)
+
+    def test_an_output_of_integers_gets_the_bits_that_keep_it_exact_or_is_refused(self):
+        text = "(int64[N, 2] a, int64[N, 2] b) => (int64[N, 1] y) { s = Add(a, b) y = %s(s, axis) }"
+        for op in ("ReduceMax", "ReduceMin", "ReduceSum"):
+            with self.subTest(op):
+                model, x = self.model(text % op, axis=[1]), {name: random.integers(0, 500, (400, 2)) for name in "ab"}
+                self.accurate(model, x)
+                self.agrees(model, x, rtol=0)
+                with self.assertRaisesRegex(sliceproof.Refused, "make it a float"):
+                    sliceproof.prepare(model, {name: x[name] * [201, 1] for name in x}, self.out, quiet=True)
+
+    def test_an_output_of_integers_that_a_request_can_take_beyond_float32_is_refused(self):
+        model = self.model("(int64[N, 1] a, int64[N, 1] b) => (int64[N, 1] y) { p = Mul(a, k) q = Mul(b, k) y = Sub(p, q) }", k=101)
+        b = random.integers(0, 200_000, (400, 1))
+        with self.assertRaisesRegex(sliceproof.Refused, "make it a float"):
+            sliceproof.prepare(model, {"a": b + random.integers(0, 1000, (400, 1)), "b": b}, self.out, quiet=True)
 
     def test_an_input_of_a_type_that_no_request_can_hold_is_refused(self):
         model = self.model("(uint32[N, 1] x) => (float[N, 1] y) { y = Cast<to = 1>(x) }")

@@ -256,7 +256,12 @@ def _choose(
 
     ordinary: list[Accuracy] = []
     for least in precisions:
-        tried = attempt(replace(least, reach=1))
+        try:
+            tried = attempt(replace(least, reach=1))
+        except ports.InexactOutput:
+            if least == precisions[-1]:
+                raise
+            continue
         # The tails may not be what is wrong.
         if least.tails and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)) and not is_doubtful(replace(least, reach=1, tails=False)):
             precisions = precisions[:-1]

@@ -118,14 +118,15 @@ def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
 
 
 def _is_quantity(q: Quantizer, t: Tensor) -> bool:
-    """Whether t is only scaled, moved and added up for as long as it is an integer. Anything else may need it exactly."""
-    integers = {t} if t.integer else set()
+    """Whether t is only scaled, moved and added up on its way to the outputs. Anything else may need it exactly."""
+    reached = {t}
     for x in q.tensors:
-        if not integers.isdisjoint(x.tensors):
-            if not is_linear(x) and x.op not in g.MOVES | {"Concat", "ReduceSum", "Add", "Max", "Min"}:
+        if operands := reached.intersection(x.tensors):
+            scales = x.op == "Mul" and not any(operand.integer for operand in operands)
+            keeps = scales or is_linear(x) or x.op in g.MOVES | {"Concat", "ReduceSum", "Add", "Max", "Min"}
+            if not keeps or x in q.doubts:
                 return False
-            if x.integer:
-                integers.add(x)
+            reached.add(x)
     return t in q.tensors  # and so is no guard
 
 

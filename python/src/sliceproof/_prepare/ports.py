@@ -11,6 +11,7 @@ from onnx import TensorProto, helper
 
 from . import graph as g
 from .graph import Array, Shape, Tensor
+from .guards import EXACT
 from .linear import is_linear
 from .quantize import Quantizer
 from .report import MAX_COLUMNS
@@ -163,7 +164,7 @@ def write_output(
             zero = np.zeros((), helper.tensor_dtype_to_np_dtype(kind))
             name = w.node("QuantizeLinear", q.values(q.codes(result, 1 << 16)), np.ones((), np.float32), zero)
         elif helper.tensor_dtype_to_np_dtype(kind).kind in "iub":
-            name = q.codes(result, 1 << 16).name if result.integer else _ending(q, result)
+            name = _integers(q, value, result) if result.integer else _ending(q, result)
         else:
             name = _ending(q, result)
         if sizes is not None:
@@ -180,6 +181,29 @@ def write_output(
         name = w.node("Cast", name, to=kind)
     w.nodes[-1].output[0] = value.name
     return value if core.op == "ZipMap" else _value_info(value, result.shape, batch_axis)
+
+
+class InexactOutput(g.Unsupported):
+    """An output's integers would be rounded at this precision."""
+
+
+def _integers(q: Quantizer, value: onnx.ValueInfoProto, t: Tensor) -> str:
+    """Writes an output of integers. It may be a class or an id, which is of no use if it is only nearly right."""
+    if q.fits(t):
+        codes = q.codes(t, 1 << 16)
+        # Integers that were rounded on the way can still give an exact result, behind a jump that is watched.
+        if codes.scale == 1 and (codes.name not in q.writer.inexact or any(x in q.doubts for x in g.ancestors([t]))):
+            return codes.name
+    elif _is_clipped_sum(t) and max(map(abs, q.range(t, 1 << 16))) < EXACT:
+        if (name := q.unrounded(t)) and name not in q.writer.inexact:
+            return name
+    raise InexactOutput(f"its output {value.name!r} has integers that are too wide to be computed exactly: make it a float")
+
+
+def _is_clipped_sum(t: Tensor) -> bool:
+    if t.op in ("Max", "Min", "Reshape", "Transpose", "Take"):
+        return _is_clipped_sum(t.source)
+    return is_linear(t) and is_linear(g.affine(t)[0])
 
 
 def _ending(q: Quantizer, t: Tensor) -> str:

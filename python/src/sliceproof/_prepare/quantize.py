@@ -327,7 +327,7 @@ class Quantizer:
         elif self.floats(total) in self.writer.inexact:
             name = self._near_integers(total, first, last)
         else:
-            name = None if self._fits(t.base) else self.floats(total)
+            name = None if self.fits(t.base) else self.floats(total)
         if name is None or name in self.writer.inexact:
             return None
         (name,), shift = self.writer.write_all([t.base], {total: name}), np.array(first, np.float32)
@@ -383,7 +383,7 @@ class Quantizer:
         t.integer, self.statistics[t] = True, Statistics(np.array(lo), np.array(hi), max(hi, -lo) / 2, 2**64, (lo, hi))
         return t
 
-    def _fits(self, t: Tensor) -> bool:
+    def fits(self, t: Tensor) -> bool:
         """Whether each of an integer's values can have a code."""
         return max(map(abs, self.range(t, 1 << 16))) <= INT16
 
@@ -393,7 +393,7 @@ class Quantizer:
     def _in_digits(self, term: Term) -> list[Term]:
         """Has the card read a wide integer as two digits, so that a sum of integers stays exact."""
         x = term.operand
-        if term.product or not x.raw or x.op == "Expand" or self._fits(x) or self._is_inexact(x):
+        if term.product or not x.raw or x.op == "Expand" or self.fits(x) or self._is_inexact(x):
             return [term]
         if x not in self._parts:
             high = g.elementwise("Floor", g.mul(x, 1 / DIGIT))
@@ -513,7 +513,8 @@ class Quantizer:
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
-        if integer and unit != 1:
+        # The card has a public sum as a float32, whatever a request makes of it.
+        if integer and (unit != 1 or public and _magnitude(terms, bias) >= guards.EXACT):
             self.writer.inexact.add(total)
         return total
 
@@ -693,6 +694,12 @@ def _spread(term: Term, weights: Array, codes: Codes) -> float:
     columns = term.by_channel(weights) if term.product else weights.reshape(1, -1)
     up, down = np.maximum(columns, 0).sum(0), np.minimum(columns, 0).sum(0)
     return float((up * codes.hi + down * codes.lo).max() - (up * codes.lo + down * codes.hi).min())
+
+
+def _magnitude(terms: Sequence[tuple[Term, Codes]], bias: Array) -> float:
+    """Bounds the magnitude of a sum, whatever the codes are."""
+    spreads = (_spread(term, term.weights, replace(codes, lo=-codes.magnitude, hi=codes.magnitude)) for term, codes in terms)
+    return sum(spreads) / 2 + float(np.abs(bias).max())
 
 
 def _edges(t: Tensor) -> list[float] | None:
