@@ -797,6 +797,67 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
 
+    def near_a_tie(self, nodes, most, by):
+        text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) %s }"
+        model = self.model(text % nodes, zero=np.float32(0), one=np.float32(1), k=np.float32(1000))
+        samples = {name: np.float32(random.uniform(0, most, (400, 1))) for name in "ab"}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, samples, self.out, quiet=True)
+        self.marked_unless_right(model, {"a": samples["b"] + by * normal(400, 1), "b": samples["b"]}, atol=0.5)
+
+    @known_bug  # known bug A92: each jump is tried alone, and the other hides it
+    def test_two_jumps_at_one_place_are_reported(self):
+        self.near_a_tie("c = Greater(d, zero) q = Div(d, k) u = Ceil(q) y = Where(c, u, zero)", 10_000, 1)
+
+    @known_bug  # known bug A93: rows in which an input is 0 are not measured apart
+    def test_rows_in_which_a_large_input_is_zero_are_scored_rightly_or_reported(self):
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = ReduceSum(x, axis) }", axis=[1])
+        x = np.float32([random.uniform(1e6, 1e7, 2000), random.uniform(50, 500, 2000)]).T
+        x[::4, 0] = 0
+        with warnings.catch_warnings(action="ignore"):
+            if not sliceproof.prepare(model, {"x": x}, self.out, quiet=True).misses:
+                self.marked_unless_right(model, {"x": x[:200]}, rtol=0.25)
+
+    @known_bug  # known bug A94: only bounds that follow from each node's own are known
+    def test_a_steep_function_is_reported_however_it_is_written(self):
+        for nodes in ("p = Relu(d) m = Sub(d, one) q = Relu(m) y = Sub(p, q)", "p = Abs(d) q = Add(p, one) y = Div(d, q)", "y = Atan(d)"):
+            with self.subTest(nodes):
+                self.near_a_tie(nodes, 100_000, 10)
+
+    @known_bug  # known bug A94: steepness is judged by the step of the codes, and not by their error
+    def test_a_sigmoid_of_two_amounts_that_are_near_each_other_is_reported(self):
+        model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) y = Sigmoid(d) }")
+        b = np.float32(random.uniform(0, 100_000, (400, 1)))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"a": b + np.float32(random.uniform(-1000, 1000, (400, 1))), "b": b}, self.out, quiet=True)
+        self.marked_unless_right(model, {"a": b + 5 * normal(400, 1), "b": b}, atol=0.5)
+
+    @known_bug  # known bug A95: only an input itself is compared as a double
+    def test_doubles_that_are_joined_or_also_cast_are_compared_exactly(self):
+        text = "(double[N, 1] a, double[N, 1] b) => (float[N, 2] y) { %s y = Cast<to = 1>(c) }"
+        for nodes in ("j = Concat<axis = 1>(a, b) c = Greater(j, k)", "f = Cast<to = 1>(a) d = Cast<to = 11>(f) p = Greater(d, k) q = Greater(a, k) c = Concat<axis = 1>(q, p)", "j = Concat<axis = 1>(a, b) n = IsNaN(j) i = Where(n, k, j) c = Greater(i, k)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, k=np.float64(1.7e9))
+                self.accurate(model, {name: random.uniform(1.6e9, 1.8e9, (300, 1)) for name in "ab"})
+                x = {name: 1.7e9 + random.uniform(-60, 60, (20, 1)) for name in "ab"}
+                with contextlib.suppress(UserWarning), warnings.catch_warnings(action="error"):
+                    np.testing.assert_allclose(sliceproof.run(self.out, x, doubles=True)["y"], self.run_all(model, x), atol=0.02)
+
+    @known_bug  # known bug A96: the margin for errors that add up is known only for a sum of inputs
+    def test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s c = Greater(q, k) y = Cast<to = 1>(c) }"
+        for nodes in ("p = Softmax(s) q = Gather<axis = 1>(p, first)", "q = ReduceMax(s, axis)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.float32([[1, -1]] * 400), b=np.float32([-5, 5]), k=np.float32(0.5), first=[0], axis=[1])
+                with warnings.catch_warnings(action="ignore"):
+                    sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+                self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    @known_bug  # known bug A97: a group of tiny values is held to its own size
+    def test_inputs_that_are_nearly_zero_make_no_miss(self):
+        model = self.model("(float[N, 12] x) => (float[N, 12] y) { y = Tanh(x) }")
+        self.accurate(model, {"x": np.float32(random.beta(0.15, 0.5, (2000, 12)))})
+
     def test_a_minority_of_small_samples_keeps_its_digits(self):
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[0.8], [2]]))
         for every, times in ((4, 10_000), (20, 10_000), (8, 1000), (4, 100_000)):
