@@ -16,6 +16,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -66,6 +67,8 @@ type gateway struct {
 	results     *results.Reader
 	handlers    handlers
 
+	addressesFile string // of those that the tenants have called from
+
 	stopping chan struct{} // closed to end every wait
 }
 
@@ -85,6 +88,8 @@ func newGateway(
 		rates:       rates.New(config.Name, config.Gateways, credentials, leader),
 		resources:   call.NewResources(),
 		stopping:    make(chan struct{}),
+
+		addressesFile: filepath.Join(config.Data, "addresses-"+config.Cluster+".json"),
 	}
 	credentials.HearOfRetired(g.tokens.RetiredKeys(), false)
 	g.divideBudget()

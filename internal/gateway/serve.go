@@ -29,6 +29,8 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	defer background.Wait()
 	defer cancel()
 	g.readTokens(ctx) // before the first call, which may bring one that was revoked
+	keepAddresses := edge.Remember(l, g.addressesFile, g.tokens.Has)
+	background.Go(func() { g.keepAddresses(ctx, keepAddresses) })
 	background.Go(func() { g.followTokens(ctx) })
 	background.Go(func() { g.stores.Watch(ctx) })
 	background.Go(func() { g.results.Follow(ctx) })
@@ -46,6 +48,20 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		return nil
 	}
 	return err
+}
+
+// keepAddresses runs keep, but lets no hung disk hold up a stop for longer than the calls may.
+func (g *gateway) keepAddresses(ctx context.Context, keep func(context.Context, func(error))) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		keep(ctx, func(err error) { g.log.warnSometimes("the tenants' addresses could not be saved", "error", err) })
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(drainTime):
+	}
 }
 
 // holder returns the holder of r's token, or "" unless that is known to be valid.

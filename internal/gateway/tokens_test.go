@@ -529,3 +529,24 @@ func TestAGatewayThatStopsSavesTheTokensThatCameBehindASlowWrite(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a gateway that was killed meanwhile would forget a token that it had taken.
+func TestANewTokenIsTakenOnlyOnceItIsSaved(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() && g.tokens.Save() == nil })
+	thaw, write := make(chan struct{}), g.tokens.WriteFile
+	g.tokens.WriteFile = func(path string, parts ...[]byte) error { <-thaw; return write(path, parts...) }
+	g.tokens.Patience = 0
+	holder := func() string {
+		g.tokens.Save()
+		return g.tokens.Caller(&http.Request{Header: http.Header{"Authorization": {"Bearer new"}}})
+	}
+	g.tokens.Merge(store.Tokens{Issued: map[string]string{cluster.HashToken("new"): "carol"}})
+	if got := holder(); got != tokens.Unsure {
+		t.Errorf("while the disk hangs, its holder is %q", got)
+	}
+	close(thaw)
+	g.tokens.Finish(time.Minute)
+	until(func() bool { return holder() == "carol" })
+}

@@ -14,6 +14,8 @@ A flood of HTTP/2 showed another gap. Each call has several short writes, which 
 
 Three floods each were also run at gateways of two and of four cores. Nothing was late or refused, and the gateway's peak was 1,458 MiB. Eight cores and the 60M model were not tried.
 
+A tenant still lost that share when the gateway restarted, or if another had called from its address first. That was [G31](G31-a-flood-from-elsewhere-still-shut-a-tenant-out.md).
+
 **Test.** `TestAFloodFromEverywhereDoesNotThinTheShareOfATenantsAddresses` and `TestShortAnswersAreCharged`. `make check-floods` has the floods `puts-everywhere` and `puts-tenants`.
 
 **Cost.** A flood at a tenant's address gets that larger share too. Beside a seal, a caller has somewhat fewer calls in each round.

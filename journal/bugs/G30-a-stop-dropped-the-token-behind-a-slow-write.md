@@ -8,7 +8,7 @@
 
 **Fix.** It then writes what the file still lacks, within the same 5 s. It also tries a failed write once more.
 
-**What remains.** A gateway that is killed while its disk hangs, or whose disk hangs for all of those 5 s, can't save anything. Started again, it answers the new tokens 503, and never 401, until a quorum answers. Holding a new token back until it is saved would only give that 503 sooner, and with a quorum too.
+A gateway that was killed before the write could forget a token too. That was [G24](G24-a-killed-gateway-forgot-a-token-that-it-had-taken.md).
 
 **Test.** `TestAGatewayThatStopsSavesTheTokensThatCameBehindASlowWrite`.
 

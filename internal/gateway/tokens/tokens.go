@@ -35,13 +35,14 @@ const (
 // A Table has the tokens of the configuration, with the changes that the stores hold.
 //
 // A gateway that can't reach a quorum must still serve outcomes, so it keeps the changes in a file.
-// Three rules keep a restart in such an outage from undoing any that a caller has seen:
+// Four rules keep a restart in such an outage from undoing any that a caller has seen:
 //
 //  1. A revoked token is Unsure until the file has been replaced, or else removed.
 //  2. Without a sound file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
+//  4. A new token is Unsure until the file has it, or else has been removed. With no file to begin with, rule 2 covers the stores' first answer.
 //
-// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish and Tenants are for one goroutine. The other methods are safe for concurrent use.
+// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish, Tenants and Has are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	// WriteFile is durable.WriteFile, except in a test of a disk that hangs.
 	WriteFile func(path string, parts ...[]byte) error
@@ -53,11 +54,13 @@ type Table struct {
 	changes store.Tokens
 	// settled are the revoked tokens that no restart could bring back.
 	settled map[string]bool
+	// kept are the issued tokens that no restart could forget, while it took the others for valid.
+	kept    map[string]string
 	loaded  bool // whether there was a file
 	heard   bool // whether the stores have answered
 	unsaved bool // whether changes has more than the file, and than the write in progress
 	writing *write
-	tenants int
+	tenants map[string]bool
 	inForce atomic.Pointer[view]
 	// asked says that AskOthers has run, and answered that a store which serves outcomes was among those who answered it.
 	asked, answered bool
@@ -86,7 +89,7 @@ func Load(config *cluster.Config, keys func() *pki.Keys) *Table {
 	if t.loaded {
 		t.changes.Merge(saved)
 	}
-	t.settled = maps.Clone(t.changes.Revoked)
+	t.settled, t.kept = maps.Clone(t.changes.Revoked), maps.Clone(t.changes.Issued)
 	t.apply()
 	return t
 }
@@ -117,17 +120,23 @@ func (t *Table) apply() {
 	for hash, tenant := range t.changes.Issued {
 		if receipt.CheckID(tenant) == nil { // or whoever can write to the stores could name the Admin
 			add(hash, tenant)
+			if t.kept[hash] == "" && v.holders[hash] == tenant {
+				v.holders[hash] = Unsure
+			}
 		}
 	}
 	if !t.heard {
 		v.other = Unsure
 	}
 	t.inForce.Store(v)
-	t.tenants = len(tenants)
+	t.tenants = tenants
 }
 
 // Tenants counts those who have a valid token.
-func (t *Table) Tenants() int { return t.tenants }
+func (t *Table) Tenants() int { return len(t.tenants) }
+
+// Has reports whether a tenant, or the Admin, has a valid token.
+func (t *Table) Has(holder string) bool { return holder == Admin || t.tenants[holder] }
 
 // Heard reports whether the stores have answered since the gateway started.
 func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
@@ -143,6 +152,9 @@ func (t *Table) Limits(tenant string) store.Limits { return t.inForce.Load().lim
 func (t *Table) Merge(changes store.Tokens) bool {
 	if !t.changes.Merge(changes) && t.heard {
 		return false
+	}
+	if !t.loaded && !t.heard {
+		t.kept = maps.Clone(t.changes.Issued)
 	}
 	t.heard, t.unsaved = true, true
 	return true
@@ -213,6 +225,7 @@ var errStillSaving = errors.New("the disk has yet to finish the write")
 // A write is an attempt to replace the file. Its results are set once done is closed.
 type write struct {
 	revoked map[string]bool
+	issued  map[string]string
 	begun   time.Time
 	done    chan struct{}
 	err     error
@@ -245,7 +258,7 @@ func (t *Table) Save() error {
 	}
 	t.writing, t.unsaved = nil, t.unsaved || w.err != nil
 	if w.err == nil || w.removed {
-		t.settled = w.revoked
+		t.settled, t.kept = w.revoked, w.issued
 		t.apply()
 	}
 	return w.err
@@ -273,7 +286,7 @@ func (t *Table) Finish(limit time.Duration) {
 }
 
 func (t *Table) startWrite() *write {
-	w := &write{revoked: maps.Clone(t.changes.Revoked), begun: time.Now(), done: make(chan struct{})}
+	w := &write{revoked: maps.Clone(t.changes.Revoked), issued: maps.Clone(t.changes.Issued), begun: time.Now(), done: make(chan struct{})}
 	data, err := encode(t.changes)
 	go func() {
 		defer close(w.done)
