@@ -27,3 +27,27 @@ This ran three times for each commit, alternately, on 32 cores of an AMD EPYC th
 | The gateways' peak, in MiB | 1,051, 1,032, 1,060 | 1,352, 1,048, 1,282 |
 
 The cost of a result has not moved. The run with 11.1 s was not traced. Each bug's page has the costs that this load does not meet.
+
+## The second set of fixes
+
+An independent tester checked dfa11fa, and the code as fixes came in, up to c1ee801. It made eight random runs, with 503 faults, 90,000 accepted requests and 830,000 calls, and played about twenty set scenes.
+Four runs were on PostgreSQL and S3, and seven had losses of power. No accepted request was lost, no ID had two outcomes, and no score was wrong.
+
+| Promises | |
+|---|---|
+| Held | 1 to 10, 12, 15 to 17, 20 to 23, 25 to 33, 35, 37, 39, 43 to 47, 49, 52 to 59, 62 to 65, 67 to 70, 73 to 79. Of those, 12, 39 and 73 to 78 had only light checks |
+| Broken, and since mended | 14 and 24 (P3, P12), 18 (P9), 19 (P14), 38 (P11), 40 and 41 (P14, P15), 42 and 48 (P12), 50 and 51 (P13), 60 (P16) |
+| Broken | 11 (P2), 34 (P8) |
+| Not checked | 13, 36, 61, 66, 71, 72 |
+
+Two more testers took the clients and the operator's tools, and found 17 bugs, some of which broke promises that this table has as held. Seven more then attacked the fixes. Each bug's page says who found it.
+
+The same benchmark as above ran three times for each commit, alternately. Every run verified all 47,551 requests, and none was refused or late.
+
+| | dfa11fa | 3fa8d69 |
+|---|---|---|
+| Core-seconds a result | 0.0490, 0.0498, 0.0473 | 0.0473, 0.0487, 0.0477 |
+| p99 of all requests, in seconds | 8.8, 7.0, 6.7 | 6.6, 6.1, 7.0 |
+| The gateways' peak, in MiB | 1,105, 1,062, 1,337 | 1,059, 1,047, 1,038 |
+
+That model has no flag for clamps. A file from `quantize_static` now has one, and costs up to 46% more (A44).
