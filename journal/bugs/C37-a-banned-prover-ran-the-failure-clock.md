@@ -6,7 +6,7 @@ An independent tester found this bug in the fix for P3.
 
 **Cause.** A banned prover gets tasks if there is no other, and so counted as one that could take the request.
 
-**Fix.** It no longer counts. One that is only resting still does: a request that no prover can prove makes them all rest, and must fail at twice the deadline.
+**Fix.** It no longer counts. One that is only resting still does: a request that no prover can prove makes them all rest, and must fail at twice the deadline. That was not enough (P17).
 
 **Test.** `TestTimeWithOnlyABannedProverDoesNotCountTowardsFailure`.
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -31,7 +32,8 @@ func (p *Planner) countTime() {
 	for _, v := range p.catalog.Versions {
 		able := func(prover *fleet.Prover) bool {
 			ban, _ := prover.Suspension(p.clock.Now)
-			return ban == 0 && prover.Responsive(p.clock.Now) && prover.Memory >= v.Shape.LeastMemory()
+			useless := ban > 0 || len(p.away) > 0 && (prover.Doubtful() || slices.ContainsFunc(prover.Jobs(), func(j *fleet.Job) bool { return j.Late }))
+			return !useless && prover.Responsive(p.clock.Now) && prover.Memory >= v.Shape.LeastMemory()
 		}
 		v.Queue.Count(passed, v.Queue.Open() > 0 && v.Menu != nil && slices.ContainsFunc(v.Eligible, able))
 	}
@@ -39,6 +41,9 @@ func (p *Planner) countTime() {
 
 func (p *Planner) expire() {
 	now, deadline := p.clock.Now, p.clock.Deadline
+	maps.DeleteFunc(p.away, func(prover *fleet.Prover, went time.Time) bool {
+		return prover.Alive() || now.Sub(went) > clock.LastMark*deadline
+	})
 	var served []queue.Key
 	// Provers that are working through late batches, as after the loss of a larger one, will come to these requests.
 	if now.Sub(p.work.LateProgress) > deadline {

@@ -83,6 +83,20 @@ func TestTimeWithOnlyABannedProverDoesNotCountTowardsFailure(t *testing.T) {
 	s.expect(len(commands[command.Expire](s)) == 0, "it should wait for an honest prover")
 }
 
+func TestAProverThatDeliversNothingFailsNoRequestWhileTheOtherIsAway(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(2, 4))
+	s.mustPublish(scorer(1))
+	s.provers[0].delay = never
+	s.submit(0, s.models[0])
+	s.kill(s.provers[1])
+	s.run(0, 5*deadline)
+	s.join(s.provers[1])
+	s.drain()
+	if s.failed > 0 || len(s.latencies) != 1 {
+		t.Error(s)
+	}
+}
+
 func TestAPauseOfTheSchedulerCountsForOneTick(t *testing.T) {
 	s := newStory(t, "a")
 	s.accept(1)

@@ -54,6 +54,9 @@ func (p *Planner) Leave(now time.Time, name string, session uint64) {
 }
 
 func (p *Planner) lose(prover *fleet.Prover, why string) {
+	if !prover.Doubtful() {
+		p.away[prover] = p.clock.Now
+	}
 	p.judge.Lost(prover)
 	p.fleet.Remove(prover)
 	p.catalog.ForgetProver(prover)

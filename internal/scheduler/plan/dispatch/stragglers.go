@@ -105,7 +105,7 @@ func (d *Dispatcher) makeWayForCopy(t *workload.Task) {
 	}
 }
 
-// spread gives each task that holds an old batch up to every idle prover that has not had it. The wait for
+// spread gives each task that holds an old batch up to every idle prover that has not had it, or is back from an outage. The wait for
 // a copy doubles each time, so provers in league could otherwise pass a task among themselves until it failed.
 func (d *Dispatcher) spread(b *workload.Batch) {
 	now := d.clock.Now
@@ -117,7 +117,13 @@ func (d *Dispatcher) spread(b *workload.Batch) {
 			continue
 		}
 		for _, prover := range b.Version.Eligible {
-			if len(prover.Jobs()) == 0 && t.Assignments[prover] == 0 && prover.Responsive(now) && prover.HasMemory(t.Memory) && t.Suits(now, prover) {
+			if len(prover.Jobs()) > 0 || !prover.Responsive(now) || t.Memory > prover.Memory || !prover.HasMemory(t.Memory) {
+				continue
+			}
+			if back := slices.Index(t.Dropped, prover); back >= 0 {
+				t.Dropped = slices.Delete(t.Dropped, back, back+1)
+				d.work.Assign(t, prover)
+			} else if t.Assignments[prover] == 0 && t.Suits(now, prover) {
 				d.work.Assign(t, prover)
 			}
 		}

@@ -29,6 +29,8 @@ type progress struct {
 	// Assignments counts how often each prover has been given the task.
 	Assignments map[*fleet.Prover]int
 	Failures    int
+	// Dropped are the provers that went away with an attempt at it, and have not been given a spare copy since.
+	Dropped []*fleet.Prover
 	// Begun is when the first attempt since its last good answer started, or zero.
 	Begun time.Time
 
