@@ -103,6 +103,9 @@ func TestServiceResumesOnceCommitsWait(t *testing.T) {
 
 // With all the servers' processes on one core, the standby answers an empty commit before the watcher has run.
 func TestAStandbyThatAnswersAtOnceIsSeen(t *testing.T) {
+	if room := new(unix.Statfs_t); unix.Statfs("/dev/shm", room) != nil || room.Bavail*uint64(room.Bsize) < 2<<30 {
+		t.Skip("needs 2 GiB in /dev/shm")
+	}
 	dir, err := os.MkdirTemp("/dev/shm", "")
 	if err != nil {
 		t.Skip("needs a folder in memory:", err)
