@@ -1,6 +1,6 @@
 # A38: an infinity was given as a number, with no warning
 
-**How it showed.** The logarithm of a probability of 0 came out as −3.4e38, where ONNX Runtime gives −∞, and the result was not marked.
+**How it showed.** It was found while the first fixes to the importer were reviewed. The logarithm of a probability of 0 came out as −3.4e38, where ONNX Runtime gives −∞, and the result was not marked.
 
 **Cause.** JSON has no infinity, so an output is clamped to float32's range. That clamp was not counted as a saturation.
 

@@ -17,6 +17,9 @@ Usage, in the checkout's root after `make build servers`, as root:   edges.py SC
 import contextlib, http.client, itertools
 from rig import *
 
+# --control shows that a failure comes from the scene's fault, which is a gain that has no figure. It is off because the fault is the
+# point. Turn it on after a failure. See journal/promises-checked.md.
+# --external plays the scene on PostgreSQL and S3. It is off because it needs those servers. Turn it on after a change to that storage.
 SCENE, CONTROL, EXTERNAL = sys.argv[1], "--control" in sys.argv, "--external" in sys.argv or sys.argv[1] == "no-bucket"
 scratch = enter()
 cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if EXTERNAL else 3, provers=3 if SCENE == "flipped-bit" else 2,

@@ -16,6 +16,8 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 for flag, default in dict(seed=1, seconds=150, stores=3, gateways=3, deadline=60, rate=25).items():
     parser.add_argument("--" + flag, type=int, default=default)
 parser.add_argument("--clocks")
+# These cover PostgreSQL and S3, losses of power, and replaced keys, which is a gain that has no figure. They are off because each
+# needs more of the machine: servers, root or time. Turn them on for a full check. See journal/promises-checked.md.
 for flag in "--external", "--power", "--keys":
     parser.add_argument(flag, action="store_true")
 args = parser.parse_args()

@@ -8,6 +8,9 @@ Usage: refusals.py [--control] [--answers] [DEADLINE]
 """
 from rig import *
 
+# --control shows that a failure comes from the scene's fault, which is a gain that has no figure. It is off because the fault is the
+# point. Turn it on after a failure. See journal/promises-checked.md.
+# --answers also judges the flood's own answers. It is off because that fails today (journal/bugs, P2). Turn it on to work on that bug.
 DEADLINE, SECONDS, CONTROL = int(sys.argv[-1]) if sys.argv[-1].isdigit() else 30, 70, "--control" in sys.argv
 cluster = Cluster(enter(), {"store": [[0]], "gateway": [[1], [2]], "prover": [[3], [4]], "clients": [5]}, deadline=DEADLINE)
 cluster.activate(cluster.publish(1, inputs=1000))
