@@ -805,9 +805,34 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, samples, self.out, quiet=True)
         self.marked_unless_right(model, {"a": samples["b"] + by * normal(400, 1), "b": samples["b"]}, atol=0.5)
 
-    @known_bug  # known bug A92: each jump is tried alone, and the other hides it
     def test_two_jumps_at_one_place_are_reported(self):
-        self.near_a_tie("c = Greater(d, zero) q = Div(d, k) u = Ceil(q) y = Where(c, u, zero)", 10_000, 1)
+        for nodes in (
+            "q = Div(d, k) u = Ceil(q) y = Where(c, u, zero)",
+            "p = Abs(d) u = Div(d, p) y = Where(c, u, zero)",
+        ):
+            with self.subTest(nodes):
+                self.near_a_tie("c = Greater(d, zero) " + nodes, 10_000, 1)
+
+    def test_two_jumps_of_a_sum_at_one_place_are_reported(self):
+        text = "(float[N, 3] x) => (float[N, 1] y) { t = ReduceSum(x, axis) s = Sub(t, k) c = Greater(s, zero) %s }"
+        for nodes in (
+            "u = Sign(s) y = Where(c, u, zero)",
+            "e = Greater(t, k) u = And(e, c) y = Cast<to = 1>(u)",
+            "l = LessOrEqual(s, zero) u = Where(c, t, zero) y = Where(l, zero, u)",
+        ):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, axis=[1], k=np.float32(1500), zero=np.float32(0))
+                with warnings.catch_warnings(action="ignore"):
+                    sliceproof.prepare(model, {"x": np.float32(random.uniform(0, 1000, (400, 3)))}, self.out, quiet=True)
+                near = np.float32(random.dirichlet([30, 30, 30], 200) * random.uniform(1499.9, 1500.1, (200, 1)))
+                self.marked_unless_right(model, {"x": near}, rtol=0.1, atol=0.1)
+
+    def test_two_comparisons_that_make_no_jump_are_not_reported(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { s = ReduceSum(x, axis) %s }"
+        nodes = "c = Greater(s, zero) l = Less(s, zero) n = Neg(s) u = Where(l, n, zero) y = Where(c, s, u)"
+        model = self.model(text % nodes, axis=[1], zero=np.float32(0))
+        self.accurate(model, {"x": normal(400, 2)})
+        self.agrees(model, {"x": normal(200, 2) / 100}, atol=0.05)
 
     @known_bug  # known bug A93: rows in which an input is 0 are not measured apart
     def test_rows_in_which_a_large_input_is_zero_are_scored_rightly_or_reported(self):

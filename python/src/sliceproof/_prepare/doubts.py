@@ -110,11 +110,20 @@ def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
                 outcomes = [np.clip(y, np.fmin.reduce(results), np.fmax.reduce(results)) for y in outcomes]
             given = Program([t], [t.base, jump], threads=1)
             ys = [given.run({t.base: at_edge, jump: np.broadcast_to(y, grid.shape)})[0] for y in outcomes]
+            if len(g.jumps(t)) > 1:  # Two jumps at one place can hide each other, unless they are made together.
+                ys += [_from_side(t, at_edge, side * codes.scale / 8) for side in (-1, 1)]
             slight = 0 if t.integer else _NOISE * extent
             if jump.op in ("Floor", "Ceil", "Round") and _is_quantity(q, t):
                 slight = np.fmax(slight, _SLIGHT * np.fmin(np.fmin.reduce(np.abs(ys)), extent))
-            near |= close & (np.fmax.reduce(ys) - np.fmin.reduce(ys) > slight)
+            undefined = np.isnan(ys).any(0) & ~np.isnan(ys).all(0)  # as in Where(x > 0, x / Abs(x), 0), which may jump
+            near |= close & (undefined | (np.fmax.reduce(ys) - np.fmin.reduce(ys) > slight))
     return near
+
+
+def _from_side(t: Tensor, places: Array, shift: float) -> Array:
+    """Computes t at some values of its base, with the outcomes that its jumps have a little to one side."""
+    outcomes = Program(g.jumps(t), [t.base], threads=1).run({t.base: places + shift})
+    return Program([t], [t.base, *g.jumps(t)], threads=1).run({t.base: places, **dict(zip(g.jumps(t), outcomes))})[0]
 
 
 def _is_quantity(q: Quantizer, t: Tensor) -> bool:
