@@ -220,6 +220,18 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 	}
 }
 
+func TestAnotherNameIsOnlyAConflictBesideAReceiptWithNoInclusion(t *testing.T) {
+	renamed, dir := *proved().requests[0], t.TempDir()
+	first := job(t, operator(t, history(0), signers, nil), "", dir, 0)
+	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, dir)
+	again.Config.Pinned["other"], renamed.Model = again.Config.Pinned[renamed.Model], "other"
+	again.Results, again.Input = first.Results, bytes.NewReader(must(renamed.MarshalJSON()))
+	must(first.Run(t.Context()))
+	if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
+		t.Errorf("%v, and the refusals %v", err, summary.Refusals)
+	}
+}
+
 func TestACorrectedClaimIsOnlyAConflict(t *testing.T) {
 	corrected, renamed := *proved().requests[1], *proved().requests[0]
 	corrected.ID, renamed.Model = renamed.ID, "other"

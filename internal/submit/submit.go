@@ -222,7 +222,7 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 	}
 	if r.logKey != nil {
 		if _, err := r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint())); err != nil {
-			r.scored.Store(request.ID, scored{where: r.Out})
+			r.scored.LoadOrStore(request.ID, scored{where: r.Out}) // a line of the results also has the model's name
 			return nil, nil
 		}
 	}
