@@ -262,6 +262,27 @@ func TestTheSchedulersGatewayIsNotSparedIfNoOtherTakesAnything(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatHasJustRefusedComesAfterOneThatAccepts(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Int32
+	c := connect(new(gateway).start(t), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
+		refused.Add(1)
+		return answering(429)(w, r)
+	}}).start(t))
+	requests, start := proved().requests, time.Now()
+	for i, request := range requests {
+		if _, err := c.TrySubmit(t.Context(), request); err != nil {
+			t.Fatal(i, err)
+		}
+	}
+	if n := refused.Load(); n > 1+int32(time.Since(start)/client.ExcludeTime) {
+		t.Errorf("%d submissions waited for a refusal first", n)
+	}
+}
+
 func TestAnotherPinnedModelCannotAnswer(t *testing.T) {
 	c := must(client.New(client.Config{
 		Gateways: []string{new(gateway).start(t)},

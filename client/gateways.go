@@ -332,10 +332,11 @@ func (gs *gateways) probe(c call) (_ *gateway, at int64) {
 }
 
 // order spreads calls over the gateways. It puts first the one that is probed, if any. After the healthy ones come those
-// that have asked to be spared, and then those that take nothing, since a refusal may be slow. Those that have failed come last, however long ago that was, since each call at a gateway
+// that have just refused, since a refusal may be slow, and then those that have asked to be spared. Those two change places
+// while only the spared take anything. Those that have failed come last, however long ago that was, since each call at a gateway
 // that is cut off may take seconds. A probe brings them back, or a call that the others did not answer.
 func (gs *gateways) order(c call, probed *gateway) []*gateway {
-	var first, healthy, spared, refusing, down []*gateway
+	var first, healthy, full, spared, refusing, down []*gateway
 	for _, g := range gs.all {
 		switch {
 		case g == probed:
@@ -346,6 +347,8 @@ func (gs *gateways) order(c call, probed *gateway) []*gateway {
 			refusing = append(refusing, g)
 		case recent(g.excludedAt.Load()):
 			spared = append(spared, g)
+		case c.submission && recent(g.busyAt.Load()):
+			full = append(full, g)
 		default:
 			healthy = append(healthy, g)
 		}
@@ -355,7 +358,10 @@ func (gs *gateways) order(c call, probed *gateway) []*gateway {
 		return slices.Concat(s[start:], s[:start])
 	}
 	hash := maphash.String(gs.seed, c.path+c.about)
-	return rotate(slices.Concat(first, rotate(healthy, hash), rotate(spared, hash), rotate(refusing, hash), rotate(down, hash)), uint64(c.turn))
+	for _, group := range [][]*gateway{healthy, full, spared, refusing, down} {
+		first = append(first, rotate(group, hash)...)
+	}
+	return rotate(first, uint64(c.turn))
 }
 
 // jitter keeps callers that failed together from coming back together.
