@@ -76,6 +76,9 @@ func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bo
 				allOff = allOff && isOff(err)
 			case reply.Fits:
 				return reply.Sealed, nil
+			case reply.Behind:
+				return false, errors.New("the stores lack what the backup holds, so they run from old disks: keep this backup, " +
+					"start them where they last ran, and run this again; or if those disks are lost, stop the stores and add --accept-loss")
 			default:
 				return false, errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
 					"or to undo what came after it, stop the stores and add --accept-loss")

@@ -19,7 +19,11 @@ type SealRequest struct {
 }
 
 // A SealReply says whether the seal fits the stores' state, and whether they are sealed.
-type SealReply struct{ Fits, Sealed bool }
+type SealReply struct {
+	Fits, Sealed bool
+	// Behind says that the stores lack something that the seal's backup holds. Only OnlyAsk sets it.
+	Behind bool
+}
 
 // Seal answers SealCall.
 func (m *Member) Seal(ctx context.Context, r SealRequest) (SealReply, error) {
@@ -27,7 +31,9 @@ func (m *Member) Seal(ctx context.Context, r SealRequest) (SealReply, error) {
 		if r.OnlyAsk {
 			err := v.Sync(ctx)
 			meta := v.Machine().Meta()
-			return SealReply{Fits: r.Seal == state.SealAt(meta), Sealed: meta.Sealed}, err
+			behind := meta.Incarnation.Counter <= r.Seal.Incarnation.Counter &&
+				(meta.Incarnation != r.Seal.Incarnation || meta.Promises < r.Seal.Promises)
+			return SealReply{Fits: r.Seal == state.SealAt(meta), Sealed: meta.Sealed, Behind: behind}, err
 		}
 		result, err := v.Propose(ctx, state.Command{Seal: &r.Seal})
 		return SealReply{Fits: !result.Refused, Sealed: !result.Refused}, err

@@ -41,6 +41,21 @@ func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 	d.expect("during", "during")
 }
 
+func TestTheMoveSaysSoIfTheStoresAreOlderThanItsBackup(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), t.TempDir()
+	d.decide("early", "early")
+	putBack := d.backUp(0)
+	d.decide("late", "late")
+	check(d.takeBackup(dir))
+	putBack()
+	d.start(0)
+	d.expect("early", "early")
+	if err := d.move(dir, func() error { return nil }); err == nil || !strings.Contains(err.Error(), "the stores lack") {
+		t.Fatalf("the move says %v", err)
+	}
+}
+
 func TestAfterAMoveTheStoresConfirmNothingUntilTheyAreRestored(t *testing.T) {
 	t.Parallel()
 	d, dir, copied := layOut(t, 3).begin(), t.TempDir(), func() error { return nil }
