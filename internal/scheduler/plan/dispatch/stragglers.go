@@ -120,10 +120,7 @@ func (d *Dispatcher) spread(b *workload.Batch) {
 			if len(prover.Jobs()) > 0 || !prover.Responsive(now) || t.Memory > prover.Memory || !prover.HasMemory(t.Memory) {
 				continue
 			}
-			if back := slices.Index(t.Dropped, prover); back >= 0 {
-				t.Dropped = slices.Delete(t.Dropped, back, back+1)
-				d.work.Assign(t, prover)
-			} else if t.Assignments[prover] == 0 && t.Suits(now, prover) {
+			if t.TakeDropped(prover) || t.Assignments[prover] == 0 && t.Suits(now, prover) {
 				d.work.Assign(t, prover)
 			}
 		}

@@ -29,13 +29,13 @@ type progress struct {
 	// Assignments counts how often each prover has been given the task.
 	Assignments map[*fleet.Prover]int
 	Failures    int
-	// Dropped are the provers that went away with an attempt at it, and have not been given a spare copy since.
-	Dropped []*fleet.Prover
 	// Begun is when the first attempt since its last good answer started, or zero.
 	Begun time.Time
 
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt
+	// dropped are the provers that went away with an attempt at it, and have not been given a spare copy since.
+	dropped []*fleet.Prover
 	// No attempt starts before retry.
 	retry time.Time
 }
@@ -69,6 +69,16 @@ func (t *Task) Postpone(until time.Time) { t.retry = until }
 func (t *Task) Fail(prover *fleet.Prover) {
 	t.Batch.Ledger.Exclude(t.Task, prover.Name)
 	t.Failures++
+}
+
+// Drop records that a prover has gone away with an attempt at the task.
+func (t *Task) Drop(prover *fleet.Prover) { t.dropped = append(remove(t.dropped, prover), prover) }
+
+// TakeDropped reports whether a prover has dropped the task since the last call.
+func (t *Task) TakeDropped(prover *fleet.Prover) bool {
+	dropped := slices.Contains(t.dropped, prover)
+	t.dropped = remove(t.dropped, prover)
+	return dropped
 }
 
 // CountCopy says that the next attempt starts because the others are late.
