@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var (
@@ -220,12 +221,21 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 	}
 }
 
-func TestAnotherNameIsOnlyAConflictBesideAReceiptWithNoInclusion(t *testing.T) {
+func TestAnotherNameIsOnlyAConflictBesideAReceiptWithNoInclusion(t *testing.T) { rename(t, true) }
+
+func TestAnotherNameIsOnlyAConflictBesideSuchAReceiptAlone(t *testing.T) {
+	knownbug.Expect(t, "S51")
+	rename(t, false)
+}
+
+func rename(t *testing.T, sameResults bool) {
 	renamed, dir := *proved().requests[0], t.TempDir()
 	first := job(t, operator(t, history(0), signers, nil), "", dir, 0)
 	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, dir)
 	again.Config.Pinned["other"], renamed.Model = again.Config.Pinned[renamed.Model], "other"
-	again.Results, again.Input = first.Results, bytes.NewReader(must(renamed.MarshalJSON()))
+	if again.Input = bytes.NewReader(must(renamed.MarshalJSON())); sameResults {
+		again.Results = first.Results
+	}
 	must(first.Run(t.Context()))
 	if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
 		t.Errorf("%v, and the refusals %v", err, summary.Refusals)

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
@@ -84,11 +85,23 @@ func TestTimeWithOnlyABannedProverDoesNotCountTowardsFailure(t *testing.T) {
 }
 
 func TestAProverThatDeliversNothingFailsNoRequestWhileTheOtherIsAway(t *testing.T) {
+	awayBesideAStaller(t, false)
+}
+
+func TestNorDoesItUnderANewScheduler(t *testing.T) {
+	knownbug.Expect(t, "P17")
+	awayBesideAStaller(t, true)
+}
+
+func awayBesideAStaller(t *testing.T, election bool) {
 	s := newCluster(t, 1, prompt, separate(2, 4))
 	s.mustPublish(scorer(1))
 	s.provers[0].delay = never
 	s.submit(0, s.models[0])
 	s.kill(s.provers[1])
+	if election {
+		s.failOver(0)
+	}
 	s.run(0, 5*deadline)
 	s.join(s.provers[1])
 	s.drain()
