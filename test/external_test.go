@@ -25,6 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -56,6 +57,8 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("the stores run from another folder", s.moveFromAfar)
 	t.Run("the stores have left their first folder", s.moveFromAStaleFolder)
 	t.Run("a move ends among the configurations", s.finishMove)
+	t.Run("a half-finished move is given up", s.giveUpMove)
+	t.Run("two databases hold the backup", s.moveToAnEarlierLoad)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
@@ -266,6 +269,52 @@ func (s storage) finishMove(t *testing.T) {
 	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", flags)
 	if must(deploy.LoadAdmin(n.path("cluster"))).External == nil || incarnation() != first {
 		t.Error("the move was not finished, or loaded the backup again")
+	}
+}
+
+func (s storage) giveUpMove(t *testing.T) {
+	knownbug.Expect(t, "G41")
+	n, flags := backedUp(t), s.flags(t, "givenup")
+	running := n.command(t.Context(), "node --config cluster/store-1/node.json")
+	check(t, running.Start())
+	stop := func() { running.Process.Kill(); running.Wait() }
+	defer stop()
+	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
+	const operator = "cluster/admin/node.json"
+	before := n.read(operator)
+	n.run(t, 0, nil, "restore last --dir cluster", flags)
+	check(t, os.WriteFile(n.path(operator), before, 0o600)) // as if the move had been killed before its last step
+	stop()
+	err := n.command(t.Context(), "restore last --dir cluster --accept-loss").Run()
+	if err == nil && len(must(deploy.MovedGateways(n.path("cluster")))) > 0 {
+		t.Error("the stores may serve again, while a gateway is on external storage")
+	}
+}
+
+func (s storage) moveToAnEarlierLoad(t *testing.T) {
+	knownbug.Expect(t, "G42")
+	n, first := backedUp(t), s.flags(t, "abandoned")
+	second := strings.Replace(s.flags(t, "used"), "?endpoint", "/used?endpoint", 1)
+	before := map[string][]byte{}
+	for _, name := range []string{"cluster/admin/node.json", "cluster/gateway-1/node.json"} {
+		before[name] = n.read(name)
+	}
+	putBack := func() {
+		for name, data := range before {
+			check(t, os.WriteFile(n.path(name), data, 0o600))
+		}
+	}
+	// The first move loads the backup and seals nothing, like one that is cut off from the stores meanwhile.
+	check(t, os.CopyFS(n.path("copy"), os.DirFS(n.path("cluster"))))
+	n.run(t, 0, nil, "restore last --dir copy --accept-loss", first)
+	running := n.command(t.Context(), "node --config cluster/store-1/node.json")
+	check(t, running.Start())
+	defer func() { running.Process.Kill(); running.Wait() }()
+	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
+	n.run(t, 0, nil, "restore last --dir cluster", second)
+	putBack() // as in an old copy of the operator's folder
+	if n.command(t.Context(), "restore last --dir cluster", first).Run() == nil {
+		t.Error("the move passed to other storage than the one that the stores were sealed for")
 	}
 }
 

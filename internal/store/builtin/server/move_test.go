@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // move takes a backup away with no loss accepted. meanwhile stands for the copying.
@@ -51,6 +52,23 @@ func TestTheMoveSaysSoIfTheStoresAreOlderThanItsBackup(t *testing.T) {
 	putBack()
 	d.start(0)
 	d.expect("early", "early")
+	if err := d.move(dir, func() error { return nil }); err == nil || !strings.Contains(err.Error(), "the stores lack") {
+		t.Fatalf("the move says %v", err)
+	}
+}
+
+func TestTheMoveSaysSoIfOldStoresHaveServedSince(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "G40")
+	d, dir := layOut(t, 1).begin(), t.TempDir()
+	d.decide("early", "early")
+	putBack := d.backUp(0)
+	d.decide("late", "late")
+	check(d.takeBackup(dir))
+	putBack()
+	d.start(0)
+	d.decide("other", "other")
+	d.decide("another", "another")
 	if err := d.move(dir, func() error { return nil }); err == nil || !strings.Contains(err.Error(), "the stores lack") {
 		t.Fatalf("the move says %v", err)
 	}
