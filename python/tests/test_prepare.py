@@ -1111,6 +1111,52 @@ class PrepareTest(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, "make it a float"):
             sliceproof.prepare(model, {"a": b + random.integers(0, 1000, (400, 1)), "b": b}, self.out, quiet=True)
 
+    def gap_is_right_or_refused(self, model, **others):
+        """Tries a model of the gap between two wide integers on some that are near each other."""
+        try:
+            sliceproof.prepare(model, {name: random.integers(0, 10**6, (600, 1)) for name in "ab"} | others, self.out, quiet=True)
+        except sliceproof.Refused:
+            return
+        b = random.integers(0, 10**6, (600, 1))
+        self.marked_unless_right(model, {"a": b + random.integers(10, 190, (600, 1)), "b": b} | others, rtol=0)
+
+    @known_bug  # known bug A100: any watched jump on the way excuses all integers that were rounded
+    def test_an_output_of_rounded_integers_is_refused_beside_a_watched_comparison(self):
+        text = """(int64[N, 1] a, int64[N, 1] b, float[N, 2] x) => (int64[N, 1] y) {
+            d = Sub(a, b) e = Abs(d) m = Min(e, cap) s = ReduceSum(x, axis) c = Greater(s, one) f = Cast<to = 7>(c) y = Mul(m, f) }"""
+        self.gap_is_right_or_refused(self.model(text, cap=200, axis=[1], one=np.float32(1)), x=np.float32(random.uniform(0, 1, (600, 2))))
+
+    @known_bug  # known bug A101: an output of bytes is not checked for integers that were rounded
+    def test_an_output_of_bytes_that_would_be_rounded_is_refused(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (uint8[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) y = Cast<to = 2>(m) }"
+        self.gap_is_right_or_refused(self.model(text, cap=200))
+
+    def nearly_whole_sums(self):
+        n, p = random.integers(150, 200, (100, 1)), random.uniform(70, 90, (100, 1))
+        return n, np.float32(np.c_[p, n - p + 0.005 * normal(100, 1)])
+
+    @known_bug  # known bug A102: a unit is judged beside the rounded value, and not beside the output
+    def test_a_rounded_quantity_that_is_clipped_to_one_unit_is_reported(self):
+        text = "(float[N, 2] x, float[N, 1] l) => (float[N, 1] y) { s = ReduceSum(x, axis) f = Floor(s) d = Sub(f, l) y = Clip(d, zero, one) }"
+        model = self.model(text, axis=[1], zero=np.float32(0), one=np.float32(1))
+        self.accurate(model, {"x": np.float32(random.uniform(50, 120, (600, 2))), "l": np.float32(random.uniform(100, 240, (600, 1)))}, 0.05)
+        n, x = self.nearly_whole_sums()
+        self.marked_unless_right(model, {"x": x, "l": np.float32(n - 1)}, atol=0.5)
+
+    @known_bug  # known bug A103: a rounded quantity is not watched even if it is an output of integers
+    def test_an_output_of_integers_that_is_a_rounded_sum_is_exact_or_reported(self):
+        model = self.model("(float[N, 2] x) => (int64[N, 1] y) { s = ReduceSum(x, axis) y = Cast<to = 7>(s) }", axis=[1])
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
+
+    @known_bug  # known bug A104: the greatest of wide integers is rounded, though the cap leaves only 0 and 1
+    def test_a_flag_that_is_a_capped_maximum_of_wide_integers_is_prepared(self):
+        model = self.model("(int64[N, 4] a) => (int64[N, 1] y) { m = ReduceMax(a, axis) y = Min(m, one) }", axis=[1], one=1)
+        x = {"a": random.integers(1000, 100_000, (600, 4)) * (random.random((600, 4)) < 0.2)}
+        self.accurate(model, x)
+        self.agrees(model, x, rtol=0)
+
     def test_an_input_of_a_type_that_no_request_can_hold_is_refused(self):
         model = self.model("(uint32[N, 1] x) => (float[N, 1] y) { y = Cast<to = 1>(x) }")
         with self.assertRaisesRegex(sliceproof.Refused, "has the type uint32, which no request can hold"):
