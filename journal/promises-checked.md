@@ -40,7 +40,11 @@ Four runs were on PostgreSQL and S3, and seven had losses of power. No accepted 
 | Broken | 11 (P2), 34 (P8) |
 | Not checked | 13, 36, 61, 66, 71, 72 |
 
-Two more testers took the clients and the operator's tools, and found 17 bugs, some of which broke promises that this table has as held. Seven more then attacked the fixes. Each bug's page says who found it.
+Two more testers took the clients and the operator's tools, and found 17 bugs, some of which broke promises that this table has as held. Ten more then attacked the fixes, and each found a way around one. Each bug's page says who found it.
+
+Another tester repeated the check between 7efdc08 and 1709c61, with three random runs of 200 faults and 34,347 accepted requests, and 25 scenes. All passed, and nothing was lost, wrong or failed.
+Two of the runs shared their cores, and had many late results. Its own scenes broke promises 14 and 24 (P17), and 34 and 37 in spirit (C35, P18). It did not check 13, 23, 36, 71 or 72, nor the known issues.
+Other testers broke 71 (A93 to A96, A100 to A103), and 16 and 17 in the move to PostgreSQL (G40 to G42).
 
 The same benchmark as above ran three times for each commit, alternately. Every run verified all 47,551 requests, and none was refused or late.
 

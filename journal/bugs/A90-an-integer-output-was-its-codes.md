@@ -4,7 +4,7 @@
 
 **Cause.** An output of integers was written as its int16 codes, which are the values only if their scale is 1.
 
-**Fix.** The codes are used only if their scale is 1, and no integer was rounded on the way, unless a watched jump is on the way too. A sum of integers that is wider, with any `Max` or `Min` after it, is left unrounded if no request can take it to 2^24. Otherwise `prepare` tries more bits, and then refuses the model and says to make the output a float. Scaling the codes would have given integers that are only nearly right, which is of no use for a class or an id.
+**Fix.** An independent tester found gaps in this fix, which are A100, A101 and A103. The codes are used only if their scale is 1, and no integer was rounded on the way, unless a watched jump is on the way too. A sum of integers that is wider, with any `Max` or `Min` after it, is left unrounded if no request can take it to 2^24. Otherwise `prepare` tries more bits, and then refuses the model and says to make the output a float. Scaling the codes would have given integers that are only nearly right, which is of no use for a class or an id.
 
 **Test.** `test_an_output_of_wide_integers_has_their_values`, `test_an_output_of_wide_integers_that_would_be_rounded_is_refused`, and the two tests after them.
 

@@ -10,4 +10,4 @@ An independent tester found this bug in the fix for K17.
 
 **Test.** `TestASecondVersionDoesNotWaitForTheOnlyProverThatHoldsTwo`.
 
-**Cost.** The versions take turns while the large prover does not deliver.
+**Cost.** The versions take turns while the large prover does not deliver. In the tester's case none fails now, but about 65% are refused, so its script still exits 1. Before the fix for K17 none was refused, since those provers held both versions, beyond their budget.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // In these, accepted requests depend on the provers with the most memory, which then go or don't deliver.
@@ -159,33 +160,52 @@ func TestAnUnevenFleetTakesALightLoad(t *testing.T) {
 // is on time on a slow prover.
 func TestASlowTaskIsNotTakenForAStrandedOne(t *testing.T) { playWorld(t, 10616) }
 
-// Only the large prover can hold both versions, and it stops delivering.
+// besideOneThatHoldsTwo is a cluster in which only the first prover can hold both of the versions that are in use.
+func besideOneThatHoldsTwo(t *testing.T) *sim {
+	s := newCluster(t, 1, prompt, separate(3, 4))
+	for _, p := range s.provers[1:] {
+		p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
+	}
+	for id := range byte(2) {
+		m := scorer(id)
+		m.Resident = 500 << 20
+		s.mustPublish(m)
+	}
+	s.steadily(time.Minute, 1, 1)
+	return s
+}
+
+func (s *sim) expectTurns() {
+	s.Helper()
+	s.reset()
+	s.steadily(15*time.Minute, 1, 1)
+	s.expectNoneFailed()
+	if 5*s.refused[0] > 4*s.offered[0] || 5*s.refused[1] > 4*s.offered[1] {
+		s.Error("a version is shut out:", s.refused[:2], s.offered[:2])
+	}
+}
+
 func TestASecondVersionDoesNotWaitForTheOnlyProverThatHoldsTwo(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("it restarts: ", restarts), func(t *testing.T) {
 			t.Parallel()
-			s := newCluster(t, 1, prompt, separate(3, 4))
-			for _, p := range s.provers[1:] {
-				p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
-			}
-			for id := range byte(2) {
-				m := scorer(id)
-				m.Resident = 500 << 20
-				s.mustPublish(m)
-			}
-			s.steadily(time.Minute, 1, 1)
+			s := besideOneThatHoldsTwo(t)
 			s.provers[0].delay = never
 			if restarts {
 				s.kill(s.provers[0])
 				s.run(0, time.Minute)
 				s.join(s.provers[0])
 			}
-			s.reset()
-			s.steadily(15*time.Minute, 1, 1)
-			s.expectNoneFailed()
-			if 5*s.refused[0] > 4*s.offered[0] || 5*s.refused[1] > 4*s.offered[1] {
-				t.Error("a version is shut out:", s.refused[:2], s.offered[:2])
-			}
+			s.expectTurns()
 		})
 	}
+}
+
+func TestASecondVersionDoesNotWaitForABannedProver(t *testing.T) {
+	knownbug.Expect(t, "P18")
+	s := besideOneThatHoldsTwo(t)
+	s.drain()
+	s.provers[0].faults = faults{corrupt: 1}
+	s.steadily(10*time.Minute, 1, 0)
+	s.expectTurns()
 }
