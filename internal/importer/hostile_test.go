@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -31,6 +32,8 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
 	}
 	const group = 1000
+	var all tally
+	t.Cleanup(func() { all.check(t) })
 	for first := 0; first < *hostileFiles; first += group {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
@@ -48,7 +51,7 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			if len(trials) < group/8 {
 				t.Fatalf("only %d files were taken, which tests too little", len(trials))
 			}
-			judge(t, trials, first >= usualFiles)
+			judge(t, trials, &all, first >= usualFiles)
 		})
 	}
 }
@@ -117,6 +120,17 @@ func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {
 	return named
 }
 
+// A tally counts outputs. Ties are rare, so even outliers that are traced to them may be only one in a thousand.
+type tally struct{ compared, outliers atomic.Int64 }
+
+func (c *tally) check(t *testing.T) {
+	compared, outliers := c.compared.Load(), c.outliers.Load()
+	t.Logf("of %d outputs, %d are outliers", compared, outliers)
+	if outliers > compared/1000 {
+		t.Error("that is more than rounding explains")
+	}
+}
+
 // outlierShare is the share of its values that must differ for an output to be an outlier.
 const outlierShare = 0.05
 
@@ -171,7 +185,7 @@ func tracedToTies(t *testing.T, ours trial, name string, theirs []float32, margi
 }
 
 // judge allows no outlier among the files that make test takes. Among the others, each must be traced to ties.
-func judge(t *testing.T, trials []trial, mayTrace bool) {
+func judge(t *testing.T, trials []trial, all *tally, mayTrace bool) {
 	verdicts := askOracle(t, trials...)
 	refused := 0
 	for i, ours := range trials {
@@ -191,6 +205,10 @@ func judge(t *testing.T, trials []trial, mayTrace bool) {
 		for name, values := range ours.outputs {
 			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
 			share := differing(mine, other, margin)
+			all.compared.Add(1)
+			if share > outlierShare {
+				all.outliers.Add(1)
+			}
 			if share > outlierShare && !(mayTrace && tracedToTies(t, ours, name, other, margin)) {
 				t.Errorf("%s is an outlier: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}

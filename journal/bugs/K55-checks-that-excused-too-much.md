@@ -20,3 +20,5 @@ may hit other bytes, and the test also logs what it damaged. The checker's clien
 **Scenes that no target ran.** `make check-promises` now plays those of `edges.py` and `recovery.py`, and runs the recorder with `--external --power`.
 
 **Cost.** `make check-promises` makes 33 runs where it made 15, and needs the servers. `make test` takes about two seconds more.
+
+The tracing at first took the place of the cap of one outlier in a thousand. An independent review found that looser, so both now apply.
