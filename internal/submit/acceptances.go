@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // AcceptancesFile has the signed acceptance of each request that is waiting for its result, or that a run ended
@@ -109,27 +107,4 @@ func (a *acceptances) save() error {
 		return err
 	}
 	return nil
-}
-
-// scored says which file or folder has a result that is about to be asked for again, and of which request if that is known.
-type scored struct {
-	where, modelName string
-	fingerprint      *receipt.Digest
-}
-
-// disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
-// or from taking the place of a result.
-func (r *run) disbelieve(request *receipt.Request, err error) error {
-	_, refused := errors.AsType[*client.Error](err)
-	if !refused || ending(err) == "" || r.logKey == nil || r.AcceptNewLog {
-		return err
-	}
-	stored, _ := r.scored.Load(request.ID)
-	if s, ok := stored.(scored); ok && (s.fingerprint == nil || *s.fingerprint == request.Fingerprint() && s.modelName == request.Model) {
-		return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, s.where, err)
-	}
-	if !r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: request.ID, ModelName: request.Model, Fingerprint: request.Fingerprint()}] {
-		return err
-	}
-	return fmt.Errorf("%w: %w: %s has its acceptance, and the network now says: %v", client.ErrUnverified, ErrEvidence, r.acceptances.path, err)
 }

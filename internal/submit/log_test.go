@@ -17,10 +17,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var (
@@ -215,30 +216,51 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 		// A run with no key keeps a receipt with no inclusion file, so the next run sends its request again.
 		out := t.TempDir()
 		must(run(t, honest, "", out, 0))
-		if summary, err := run(t, lying, key, out, 0); !errors.Is(err, submit.ErrEvidence) {
+		disowning := operator(t, history(1), signers, answering(http.MethodPut, "/0", status))
+		if summary, err := run(t, disowning, key, out, 0); !errors.Is(err, submit.ErrEvidence) {
 			t.Errorf("%d beside the receipt: %v, and the refusals %v", status, err, summary.Refusals)
+		}
+		// A refusal takes nothing back if the log holds the result. After that the folder needs no network.
+		for _, url := range []string{lying, disowning} {
+			if summary, err := run(t, url, key, out, 0); err != nil || summary.Verified != 1 {
+				t.Errorf("%d beside a result in the log: %v, and the refusals %v", status, err, summary.Refusals)
+			}
 		}
 	}
 }
 
-func TestAnotherNameIsOnlyAConflictBesideAReceiptWithNoInclusion(t *testing.T) { rename(t, true) }
-
-func TestAnotherNameIsOnlyAConflictBesideSuchAReceiptAlone(t *testing.T) {
-	knownbug.Expect(t, "S51")
-	rename(t, false)
+// A run with no key keeps no checkpoint, so only its receipt or its results show that the failure is false.
+func TestNoSignedFailureTakesBackAResult(t *testing.T) {
+	failed := logtest.New()
+	failed.Add(time.Now(), nil, store.Outcome{Header: headerOf(0), Failure: "no prover could prove it"})
+	for _, noReceipts := range []bool{false, true} {
+		first := job(t, operator(t, history(0), signers, nil), "", t.TempDir(), 0)
+		again := job(t, operator(t, failed, signers, nil), key, first.Out, 0)
+		if first.NoReceipts = noReceipts; noReceipts {
+			again.Results = first.Results
+		}
+		must(first.Run(t.Context()))
+		results := must(os.ReadFile(first.Results))
+		if _, err := again.Run(t.Context()); !errors.Is(err, submit.ErrEvidence) || !bytes.Equal(results, must(os.ReadFile(first.Results))) {
+			t.Errorf("%v, and the results are %s", err, must(os.ReadFile(first.Results)))
+		}
+	}
 }
 
-func rename(t *testing.T, sameResults bool) {
-	renamed, dir := *proved().requests[0], t.TempDir()
-	first := job(t, operator(t, history(0), signers, nil), "", dir, 0)
-	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, dir)
-	again.Config.Pinned["other"], renamed.Model = again.Config.Pinned[renamed.Model], "other"
-	if again.Input = bytes.NewReader(must(renamed.MarshalJSON())); sameResults {
-		again.Results = first.Results
-	}
-	must(first.Run(t.Context()))
-	if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
-		t.Errorf("%v, and the refusals %v", err, summary.Refusals)
+// The network refuses the other name as a conflict, but the version that scored the request is pinned for it too.
+func TestAnotherNameIsNoFalseAlarmBesideAReceiptWithNoInclusion(t *testing.T) {
+	for _, sameResults := range []bool{true, false} {
+		renamed, dir := *proved().requests[0], t.TempDir()
+		first := job(t, operator(t, history(0), signers, nil), "", dir, 0)
+		again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, dir)
+		again.Config.Pinned["other"], renamed.Model = again.Config.Pinned[renamed.Model], "other"
+		if again.Input = bytes.NewReader(must(renamed.MarshalJSON())); sameResults {
+			again.Results = first.Results
+		}
+		must(first.Run(t.Context()))
+		if summary, err := again.Run(t.Context()); err != nil || summary.Verified != 1 {
+			t.Errorf("%v, and the refusals %v", err, summary.Refusals)
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ type run struct {
 	busy        busyWatch
 	logKey      *logproof.Key // nil if the log is not checked
 	acceptances *acceptances
-	scored      sync.Map // of scored, by ID
+	scored      map[string]Line // the old file of results' lines with no error, by ID, without their outputs
 
 	mu      sync.Mutex
 	lines   []Line
@@ -110,7 +110,7 @@ type run struct {
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j}
+	r := &run{Job: j, scored: map[string]Line{}}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
@@ -178,12 +178,16 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			leave := sync.OnceFunc(func() { <-submitting })
 			defer leave()
 			line := Line{Index: index, ID: request.ID, ModelName: request.Model, Fingerprint: new(request.Fingerprint())}
-			if kept, err := r.kept(ctx, request); kept != nil || err != nil {
-				return r.record(line, kept, kept != nil, err)
+			kept, logged, err := r.kept(ctx, request)
+			if logged || err != nil {
+				return r.record(line, kept, logged, err)
 			}
 			submission, err := r.client.Submit(ctx, request)
+			if kept != nil && r.doubts(err) {
+				return r.record(line, kept, true, r.findInLog(ctx, line, kept, err))
+			}
 			if err != nil {
-				return r.record(line, nil, false, r.disbelieve(request, err))
+				return r.record(line, nil, false, r.disbelieve(line, err))
 			}
 			r.busy.accepted()
 			request = nil // it is not held through the wait
@@ -192,7 +196,10 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 				leave()
 			}
 			result, err := r.fetch(ctx, submission)
-			return r.record(line, result, false, err)
+			if kept != nil && r.doubts(err) {
+				err = disowned(r.Out, err)
+			}
+			return r.record(line, result, false, r.keepResult(line, err))
 		})
 		return nil
 	})
@@ -201,32 +208,29 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 
 // kept returns what the folder's receipt proves of a request. It returns nil if there is
 // none, or if it is damaged and so has to be fetched again. A sound receipt of something
-// else is never replaced.
-func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Result, error) {
+// else is never replaced. logged says that the receipt needs no inclusion file, or has one.
+func (r *run) kept(ctx context.Context, request *receipt.Request) (_ *receipt.Result, logged bool, _ error) {
 	file, inclusion := r.folder.Receipt(ctx, receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID})
 	version, err := receipt.NamedModel(file)
 	if err != nil {
-		return nil, nil
+		return nil, false, nil
 	}
 	expect := receipt.Expect{Model: version, Tenant: r.Config.Tenant, ID: request.ID, Request: request}
 	result, mismatch := r.verifier.Verify(file, expect)
 	if mismatch != nil {
 		expect.Request = nil
 		if _, err := r.verifier.Verify(file, expect); err != nil {
-			return nil, nil
+			return nil, false, nil
 		}
-		return nil, fmt.Errorf("%w: %w", errOtherReceipt, mismatch)
+		return nil, false, fmt.Errorf("%w: %w", errOtherReceipt, mismatch)
 	}
 	if err := r.Config.Pinned.Check(request.Model, version); err != nil {
-		return nil, fmt.Errorf("the folder's receipt is from %w", err)
+		return nil, false, fmt.Errorf("the folder's receipt is from %w", err)
 	}
 	if r.logKey != nil {
-		if _, err := r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint())); err != nil {
-			r.scored.LoadOrStore(request.ID, scored{where: r.Out}) // a line of the results also has the model's name
-			return nil, nil
-		}
+		_, err = r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint()))
 	}
-	return result, nil
+	return result, err == nil, nil
 }
 
 // fetch waits for a request's verified result, and keeps its receipt.

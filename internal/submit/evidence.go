@@ -1,0 +1,51 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// doubts reports whether err is the network's word that a request has no result, and this run holds the operator to what it said before.
+func (r *run) doubts(err error) bool {
+	_, refused := errors.AsType[*client.Error](err)
+	return refused && ending(err) != "" && r.logKey != nil && !r.AcceptNewLog
+}
+
+func disowned(where string, err error) error {
+	return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, where, err)
+}
+
+// keepResult keeps a refusal or a failure from taking the place of the same request's line in the file of results.
+func (r *run) keepResult(line Line, err error) error {
+	old, scored := r.scored[line.ID]
+	if r.doubts(err) && scored && (old.Fingerprint == nil || *old.Fingerprint == *line.Fingerprint && old.ModelName == line.ModelName) {
+		return disowned(r.Results, err)
+	}
+	return err
+}
+
+// disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
+// or from taking the place of a result.
+func (r *run) disbelieve(line Line, err error) error {
+	err = r.keepResult(line, err)
+	if r.doubts(err) && r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: line.ID, ModelName: line.ModelName, Fingerprint: *line.Fingerprint}] {
+		return fmt.Errorf("%w: %w: %s has its acceptance, and the network now says: %v", client.ErrUnverified, ErrEvidence, r.acceptances.path, err)
+	}
+	return err
+}
+
+// findInLog settles the refusal of a request whose receipt the folder has. The refusal may be honest, since the receipt doesn't
+// say by what name the model was asked for. It takes nothing back if the log holds the result, whose inclusion file is then kept.
+func (r *run) findInLog(ctx context.Context, line Line, kept *receipt.Result, refusal error) error {
+	_, err := r.fetch(ctx, client.Submission{
+		ID: line.ID, ModelName: line.ModelName, Model: kept.Model, InputCommitment: kept.InputCommitment, Fingerprint: *line.Fingerprint, Decided: true,
+	})
+	if errors.Is(err, client.ErrUnverified) || r.doubts(err) {
+		return disowned(r.Out, errors.Join(refusal, err))
+	}
+	return err
+}
