@@ -22,6 +22,7 @@ from onnx import parser
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantType, quantize_dynamic, quantize_static
 
 import sliceproof
+from sliceproof import _prepare
 from sliceproof._tensors import from_tensors, to_tensors
 
 ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
@@ -1120,22 +1121,48 @@ class PrepareTest(unittest.TestCase):
         b = random.integers(0, 10**6, (600, 1))
         self.marked_unless_right(model, {"a": b + random.integers(10, 190, (600, 1)), "b": b} | others, rtol=0)
 
-    @known_bug  # known bug A100: any watched jump on the way excuses all integers that were rounded
     def test_an_output_of_rounded_integers_is_refused_beside_a_watched_comparison(self):
         text = """(int64[N, 1] a, int64[N, 1] b, float[N, 2] x) => (int64[N, 1] y) {
             d = Sub(a, b) e = Abs(d) m = Min(e, cap) s = ReduceSum(x, axis) c = Greater(s, one) f = Cast<to = 7>(c) y = Mul(m, f) }"""
         self.gap_is_right_or_refused(self.model(text, cap=200, axis=[1], one=np.float32(1)), x=np.float32(random.uniform(0, 1, (600, 2))))
 
-    @known_bug  # known bug A101: an output of bytes is not checked for integers that were rounded
     def test_an_output_of_bytes_that_would_be_rounded_is_refused(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (uint8[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) y = Cast<to = 2>(m) }"
         self.gap_is_right_or_refused(self.model(text, cap=200))
+
+    def test_an_index_of_rounded_integers_is_refused(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) y = Gather(table, m) }"
+        self.gap_is_right_or_refused(self.model(text, cap=200, table=np.arange(201, dtype=np.float32) % 2))
+
+    def test_a_mean_of_integers_is_an_integer_and_their_root_is_refused(self):
+        text = "(int64[N, 3] a) => (float[N, 1] y) { m = %s(a, axis) c = Greater(m, k) y = Cast<to = 1>(c) }"
+        model, x = self.model(text % "ReduceMean", axis=[1], k=100), {"a": random.integers(-100, 300, (400, 3))}
+        self.accurate(model, x)
+        self.agrees(model, {"a": np.array([[100, 100, 102], [100, 101, 102]])}, atol=0.01)
+        with self.assertRaisesRegex(sliceproof.Refused, "ReduceL2.*cast them to floats"):
+            sliceproof.prepare(self.model(text % "ReduceL2", axis=[1], k=100), x, self.out)
+
+    def test_an_output_of_integers_is_prepared_if_only_watched_jumps_read_those_that_are_rounded(self):
+        text = "(int64[N, 2] a, int64[N, 2] b) => (int64[N, 1] y) { p = Mul(a, b) %s }"
+        for nodes in ("c = Less(p, large) f = Cast<to = 7>(c) y = ReduceSum(f, axis)", "i = ArgMax<axis = 1>(p) y = Add(i, axis)"):
+            with self.subTest(nodes):
+                model, x = self.model(text % nodes, large=5 * 10**8, axis=[1]), {name: random.integers(0, 60_000, (400, 2)) for name in "ab"}
+                self.accurate(model, x)
+                self.assertLess(self.marked_unless_right(model, x, rtol=0), 0.05)
+
+    def test_a_precision_that_was_refused_is_not_chosen(self):
+        def attempt(precision):
+            if not precision.tails:
+                raise _prepare.Inexact
+            return [_prepare.Accuracy(agreement=1)]
+
+        precisions = [*_prepare._MARGINS, _prepare._WITH_TAILS]
+        self.assertTrue(all(each.tails for each in _prepare._choose(precisions, attempt, lambda _: False, {}, True)))
 
     def nearly_whole_sums(self):
         n, p = random.integers(150, 200, (100, 1)), random.uniform(70, 90, (100, 1))
         return n, np.float32(np.c_[p, n - p + 0.005 * normal(100, 1)])
 
-    @known_bug  # known bug A102: a unit is judged beside the rounded value, and not beside the output
     def test_a_rounded_quantity_that_is_clipped_to_one_unit_is_reported(self):
         text = "(float[N, 2] x, float[N, 1] l) => (float[N, 1] y) { s = ReduceSum(x, axis) f = Floor(s) d = Sub(f, l) y = Clip(d, zero, one) }"
         model = self.model(text, axis=[1], zero=np.float32(0), one=np.float32(1))
@@ -1143,7 +1170,6 @@ class PrepareTest(unittest.TestCase):
         n, x = self.nearly_whole_sums()
         self.marked_unless_right(model, {"x": x, "l": np.float32(n - 1)}, atol=0.5)
 
-    @known_bug  # known bug A103: a rounded quantity is not watched even if it is an output of integers
     def test_an_output_of_integers_that_is_a_rounded_sum_is_exact_or_reported(self):
         model = self.model("(float[N, 2] x) => (int64[N, 1] y) { s = ReduceSum(x, axis) y = Cast<to = 7>(s) }", axis=[1])
         with warnings.catch_warnings(action="ignore"):

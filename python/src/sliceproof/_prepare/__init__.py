@@ -29,7 +29,7 @@ from .calibrate import Statistics, calibrate
 from .convert import Scope, convert
 from .extremes import find_extremes
 from .graph import Array, Tensor, Unsupported, ancestors
-from .quantize import Precision, Quantizer
+from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_SATURATED, Accuracy, Report, compare
 from .writer import WATCH, Program, session
 
@@ -68,6 +68,8 @@ class Preparation:
             self.results, self.guards = _converted(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs})
             self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results)
         self.numeric = [ports.numeric(result) for result in self.results]
+        # The codes that a quantized file gives are rounded floats, and have the error of any other score.
+        self.exact = [t for value, t in zip(self.outputs, self.results) if ports.has_integers(value) and (t.integer or not self.was_quantized)]
         self.sizes: dict[int, Array] = {}  # of the columns of some outputs, by which their numeric tensors are divided
         for i, (value, t) in enumerate(zip(self.outputs, self.results)):
             shared = t in ancestors(self.numeric[:i] + self.numeric[i + 1 :])
@@ -185,7 +187,7 @@ class Preparation:
         return any(marked)
 
     def _written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> tuple[Quantizer, list[onnx.ValueInfoProto]]:
-        q = Quantizer(self.numeric, statistics, precision)
+        q = Quantizer(self.numeric, self.exact, statistics, precision)
         with _deep_recursion(len(statistics)):
             outputs = [
                 ports.write_output(q, value, self.numeric[i] if i in self.sizes else self.results[i], axis, self.sizes.get(i))
@@ -258,12 +260,13 @@ def _choose(
     for least in precisions:
         try:
             tried = attempt(replace(least, reach=1))
-        except ports.InexactOutput:
+        except Inexact:
             if least == precisions[-1]:
                 raise
+            ordinary = []
             continue
         # The tails may not be what is wrong.
-        if least.tails and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)) and not is_doubtful(replace(least, reach=1, tails=False)):
+        if least.tails and ordinary and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)) and not is_doubtful(replace(least, reach=1, tails=False)):
             precisions = precisions[:-1]
             least = precisions[-1]
             break

@@ -31,6 +31,7 @@ _FLOAT = (
 )
 _ARITHMETIC = {"Add", "Sub", "Mul", "Div", "Neg", "Abs", "Cast"}
 _FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # evaluated while converting, so they leave no node
+_ON_PIXELS = {"Resize", "Upsample", "MaxPool"}  # their bytes are taken for floats, which is under a unit off
 _UNKNOWN = "prepare doesn't know this operator"
 _OMITTED = None, np.dtype(bool)
 
@@ -143,6 +144,9 @@ class Converter:
         typed = []
         for i, y in enumerate(results if isinstance(results, tuple) else [results]):
             dtype = _result_type(node, i)
+            if dtype.kind in "iu" and isinstance(y, Tensor) and not y.integer and node.op not in _ON_PIXELS:
+                if all(x.integer for x in node.inputs if isinstance(x, Tensor)):
+                    raise Unsupported("it rounds integers in a way that prepare doesn't follow: cast them to floats first")
             typed.append((y.astype(dtype) if isinstance(y, np.ndarray) and dtype != object else y, dtype))
         return typed
 

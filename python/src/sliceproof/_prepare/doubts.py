@@ -6,6 +6,7 @@ request that comes too close for that error is marked.
 """
 
 import math
+from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -91,7 +92,7 @@ def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bo
 def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
     """Says of each code of t's base whether t may jump between it and its neighbours."""
     grid, s = np.arange(codes.lo, codes.hi + 1) * codes.scale, q.statistics[t]
-    extent, near = float(s.greatest.max() - s.least.min()), np.zeros(codes.levels, bool)
+    extent, near = _extent(q, t), np.zeros(codes.levels, bool)
     if not g.jumps(t):  # It is only steep, and so is watched wherever a code more or less matters.
         (y,) = Program([t], [t.base], threads=1).run({t.base: grid})
         rises = np.abs(np.diff(y, prepend=y[0], append=y[-1])) > MAX_ERROR * (s.bounds[1] - s.bounds[0])
@@ -113,8 +114,8 @@ def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
             if len(g.jumps(t)) > 1:  # Two jumps at one place can hide each other, unless they are made together.
                 ys += [_from_side(t, at_edge, side * codes.scale / 8) for side in (-1, 1)]
             slight = 0 if t.integer else _NOISE * extent
-            if jump.op in ("Floor", "Ceil", "Round") and _is_quantity(q, t):
-                slight = np.fmax(slight, _SLIGHT * np.fmin(np.fmin.reduce(np.abs(ys)), extent))
+            if jump.op in ("Floor", "Ceil", "Round"):
+                slight = np.fmax(slight, np.fmin(_SLIGHT * np.fmin.reduce(np.abs(ys)), _slight_jump(q, t)))
             undefined = np.isnan(ys).any(0) & ~np.isnan(ys).all(0)  # as in Where(x > 0, x / Abs(x), 0), which may jump
             near |= close & (undefined | (np.fmax.reduce(ys) - np.fmin.reduce(ys) > slight))
     return near
@@ -126,17 +127,37 @@ def _from_side(t: Tensor, places: Array, shift: float) -> Array:
     return Program([t], [t.base, *g.jumps(t)], threads=1).run({t.base: places, **dict(zip(g.jumps(t), outcomes))})[0]
 
 
-def _is_quantity(q: Quantizer, t: Tensor) -> bool:
-    """Whether t is only scaled, moved and added up on its way to the outputs. Anything else may need it exactly."""
-    reached = {t}
+def _slight_jump(q: Quantizer, t: Tensor) -> float:
+    """Says how large a jump of t is slight beside all that is computed from it.
+
+    That is 0 unless t is only scaled, moved, bounded and added up on its way to outputs of floats."""
+    gains = {t: 1.0}  # how far a change of 1 in a value of t can move each tensor
     for x in q.tensors:
-        if operands := reached.intersection(x.tensors):
-            scales = x.op == "Mul" and not any(operand.integer for operand in operands)
-            keeps = scales or is_linear(x) or x.op in g.MOVES | {"Concat", "ReduceSum", "Add", "Max", "Min"}
-            if not keeps or x in q.doubts:
-                return False
-            reached.add(x)
-    return t in q.tensors  # and so is no guard
+        if not gains.keys().isdisjoint(x.tensors):
+            gains[x] = _gain(q, x, t, gains)
+            if x in q.doubts or gains[x] == math.inf:
+                return 0
+    if t not in q.tensors or not q.exact.isdisjoint(gains):  # The former is a guard.
+        return 0
+    return _SLIGHT * min(_extent(q, x) / gain for x, gain in gains.items() if gain)
+
+
+def _gain(q: Quantizer, x: Tensor, t: Tensor, gains: Mapping[Tensor, float]) -> float:
+    def size(v: g.Value) -> float:
+        return float(np.abs([q.statistics[v].least.min(), q.statistics[v].greatest.max()] if isinstance(v, Tensor) else v).max())
+
+    moves = [gains.get(v, 0) if isinstance(v, Tensor) else 0 for v in x.args]
+    if x.op == "Add":
+        return sum(moves)
+    if is_linear(x) or x.op == "Mul" and not any(v.integer for v in x.tensors if v in gains):
+        return moves[0] * size(x.args[1]) + moves[1] * size(x.args[0])
+    # Bounds can leave one column a single unit, which the extent of all the columns would hide.
+    bounds = x.op in ("Max", "Min") and (x.size == 1 or x.base in (t, t.base))
+    return max(moves) if bounds or x.op in g.MOVES | {"Concat", "ReduceSum"} else math.inf
+
+
+def _extent(q: Quantizer, t: Tensor) -> float:
+    return float(q.statistics[t].greatest.max() - q.statistics[t].least.min())
 
 
 def _nearest_edge(jump: Tensor, x: Array) -> tuple[Array | float, list[Array | float]]:

@@ -91,6 +91,11 @@ def jumps(t: Tensor) -> list[Tensor]:
     return [x for x in ancestors([t], [t.base]) if x.op in JUMPS]
 
 
+def only_jumps(t: Tensor) -> bool:
+    """Whether t stays the same between its jumps, since every way from its base to it leads through one."""
+    return t.base not in ancestors([t], [x for x in jumps(t) if x.integer])
+
+
 def compact(c: Array) -> Array:
     """Gives length one to every axis along which a constant doesn't change."""
     for axis in range(c.ndim):
@@ -288,7 +293,7 @@ def elementwise(op: str, *operands: Value | float, divides: bool = False, **attr
         t.base = t.source
     elif op not in ("Add", "Mul"):
         return expand(_as_arithmetic(op, *args), shape)
-    keeps_integers = op in ("Add", "Mul", "Max", "Min", "Where", "Abs") or op == "Pow" and bool(np.all(args[1] == 2))
+    keeps_integers = op in ("Add", "Mul", "Max", "Min", "Where", "Abs") or op == "Pow" and not isinstance(args[1], Tensor) and bool((args[1] > 0).all())
     keeps_integers = keeps_integers and all(map(is_integer, args))
     t.integer = keeps_integers or op in COMPARISONS or op in ("Floor", "Ceil", "Round", "Sign")
     return expand(t, shape)

@@ -347,6 +347,9 @@ def _reduce(n: Node) -> Value:
     if not axes and not n.get("noop_with_empty_axes"):
         axes = list(range(n.x.ndim))
     y = reduction(n.op.removeprefix("Reduce"), n.x, axes)
+    if n.op == "ReduceMean" and n.types[0].kind in "iu":
+        total = reduction("Sum", n.x, axes)
+        y = g.mul(_whole_times(total, np.array(n.x.size / total.size)), _sign(total))
     return y if n.get("keepdims", 1) else g.reshape(y, [d for axis, d in enumerate(y.shape) if axis not in axes])
 
 

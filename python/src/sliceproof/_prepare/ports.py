@@ -13,7 +13,7 @@ from . import graph as g
 from .graph import Array, Shape, Tensor
 from .guards import EXACT
 from .linear import is_linear
-from .quantize import Quantizer
+from .quantize import Inexact, Quantizer
 from .report import MAX_COLUMNS
 from .writer import ML, Program, integers
 
@@ -142,6 +142,7 @@ def write_output(
 ) -> onnx.ValueInfoProto:
     """Writes the nodes of an output, and returns its declaration. The card multiplies the result by any sizes."""
     w, core, kind = q.writer, _unshaped(result), value.type.tensor_type.elem_type
+    exact = has_integers(value) and result in q.exact
     if core.op == "ZipMap":
         name = w.node(
             "ZipMap",
@@ -161,10 +162,12 @@ def write_output(
         elif core.op == "ArgMax":
             name = q.argmax(core)
         elif kind in (TensorProto.INT8, TensorProto.UINT8):
-            zero = np.zeros((), helper.tensor_dtype_to_np_dtype(kind))
-            name = w.node("QuantizeLinear", q.values(q.codes(result, 1 << 16)), np.ones((), np.float32), zero)
-        elif helper.tensor_dtype_to_np_dtype(kind).kind in "iub":
-            name = _integers(q, value, result) if result.integer else _ending(q, result)
+            codes = q.codes(result, 1 << 16)
+            if exact and not q.is_exact(result, codes):
+                raise _inexact(value)
+            name = w.node("QuantizeLinear", q.values(codes), np.ones((), np.float32), np.zeros((), helper.tensor_dtype_to_np_dtype(kind)))
+        elif exact:
+            name = _integers(q, value, result)
         else:
             name = _ending(q, result)
         if sizes is not None:
@@ -183,21 +186,24 @@ def write_output(
     return value if core.op == "ZipMap" else _value_info(value, result.shape, batch_axis)
 
 
-class InexactOutput(g.Unsupported):
-    """An output's integers would be rounded at this precision."""
+def has_integers(value: onnx.ValueInfoProto) -> bool:
+    kind = value.type.tensor_type.elem_type
+    return bool(kind) and helper.tensor_dtype_to_np_dtype(kind).kind in "iub"
+
+
+def _inexact(value: onnx.ValueInfoProto) -> Inexact:
+    return Inexact(f"its output {value.name!r} has integers that can't be computed exactly, or come from some that are too wide: make it a float")
 
 
 def _integers(q: Quantizer, value: onnx.ValueInfoProto, t: Tensor) -> str:
     """Writes an output of integers. It may be a class or an id, which is of no use if it is only nearly right."""
     if q.fits(t):
-        codes = q.codes(t, 1 << 16)
-        # Integers that were rounded on the way can still give an exact result, behind a jump that is watched.
-        if codes.scale == 1 and (codes.name not in q.writer.inexact or any(x in q.doubts for x in g.ancestors([t]))):
+        if q.is_exact(t, codes := q.codes(t, 1 << 16)):
             return codes.name
-    elif _is_clipped_sum(t) and max(map(abs, q.range(t, 1 << 16))) < EXACT:
+    elif t.integer and _is_clipped_sum(t) and max(map(abs, q.range(t, 1 << 16))) < EXACT:
         if (name := q.unrounded(t)) and name not in q.writer.inexact:
             return name
-    raise InexactOutput(f"its output {value.name!r} has integers that are too wide to be computed exactly: make it a float")
+    raise _inexact(value)
 
 
 def _is_clipped_sum(t: Tensor) -> bool:

@@ -10,6 +10,10 @@ second has what rounding took from those weights, and a budget of its own. Its r
 
 Where one set of codes can't hold both the samples and the extremes, an operand spills. One set has the samples' range,
 and another has the excess, which is 0 for ordinary requests. The excess has a product of its own too.
+
+An integer is exact unless the writer lists it as inexact. It is listed once it is rounded, and so is all that is computed
+from it, up to a jump that is watched: a result in which that has fallen on the wrong side is marked. An output of integers
+and an index must be exact, or the model is refused.
 """
 
 import math
@@ -66,6 +70,10 @@ class Codes:
         return max(self.hi, -self.lo, 1)
 
 
+class Inexact(g.Unsupported):
+    """An output of integers or an index would be rounded at this precision."""
+
+
 def _single(x: float) -> float:
     return float(np.float32(x))
 
@@ -73,7 +81,10 @@ def _single(x: float) -> float:
 class Quantizer:
     """Writes each tensor when it is first asked for, since only its reader knows how many levels it may have."""
 
-    def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision) -> None:
+    def __init__(
+        self, results: Sequence[Tensor], exact: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision
+    ) -> None:
+        self.exact = set(exact)  # the results that are of no use if they are a unit off
         self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
         self.spill, self.tails = precision.spill, precision.tails
@@ -124,6 +135,10 @@ class Quantizer:
             made = self._quantize(t, Codes("", scale, round(lo / scale - outward), round(hi / scale + outward)))
         self._codes[t].append(made)
         return made
+
+    def is_exact(self, t: Tensor, codes: Codes) -> bool:
+        """Whether some codes of t are the model's own integers, in every result that is not marked."""
+        return t.integer and codes.scale == 1 and codes.name not in self.writer.inexact
 
     def _has(self, t: Tensor, levels: int) -> bool:
         return any(levels / 3 <= known.levels <= levels for known in self._codes.get(t, []))
@@ -197,6 +212,8 @@ class Quantizer:
             raise g.Unsupported(
                 f"the model computes the indices of a table of {rows} rows, and the limit for that is {INT16}"
             )
+        if self.floats(t) in self.writer.inexact:
+            raise Inexact("it computes an index from integers that are too wide to be computed exactly")
         lo, hi = self.statistics[t].bounds
         within = Codes("", 1, 0, rows - 1)
         if lo >= 0 and hi < rows:
@@ -299,6 +316,8 @@ class Quantizer:
 
     def function(self, t: Tensor, base: str) -> str:
         (y,) = self.writer.write_all([t], {t.base: base})
+        if t in self.doubts and t.integer and g.only_jumps(t):
+            self.writer.inexact.discard(y)
         if not g.may_be_nan(t):
             return y
         # Some codes may lie outside the function's domain, and a NaN would pass through any Clip. It counts as saturated.
@@ -408,7 +427,9 @@ class Quantizer:
         if x.shape[-1] > 1 and (not x.integer or self.output(x).name in self.writer.inexact):
             self.doubts[t] = self.output(x)
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
-        return self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
+        name = self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
+        self.writer.inexact.discard(name)  # If its operand was rounded, it is watched.
+        return name
 
     def unrounded(self, t: Tensor) -> str | None:
         """Writes a short output as a sum that is neither rounded nor clamped, and what the card makes of it, if it is one."""
