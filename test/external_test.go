@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -25,7 +26,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -59,6 +59,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a move ends among the configurations", s.finishMove)
 	t.Run("a half-finished move is given up", s.giveUpMove)
 	t.Run("two databases hold the backup", s.moveToAnEarlierLoad)
+	t.Run("two moves run at once", s.moveTwiceAtOnce)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
@@ -236,9 +237,7 @@ func (s storage) finishMove(t *testing.T) {
 	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
 	refused := func(want, command, flags string) {
 		t.Helper()
-		if out, err := n.command(t.Context(), command, "--dir cluster", flags).CombinedOutput(); err == nil || !bytes.Contains(out, []byte(want)) {
-			t.Fatalf("%s: %v, %s; want %q", command, err, out, want)
-		}
+		n.refused(t, want, command, "--dir cluster", flags)
 	}
 	check(t, os.Rename(n.path("cluster/gateway-1"), n.path("away")))
 	refused("copy it back", "restore last", flags)
@@ -273,7 +272,6 @@ func (s storage) finishMove(t *testing.T) {
 }
 
 func (s storage) giveUpMove(t *testing.T) {
-	knownbug.Expect(t, "G41")
 	n, flags := backedUp(t), s.flags(t, "givenup")
 	running := n.command(t.Context(), "node --config cluster/store-1/node.json")
 	check(t, running.Start())
@@ -289,12 +287,72 @@ func (s storage) giveUpMove(t *testing.T) {
 	if err == nil && len(must(deploy.MovedGateways(n.path("cluster")))) > 0 {
 		t.Error("the stores may serve again, while a gateway is on external storage")
 	}
+	check(t, os.RemoveAll(n.path("cluster/store-1/data"))) // so that only the gateway shows the move
+	for _, command := range []string{"restore last", "store go-on"} {
+		n.refused(t, "can't be taken back", command, "--accept-loss --dir cluster")
+	}
+
+	// The move can still go to other storage. A gateway whose host has the first one's configuration then gets no answer.
+	first := must(external.Open(must(cluster.LoadConfig(n.path("cluster/gateway-1/node.json")))))
+	defer first.Close()
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", inFolder("instead", s.flags(t, "instead")))
+	if first.Health(t.Context()).Ready {
+		t.Error("both databases serve")
+	}
+}
+
+// inFolder makes flags name a folder of their bucket.
+func inFolder(folder, flags string) string {
+	return strings.Replace(flags, "?endpoint", "/"+folder+"?endpoint", 1)
+}
+
+// refused requires a command to fail, and to say something.
+func (n *network) refused(t *testing.T, want string, args ...any) {
+	t.Helper()
+	if out, err := n.command(t.Context(), args...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte(want)) {
+		t.Fatalf("%s: %v, %s; want %q", args[0], err, out, want)
+	}
+}
+
+// through makes flags name a proxy of the bucket, which calls f before it passes a call on.
+func (s storage) through(t *testing.T, flags string, f func(*http.Request)) string {
+	endpoint := fmt.Sprint("http://127.0.0.1:", s.bucket.Ports[0])
+	onward := httputil.NewSingleHostReverseProxy(must(url.Parse(endpoint)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f(r); onward.ServeHTTP(w, r) }))
+	t.Cleanup(proxy.Close)
+	if !strings.Contains(flags, endpoint) {
+		t.Fatal("the proxy would be passed by")
+	}
+	return strings.Replace(flags, endpoint, proxy.URL, 1)
+}
+
+// The second move runs from a copy of the folder, and to its end, while the first is loading. They share the bucket.
+func (s storage) moveTwiceAtOnce(t *testing.T) {
+	n, first, second := backedUp(t), s.flags(t, "overtaken"), s.flags(t, "overtaking")
+	check(t, os.CopyFS(n.path("copy"), os.DirFS(n.path("cluster"))))
+	running := n.command(t.Context(), "node --config cluster/store-1/node.json")
+	check(t, running.Start())
+	defer func() { running.Process.Kill(); running.Wait() }()
+	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
+	overtake := sync.OnceValue(func() error { return n.command(t.Context(), "restore last --dir copy", second).Run() })
+	n.refused(t, "has sealed the stores", "restore last --dir cluster", s.through(t, first, func(*http.Request) { overtake() }))
+	check(t, overtake())
+	config := must(deploy.LoadAdmin(n.path("copy")))
+	for name, serves := range map[string]bool{"overtaking": true, "overtaken": false} {
+		config.External.Database = servers.URL(name, s.Primary)
+		database := must(external.Open(config))
+		defer database.Close()
+		if serves {
+			eventually(t, func() bool { return database.Health(t.Context()).Ready })
+		} else if database.Health(t.Context()).Ready {
+			t.Error("both databases serve")
+		}
+	}
 }
 
 func (s storage) moveToAnEarlierLoad(t *testing.T) {
-	knownbug.Expect(t, "G42")
 	n, first := backedUp(t), s.flags(t, "abandoned")
-	second := strings.Replace(s.flags(t, "used"), "?endpoint", "/used?endpoint", 1)
+	second := inFolder("used", s.flags(t, "used"))
 	before := map[string][]byte{}
 	for _, name := range []string{"cluster/admin/node.json", "cluster/gateway-1/node.json"} {
 		before[name] = n.read(name)
@@ -316,24 +374,18 @@ func (s storage) moveToAnEarlierLoad(t *testing.T) {
 	if n.command(t.Context(), "restore last --dir cluster", first).Run() == nil {
 		t.Error("the move passed to other storage than the one that the stores were sealed for")
 	}
+	n.refused(t, "has sealed the stores", "restore last --dir cluster", strings.Replace(second, "/used?endpoint", "?endpoint", 1)) // the first's bucket
+	n.run(t, 0, nil, "restore last --dir cluster", second)
 }
 
 func (s storage) startDuringMove(t *testing.T) {
 	n, flags := backedUp(t), s.flags(t, "during")
-	endpoint := fmt.Sprint("http://127.0.0.1:", s.bucket.Ports[0])
-	onward := httputil.NewSingleHostReverseProxy(must(url.Parse(endpoint)))
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", s.through(t, flags, func(*http.Request) {
 		if lock, err := durable.LockFolder(n.path("cluster/store-1/data")); err == nil {
 			lock.Close()
 			t.Error("the store could start during the move")
 		}
-		onward.ServeHTTP(w, r)
 	}))
-	defer proxy.Close()
-	if !strings.Contains(flags, endpoint) {
-		t.Fatal("the proxy would be passed by")
-	}
-	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", strings.Replace(flags, endpoint, proxy.URL, 1))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	if out, _ := n.command(ctx, "node --config cluster/store-1/node.json").CombinedOutput(); !bytes.Contains(out, []byte("has moved")) {

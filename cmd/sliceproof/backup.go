@@ -76,6 +76,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if c.externalFlags != (externalFlags{}) || operator != nil && operator.External != nil {
 		return c.toExternal(ctx, con)
 	}
+	if err := checkNotMoved(c.Dir); err != nil {
+		return err
+	}
 	stores, err := deploy.StoresHere(c.Dir, c.Stores)
 	if err != nil {
 		return usageError(err)

@@ -12,10 +12,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -173,24 +171,20 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		// A prover is revoked by its name, which here is another's. The old one's certificate is of no use in this cluster.
 		maps.DeleteFunc(contents.Tokens.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, store.RevokedProver("")) })
 	}
-	load := func(to *cluster.Config) error {
-		return withExternal(to, func(s *external.Store) error {
-			if err := s.Found(ctx); err != nil {
-				return err
-			}
-			bar := con.bar("loaded")
-			defer bar.Close()
-			return s.Load(ctx, contents, bar.Set)
-		})
-	}
 	moving := operator.External == nil
 	switch {
 	case moving:
-		err = c.move(ctx, operator, m, contents.Point, named, load)
+		err = c.move(ctx, con, operator, m, contents, named)
 	case named != nil && *named != *operator.External:
 		err = usageError(errors.New("the cluster is on other external storage already"))
 	default:
-		err = load(operator)
+		err = withExternal(operator, func(s *external.Store) error {
+			open, err := stage(ctx, con, s, contents)
+			if err != nil {
+				return err
+			}
+			return open(ctx)
+		})
 	}
 	if err != nil {
 		return err
@@ -208,49 +202,12 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	return nil
 }
 
-// move changes the configurations last, once the stores can confirm nothing more. A gateway may serve as soon as its
-// own is changed. So a move that an earlier run has taken that far is only finished, and on the same storage.
-func (c *restoreCmd) move(
-	ctx context.Context, operator *cluster.Config, m *backup.Manifest, at store.Point, to *cluster.External,
-	load func(*cluster.Config) error,
-) error {
-	if m.Incarnation.Cluster != operator.Cluster {
-		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
+// stage copies a backup's contents in, and returns the function that lets the storage serve.
+func stage(ctx context.Context, con *console, s *external.Store, contents *store.Contents) (open func(context.Context) error, _ error) {
+	if err := s.Found(ctx); err != nil {
+		return nil, err
 	}
-	gateways, err := deploy.MovedGateways(c.Dir)
-	if err != nil {
-		return err
-	}
-	for name, has := range gateways {
-		if (has.Database != to.Database || has.Blobs != to.Blobs) && !c.AcceptLoss {
-			return fmt.Errorf("an earlier move has put %s on other external storage: %s", name, finishThatMove)
-		}
-	}
-	moved := *operator
-	moved.External = to
-	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
-	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
-	err = move.Run(ctx, func(sealed bool) error {
-		if !sealed && len(gateways) == 0 {
-			return load(&moved)
-		}
-		var loaded bool
-		err := withExternal(&moved, func(s *external.Store) (err error) { loaded, err = s.Holds(ctx, at); return err })
-		switch {
-		case err != nil || loaded:
-			return err
-		case sealed:
-			return errors.New("an earlier move has sealed the stores, and this database and bucket do not hold what it loaded: " + finishThatMove)
-		}
-		return load(&moved)
-	})
-	if err != nil {
-		return err
-	}
-	if err := deploy.MoveToExternal(c.Dir, to); err != nil {
-		return fmt.Errorf("the move is not complete, so run it again: %w", err)
-	}
-	return nil
+	bar := con.bar("loaded")
+	defer bar.Close()
+	return s.Stage(ctx, contents, bar.Set)
 }
-
-const finishThatMove = "run this with that move's --database and --blobs; or to undo all that was done there, stop the stores and add --accept-loss"

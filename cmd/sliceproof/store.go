@@ -72,6 +72,9 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if operator.External != nil {
 		return goOnExternal(ctx, con, operator)
 	}
+	if err := checkNotMoved(c.Dir); err != nil {
+		return err
+	}
 	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -26,6 +27,19 @@ func MovedGateways(dir string) (map[string]*cluster.External, error) {
 		}
 	}
 	return moved, nil
+}
+
+// GatewayOnExternal names a gateway in a folder that is on external storage, if one can be seen. The folder may be
+// a host's, with only some of the nodes.
+func GatewayOnExternal(dir string) string {
+	folders, _ := os.ReadDir(dir)
+	for _, folder := range folders {
+		var c cluster.Config
+		if cluster.ReadJSON(filepath.Join(dir, folder.Name(), cluster.ConfigFile), &c) == nil && c.Role == cluster.Gateway && c.External != nil {
+			return c.Name
+		}
+	}
+	return ""
 }
 
 func (l *Layout) gatewayNames() (names []string) {

@@ -6,7 +6,7 @@
 
 **Fix.** The stores say whether they are sealed. If they are, the move loads nothing: the database and the bucket must show a finished load of that backup, and then only the configurations are changed. A move with `--accept-loss` has no seal, and takes a gateway's changed configuration as the same sign. A gateway that is on other storage makes the move refuse, unless it has `--accept-loss`. Every gateway's configuration is read before anything is loaded. `backup` of sealed stores writes the backup, and then fails with a line that says what it lacks.
 
-The seal does not name its destination. A URL is a poor name for a database, since it changes with the password or the host, and the database itself can say what it holds.
+The seal did not name its destination until [G42](G42-a-move-takes-an-abandoned-database.md) was fixed. A URL is a poor name for a database, since it changes with the password or the host.
 
 **Test.** "a move ends among the configurations", in `TestExternalStorage`.
 

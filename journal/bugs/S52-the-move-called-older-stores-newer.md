@@ -6,7 +6,7 @@
 
 **Fix.** The stores also say whether they lack something of the backup: their incarnation is an earlier one or a rival, or has confirmed fewer changes. The move then says that they run from old disks, and that the backup must be kept.
 
-**Test.** `TestTheMoveSaysSoIfTheStoresAreOlderThanItsBackup`.
+**Test.** `TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack`, since [G40](G40-old-stores-that-have-served-are-called-newer.md) was fixed.
 
 **Fixes that failed.** None.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestAMoveThatIsNotCompletedLeavesTheStoresWorking`, in `internal/store/builtin/server`, and `TestExternalStorage/a_store_is_started_during_the_move`, in `test`.
 
-**Cost.** The move may wait a second 20 s for a store that is silent. To go back to the old stores, an operator must remove that file.
+**Cost.** The move may wait a second 20 s for a store that is silent.

@@ -6,7 +6,7 @@
 
 **Fix.** The move reads no store's folder. Without `--accept-loss` it needs a quorum of running stores. It asks them whether they have confirmed exactly what the backup holds, and loads the backup. It then has them commit a `state.Seal`, which makes the same comparison inside their log. After that entry they confirm nothing and answer no gateway. Only then are the configurations changed. A move that fails earlier leaves the stores working, and one that is interrupted later can be run again.
 
-The seal is as durable as any commit. Like any commit, it does not outlast a `restore` or a `store go-on`, or a majority of the disks being put back to old copies.
+The seal is as durable as any commit. Like any commit, it does not outlast a majority of the disks being put back to old copies.
 
 **Fixes that failed.** Independent reviews broke each of these.
 

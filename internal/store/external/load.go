@@ -1,15 +1,19 @@
 package external
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 const loading = "a restore has not finished: run it again"
@@ -20,11 +24,28 @@ var (
 		"bring the database back, or run sliceproof store go-on")
 )
 
-// Load copies another store's contents in, and begins a new incarnation. It gives up nothing, so it refuses a
-// database that has accepted a request or a switch, or was loaded from contents that these don't include, or whose log is
-// not a beginning of the other's. A second Load copies only the segments that the first did not.
+// Load is Stage, and then opens the storage.
 func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
-	lastMarked, unknownChange, err := s.survey(ctx)
+	open, err := s.Stage(ctx, c, progress)
+	if err != nil {
+		return err
+	}
+	return open(ctx)
+}
+
+// Stage copies another store's contents in. The database serves nobody until open has begun a new incarnation.
+// Stage gives up nothing, so it refuses a database that has accepted a request or a switch, or was loaded from contents that
+// these don't include, or whose log is not a beginning of the other's. A second Stage copies only the segments that the first did not.
+func (s *Store) Stage(ctx context.Context, c *store.Contents, progress func(done, total int)) (open func(context.Context) error, _ error) {
+	r := s.newRepair(loading)
+	if err := r.load(ctx, c, progress); err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) error { return r.finish(ctx, c.Incarnation) }, nil
+}
+
+func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
+	lastMarked, unknownChange, err := r.survey(ctx)
 	if err != nil {
 		return err
 	}
@@ -32,7 +53,6 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 	if err != nil {
 		return err
 	}
-	r := s.newRepair(loading)
 	err = r.step(ctx, func(t *txn) error {
 		switch logFits, err := includes(ctx, c, t.Head); {
 		case err != nil:
@@ -42,10 +62,13 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 		case !markersFit || t.changeName() < unknownChange:
 			return errLost // which the new incarnation would hide
 		}
-		t.Backup = c.Point
+		t.Backup, t.Name = c.Point, cmp.Or(t.Name, rand.Text())
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.bucket.Create(ctx, nameObject, []byte(rand.Text())); err != nil && !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
@@ -68,24 +91,58 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 			return err
 		}
 	}
-	return r.finish(ctx, c.Incarnation)
+	return nil
+}
+
+// nameObject holds the bucket's part of the storage's name.
+const nameObject = "name"
+
+// Name returns what tells this database and this bucket from any other two, whatever their URLs. Each gets a random name
+// when it is first loaded, and until both have one the result is empty.
+func (s *Store) Name(ctx context.Context) (string, error) {
+	now, err := s.current(ctx)
+	if err != nil || now.Name == "" {
+		return "", err
+	}
+	name, err := s.bucket.Get(ctx, nameObject)
+	if errors.Is(err, store.ErrNotFound) {
+		return "", nil
+	}
+	return now.Name + " " + string(name), err
 }
 
 // Holds reports whether a Load of contents at that point has finished, into this database and this bucket. They may have
 // been used since.
 func (s *Store) Holds(ctx context.Context, p store.Point) (bool, error) {
-	var now state
+	now, err := s.current(ctx)
+	if err != nil || now.Backup != p || now.Old == loading || now.Old == givenUp {
+		return false, err
+	}
+	last, err := s.lastIncarnation(ctx)
+	return last >= now.Incarnation.Counter, err
+}
+
+const givenUp = "it was given up, and the cluster has moved to other storage: start the gateways from the folders that that move wrote"
+
+// GiveUp stops a database from serving, so that a gateway whose configuration is out of date can confirm nothing there.
+// It spares the database of the storage whose Name is kept.
+func (s *Store) GiveUp(ctx context.Context, kept string) error {
+	now, err := s.current(ctx)
+	if database, _, _ := strings.Cut(kept, " "); err != nil || now.Cluster == "" || now.Name == database {
+		return err
+	}
+	return s.newRepair(givenUp).step(ctx, func(*txn) error { return nil })
+}
+
+// current returns the state, which is zero in an empty database.
+func (s *Store) current(ctx context.Context) (now state, _ error) {
 	err := patiently(ctx, func(ctx context.Context) error {
 		return s.commit(ctx, func(t *txn) error { now = t.state; return nil })
 	})
-	if err != nil && !errors.Is(err, errOld) { // which is what an empty database says
-		return false, explain(err)
+	if errors.Is(err, errOld) {
+		return state{}, nil
 	}
-	if now.Backup != p || now.Old == loading {
-		return false, nil
-	}
-	last, err := s.newRepair(loading).lastIncarnation(ctx)
-	return last >= now.Incarnation.Counter, err
+	return now, explain(err)
 }
 
 // survey returns the bucket's last marked head and the marker of a change, if they are beyond the database's.

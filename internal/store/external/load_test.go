@@ -68,3 +68,29 @@ func TestGoOnMendsADatabaseFromTheMidstOfARestore(t *testing.T) {
 		t.Errorf("the log has %d segments", head)
 	}
 }
+
+// A restore deletes the open requests before it loads them, so an earlier one must not open the database in between.
+func TestARestoreThatAnotherHasOvertakenOpensNothing(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	openFirst := must(open(t, config).Stage(ctx, &store.Contents{}, func(int, int) {}))
+	check(open(t, config).Load(ctx, &store.Contents{}, func(int, int) {
+		if openFirst(ctx) == nil {
+			t.Fatal("the database serves in the midst of a restore")
+		}
+	}))
+}
+
+func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	load := func() error { return s.Load(ctx, &store.Contents{}, func(int, int) {}) }
+	check(load())
+	check(s.GiveUp(ctx, must(s.Name(ctx))))
+	must(s.Head(ctx))
+	check(s.GiveUp(ctx, "another"))
+	if load() == nil || goOn(t, config) == nil || s.Health(ctx).Ready {
+		t.Error("it serves again")
+	}
+}

@@ -37,12 +37,15 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return explain(r.commit(ctx, func(t *txn) error {
-		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed) {
+		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed || t.Repair != r.now.Repair) {
 			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
+		}
+		if t.Old == givenUp && r.unfinished != givenUp {
+			return fmt.Errorf("the database can't be used again: %s", givenUp)
 		}
 		err := f(t)
 		if r.now.Cluster == "" {
-			t.Old = r.unfinished
+			t.Old, t.Repair = r.unfinished, rand.Uint64()
 		}
 		r.now = t.state
 		return err

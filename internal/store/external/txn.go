@@ -13,11 +13,14 @@ import (
 // state is the record in the state's row.
 type state struct {
 	Cluster     string
+	Name        string // of this database, which no other has; see Store.Name
 	Incarnation store.Incarnation
 	// Old, unless it is empty, says how the database was found to have lost commits. Only a repair clears it.
 	Old string
 	// Had is the highest head that a go-on has found here, until one has finished.
 	Had uint64
+	// Repair is the random number of the repair that began last. Only that one may take another step.
+	Repair uint64
 	// Claimed is the last counter that a repair has chosen for its incarnation.
 	Claimed uint64
 	// Server is the start of the server that made the last commit, in microseconds. Since is the counter of its first.

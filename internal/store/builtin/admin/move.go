@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
@@ -18,8 +19,9 @@ import (
 // A Move takes a cluster from its built-in stores to other storage, by way of a backup.
 //
 // A stopped store's folder can't show what the store holds, since the store may have run from another disk since. So
-// the move asks the running stores. Once the backup is loaded, they commit a seal, on condition that they have promised
-// nothing after the backup. That one entry of their log shows both that nothing is left out and that nothing will follow.
+// the move asks the running stores. Once the backup is loaded, they commit a seal, on condition that they hold just
+// what the backup does. That one entry of their log is the move's one decision. It shows that nothing is left out and that
+// nothing will follow, and it names the destination, which must serve nobody until then. It can't be taken back.
 type Move struct {
 	Admin  *cluster.Config
 	Backup *backup.Manifest
@@ -31,10 +33,17 @@ type Move struct {
 	Here       []*cluster.Config
 }
 
-// Run calls load, which copies the backup to the new storage. If Run succeeds, that storage may take the stores' place.
-// It may be run again after an interruption. load is told if an earlier run has sealed the stores, since gateways may
-// then have served from the storage that that run loaded.
-func (m Move) Run(ctx context.Context, load func(sealed bool) error) error {
+// A Destination is the storage that takes the stores' place.
+type Destination interface {
+	// Load copies the backup in, and returns a name that no other storage has. It is given the name for which an earlier
+	// run has sealed the stores, if any, since gateways may have served from there.
+	Load(ctx context.Context, sealedFor string) (name string, _ error)
+	// Open lets it serve. By then the stores can confirm nothing more.
+	Open(context.Context) error
+}
+
+// Run may be called again after an interruption.
+func (m Move) Run(ctx context.Context, to Destination) error {
 	if err := checkNames(m.Admin, m.Without); err != nil {
 		return err
 	}
@@ -44,56 +53,89 @@ func (m Move) Run(ctx context.Context, load func(sealed bool) error) error {
 	}
 	defer credentials.Close()
 	if m.AcceptLoss {
-		return m.abandon(ctx, credentials, func() error { return load(false) })
+		return m.abandon(ctx, credentials, to)
 	}
-	sealed, err := m.seal(ctx, credentials, true)
+	sealedFor, err := m.compare(ctx, credentials, false)
 	if err != nil {
 		return err
 	}
-	if err := load(sealed); err != nil {
+	name, err := to.Load(ctx, sealedFor)
+	if err != nil {
 		return err
 	}
-	if _, err := m.seal(ctx, credentials, false); err != nil {
+	if err := m.seal(ctx, credentials, name); err != nil {
 		return fmt.Errorf("the move is not complete: %w", err)
+	}
+	return to.Open(ctx)
+}
+
+// ErrSealedForOther means that the stores have been sealed for another destination.
+var ErrSealedForOther = errors.New("another move has sealed the stores, for another database or bucket")
+
+var errChanged = errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
+	"or to undo what came after it, stop the stores and add --accept-loss")
+
+// compare returns an error unless the stores hold just what the backup does. They hold all of it, and have confirmed no
+// more changes than it has. It also returns the destination for which they are sealed, if any.
+func (m Move) compare(ctx context.Context, credentials *rpc.Credentials, loaded bool) (sealedFor string, _ error) {
+	if err := m.checkStopped(ctx, credentials, nil); err != nil {
+		return "", err
+	}
+	reply, err := askOfSeal(ctx, credentials, nil, loaded)
+	if err != nil {
+		return "", err
+	}
+	switch lacks, err := backup.Lacks(ctx, running{credentials, builtin.NewClient(m.Admin, credentials)}, m.Backup); {
+	case err != nil:
+		return "", fmt.Errorf("comparing the stores with the backup: %w", err)
+	case lacks:
+		return "", errors.New("the stores lack what the backup holds, as when they run from old disks: keep this backup, " +
+			"start them where they last ran, and run this again; or if those disks are lost, stop the stores and add --accept-loss")
+	case reply.At.To("") != state.SealAt(m.Backup.Meta).To(""):
+		return "", errChanged
+	}
+	return reply.At.Destination, nil
+}
+
+// seal compares again, since the loading may take hours, and the stores may have been started from other disks meanwhile.
+func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, destination string) error {
+	if _, err := m.compare(ctx, credentials, true); err != nil {
+		return err
+	}
+	seal := state.SealAt(m.Backup.Meta).To(destination)
+	switch reply, err := askOfSeal(ctx, credentials, &seal, true); {
+	case err != nil:
+		return err
+	case !reply.Sealed || reply.At.To(destination) != seal:
+		return errChanged
+	case reply.At != seal:
+		return ErrSealedForOther
 	}
 	return nil
 }
 
-func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bool) (sealed bool, err error) {
-	if err := m.checkStopped(ctx, credentials, nil); err != nil {
-		return false, err
-	}
-	request := &member.SealRequest{Seal: state.SealAt(m.Backup.Meta), OnlyAsk: onlyAsk}
+// askOfSeal waits for stores that are all switched off only if it is patient.
+func askOfSeal(ctx context.Context, credentials *rpc.Credentials, commit *state.Seal, patient bool) (reply *member.SealReply, err error) {
 	for start := time.Now(); time.Since(start) < backupPatience && ctx.Err() == nil; process.Sleep(ctx, 200*time.Millisecond) {
 		allOff := true
 		for _, peer := range credentials.Stores() {
 			asking, cancel := context.WithTimeout(ctx, 5*time.Second)
-			var reply *member.SealReply
-			reply, err = member.SealCall.Call(asking, credentials, peer, request)
-			cancel()
-			switch {
-			case err != nil:
-				allOff = allOff && isOff(err)
-			case reply.Fits:
-				return reply.Sealed, nil
-			case reply.Behind:
-				return false, errors.New("the stores lack what the backup holds, so they run from old disks: keep this backup, " +
-					"start them where they last ran, and run this again; or if those disks are lost, stop the stores and add --accept-loss")
-			default:
-				return false, errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
-					"or to undo what came after it, stop the stores and add --accept-loss")
+			reply, err = member.SealCall.Call(asking, credentials, peer, &member.SealRequest{Commit: commit})
+			if cancel(); err == nil {
+				return reply, nil
 			}
+			allOff = allOff && isOff(err)
 		}
-		if allOff && onlyAsk { // nothing has been copied yet, so a refusal wastes no work
+		if allOff && !patient {
 			break
 		}
 	}
-	return false, fmt.Errorf("only a quorum of running stores can show that the backup lacks nothing, and none answers (%v): "+
+	return nil, fmt.Errorf("only a quorum of running stores can show that the backup lacks nothing, and none answers (%v): "+
 		"start the stores where they last ran, and run this again; or if they are lost, add --accept-loss", errors.Join(err, ctx.Err()))
 }
 
 // abandon checks twice, since the loading may take hours, and a store may be started elsewhere meanwhile.
-func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, load func() error) error {
+func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, to Destination) error {
 	for _, config := range m.Here {
 		lock, err := durable.LockFolder(config.Data)
 		if err != nil {
@@ -104,7 +146,7 @@ func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, load fu
 	if err := m.checkStopped(ctx, credentials, credentials.Stores()); err != nil {
 		return err
 	}
-	if err := load(); err != nil {
+	if _, err := to.Load(ctx, ""); err != nil {
 		return err
 	}
 	if err := m.checkStopped(ctx, credentials, credentials.Stores()); err != nil {
@@ -115,5 +157,5 @@ func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, load fu
 			return err
 		}
 	}
-	return nil
+	return to.Open(ctx)
 }

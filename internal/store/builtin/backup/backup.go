@@ -20,13 +20,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -142,23 +140,15 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	if err := m.describe(f.Name()); err != nil {
 		return nil, err
 	}
-	if m.lacks(previous) {
+	if lacks, err := m.lacks(ctx, f.Name(), previous, from); err != nil {
+		return nil, err
+	} else if lacks {
 		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", dir)
 	}
 	if m.State, err = hashFile(f.Name()); err != nil {
 		return nil, err
 	}
 	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
-}
-
-// lacks reports whether an earlier backup is seen to have a model's file, or some other change, that this one has not.
-func (m *Manifest) lacks(previous *Manifest) bool {
-	files := map[store.ModelKey]bool{}
-	for _, list := range m.Inventory.Files {
-		files[list.File] = true
-	}
-	return m.Meta.Promises < previous.Meta.Promises ||
-		slices.ContainsFunc(previous.Inventory.Files, func(list builtin.FileBlobs) bool { return !files[list.File] })
 }
 
 // describe checks a snapshot, and records what it holds.

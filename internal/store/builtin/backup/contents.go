@@ -27,7 +27,11 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c.Point, c.Incarnation = store.Point{History: m.Incarnation.ID(), Promises: m.Meta.Promises}, m.Incarnation.Counter
+	history := m.Incarnation
+	if m.Meta.Sealed { // nothing has been confirmed in any later incarnation
+		history.Incarnation = m.Meta.Seal.Incarnation
+	}
+	c.Point, c.Incarnation = store.Point{History: history.ID(), Promises: m.Meta.Promises}, m.Incarnation.Counter
 	blobs := map[store.ModelKey][]store.Digest{}
 	for _, list := range m.Inventory.Files {
 		c.Files, blobs[list.File] = append(c.Files, list.File), list.Blobs

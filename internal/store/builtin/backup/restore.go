@@ -21,6 +21,10 @@ import (
 // ErrNewer means that a restore would undo something that a store holds.
 var ErrNewer = errors.New("holds something newer than the backup")
 
+// ErrMoved means that a restore would start the stores again, beside the storage that has taken their place.
+var ErrMoved = errors.New("the cluster has moved to external storage, and a move can't be taken back: " +
+	"if it was interrupted, run it again with its --database and --blobs")
+
 // A Restore puts a backup in place of some stopped stores' data.
 //
 // It begins no incarnation itself, since it runs on each host separately. It marks the stores as
@@ -53,6 +57,9 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.Meta.Sealed {
+		return nil, fmt.Errorf("%s is a backup of sealed stores: %w", r.Backup, ErrMoved)
+	}
 	record := incarnation.Record{Cluster: m.Incarnation.Cluster, Start: m.Inventory.Head}
 	record.Counter, record.MayUndo = max(r.Counter, m.Incarnation.Counter), r.AcceptLoss
 	for _, config := range r.Stores {
@@ -64,6 +71,9 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 			return nil, err
 		}
 		defer lock.Close()
+		if voter.Sealed(config.Data) || incarnation.CheckNotEnded(config) != nil {
+			return nil, fmt.Errorf("%s is sealed: %w", config.Name, ErrMoved)
+		}
 		old, _ := incarnation.Load(config.Data) // with no record, only the contents can tell
 		record.Counter = max(record.Counter, old.Counter)
 		if !r.AcceptLoss && newer(config.Data, old, m) {

@@ -16,10 +16,9 @@ func End(data string) error { return durable.WriteFile(filepath.Join(data, ended
 
 // CheckNotEnded must succeed before a store runs.
 func CheckNotEnded(config *cluster.Config) error {
-	ended := filepath.Join(config.Data, endedName)
-	if _, err := os.Stat(ended); err == nil {
-		return fmt.Errorf("the cluster has moved to external storage, so %s must not run: restart the gateways instead. "+
-			"To give that move up, remove %s", config.Name, ended)
+	if _, err := os.Stat(filepath.Join(config.Data, endedName)); err == nil {
+		return fmt.Errorf("the cluster has moved to external storage, so %s must not run: finish that move, and restart the gateways instead",
+			config.Name)
 	}
 	return nil
 }

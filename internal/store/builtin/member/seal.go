@@ -12,30 +12,25 @@ import (
 // SealCall is answered by a store with a quorum.
 var SealCall = rpc.Method[SealRequest, SealReply]{Path: "/peer/seal", Callers: []cluster.Role{cluster.Admin}}
 
-// A SealRequest asks the stores to commit a seal, or with OnlyAsk to say whether they would.
-type SealRequest struct {
-	Seal    state.Seal
-	OnlyAsk bool
-}
+// A SealRequest asks the stores to commit a seal, or with none only to say how they stand.
+type SealRequest struct{ Commit *state.Seal }
 
-// A SealReply says whether the seal fits the stores' state, and whether they are sealed.
+// A SealReply says whether the stores are sealed, and gives that seal, or else the one that would fit them.
 type SealReply struct {
-	Fits, Sealed bool
-	// Behind says that the stores lack something that the seal's backup holds. Only OnlyAsk sets it.
-	Behind bool
+	Sealed bool
+	At     state.Seal
 }
 
 // Seal answers SealCall.
 func (m *Member) Seal(ctx context.Context, r SealRequest) (SealReply, error) {
 	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (SealReply, error) {
-		if r.OnlyAsk {
-			err := v.Sync(ctx)
-			meta := v.Machine().Meta()
-			behind := meta.Incarnation.Counter <= r.Seal.Incarnation.Counter &&
-				(meta.Incarnation != r.Seal.Incarnation || meta.Promises < r.Seal.Promises)
-			return SealReply{Fits: r.Seal == state.SealAt(meta), Sealed: meta.Sealed, Behind: behind}, err
+		if r.Commit != nil {
+			if _, err := v.Propose(ctx, state.Command{Seal: r.Commit}); err != nil {
+				return SealReply{}, err
+			}
 		}
-		result, err := v.Propose(ctx, state.Command{Seal: &r.Seal})
-		return SealReply{Fits: !result.Refused, Sealed: !result.Refused}, err
+		err := v.Sync(ctx)
+		meta := v.Machine().Meta()
+		return SealReply{Sealed: meta.Sealed, At: state.SealAt(meta)}, err
 	})
 }

@@ -12,15 +12,28 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // move takes a backup away with no loss accepted. meanwhile stands for the copying.
 func (d *drill) move(dir string, meanwhile func() error) error {
+	return d.moveTo("there", dir, meanwhile)
+}
+
+func (d *drill) moveTo(destination, dir string, meanwhile func() error) error {
 	m, _, err := backup.Open(d.ctx, dir)
 	check(err)
-	return admin.Move{Admin: d.config("admin"), Backup: m}.Run(d.ctx, func(bool) error { return meanwhile() })
+	return admin.Move{Admin: d.config("admin"), Backup: m}.Run(d.ctx, somewhere{destination, meanwhile})
 }
+
+type somewhere struct {
+	name      string
+	meanwhile func() error
+}
+
+func (s somewhere) Load(context.Context, string) (string, error) { return s.name, s.meanwhile() }
+func (somewhere) Open(context.Context) error                     { return nil }
+
+func copied() error { return nil }
 
 func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 	t.Parallel()
@@ -42,41 +55,55 @@ func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 	d.expect("during", "during")
 }
 
-func TestTheMoveSaysSoIfTheStoresAreOlderThanItsBackup(t *testing.T) {
+// The stores run from an old disk, which lacks one change of the backup's. They have since confirmed none, one or two others.
+func TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), t.TempDir()
-	d.decide("early", "early")
-	putBack := d.backUp(0)
-	d.decide("late", "late")
-	check(d.takeBackup(dir))
-	putBack()
-	d.start(0)
-	d.expect("early", "early")
-	if err := d.move(dir, func() error { return nil }); err == nil || !strings.Contains(err.Error(), "the stores lack") {
-		t.Fatalf("the move says %v", err)
+	for name, change := range map[string]func(d *drill, id string){
+		"a result":  func(d *drill, id string) { d.decide(id, id) },
+		"a request": func(d *drill, id string) { must(d.client.Accept(d.ctx, request(id, d.version), d.version)) },
+		"a switch":  func(d *drill, id string) { check(d.client.Activate(d.ctx, "fraud", d.version.Model, id)) },
+		"a revocation": func(d *drill, id string) {
+			must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{id: true}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, dir := layOut(t, 1).begin(), t.TempDir()
+			d.decide("early", "early")
+			putBack := d.backUp(0)
+			change(d, "late")
+			check(d.takeBackup(dir))
+			putBack()
+			d.start(0)
+			d.expect("early", "early")
+			for _, id := range []string{"", "other", "another"} {
+				if id != "" {
+					change(d, id)
+				}
+				if err := d.move(dir, copied); err == nil || !strings.Contains(err.Error(), "the stores lack") {
+					t.Fatalf("after %q the move says %v", id, err)
+				}
+				if err := d.takeBackup(dir); err == nil || !strings.Contains(err.Error(), "keep it") {
+					t.Fatalf("after %q the backup says %v", id, err)
+				}
+			}
+		})
 	}
 }
 
-func TestTheMoveSaysSoIfOldStoresHaveServedSince(t *testing.T) {
+func TestOnlyOneOfTwoMovesAtOnceSucceeds(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "G40")
 	d, dir := layOut(t, 1).begin(), t.TempDir()
-	d.decide("early", "early")
-	putBack := d.backUp(0)
-	d.decide("late", "late")
 	check(d.takeBackup(dir))
-	putBack()
-	d.start(0)
-	d.decide("other", "other")
-	d.decide("another", "another")
-	if err := d.move(dir, func() error { return nil }); err == nil || !strings.Contains(err.Error(), "the stores lack") {
-		t.Fatalf("the move says %v", err)
+	err := d.moveTo("first", dir, func() error { return d.moveTo("second", dir, copied) })
+	if !errors.Is(err, admin.ErrSealedForOther) {
+		t.Errorf("the move that came to the seal last says %v", err)
 	}
 }
 
-func TestAfterAMoveTheStoresConfirmNothingUntilTheyAreRestored(t *testing.T) {
+func TestAfterAMoveTheStoresNeverConfirmAnything(t *testing.T) {
 	t.Parallel()
-	d, dir, copied := layOut(t, 3).begin(), t.TempDir(), func() error { return nil }
+	d, dir, ofSealed := layOut(t, 3).begin(), t.TempDir(), t.TempDir()
 	d.decide("kept", "kept")
 	d.awaitRedundant()
 	check(d.takeBackup(dir))
@@ -94,29 +121,41 @@ func TestAfterAMoveTheStoresConfirmNothingUntilTheyAreRestored(t *testing.T) {
 	check(d.move(dir, copied)) // as after an interruption
 
 	r := request("late", d.version)
-	for what, call := range map[string]func(context.Context) error{
-		"a request": func(ctx context.Context) error { _, err := gateway.Accept(ctx, r, d.version); return err },
-		"a read":    func(ctx context.Context) error { _, err := gateway.Read(ctx, r.Header.Key); return err },
-		"the operator's revocation": func(ctx context.Context) error {
-			_, err := d.client.Tokens(ctx, store.Tokens{Revoked: map[string]bool{"0": true}})
-			return err
-		},
-	} {
-		ctx, cancel := context.WithTimeout(d.ctx, time.Second)
-		if call(ctx) == nil {
-			t.Errorf("sealed stores answered %s", what)
+	expectSealed := func() {
+		for what, call := range map[string]func(context.Context) error{
+			"a request": func(ctx context.Context) error { _, err := gateway.Accept(ctx, r, d.version); return err },
+			"a read":    func(ctx context.Context) error { _, err := gateway.Read(ctx, r.Header.Key); return err },
+			"the operator's revocation": func(ctx context.Context) error {
+				_, err := d.client.Tokens(ctx, store.Tokens{Revoked: map[string]bool{"0": true}})
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+			if call(ctx) == nil {
+				t.Errorf("sealed stores answered %s", what)
+			}
+			cancel()
 		}
-		cancel()
 	}
+	expectSealed()
 
 	d.kill(d.all()...)
-	if err := d.restore(dir, false, d.all()...); !errors.Is(err, backup.ErrNewer) {
-		t.Fatalf("a restore that accepts no loss says %v", err)
+	for _, acceptLoss := range []bool{false, true} {
+		if err := d.restore(dir, acceptLoss, d.all()...); !errors.Is(err, backup.ErrMoved) {
+			t.Fatalf("a restore says %v", err)
+		}
 	}
-	check(d.restore(dir, true, d.all()...))
-	d.start(d.all()...)
-	d.client = builtin.NewClient(d.config("gateway-1"), must(rpc.LoadCredentials(d.config("gateway-1"))))
-	d.awaitRedundant()
-	d.expect("kept", "kept")
-	d.decide("again", "again")
+	d.start(0, 1)
+	d.goOn("store-3")
+	d.client = builtin.NewClient(operator, credentials)
+	gateway = builtin.NewClient(d.config("gateway-1"), must(rpc.LoadCredentials(d.config("gateway-1"))))
+	expectSealed()
+	check(d.takeBackup(ofSealed))
+	check(d.move(dir, copied))
+	check(d.move(ofSealed, copied))
+
+	d.wipe(d.all()...)
+	if err := d.restore(ofSealed, true, d.all()...); !errors.Is(err, backup.ErrMoved) {
+		t.Fatalf("a restore of a backup of sealed stores says %v", err)
+	}
 }

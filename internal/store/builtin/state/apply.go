@@ -41,10 +41,10 @@ func (t *txn) apply(c Command) Result {
 		t.meta.Epoch++
 	case c.Begin != nil:
 		return t.begin(c.Begin)
-	case c.Seal != nil && *c.Seal != SealAt(t.meta):
+	case c.Seal != nil && !c.Seal.Fits(t.meta):
 		return refused
 	case c.Seal != nil:
-		t.meta.Sealed = true
+		t.meta.Sealed, t.meta.Seal = true, *c.Seal
 	default:
 		t.fail(errors.New("a command is of no known kind, so this store may need an upgrade"))
 	}
@@ -212,7 +212,7 @@ func (t *txn) begin(b *Begin) Result {
 	if b.Incarnation == t.meta.Incarnation {
 		return refused
 	}
-	t.meta.Incarnation, t.meta.Sealed = b.Incarnation, false
+	t.meta.Incarnation = b.Incarnation
 	if b.Head.Number < t.meta.Head.Number {
 		for number := b.Head.Number + 1; number <= t.meta.Head.Number; number++ {
 			t.forget(number)

@@ -118,16 +118,33 @@ type Begin struct {
 	Lost        []store.ModelKey
 }
 
-// Seal ends an incarnation's history, for a move to other storage. No later command raises Meta.Promises, until an
-// operator begins another incarnation. It is refused unless the state has made exactly the promises of a backup.
+// Seal ends the stores' history for good, for a move to other storage. No later command raises Meta.Promises, in this
+// incarnation or any other. It is refused unless the state has made exactly the promises of a backup, and if there is another seal.
 type Seal struct {
 	Incarnation        recovery.Incarnation
 	Head               store.Head
 	Sequence, Promises uint64
+	// Destination names the one storage in which the history may go on.
+	Destination string `cbor:",omitempty"`
 }
 
-// SealAt returns the Seal that fits a state, and every later one that has promised nothing more.
-func SealAt(m Meta) Seal { return Seal{m.Incarnation, m.Head, m.Sequence, m.Promises} }
+// SealAt returns the Seal that fits a state, and every later one that has promised nothing more. It has no
+// destination unless the state is sealed.
+func SealAt(m Meta) Seal {
+	if m.Sealed {
+		return m.Seal
+	}
+	return Seal{Incarnation: m.Incarnation, Head: m.Head, Sequence: m.Sequence, Promises: m.Promises}
+}
+
+// To returns the same seal for a destination.
+func (s Seal) To(destination string) Seal {
+	s.Destination = destination
+	return s
+}
+
+// Fits reports whether a state would take the seal.
+func (s Seal) Fits(m Meta) bool { return s == SealAt(m) || !m.Sealed && s.To("") == SealAt(m) }
 
 // Encode returns the command's bytes, which begin with their version.
 func (c Command) Encode() []byte { return append([]byte{version}, codec.Marshal(c)...) }

@@ -52,8 +52,9 @@ type Meta struct {
 	// Promises counts the changes that were acknowledged as durable. A restore that lowers it loses some of them.
 	Promises uint64
 	Sum      uint64
-	// Sealed says that the cluster has moved to other storage. See Seal.
+	// Sealed says that the cluster has moved to other storage, by that Seal.
 	Sealed bool `cbor:",omitempty"`
+	Seal   Seal `cbor:",omitzero"`
 }
 
 // A Digest stands for a whole state. It guards against damage, and not against an adversary.

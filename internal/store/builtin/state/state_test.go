@@ -181,8 +181,16 @@ func TestASealFitsOnlyItsBackupAndEndsAllPromises(t *testing.T) {
 		}
 	}
 	s.do(Command{Begin: &Begin{Incarnation: recovery.Incarnation{Counter: 2, Value: 1}, Head: sealed.Head}})
-	if s.accept(0, 2).Sealed {
-		t.Error("the seal outlasts its incarnation")
+	if !s.accept(0, 2).Sealed || s.do(Command{Seal: &last}).Refused {
+		t.Error("a new incarnation has ended the seal, or changed it")
+	}
+}
+
+func TestASealHasOneDestination(t *testing.T) {
+	s := begin(t)
+	first, second := SealAt(s.Meta()).To("first"), SealAt(s.Meta()).To("second")
+	if s.do(Command{Seal: &first}).Refused || !s.do(Command{Seal: &second}).Refused || SealAt(s.Meta()) != first {
+		t.Errorf("the seal is %+v", SealAt(s.Meta()))
 	}
 }
 

@@ -137,19 +137,31 @@ func Check(data string, f func(*state.View) error) error {
 }
 
 // Newer reports whether a stopped store may have acknowledged a change that the state than lacks. It looks in the
-// store's state, and in the entries of its log that have yet to be applied. A seal counts, since the history has
-// gone on elsewhere.
+// store's state, and in the entries of its log that have yet to be applied.
 func Newer(data string, than state.Meta) (newer bool, _ error) {
 	if !exists(stoppedFolder(data)) {
 		return false, nil
 	}
 	err := inspectStopped(stoppedFolder(data), func(c *contents) error {
-		newer = c.view.Meta.Promises > than.Promises || c.view.Meta.Sealed
+		newer = c.view.Meta.Promises > than.Promises
 		for _, data := range c.log.After(max(than.Applied.Index, c.view.Meta.Applied.Index)) {
 			command, err := state.ParseCommand(data)
-			newer = newer || err != nil || command.Promises() || command.Seal != nil
+			newer = newer || err != nil || command.Promises()
 		}
 		return nil
 	})
 	return newer, err
+}
+
+// Sealed reports whether a stopped store is seen to have a seal, applied or not.
+func Sealed(data string) (sealed bool) {
+	inspectStopped(stoppedFolder(data), func(c *contents) error {
+		sealed = c.view.Meta.Sealed
+		for _, data := range c.log.After(c.view.Meta.Applied.Index) {
+			command, _ := state.ParseCommand(data)
+			sealed = sealed || command.Seal != nil && command.Seal.Promises >= c.view.Meta.Promises
+		}
+		return nil
+	})
+	return sealed
 }
