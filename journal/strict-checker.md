@@ -34,7 +34,7 @@ They are played only by name, so the older schedules keep their order. The Makef
 | `false-boundaries` | A prover with a good record serves false boundaries of a prepared model that has normalizations |
 | `lose-large-provers` | Half of the provers have 560 MiB, and the others are killed in a burst |
 | `retire-versions` | Rolls out 24 versions, and restarts the provers |
-| `fail-reads`, `fail-syncs` | A store's reads or fsyncs return EIO. It may exit meanwhile |
+| `fail-reads`, `fail-syncs` | A store's reads or fsyncs return EIO. It may not exit |
 | `crash-beside-slow-disk` | Restarts each store in turn, beside one whose fsyncs take 2.5 s |
 | `slow-database`, `stall-bucket` | Commits take about 300 ms. The bucket is cut off from the scheduler, and then paused |
 | `kill-commands`, `replace-unheard` | Kills `store replace`, `keys replace` and `model activate`. Replaces a store while others don't hear of it, and then wakes the old machine |

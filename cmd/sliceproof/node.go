@@ -45,8 +45,9 @@ type nodeCmd struct {
 }
 
 func (c *nodeCmd) Run(ctx context.Context, con *console) error {
-	config, err := cluster.LoadConfig(c.Config)
-	if err != nil {
+	log := con.neverBlock().Logger(c.LogLevel)
+	config, err := server.Outwait(ctx, log, func() (*cluster.Config, error) { return cluster.LoadConfig(c.Config) })
+	if err != nil || config == nil {
 		return err
 	}
 	if c.Faults != "" && config.Role != cluster.Prover {
@@ -73,7 +74,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	log := con.neverBlock().Logger(c.LogLevel).With("node", config.Name)
+	log = log.With("node", config.Name)
 	if config.Role != cluster.Store && !cpu.AVX2 {
 		log.Warn(slowKernels)
 	}

@@ -92,7 +92,11 @@ func MakeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return SyncDir(parent)
+	err := SyncDir(parent)
+	if err != nil {
+		os.Remove(dir) // or the next call would take it for durable
+	}
+	return err
 }
 
 // SyncDir makes the creations, renames and removals in a folder durable.

@@ -77,7 +77,6 @@ type node struct {
 	copies  []string
 	choke   atomic.Pointer[choke] // from when the last byte of its disk is taken
 	mayExit atomic.Bool           // once, since its files were damaged while it ran
-	failing atomic.Bool           // its disk returns errors, so it may exit any number of times
 }
 
 func names(role string, count int) (names []string) {
@@ -177,7 +176,7 @@ func (c *Cluster) minority() int { return len(c.stores) / 2 }
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
 
 // crashed counts as a failure, although the supervisor makes up for it. The
-// exceptions are in choke.go, damage.go and failDisk.
+// exceptions are in choke.go and damage.go.
 func (c *Cluster) crashed(n *node, err error) {
 	if n.choke.Load().excuses(err) {
 		log.Printf("with no byte left, %v", err)
@@ -185,10 +184,6 @@ func (c *Cluster) crashed(n *node, err error) {
 	}
 	if _, exited := errors.AsType[*lab.Exit](err); exited && n.mayExit.Swap(false) {
 		log.Printf("with its files damaged while it ran, %v", err)
-		return
-	}
-	if n.failing.Load() {
-		log.Printf("with a disk that fails, %v", err)
 		return
 	}
 	now := c.operator.Now()

@@ -115,11 +115,10 @@ func failSyncs(s *scene) {
 func (s *scene) failDisk(calls lab.Calls, names []string) {
 	s.letWorkHappen()
 	s.suffer(history.Impaired, names...)
-	s.each(fmt.Sprintf("fail the %v of", calls), names, func(n *node) error { n.failing.Store(true); return n.dials.SetFailing(calls) })
+	s.each(fmt.Sprintf("fail the %v of", calls), names, func(n *node) error { return n.dials.SetFailing(calls) })
 	s.linger(15, 20)
 	s.each("mend the disk of", names, func(n *node) error { return n.dials.SetFailing(lab.NoCalls) })
 	s.awaitRedundancy()
-	s.each("allow no exit of", names, func(n *node) error { n.failing.Store(false); return nil })
 }
 
 // stallLogs hangs the reader of every node's log. A prover and a store restart, which gives the rest news to log.

@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 )
 
 // ErrMissing means that the archive has no sound copy of what was asked for.
@@ -61,6 +62,9 @@ func Open(dir string, log *slog.Logger) (*Archive, error) {
 	}
 	var err error
 	a.index, a.progress, err = openIndex(a.dir.join("index"), false, log)
+	if errors.Is(err, kv.ErrDisk) && durable.Probe(dir) == nil { // or else Mend would set it aside for an error that has passed
+		err = a.reopenIndex()
+	}
 	if err != nil {
 		log.Warn("the archive's index can't be opened", "error", err)
 		return a, a.Mend()
@@ -75,6 +79,11 @@ func (a *Archive) Dir() string { return string(a.dir) }
 func (a *Archive) Close() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.closeIndex()
+}
+
+// closeIndex needs a.mu.
+func (a *Archive) closeIndex() error {
 	if a.index == nil {
 		return nil
 	}
@@ -272,8 +281,14 @@ func (a *Archive) Promote(h store.Head) error {
 	if err := os.Rename(a.dir.staged(h), path); err != nil {
 		return err
 	}
-	return durable.SyncDir(filepath.Dir(path))
+	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
+		return errors.Join(err, os.Rename(path, a.dir.staged(h))) // or Advance would take it for durable
+	}
+	return nil
 }
+
+// SyncBlobs makes durable the blobs that can be read. A Put that failed may have left one that is not.
+func (a *Archive) SyncBlobs() error { return durable.SyncDir(a.dir.join("blobs")) }
 
 // Advance moves the head on by one segment, if a sound child of it has been Put.
 func (a *Archive) Advance() (bool, error) {

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 )
 
 func (a *Archive) recordDamage(item Item, err error) {
@@ -53,19 +55,41 @@ func (a *Archive) Damage() []Item {
 func (a *Archive) Sound() bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.index != nil && !a.index.broken.Load() && len(a.Damage()) == 0
+	return a.index != nil && a.index.sound() && len(a.Damage()) == 0
 }
 
 // damagedSuffix ends the name of what has been set aside.
 const damagedSuffix = ".damaged"
 
-// Mend sets a damaged index aside, and makes an empty one for Advance to fill again.
+// Mend sets a damaged index aside, and makes an empty one for Advance to fill again. One that has only met errors of the
+// disk is opened again once they have passed, and is read as it is until then.
 func (a *Archive) Mend() error {
-	if a.index != nil && !a.index.broken.Load() {
+	x := a.index
+	if x != nil && x.sound() {
+		return nil
+	}
+	if err := durable.Probe(string(a.dir)); err != nil {
+		if x != nil && x.broken.Load() {
+			x.suspect.Store(true)
+			x.broken.Store(false) // real damage will be met again
+		}
+		return fmt.Errorf("%w: %w", kv.ErrDisk, err)
+	}
+	if x != nil && !x.broken.Load() && a.reopenIndex() == nil {
 		return nil
 	}
 	a.log.Warn("rebuilding the archive's index from its segments")
 	return a.emptyIndex("index" + damagedSuffix)
+}
+
+func (a *Archive) reopenIndex() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closeIndex()
+	x, saved, err := openIndex(a.dir.join("index"), false, a.log)
+	a.index = x
+	a.setProgress(saved)
+	return err
 }
 
 // emptyIndex gives the index's folder another name, and makes a new one.

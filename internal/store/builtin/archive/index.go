@@ -22,6 +22,8 @@ type index struct {
 	db     *kv.DB
 	filter *filter
 	broken atomic.Bool // Pebble met a bad checksum, or failed a read
+	// suspect replaces broken while the whole disk fails, since that says nothing of the index.
+	suspect atomic.Bool
 }
 
 // progress says how much of the log an index holds.
@@ -52,7 +54,7 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, progress, e
 	x := &index{filter: &filter{seed: maphash.MakeSeed()}}
 	options := &pebble.Options{DisableWAL: true, ReadOnly: readOnly, CacheSize: 96 << 20, MemTableSize: 32 << 20}
 	var err error
-	if x.db, err = kv.Open(dir, options, log, func(error) { x.broken.Store(true) }); err != nil {
+	if x.db, err = kv.Open(dir, options, log, kv.Owner{Damaged: func(error) { x.broken.Store(true) }, KeepReadable: true}); err != nil {
 		return nil, progress{}, err
 	}
 	var m progress
@@ -69,6 +71,8 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, progress, e
 	x.filter.complete.Store(!found) // or else the first scrub fills it
 	return x, m, nil
 }
+
+func (x *index) sound() bool { return !x.broken.Load() && !x.suspect.Load() && x.db.Err() == nil }
 
 func (x *index) get(key []byte, v any) (found bool, err error) {
 	value, closer, err := x.db.Get(key)

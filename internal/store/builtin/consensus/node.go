@@ -58,6 +58,8 @@ type Config[R any] struct {
 	Self, Count int // members are numbered from 0
 	DB          *pebble.DB
 	Log         *Log // as read from DB
+	// DiskErr, unless it is nil, says whether the writes that DB has returned from may have failed.
+	DiskErr func() error
 	// Apply applies committed entries to DB, in one write, and returns a result for each.
 	Apply func([]Entry) ([]R, error)
 	// Appending, unless it is nil, is shown each command before it enters this member's log.

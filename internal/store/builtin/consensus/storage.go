@@ -78,6 +78,9 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 	if err == nil && !batch.Empty() {
 		err = batch.Commit(pebble.Sync)
 	}
+	if err == nil && n.config.DiskErr != nil {
+		err = n.config.DiskErr()
+	}
 	if err != nil {
 		return saved, err
 	}

@@ -55,7 +55,10 @@ func (s *Syncer) Hold(ctx context.Context, blobs []store.Digest) (none builtin.N
 			}
 		}
 	}
-	return none, nil
+	if len(blobs) == 0 {
+		return none, nil
+	}
+	return none, s.archive.SyncBlobs()
 }
 
 func (s *Syncer) Fetch(_ context.Context, item archive.Item) ([]byte, error) {

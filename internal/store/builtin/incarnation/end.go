@@ -1,7 +1,9 @@
 package incarnation
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -19,6 +21,8 @@ func CheckNotEnded(config *cluster.Config) error {
 	if _, err := os.Stat(filepath.Join(config.Data, endedName)); err == nil {
 		return fmt.Errorf("the cluster has moved to external storage, so %s must not run: finish that move, and restart the gateways instead",
 			config.Name)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

@@ -1,14 +1,14 @@
 // Package kv opens Pebble as a store needs it.
 //
-// It promises that damage is reported to the owner instead of ending the process, and that a
+// It promises that damage and the disk's errors are reported to the owner instead of ending the process, and that a
 // database opened for reading is left exactly as it was. It imports nothing of the project.
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,51 +25,64 @@ type DB struct {
 	*pebble.DB
 	dir     string
 	options *pebble.Options
+	disk    *disk
 }
 
-// Open opens the database in dir. It adds to options what all of a store's databases share, and
-// calls damaged, from any goroutine, when Pebble meets a bad checksum.
-func Open(dir string, options *pebble.Options, log *slog.Logger, damaged func(error)) (*DB, error) {
+// An Owner says what is to happen when a database meets trouble. Its functions may be nil, and are called from any goroutine.
+type Owner struct {
+	// Damaged is called when Pebble meets a bad checksum.
+	Damaged func(error)
+	// Failed is called when the database lets go of its disk, after an error. It must then be closed and opened again.
+	Failed func(error)
+	// KeepReadable is for a database that is to be read even then. The price is that a flush, and so a write, may wait for
+	// as long as the errors last.
+	KeepReadable bool
+}
+
+// Open opens the database in dir. It adds to options what all of a store's databases share.
+func Open(dir string, options *pebble.Options, log *slog.Logger, owner Owner) (*DB, error) {
+	return open(vfs.Default, filepath.Clean(dir), options, log, owner)
+}
+
+func open(files vfs.FS, dir string, options *pebble.Options, log *slog.Logger, owner Owner) (*DB, error) {
+	tell := func(f func(error), err error) {
+		if f != nil {
+			f(err)
+		}
+	}
+	disk := &disk{FS: files, dir: dir, keepTables: owner.KeepReadable, tell: func(err error) { tell(owner.Failed, err) }}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
-	options.FS = fileSystem{vfs.Default}
+	options.FS = disk
 	options.Logger = logger{log.With("database", filepath.Base(dir)), options.ReadOnly}
 	options.DisableTableStats = options.ReadOnly
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EventListener = &pebble.EventListener{
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { tell(owner.Damaged, info.Details) },
 		BackgroundError: func(err error) { log.Debug("in the background", "error", err) },
 	}
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
-	if err != nil {
+	if err == nil && disk.err() != nil {
+		db.Close()
+	}
+	if err = cmp.Or(disk.err(), err); err != nil {
 		return nil, err
 	}
-	return &DB{db, dir, options}, nil
+	return &DB{db, dir, options, disk}, nil
+}
+
+// Err returns why the database has let go of its disk, or nil. A write is durable only if Err is nil after it.
+func (db *DB) Err() error { return db.disk.err() }
+
+// Close also returns Err.
+func (db *DB) Close() error {
+	err := db.DB.Close()
+	return cmp.Or(db.Err(), err)
 }
 
 // InMemory returns an empty database that uses no disk and logs nothing.
 func InMemory() (*pebble.DB, error) {
 	return pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: logger{log: slog.New(slog.DiscardHandler)}})
-}
-
-type fileSystem struct{ vfs.FS }
-
-// Lock leaves out Pebble's lock file. The store's data folder has a lock of its own.
-func (fileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-// Create limits what a file reserves. Pebble would reserve 70 MB for a write-ahead log as soon as it has one entry.
-func (fs fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	return cappedFile{f}, nil
-}
-
-type cappedFile struct{ vfs.File }
-
-func (f cappedFile) Preallocate(offset, length int64) error {
-	return f.File.Preallocate(offset, min(length, 8<<20))
 }
 
 // Tables lists the files that hold the database's entries.
@@ -118,7 +131,7 @@ func (logger) Infof(string, ...any) {}
 func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
 
 // Fatalf must not return. In a read-only database it panics, and the caller may recover. A writable one calls it
-// from Pebble's own goroutines, where nobody can recover, so the process exits and its supervisor restarts it.
+// only for damage, from Pebble's own goroutines, where nobody can recover, so the process exits and its supervisor restarts it.
 func (l logger) Fatalf(format string, args ...any) {
 	if l.readOnly {
 		panic(fmt.Errorf(format, args...))

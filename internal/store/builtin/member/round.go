@@ -148,7 +148,8 @@ func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 	}
 	reply.Beyond = m.Syncer.LastCommitted()
 	reply.Pledge = recovery.Pledge{
-		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
+		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number,
+		Full: m.Full() || m.Disk.Retry() != nil, // so that others are chosen, if they can be
 	}
 	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
 	reply.Pledge.Generations, reply.Pledge.Beginning = m.Peers.Generations(), m.Disk.Carried()

@@ -65,8 +65,10 @@ func (m *Member) Run(ctx context.Context) error {
 		if action != recovery.Convene || slices.ContainsFunc(reports, convening) {
 			lastFine = time.Now()
 		}
-		switch status := m.running.Load().Status(); {
+		switch status, fault := m.running.Load().Status(), m.Disk.Retry(); {
 		case m.Syncer.Diverged() != nil:
+		case fault != nil: // it still takes part in another store's round
+			m.explain(ctx, "waiting", fault)
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Convene:

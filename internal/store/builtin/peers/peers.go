@@ -73,6 +73,8 @@ func Open(config *cluster.Config, credentials *rpc.Credentials) (*Set, error) {
 	case missing && noMarker == nil:
 		s.record = incarnation.First(config.Cluster)
 		err = s.record.Save(config.Data)
+	case missing && !errors.Is(noMarker, fs.ErrNotExist):
+		err = noMarker
 	case missing || errors.Is(err, checksummed.ErrDamaged):
 		s.record, err = incarnation.Record{Cluster: config.Cluster}, nil
 	case err == nil && s.record.Cluster != config.Cluster:
@@ -117,7 +119,11 @@ func (s *Set) RepairRecord() (damage error) {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	record := s.Incarnation()
-	if _, err := incarnation.Load(s.data); err != nil && record.Counter > 0 {
+	saved, err := incarnation.Load(s.data)
+	if err == nil && saved != record {
+		err = errors.New("the disk has the record of an incarnation that the store failed to enter")
+	}
+	if err != nil && record.Counter > 0 {
 		return errors.Join(err, record.Save(s.data))
 	}
 	return nil

@@ -3,23 +3,102 @@
 package server_test
 
 import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/sliceproof/sliceproof/test/knownbug"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A limit of zero on the size of files makes every write of one store fail.
+// failWrites makes every write of some stores fail, by a limit of zero on the size of files, until mend is called.
+func (d *drill) failWrites(stores ...int) (mend func()) {
+	limit := func(bytes uint64) {
+		for _, i := range stores {
+			check(unix.Prlimit(d.running[i].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
+		}
+	}
+	limit(0)
+	return func() { limit(unix.RLIM_INFINITY) }
+}
+
+func (d *drill) awaitDiskErrors(stores ...int) {
+	d.t.Helper()
+	for _, i := range stores {
+		d.await("it tells of its disk", func(h store.Health) bool {
+			if !runs(d.running[i].Process.Pid) {
+				d.t.Fatal("the store has exited")
+			}
+			s := h.Stores[i]
+			return !h.Sound && !s.Quorum && s.Phase == store.Waiting && strings.Contains(s.Detail, "the disk returns errors")
+		})
+	}
+}
+
 func TestAStoreOutlivesErrorsOfItsDisk(t *testing.T) {
-	knownbug.Expect(t, "S39")
+	t.Parallel()
 	d := layOut(t, 3).begin()
-	pid := d.running[0].Process.Pid
-	check(unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	failing := d.leader()
+	mend := d.failWrites(failing)
 	d.decide("a", "proof")
 	time.Sleep(3 * time.Second)
-	if !runs(pid) {
-		t.Error("the store has exited")
+	d.awaitDiskErrors(failing)
+	mend()
+	d.awaitRedundant()
+	d.wipe((failing + 1) % 3)
+	d.expect("a", "proof")
+	d.decide("b", "proof")
+}
+
+func TestStoresWhoseDisksAllFailConfirmNothingAndStillServeResults(t *testing.T) {
+	for _, stores := range []int{1, 3} {
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, stores).begin()
+			d.decide("kept", "proof")
+			d.awaitRedundant()
+			mend := d.failWrites(d.all()...)
+			ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+			defer cancel()
+			if _, err := d.client.Accept(ctx, request("unsaved", d.version), d.version); err == nil {
+				t.Error("a request that is on no disk was accepted")
+			}
+			d.awaitDiskErrors(d.all()...)
+			d.expectSoon("kept")
+			mend()
+			d.awaitRedundant()
+			d.expect("kept", "proof")
+			d.decide("later", "proof")
+			d.stop(d.all()...)
+		})
+	}
+}
+
+func TestAStoreThatStartsOnAFailingDiskWaitsForIt(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	d.decide("kept", "proof")
+	d.kill(0)
+	startFailing := func() (mend func()) {
+		lock := must(durable.LockFolder(d.nodes[0].Data))
+		defer lock.Close()
+		d.start(0)
+		return d.failWrites(0)
+	}
+	startFailing()
+	d.awaitDiskErrors(0)
+	d.stop(0)
+	mend := startFailing()
+	d.awaitDiskErrors(0)
+	mend()
+	d.awaitRedundant()
+	d.expect("kept", "proof")
+	if _, err := os.Stat(d.nodes[0].Data + "/archive/index.damaged"); err == nil {
+		t.Error("the index was set aside for an error that passed")
 	}
 }

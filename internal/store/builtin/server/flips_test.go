@@ -382,7 +382,7 @@ func TestWithNoMajorityForAStateNobodyAnswers(t *testing.T) {
 	d.awaitRedundant()
 	d.stop(1) // so that store 0 has a log as good as any, and is chosen
 	d.kill(d.all()...)
-	db := must(kv.Open(d.files(0, "state")[0], &pebble.Options{}, slog.New(slog.DiscardHandler), func(error) {}))
+	db := must(kv.Open(d.files(0, "state")[0], &pebble.Options{}, slog.New(slog.DiscardHandler), kv.Owner{}))
 	// It applies its last entry again, as another command.
 	meta := must(state.NewMachine(db.DB)).Meta()
 	last := meta.Applied

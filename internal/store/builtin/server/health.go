@@ -1,16 +1,21 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
@@ -43,9 +48,27 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 			h.Sound, h.Detail = false, err.Error()
 		}
 	}
+	if fault := s.member.Disk.Fault(); fault != nil {
+		h.Sound, h.Detail = false, fault.Error()
+	} else if h.Quorum && !(h.Sound && h.CaughtUp) {
+		h.Detail = cmp.Or(h.Detail, s.syncer.Obstacle())
+	}
 	head, _ := s.archive.Head()
 	h.Segments = head.Number
 	return h, nil
+}
+
+// unopened stands in for a store that can't open its files. It says why, and answers nothing else.
+func unopened(name string, fault error) http.Handler {
+	if !errors.Is(fault, kv.ErrDisk) {
+		fault = fmt.Errorf("%w: %w", kv.ErrDisk, fault)
+	}
+	mux := http.NewServeMux()
+	builtin.HealthCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*store.StoreHealth, error) {
+		return &store.StoreHealth{Name: name, Phase: store.Waiting, Detail: fault.Error()}, nil
+	})
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { rpc.Refuse(w, errors.New(fault.Error())) })
+	return mux
 }
 
 // lostModels returns the names whose active version is known to lack a file. A store that can't tell is not caught up or not

@@ -11,9 +11,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -58,8 +61,8 @@ type server struct {
 
 // Run runs a store until ctx ends, and then returns nil.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	credentials, err := rpc.LoadCredentials(config)
-	if err != nil {
+	credentials, err := Outwait(ctx, log, func() (*rpc.Credentials, error) { return rpc.LoadCredentials(config) })
+	if err != nil || credentials == nil {
 		return err
 	}
 	defer credentials.Close()
@@ -68,30 +71,46 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
-	diskspace.NewWatch(config.Data) // which may free the room that even the lock needs
-	lock, err := awaitLock(ctx, config.Data, log)
+
+	// The port outlives ctx, since handing over the lead needs it.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, fail := context.WithCancelCause(ctx)
+	var wg sync.WaitGroup
+	defer func() { fail(nil); end(); wg.Wait() }()
+	var routes atomic.Pointer[http.Handler]
+	serve := func(h http.Handler) {
+		if routes.Swap(&h) == nil {
+			latest := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*routes.Load()).ServeHTTP(w, r) })
+			wg.Go(func() { fail(credentials.Serve(life, listener, latest)) })
+		}
+	}
+	explain := func(err error) error {
+		if durable.Faulty(err) {
+			serve(unopened(config.Name, err))
+		}
+		return err
+	}
+
+	lock, err := Outwait(ctx, log, func() (*flock.Flock, error) {
+		diskspace.NewWatch(config.Data) // which may free the room that even the lock needs
+		lock, err := awaitLock(ctx, config.Data, log)
+		return lock, explain(err)
+	})
 	if lock == nil {
 		return err
 	}
 	defer lock.Close()
-	if err := incarnation.CheckNotEnded(config); err != nil {
-		return err
-	}
-
-	// The port outlives ctx, since handing over the lead needs it.
-	life, end := context.WithCancel(context.WithoutCancel(ctx))
-	defer end()
-	s, err := open(life, config, credentials, log)
-	if err != nil {
+	s, err := Outwait(ctx, log, func() (*server, error) {
+		s, err := open(life, config, credentials, log)
+		return s, explain(err)
+	})
+	if s == nil {
 		return err
 	}
 	defer s.archive.Close()
 	credentials.Report(log, s.metrics.registry)
 
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var wg sync.WaitGroup
-	wg.Go(func() { fail(credentials.Serve(life, listener, s.routes())) })
+	serve(s.routes())
 	wg.Go(func() {
 		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry, func() bool { return s.member.Voter() != nil }); err != nil {
 			fail(err)
@@ -112,6 +131,23 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	return nil
 }
 
+// Outwait calls f until it succeeds or fails for another reason than a fault of the disk. It returns nil, and no
+// error, if ctx ends first.
+func Outwait[T any](ctx context.Context, log *slog.Logger, f func() (*T, error)) (*T, error) {
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		result, err := f()
+		if !durable.Faulty(err) {
+			return result, err
+		}
+		if pause < 2*time.Second {
+			log.Warn("waiting to start", "reason", err)
+		}
+		if !process.Sleep(ctx, pause) {
+			return nil, nil
+		}
+	}
+}
+
 // awaitLock waits out an fsck or a restore. It returns no lock, and no error, if ctx ends first.
 func awaitLock(ctx context.Context, data string, log *slog.Logger) (*flock.Flock, error) {
 	for first := true; ctx.Err() == nil; first = false {
@@ -129,6 +165,9 @@ func awaitLock(ctx context.Context, data string, log *slog.Logger) (*flock.Flock
 
 // open reads the data folder. The caller must close the archive.
 func open(life context.Context, config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) (_ *server, err error) {
+	if err := incarnation.CheckNotEnded(config); err != nil {
+		return nil, err
+	}
 	s := &server{
 		name: config.Name, log: log, space: diskspace.NewWatch(config.Data),
 		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
@@ -160,12 +199,16 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 // watchFolder keeps the measure of the disk up to date, and fails if the data folder is taken from
 // under the running store, which would otherwise go on voting with deleted files.
 func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
-	locked, err := lock.Stat()
-	if err != nil {
+	locked, err := Outwait(ctx, s.log, func() (*os.FileInfo, error) {
+		info, err := lock.Stat()
+		return &info, err
+	})
+	if err != nil || locked == nil {
 		return err
 	}
+	lastDamage := ""
 	for wasFull := false; process.Sleep(ctx, 100*time.Millisecond); {
-		if now, err := os.Stat(lock.Path()); err != nil || !os.SameFile(locked, now) {
+		if now, err := os.Stat(lock.Path()); !durable.Faulty(err) && (err != nil || !os.SameFile(*locked, now)) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Path()))
 		}
 		s.space.Measure()
@@ -173,7 +216,10 @@ func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
 			wasFull = full
 			s.log.Warn("room for new work has changed", "full", full, "free_bytes", s.space.Free())
 		}
-		if damage := s.peers.RepairRecord(); damage != nil {
+		if damage := s.peers.RepairRecord(); damage == nil {
+			lastDamage = ""
+		} else if first, _, _ := strings.Cut(damage.Error(), "\n"); first != lastDamage {
+			lastDamage = first
 			s.log.Warn("writing the record of the incarnation again", "reason", damage)
 		}
 	}

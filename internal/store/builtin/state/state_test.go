@@ -36,7 +36,7 @@ func check(err error) {
 }
 
 func emptyDB(t *testing.T) *pebble.DB {
-	db := must(kv.Open(t.TempDir(), &pebble.Options{}, slog.New(slog.DiscardHandler), func(error) {}))
+	db := must(kv.Open(t.TempDir(), &pebble.Options{}, slog.New(slog.DiscardHandler), kv.Owner{}))
 	t.Cleanup(func() { check(db.Close()) })
 	return db.DB
 }

@@ -7,6 +7,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -34,13 +35,15 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download, Carried and Revoked.
+// at a time, except for Download, Carried, Revoked, Fault and Retry.
 type Disk struct {
 	dir         string
 	self, count int
 	name        string
-	incarnation uint64 // the current one's ID; a log of any other counts as empty
-	unusable    bool   // Position found the log damaged, or the log belongs to an older incarnation
+	incarnation uint64            // the current one's ID; a log of any other counts as empty
+	unusable    bool              // Position found the log damaged, or the log belongs to an older incarnation
+	shown       recovery.Position // what Position last returned for the present files
+	fault       atomic.Pointer[error]
 	carried     atomic.Bool
 	revoked     atomic.Pointer[map[string]bool]
 	memTable    uint64
@@ -56,24 +59,60 @@ func OpenDisk(config *cluster.Config, incarnation uint64, diskSize int64, log *s
 		// Pebble keeps a few write-ahead logs of this size. Larger ones mean fewer compactions.
 		memTable: uint64(min(max(diskSize/128, 4<<20), 64<<20)),
 	}
-	if !exists(d.dir) && exists(d.dir+".old") {
-		if err := os.Rename(d.dir+".old", d.dir); err != nil {
-			return nil, err
-		}
+	if err := d.undoHalfInstall(); err != nil {
+		return nil, err
 	}
 	for _, path := range durable.Glob(config.Data, stateFolder+".*") {
 		os.RemoveAll(path)
 	}
 	marker := filepath.Join(config.Data, cluster.FoundingMarker)
-	if !exists(marker) {
+	if _, err := os.Stat(marker); errors.Is(err, fs.ErrNotExist) {
 		return d, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if !exists(d.dir) {
-		if err := d.found(); err != nil {
-			return nil, err
-		}
+	_, err := os.Stat(d.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = d.found()
+	}
+	if err = cmp.Or(err, durable.SyncDir(config.Data)); err != nil { // the log may be from an attempt whose fsync failed
+		return nil, err
 	}
 	return d, errors.Join(os.Remove(marker), durable.SyncDir(config.Data))
+}
+
+// undoHalfInstall puts back a state that Install has moved away and not replaced.
+func (d *Disk) undoHalfInstall() error {
+	_, err := os.Stat(d.dir)
+	if errors.Is(err, fs.ErrNotExist) && exists(d.dir+".old") {
+		return os.Rename(d.dir+".old", d.dir)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Fault returns the error that the disk last gave, until Retry finds that it works again.
+func (d *Disk) Fault() error {
+	if fault := d.fault.Load(); fault != nil {
+		return *fault
+	}
+	return nil
+}
+
+func (d *Disk) noteFault(err error) { d.fault.Store(&err) }
+
+// Retry returns nil if the disk has given no error, or works again.
+func (d *Disk) Retry() error {
+	fault := d.fault.Load()
+	if fault == nil {
+		return nil
+	}
+	if durable.Probe(filepath.Dir(d.dir)) != nil {
+		return *fault
+	}
+	d.fault.CompareAndSwap(fault, nil)
+	return nil
 }
 
 func (d *Disk) found() error {
@@ -91,6 +130,9 @@ func (d *Disk) Exists() bool { return exists(d.dir) }
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
 // than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
+	if err := d.undoHalfInstall(); err != nil && exists(d.dir+".old") {
+		return last, term, err
+	}
 	carried := false
 	err := d.inspect(func(c *contents) error {
 		last, term = c.log.Last(), c.log.Vote.Term
@@ -98,7 +140,7 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 		return d.noteRevoked(c.view, c.log)
 	})
 	d.carried.Store(carried)
-	d.unusable = errors.Is(err, ErrNoLog)
+	d.unusable, d.shown = errors.Is(err, ErrNoLog), last
 	return last, term, err
 }
 
@@ -131,7 +173,7 @@ func (d *Disk) Enter(incarnation uint64) { d.incarnation, d.unusable = incarnati
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then
 // takes effect in one step, when the store's record of its incarnation is replaced.
 func (d *Disk) Carry(incarnation uint64) error {
-	db, err := d.open(d.dir, false, func(error) {})
+	db, err := d.open(d.dir, false, nil)
 	if err != nil {
 		return err
 	}
@@ -143,7 +185,8 @@ func (d *Disk) Carry(incarnation uint64) error {
 	return errors.Join(err, db.Close())
 }
 
-func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) {
+// open calls unfit, unless that is nil, when the database can no longer be used.
+func (d *Disk) open(dir string, seed bool, unfit func(error)) (*kv.DB, error) {
 	options := &pebble.Options{
 		// Pebble takes its memtables out of its cache.
 		CacheSize: int64(6 * d.memTable), MemTableSize: d.memTable, ErrorIfNotExists: !seed, DisableWAL: seed,
@@ -151,7 +194,12 @@ func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) 
 		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 2 << 30,
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return kv.Open(dir, options, d.log, damaged)
+	return kv.Open(dir, options, d.log, kv.Owner{Damaged: unfit, Failed: func(err error) {
+		d.noteFault(err)
+		if unfit != nil {
+			unfit(err)
+		}
+	}})
 }
 
 // An owner says whose log a database holds.

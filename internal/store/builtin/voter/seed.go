@@ -1,7 +1,9 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -33,10 +35,10 @@ func (d *Disk) newSeed(fill func(*pebble.DB) error) (_ *Seed, err error) {
 			s.Discard()
 		}
 	}()
-	if s.db, err = d.open(s.dir, true, func(error) {}); err != nil {
+	if s.db, err = d.open(s.dir, true, nil); err != nil {
 		return nil, err
 	}
-	if err := fill(s.db.DB); err != nil {
+	if err := cmp.Or(fill(s.db.DB), s.db.Err()); err != nil {
 		return nil, err
 	}
 	view, err := state.NewView(s.db.DB)
@@ -77,7 +79,12 @@ func (d *Disk) seal(s *Seed) error {
 
 // Install makes the seed this voter's state. OpenDisk undoes the first rename if the power fails before
 // the second. Files that can't be used are kept aside.
-func (d *Disk) Install(s *Seed) error {
+func (d *Disk) Install(s *Seed) (err error) {
+	defer func() {
+		if err != nil && d.Fault() == nil { // so that Retry syncs the folder before the files are used
+			d.noteFault(fmt.Errorf("%w: %w", kv.ErrDisk, err))
+		}
+	}()
 	if err := d.seal(s); err != nil {
 		return err
 	}
@@ -90,6 +97,7 @@ func (d *Disk) Install(s *Seed) error {
 			return err
 		}
 	}
+	d.shown = recovery.Position{}
 	if err := errors.Join(os.Rename(s.dir, d.dir), durable.SyncDir(filepath.Dir(d.dir))); err != nil {
 		return err
 	}

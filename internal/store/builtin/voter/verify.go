@@ -79,7 +79,7 @@ func inspect(dir string, watermark uint64, f func(*contents) error) (err error) 
 		err = classify(err)
 	}()
 	options := &pebble.Options{ReadOnly: true, MemTableSize: 64 << 20}
-	db, err := kv.Open(dir, options, slog.New(slog.DiscardHandler), func(error) {})
+	db, err := kv.Open(dir, options, slog.New(slog.DiscardHandler), kv.Owner{})
 	if err != nil {
 		return err
 	}

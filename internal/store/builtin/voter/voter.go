@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
@@ -47,6 +48,9 @@ type Voter struct {
 // Start runs a voter on files that Position or Install has just verified. It refuses all terms before
 // term. dial opens a stream to another store, which passes its end to Receive.
 func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, error)) (_ *Voter, err error) {
+	if err := d.Retry(); err != nil {
+		return nil, err
+	}
 	v := &Voter{disk: d}
 	v.life, v.end = context.WithCancelCause(context.Background())
 	if v.watermark, err = os.OpenFile(filepath.Join(d.dir, watermarkFile), os.O_WRONLY, 0); err != nil {
@@ -58,7 +62,7 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 	if err := v.startNode(term, dial); err != nil {
 		return nil, errors.Join(err, v.db.Close(), v.watermark.Close())
 	}
-	d.unusable = false
+	d.unusable, d.shown = false, recovery.Position{}
 	context.AfterFunc(v.life, func() { v.node.Halt(context.Cause(v.life)) })
 	return v, nil
 }
@@ -71,18 +75,21 @@ func (v *Voter) startNode(term uint64, dial func(context.Context, int) (net.Conn
 	if err != nil {
 		return err
 	}
+	if log.Last().Before(v.disk.shown) { // the kernel has dropped what it could not write
+		return errors.New("the log has lost its end since it was last read")
+	}
 	if _, err := Read(v, func(view *state.View) (struct{}, error) { return struct{}{}, v.disk.noteRevoked(view, log) }); err != nil {
 		return err
 	}
 	if log.Vote.Term < term {
 		log.Vote = consensus.Vote{Term: term}
 	}
-	if err := v.disk.claim(v.db.DB, log.Vote, pebble.Sync); err != nil {
+	if err := cmp.Or(v.disk.claim(v.db.DB, log.Vote, pebble.Sync), v.db.Err()); err != nil {
 		return err
 	}
 	v.node, err = consensus.Start(consensus.Config[state.Result]{
 		Self: v.disk.self, Count: v.disk.count, DB: v.db.DB, Log: log, Apply: v.apply, Dial: dial, Logger: v.disk.log,
-		Appending: v.disk.noteCommand,
+		Appending: v.disk.noteCommand, DiskErr: v.db.Err,
 	})
 	return err
 }
@@ -202,7 +209,7 @@ func (v *Voter) HaltFor(s *Seed) bool {
 func (v *Voter) MarkDamaged(reason error) {
 	if v.damage.CompareAndSwap(nil, &reason) {
 		v.end(reason)
-		v.disk.log.Error("the replicated state is damaged, so this store stops voting", "reason", reason)
+		v.disk.log.Error("the replicated state can't be used, so this store stops voting", "reason", reason)
 	}
 }
 
