@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,15 +130,20 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 // RetireKey from taking the old key for the new.
 func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if kind == Certificates {
-		return k.survey(ctx).forKeys()
+		survey := k.survey(ctx)
+		return cmp.Or(survey.forKeys(), survey.clock)
 	}
 	others := slices.DeleteFunc(slices.Clone(k.secrets.Replacing), func(other KeyKind) bool { return other == kind })
 	k.secrets.Replacing = append(others, kind)
 	if err := k.saveSecrets(); err != nil {
 		return err
 	}
-	if err := k.survey(ctx).forKeys(); err != nil {
+	survey := k.survey(ctx)
+	if err := survey.forKeys(); err != nil {
 		return err
+	}
+	if kind == Authority && survey.clock != nil {
+		return survey.clock
 	}
 	k.secrets.Step()
 	k.secrets.Renew(k.keys())

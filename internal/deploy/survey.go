@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -22,13 +24,15 @@ type survey struct {
 	retired pki.Retirements // among the folder's keys
 	// These are nil, or say what is wrong with the folder.
 	steps, stores, authority error
+	// clock is nil, or says why this host must issue no certificate.
+	clock error
 }
 
 // forKeys refuses a folder from which no key may be changed. One whose authority is retired must be able to replace it.
 func (s survey) forKeys() error { return cmp.Or(s.steps, s.stores) }
 
 // forNode refuses a folder whose keys would shut a new node out. One that lacks a store's replacement may still make another.
-func (s survey) forNode() error { return cmp.Or(s.steps, s.authority) }
+func (s survey) forNode() error { return cmp.Or(s.steps, s.authority, s.clock) }
 
 // survey passes over a gateway that does not answer, since a node refuses an old copy's keys by itself.
 func (k *keyring) survey(ctx context.Context) (s survey) {
@@ -41,6 +45,7 @@ func (k *keyring) survey(ctx context.Context) (s survey) {
 	for i, gateway := range admin.Gateways {
 		calls.Go(func() { answers[i], failures[i] = rpc.AskHistory(ctx, k.keys(), gateway) })
 	}
+	s.clock = k.checkClock(ctx, admin.Gateways)
 	calls.Wait()
 	s.steps = ctx.Err()
 	for i, h := range answers {
@@ -66,4 +71,30 @@ func (k *keyring) survey(ctx context.Context) (s survey) {
 			"or the gateways lack their keys.json, or another cluster has their ports", k.dir)
 	}
 	return s
+}
+
+// maxClockError is half of the time by which a certificate is dated back.
+const maxClockError = 12 * time.Hour
+
+// checkClock fails if most of the gateways that answer have a very different time. The nodes would take certificates that
+// are not yet valid, or no longer, and could then not call each other.
+func (k *keyring) checkClock(ctx context.Context, gateways []cluster.Peer) error {
+	var against, ahead atomic.Int64
+	var calls sync.WaitGroup
+	for _, gateway := range gateways {
+		calls.Go(func() {
+			theirs, err := rpc.AskTime(ctx, k.authority.Trusted, gateway)
+			if by := time.Since(theirs); err == nil && by.Abs() > maxClockError {
+				against.Add(1)
+				ahead.Store(int64(by))
+			} else if err == nil {
+				against.Add(-1)
+			}
+		})
+	}
+	if calls.Wait(); against.Load() > 0 {
+		return fmt.Errorf("this host's clock differs from the gateways' by %v, so its certificates might not be valid for them: set the clock that is wrong",
+			time.Duration(ahead.Load()).Abs().Round(time.Minute))
+	}
+	return nil
 }

@@ -2,6 +2,9 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
 	"slices"
 	"time"
 
@@ -36,6 +39,8 @@ type KeysHistory struct {
 	// LastStep is that of the gateway's keys.json, and Replacements the sum of the stores' generations.
 	LastStep     string
 	Replacements int
+	// Time is the gateway's wall clock.
+	Time time.Time
 }
 
 // AskHistory asks a gateway about some keys, whose authorities must vouch for it.
@@ -45,8 +50,39 @@ func AskHistory(ctx context.Context, keys *pki.Keys, gateway cluster.Peer) (*Key
 	return historyCall.Call(ctx, anonymous{keys.Trusted}, gateway, new(keys.Fingerprints()))
 }
 
+// AskTime reads a gateway's clock, however wrong the caller's own is, and even if the certificates have expired.
+func AskTime(ctx context.Context, trusted pki.Roots, gateway cluster.Peer) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, enrolTime)
+	defer cancel()
+	h, err := historyCall.Call(ctx, timeless{trusted}, gateway, &[]string{})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return h.Time, nil
+}
+
+// timeless is anonymous, but judges a chain at the time when its newest certificate began.
+type timeless anonymous
+
+func (t timeless) Client(to cluster.Peer) *http.Client {
+	client := anonymous(t).Client(to)
+	secure := client.Transport.(*http.Transport).TLSClientConfig
+	secure.InsecureSkipVerify = true // VerifyConnection takes its place
+	secure.VerifyConnection = func(state tls.ConnectionState) error {
+		options := x509.VerifyOptions{Roots: secure.RootCAs, DNSName: secure.ServerName, Intermediates: pki.Roots(state.PeerCertificates).Pool()}
+		for _, c := range slices.Concat(state.PeerCertificates, t.trusted) {
+			if c.NotBefore.After(options.CurrentTime) && c.NotBefore.Before(state.PeerCertificates[0].NotAfter) {
+				options.CurrentTime = c.NotBefore
+			}
+		}
+		_, err := state.PeerCertificates[0].Verify(options)
+		return err
+	}
+	return client
+}
+
 func (c *Credentials) tellHistory(_ context.Context, _ pki.Identity, held *[]string) (*KeysHistory, error) {
-	h := &KeysHistory{Sure: !c.unsure.Load(), LastStep: c.Keys().Last(), Replacements: cluster.Replacements(c.Stores())}
+	h := &KeysHistory{Sure: !c.unsure.Load(), LastStep: c.Keys().Last(), Replacements: cluster.Replacements(c.Stores()), Time: c.WallClock()}
 	retired := *c.retired.Load()
 	for _, key := range *held {
 		if notice := retired[key]; notice != "" {
