@@ -56,10 +56,10 @@ func (o *operator) Begun(ctx context.Context, in recovery.Incarnation) error {
 }
 
 // lastMet returns the highest counter that a gateway has met. The operator's folder may be too old to know of it, and so
-// may every store that takes part. It fails if a gateway could miss the go-on.
+// may every store that takes part. It fails if a gateway could miss the go-on, and gives one that is restarting a moment.
 func (o *operator) lastMet(ctx context.Context) (last uint64, _ error) {
 	var mu sync.Mutex
-	err := o.callGateways(ctx, 0, func(ctx context.Context, gateway cluster.Peer) error {
+	err := o.callGateways(ctx, answerPatience, func(ctx context.Context, gateway cluster.Peer) error {
 		ctx, cancel := context.WithTimeout(ctx, answerPatience)
 		defer cancel()
 		met, err := builtin.MetCall.Call(ctx, o.credentials, gateway, &builtin.None{})

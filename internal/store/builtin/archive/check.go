@@ -91,6 +91,9 @@ func (f *Findings) FindLacking(dir string, named Inventory) {
 			break
 		}
 	}
+	if _, err := os.Stat(folder(dir).join("model-files")); err != nil && len(named.Files) > 0 {
+		f.Lacks = append(f.Lacks, "the list of the models' files is not in its archive, so it could serve no card without a quorum")
+	}
 	for _, hash := range named.Blobs() {
 		if _, err := os.Stat(folder(dir).blob(hash)); err != nil && len(f.Lacks) < maxProblems {
 			f.Lacks = append(f.Lacks, fmt.Sprintf("model blob %x, which its state names, is not in its archive", hash))

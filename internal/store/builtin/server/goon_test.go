@@ -678,3 +678,22 @@ func TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent(t *testing.T) {
 		t.Errorf("the card is now %q", card)
 	}
 }
+
+func TestGoingOnWaitsForAGatewayThatIsRestarting(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.kill(0, 1, 2)
+	d.start(0, 1)
+	closing := must(net.Listen("tcp", d.config("gateway-1").Listen))
+	defer closing.Close()
+	go func() {
+		if conn, err := closing.Accept(); err == nil { // the command's first call finds it on its way out
+			closing.Close()
+			d.serveGateway()
+			conn.Close()
+		}
+	}()
+	if err := d.tryGoOn(patience, "store-3"); err != nil {
+		t.Error(err)
+	}
+}

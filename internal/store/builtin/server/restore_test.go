@@ -590,6 +590,19 @@ func TestFsckPassesAStoreThatHasJustBeenRestored(t *testing.T) {
 	}
 }
 
+func TestFsckFindsThatTheListOfModelFilesIsGone(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
+	check(d.client.PutFile(d.ctx, d.version.Model, store.CardFile, []byte("a card")))
+	check(d.takeBackup(dir))
+	d.wipe(0)
+	check(d.restore(dir, false, 0))
+	check(os.Remove(d.files(0, "archive/model-files")[0]))
+	if f := d.fsck(0, archive.Inventory{}); len(f.Lacks) != 1 {
+		t.Errorf("it finds %+v", f)
+	}
+}
+
 func TestAddingACertificateAuthority(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
