@@ -62,4 +62,5 @@ The gateway's tests ran under the race detector, up to seven processes at once o
 | An `infer` of 900 wide rows got 503 | [G21](bugs/G21-quantizing-used-up-the-stores-time.md) | fixed in the system |
 | A gateway that was restarted had no file of tokens | [G22](bugs/G22-a-write-of-the-tokens-outlasted-its-gateway.md) | fixed in the system |
 | Several of the tokens | They took a change that was in force for one that was saved, or given back to the stores | They wait for that too |
+| `TestDamageAnywhere` was told busy | Its own request waited in the load's queue while the stores restarted, and that queue says busy after 3 s | It has a client of its own, and takes no refusal |
 | Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once |

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"golang.org/x/mod/sumdb/note"
@@ -308,7 +309,9 @@ func (u *users) operatorPage(t *testing.T) {
 		return code == 202
 	})
 	for _, prover := range u.Nodes(cluster.Prover) {
-		check(t, u.Kill(prover.Name))
+		pid := u.PID(prover.Name)
+		time.AfterFunc(time.Second, func() { syscall.Kill(pid, syscall.SIGCONT) }) // so that it wakes only to stop
+		check(t, u.Stop(prover.Name))
 		check(t, u.Start(prover.Name, "--faults", "stall=1,hold=1h"))
 	}
 	submit := u.command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)

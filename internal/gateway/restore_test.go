@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -84,18 +85,18 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	go func() { done <- Run(ctx, config, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
 	defer func() { stop(); h.must(<-done) }()
 	g := &front{h: h, addr: config.PublicListen}
-	awaitOrigin := func(first bool) {
+	awaitOrigin := func(counter uint64) {
 		t.Helper()
 		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			r := g.call(alice, "GET /v1/checkpoint", "")
-			if origin, _, _ := strings.Cut(r.body, "\n"); r.code == 200 && strings.Contains(origin, "/1-") == first {
+			if origin, _, _ := strings.Cut(r.body, "\n"); r.code == 200 && strings.Contains(origin, fmt.Sprintf("/%d-", counter)) {
 				return
 			} else if time.Since(start) > time.Minute {
 				t.Fatalf("got %d %s", r.code, r.body)
 			}
 		}
 	}
-	awaitOrigin(true)
+	awaitOrigin(1)
 
 	backup := t.TempDir()
 	_, err := stores.Backup(ctx, h.Config("admin"), backup)
@@ -107,10 +108,10 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	}
 	_, _, err = deploy.Replace(ctx, h.Dir, "store-1", "127.0.0.2", 0)
 	h.must(err)
-	_, err = stores.Restore(ctx, h.Config("admin"), backup, []*cluster.Config{h.Config("store-1")}, true)
+	restored, err := stores.Restore(ctx, h.Config("admin"), backup, []*cluster.Config{h.Config("store-1")}, true)
 	h.must(err)
 	h.StartStore("store-1")
-	awaitOrigin(false)
+	awaitOrigin(restored.Counter + 1)
 }
 
 func TestAGatewayHearsOfARestore(t *testing.T) {
@@ -130,14 +131,14 @@ func TestAGatewayHearsOfARestore(t *testing.T) {
 	until(func() bool { return saved().Counter == 1 })
 	h.StopStore("store-1")
 	allowForks := storetest.NoForks()
-	_, err = stores.Restore(ctx, nil, dir, []*cluster.Config{h.Config("store-1")}, true)
+	restored, err := stores.Restore(ctx, nil, dir, []*cluster.Config{h.Config("store-1")}, true)
 	allowForks()
 	h.must(err)
 	if met := saved(); met != (store.Incarnation{Counter: 1}) {
 		t.Errorf("it would still believe a lone store of %v", met)
 	}
 	h.StartStore("store-1")
-	until(func() bool { return saved().Counter > 1 })
+	until(func() bool { return saved().Counter == restored.Counter+1 })
 }
 
 func TestAGatewayHearsOfAGoOn(t *testing.T) {

@@ -89,6 +89,7 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	h := newHarness(t)
 	g := h.newGateway()
+	g.tokens.Patience = time.Hour                    // so that each reading waits for its write, however slow the disk
 	h.must(os.MkdirAll(g.tokens.Path()+"/x", 0o700)) // no file can take a folder's place
 	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
 	h.must(err)
@@ -96,11 +97,7 @@ func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 
 	h.StopStore("store-1")
 	h.must(os.RemoveAll(g.tokens.Path()))
-	until(func() bool {
-		g.readTokens(t.Context())
-		_, err := os.Stat(g.tokens.Path())
-		return err == nil
-	})
+	g.readTokens(t.Context())
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
 }
 

@@ -79,10 +79,13 @@ type witness struct {
 	tokens  store.Tokens
 	catalog store.Catalog
 	asked   int
+	// gateway is not the load's, whose queue rightly says busy while the stores restart. So it has no excuse for a refusal.
+	gateway *builtin.Client
 }
 
 func (d *drill) witness() *witness {
-	w := &witness{d: d, ask: must(rpc.LoadCredentials(d.config("gateway-1"))), open: request("left-open-0", d.version)}
+	config := d.config("gateway-1")
+	w := &witness{gateway: builtin.NewClient(config, must(rpc.LoadCredentials(config))), d: d, ask: must(rpc.LoadCredentials(d.config("gateway-1"))), open: request("left-open-0", d.version)}
 	d.t.Cleanup(w.ask.Close)
 	w.open.Codes = []byte("the input of the open request")
 	must(d.client.Accept(d.ctx, w.open, d.version))
@@ -106,15 +109,8 @@ func (w *witness) question() {
 	// A new request makes every store act on the active version.
 	w.asked++
 	fresh := request(fmt.Sprint("question-", w.asked), w.d.version)
-	var refusals refusals // it may wait behind the load while the stores restart
-	for {
-		_, err := w.d.client.Accept(w.d.ctx, fresh, w.d.version)
-		if err == nil {
-			break
-		}
-		if !refusals.excuse(w.d.ctx, w.d, err) {
-			t.Fatalf("a new request: %v", err)
-		}
+	if _, err := w.gateway.Accept(w.d.ctx, fresh, w.d.version); err != nil {
+		t.Fatalf("a new request: %v", err)
 	}
 	keys := []store.Key{w.open.Header.Key, fresh.Header.Key, request("left-open-1", w.d.version).Header.Key}
 	for i, n := range w.d.nodes {
