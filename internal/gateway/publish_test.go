@@ -1,13 +1,19 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -20,7 +26,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
@@ -125,7 +130,7 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 	calls.Wait()
 }
 
-// An upload of nearly a quarter of the heap takes nearly all of it to import. Either it must wait, or the tenants must.
+// The largest upload takes most of the tenants' memory to import. Either it must wait, or the tenants must.
 func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
@@ -135,7 +140,7 @@ func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
 	const form = "--b\r\nContent-Disposition: form-data; name=\"manifest\"\r\n\r\n"
 	upload := strings.NewReader(form)
 	r, w := httptest.NewRequest("POST", "/v1/admin/models/fraud/versions", upload), httptest.NewRecorder()
-	r.ContentLength = limit.HeapBytes/limit.ImportedPerByte - 1<<20
+	r.ContentLength = limit.ImportBytes/limit.ImportedPerByte - 1<<20
 	r.Header.Set("Authorization", "Bearer "+h.AdminToken)
 	r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
 	if g.handler().ServeHTTP(w, r); w.Code != 503 {
@@ -166,7 +171,6 @@ func TestTheTenantsLendAnImportItsMemoryAndGetItBack(t *testing.T) {
 
 // The strangers, the caches and the open requests may fill all of the heap that is not the tenants'.
 func TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake(t *testing.T) {
-	knownbug.Expect(t, "K5")
 	g := newHarness(t).start()
 	g.handlers.models.HeapBytes = limit.HeapBytes
 	const file = 300 << 20
@@ -174,5 +178,48 @@ func TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake(t *testing.T) {
 	defer release()
 	if made && file*limit.ImportedPerByte > limit.TenantBytes {
 		t.Errorf("an import of %d MiB begins with only the tenants' %d to borrow from", file*limit.ImportedPerByte>>20, limit.TenantBytes>>20)
+	}
+}
+
+// beginUpload sends the head of an upload, and none of its body.
+func (g *front) beginUpload(length int) (answer func() string) {
+	conn, err := net.Dial("tcp", g.addr)
+	g.h.must(err)
+	g.h.t.Cleanup(func() { conn.Close() })
+	fmt.Fprintf(conn, "POST /v1/admin/models/fraud/versions HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\n"+
+		"Content-Type: multipart/form-data; boundary=b\r\nContent-Length: %d\r\n\r\n", g.h.AdminToken, length)
+	conn.SetReadDeadline(time.Now().Add(time.Minute))
+	answers := bufio.NewReader(conn)
+	return func() string {
+		response, err := http.ReadResponse(answers, nil)
+		g.h.must(err)
+		body, _ := io.ReadAll(response.Body)
+		return response.Status + string(body)
+	}
+}
+
+func TestAnUploadThatTheTenantsCannotLendEnoughForIsToldTheLimitThatItNeeds(t *testing.T) {
+	h := newHarness(t)
+	for heap, want := range map[int64]string{limit.HeapBytes: "GOMEMLIMIT of at least 1857MiB", 1857 << 20: "100 Continue"} {
+		g := h.start()
+		g.handlers.models.HeapBytes = heap
+		if got := g.beginUpload(160 << 20)(); !strings.Contains(got, want) {
+			t.Errorf("with a heap of %d MiB: %s", heap>>20, got)
+		}
+	}
+}
+
+func TestAnUploadGivesWayToTheReferee(t *testing.T) {
+	const file = 64 << 20
+	g := newHarness(t).start()
+	g.handlers.models.HeapBytes = limit.HeapBytes
+	answer := g.beginUpload(file)
+	answer() // to continue, so it has its room
+	release, _ := g.handlers.models.MakeRoom(t.Context(), file)
+	defer release()
+	for _, got := range []string{answer(), g.beginUpload(file)()} {
+		if !strings.HasPrefix(got, "503") {
+			t.Errorf("beside another import: %s", got)
+		}
 	}
 }

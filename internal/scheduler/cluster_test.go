@@ -62,6 +62,7 @@ type rig struct {
 	testing.TB
 	// The sizes of the files for whose import a referee has borrowed memory, and given it back.
 	borrowed, returned atomic.Int64
+	noRoom             atomic.Bool // the tenants keep what an import asks for
 	*storetest.Cluster
 	store      store.Store
 	commitment receipt.Digest
@@ -199,7 +200,7 @@ func (r *rig) startCandidate(name string) {
 		Clock: wallclock.New(config, credentials, log), Log: log,
 		MakeRoom: func(_ context.Context, fileBytes int64) (func(), bool) {
 			r.borrowed.Add(fileBytes)
-			return func() { r.returned.Add(fileBytes) }, true
+			return func() { r.returned.Add(fileBytes) }, !r.noRoom.Load()
 		},
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)

@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // impersonate runs a prover whose every answer comes from a function. It serves
@@ -176,4 +177,20 @@ func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 		t.Error("an honest prover was blamed")
 	}
 	r.eventually("the referee has given back the memory for its imports", func() bool { return r.borrowed.Load() > 0 && r.returned.Load() == r.borrowed.Load() })
+}
+
+func TestTheRefereeImportsNothingInMemoryThatTheTenantsHold(t *testing.T) {
+	knownbug.Expect(t, "K5")
+	r := newRig(t, roomy)
+	r.noRoom.Store(true)
+	r.startProver("prover-1", "lie=0.3")
+	r.startProver("prover-2", "")
+	r.startProver("prover-3", "")
+	r.eventually("the referee has asked for memory", func() bool {
+		r.results(r.accept(3))
+		return r.borrowed.Load() > 0
+	})
+	if r.log.count("prover cheated", "other activations") > 0 {
+		t.Error("it has run the model, though no room was made")
+	}
 }

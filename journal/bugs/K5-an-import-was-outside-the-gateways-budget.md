@@ -9,9 +9,14 @@ all their memory still began to read an upload that needed the whole heap.
 
 **Fix.** An import borrows from the tenants' part, up to 384 MiB of its 512, unless the heap's limit was raised enough. The tenants can then grow only within the rest. If they hold more than that for 3 s, an upload is answered 503.
 
-What is left is a file of over 96 MiB under the default limit. The rest of its import comes out of what strangers, caches and open requests are not using at the time. To close that we would have to refuse GPT-2 and BERT-base
-at every gateway that has the default limit, though an idle one imports them well within 2 GiB. We judged that the worse fault.
+That first fix left a file of over 96 MiB, the rest of whose import came out of what strangers, caches and open requests were not using. Such an upload is now refused
+before it is read, with the `GOMEMLIMIT` that it needs. An upload and the referee's import could also add up to more than was lent. Now all imports share one limit: an upload waits for the referee's, and one that is being read is broken off for it.
 
-**Test.** `TestAModelIsNotImportedInMemoryThatTheTenantsHold` and `TestTheTenantsLendAnImportItsMemoryAndGetItBack`. `TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake` is expected to fail.
+What is left is that the referee goes on if the tenants keep their memory for 3 s, or if the file is too large for its own gateway. It can't wait for the tenants, since their calls may be waiting for the very
+batch that is in dispute. To overflow the heap, the strangers and the open requests must be near their bounds at the same time.
+
+**Test.** In `internal/gateway/publish_test.go`: `TestAModelIsNotImportedInMemoryThatTheTenantsHold`, `TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake`, `TestAnUploadGivesWayToTheReferee` and their neighbours.
+The scheduler's `TestTheRefereeImportsNothingInMemoryThatTheTenantsHold` is expected to fail.
 
 **Cost.** While a model is uploaded, imported and stored, that gateway's tenants have less memory: about half with the 60M model, and at least a quarter. An overloaded gateway may refuse an upload.
+GPT-2 and BERT-base need a higher `GOMEMLIMIT` than the default, even on an idle gateway.

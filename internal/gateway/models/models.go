@@ -55,7 +55,8 @@ type Handler struct {
 	publishing chan struct{} // holds a token while a model is in memory
 
 	mu        sync.Mutex
-	importing int64 // bytes
+	importing int64  // bytes
+	breakOff  func() // ends the upload that is being read, if any
 }
 
 // New returns a Handler that is publishing nothing.

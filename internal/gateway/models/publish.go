@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -56,15 +57,18 @@ func (h *Handler) Publish(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: commitment})
 }
 
-// checkLength refuses, before it is read, an upload whose import would overflow the heap even of an idle gateway.
+// checkLength refuses, before it is read, an upload whose import could overflow the heap of a busy gateway.
 // One of unknown length is refused when too much of it has been read.
 func (h *Handler) checkLength(upload int64) error {
 	if upload > limit.MaxModel+limit.MaxManifest {
 		return problem.New(http.StatusRequestEntityTooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
 	}
 	need := upload * limit.ImportedPerByte
-	if need <= h.HeapBytes {
+	if need <= h.importLimit() {
 		return nil
+	}
+	if need > limit.ImportBytes {
+		need += limit.HeapBytes - limit.ImportBytes
 	}
 	return problem.New(http.StatusRequestEntityTooLarge,
 		"body: that model can't be imported in this gateway's heap of %d MiB; give the gateways a GOMEMLIMIT of at least %dMiB",
@@ -80,17 +84,25 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	case <-c.R.Context().Done():
 		return commitment, false, c.R.Context().Err()
 	}
-	most := min(limit.MaxModel, h.HeapBytes/limit.ImportedPerByte)
+	most := min(limit.MaxModel, h.importLimit()/limit.ImportedPerByte)
 	if c.R.ContentLength >= 0 {
 		most = min(most, c.R.ContentLength)
 	}
 	release, made := h.MakeRoom(c.R.Context(), most)
 	defer release()
 	if !made {
-		return commitment, false, problem.New(http.StatusServiceUnavailable,
-			"this gateway's tenants hold the memory that the import needs; send it again, or to another gateway")
+		return commitment, false, errNoRoom()
 	}
+	var brokenOff atomic.Bool
+	h.yieldWith(func() {
+		brokenOff.Store(true)
+		http.NewResponseController(c.W).SetReadDeadline(time.Now())
+	})
+	defer h.yieldWith(nil)
 	manifest, onnx, err := readUpload(c.R, most)
+	if h.yieldWith(nil); brokenOff.Load() {
+		return commitment, false, errNoRoom()
+	}
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return commitment, false, err
 	}
@@ -126,6 +138,11 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 		}
 	}
 	return commitment, has(store.ManifestFile), nil
+}
+
+func errNoRoom() error {
+	return problem.New(http.StatusServiceUnavailable,
+		"this gateway's tenants, or its referee, hold the memory that the import needs; send it again, or to another gateway")
 }
 
 // readUpload returns a manifest and the ONNX file of the model that it is for.
