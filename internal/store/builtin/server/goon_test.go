@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -684,15 +685,12 @@ func TestGoingOnWaitsForAGatewayThatIsRestarting(t *testing.T) {
 	d := layOut(t, 3).begin()
 	d.kill(0, 1, 2)
 	d.start(0, 1)
-	closing := must(net.Listen("tcp", d.config("gateway-1").Listen))
-	defer closing.Close()
-	go func() {
-		if conn, err := closing.Accept(); err == nil { // the command's first call finds it on its way out
-			closing.Close()
-			d.serveGateway()
-			conn.Close()
-		}
-	}()
+	config, gateway := d.config("gateway-1"), d.startGateway().Handler(http.NotFoundHandler())
+	var closing sync.Once
+	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		closing.Do(func() { panic(http.ErrAbortHandler) }) // the command's first call finds it on its way out
+		gateway.ServeHTTP(w, r)
+	}))
 	if err := d.tryGoOn(patience, "store-3"); err != nil {
 		t.Error(err)
 	}
