@@ -151,9 +151,10 @@ check-damage:
 	go test -timeout 1h ./internal/store/builtin/server -run DamageAnywhere -flips 150
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
-check-importer: .venv/installed
+check-importer: .venv/installed build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run 'Hostile|Traced' -hostile 200000
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer/trees -run Odd -odd 50000
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/random_models.py 0 3000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 # PyTorch takes several GB, so make test goes without it.

@@ -93,6 +93,7 @@ func (b *budget) keepExpr(e *expr) {
 	b.left -= exprBytes
 	keepList(b, e.from)
 	keepList(b, e.values)
+	keepList(b, e.doubles)
 	b.keepStages(e.stages)
 	if e.lookup != nil {
 		keepList(b, e.lookup.table.Data)
@@ -155,7 +156,7 @@ func (e *expr) unfolded(known map[*expr]int) int {
 		return bytes
 	}
 	for _, t := range compile(e).terms {
-		bytes += exprBytes + 4*len(t.values)
+		bytes += exprBytes + 4*len(t.values) + 8*len(t.doubles)
 		if t.kind == joined {
 			for _, part := range t.args {
 				bytes += part.unfolded(known)

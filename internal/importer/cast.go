@@ -47,6 +47,10 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 		return &activation{x.dims, to, e}, err
 	case to == onnx.Float && x.contains(func(e *expr) bool { return e.kind == call && e.function.integer }):
 		return nil, errors.New("it makes floats of the result of integer arithmetic: cast first, and compute in float32")
+	case from == onnx.Double && to == onnx.Float && x.hasDoubles() || from == onnx.Float && to == onnx.Double && x.isRequestsOwn():
+		return x.rounded(to)
+	case isIndex(from) && to == onnx.Double && x.kind == rawInput && !x.overflows:
+		return &activation{x.dims, to, x.expr}, nil
 	case from == onnx.Double && to == onnx.Float || from == onnx.Float && to == onnx.Double && !x.has(rawInput):
 		return &activation{x.dims, to, x.expr}, nil // whatever reads an input rounds it to float32 first
 	case to == onnx.Float && from != onnx.Double || isIndex(to) && !from.IsFloat():

@@ -76,6 +76,10 @@ func (c *constant) literal() *expr {
 	t := c.plain()
 	e := newLiteral(mapped(tensor.Count(0, t.Len()), func(i int) float32 { return float32(t.At(i)) }))
 	e.onGrid = c.grid != nil
+	if t.Type == onnx.Double {
+		e.doubles = compact(mapped(tensor.Count(0, t.Len()), t.At))
+		e.values = mapped(e.doubles, func(v float64) float32 { return float32(v) })
+	}
 	return e
 }
 

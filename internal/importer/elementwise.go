@@ -138,11 +138,13 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 	case slices.ContainsFunc(in, func(v value) bool { return isActivation(v) && v.(*activation).hasLargeLabels() }):
 		return nil, errLargeLabels
 	}
-	f.integer = isIndex(typ)
+	f.integer, f.double = isIndex(typ), inDoubles(operandType, in)
 	y, err := im.callOn(&f, dims, typ, in)
 	switch {
 	case err != nil:
 		return nil, err
+	case f.double:
+		return y, nil
 	case isIndex(operandType):
 		return y, checkIndexArithmetic(y.expr, operandType)
 	case operandType != onnx.Float && operandType != onnx.Bool && !(isQuantized(operandType) && (isClamp(name) || isTest(name) || name == "Where")):

@@ -29,6 +29,7 @@ type expr struct {
 	labels   []string        // ending: what its numbers stand for, if it is of strings
 	bounds   interval        // ending: holds its numbers, once they are rounded to float32
 	values   []float32       // literal: one for all, or the shape's
+	doubles  []float64       // literal: the same before they were rounded, if the graph holds doubles
 	onGrid   bool            // literal: whether the graph holds it as integers
 	function *function       // call
 	args     []*expr         // call, joined

@@ -18,6 +18,7 @@ type function struct {
 	name    string // of its operator
 	apply   func(x arguments) float64
 	integer bool // whether the graph computes it on indices
+	double  bool // whether it computes it in doubles, so that nothing is rounded: see doubles.go
 
 	stages       []receipt.Stage // of a LabelEncoder, which has no apply
 	distribution *distribution   // that a Softmax's results are

@@ -77,6 +77,39 @@ func TestAScalerKeepsADoublesPrecision(t *testing.T) {
 	})
 }
 
+func TestAnInputIsComputedOnInDoubles(t *testing.T) {
+	double := func(g *testGraph, v ...float64) string { return g.tensor(onnx.Double, []int{len(v)}, v...) }
+	with := func(typ onnx.Type, f func(g *testGraph, x string) string, want string, x ...float64) meaning {
+		return meaning{func(g *testGraph) string {
+			return g.fake(g.cast(f(g, g.cast(g.input(typ, 1, len(x)), onnx.Double)), onnx.Float), 1)
+		}, x, want}
+	}
+	late := func(g *testGraph, x string) string { return g.node("Sub", x, double(g, 1700000001)) }
+	checkMeanings(t, map[string]meaning{
+		"floored":    with(onnx.Double, func(g *testGraph, x string) string { return g.node("Floor", x) }, "[2.00 3.00]", 3-1e-12, 3),
+		"shifted":    with(onnx.Double, late, "[59.00]", 1.7e9+60),
+		"an integer": with(onnx.Int64, late, "[59.00]", 1.7e9+60),
+		"rounded on the way": with(onnx.Double, func(g *testGraph, x string) string {
+			return late(g, g.cast(g.cast(x, onnx.Float), onnx.Double))
+		}, "[-1.00]", 1.7e9+60),
+		"a sum that is rounded on the way": with(onnx.Double, func(g *testGraph, x string) string {
+			return late(g, g.cast(g.cast(g.node("Add", x, double(g, 1.7e9)), onnx.Float), onnx.Double))
+		}, "[-1.00]", 60),
+		"compared with constants that float32 takes for one": with(onnx.Double, func(g *testGraph, x string) string {
+			return g.columns(g.node("Less", x, double(g, 0.1-1e-12, 0.1-1e-12, 0.1+1e-12)), 1, 3)
+		}, "[0.00 1.00]", 0.1, 0.1, 0.1),
+		"an exponential beyond float32": with(onnx.Double, func(g *testGraph, x string) string {
+			return g.node("Div", g.node("Log", g.node("Exp", x)), double(g, 10))
+		}, "[60.00]", 600),
+		"beside a constant": with(onnx.Double, func(g *testGraph, x string) string {
+			return late(g, g.with("Concat", map[string]any{"axis": 1}, x, g.tensor(onnx.Double, []int{1, 1}, 1.7e9+60)))
+		}, "the file is refused", 0),
+		"once it is quantized": with(onnx.Float, func(g *testGraph, x string) string {
+			return g.node("Floor", g.node("Mul", g.cast(g.fake(g.cast(x, onnx.Float), 1), onnx.Double), g.cast(g.fake(g.cast(x, onnx.Float), 2), onnx.Double)))
+		}, "the file is refused", 1),
+	})
+}
+
 func TestLargeClassLabelsAreNotRounded(t *testing.T) {
 	with := func(label float64, then func(g *testGraph, labels string) string, want string) meaning {
 		return meaning{func(g *testGraph) string {

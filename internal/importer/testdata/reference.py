@@ -5,7 +5,7 @@ import math
 from dataclasses import dataclass, replace
 
 import numpy as np
-from onnx import helper, numpy_helper
+from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
 
 f32, f64 = np.float32, np.float64
@@ -370,7 +370,8 @@ def standard(node, inputs):
     """Leaves an operator to ONNX's own reference, in float64."""
     inputs = [floats(x) for x in inputs]
     feeds = {name: x.astype(f64) if x.dtype == f32 else x for name, x in zip(node.input, inputs) if name}
-    return [y.astype(f32) if y.dtype == f64 else y for y in ReferenceEvaluator(node).run(None, feeds)]
+    doubles = any(a.name == "to" and a.i == TensorProto.DOUBLE for a in node.attribute) or any(x is not None and x.dtype == f64 for x in inputs)
+    return [y.astype(f32) if y.dtype == f64 and not doubles else y for y in ReferenceEvaluator(node).run(None, feeds)]
 
 
 MOVES = {"Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose", "Slice", "Gather", "Expand", "ReduceMax"}
