@@ -12,7 +12,7 @@
    A jump that doesn't show in the function, as in `Where(x > 0, x, 0.1 * x)`, is not watched.
 
 **What is left.** The margin is measured, and is no bound: a request whose error is several times the samples' can still fall on the wrong side unmarked, which is A50. A value that ties exactly is marked, though its result may be right.
-Doubles are still taken for float32 by the card, which is A49.
+Doubles were still taken for float32 by the card, which was A49.
 
 **Test.** `test_floats_of_several_inputs_are_compared_exactly`, `test_a_remainder_of_floats_is_exact_or_refused`, `test_a_computed_float_is_reported_near_a_jump`, `test_a_class_is_reported_if_it_nearly_ties` and `test_a_comparison_that_makes_no_jump_is_not_reported`.
 

@@ -1,14 +1,19 @@
-# A49: a prepared model compares a double as a float32
+# A49: a prepared model took a double for a float32
 
-**How it showed.** The author of the fix for A41 left this part of it open. `x > 0.5` is false for the double 0.5 + 10^-12, with no warning.
+**How it showed.** The author of the fix for A41 left this part of it open. `x > 0.5` was false for the double 0.5 + 10^-12, and `Floor(x)` was 3 for 3 − 10^-12, with no warning.
 
-**Cause.** The prepared file casts a double to float32 before anything else, and its constants are float32 too.
+**Cause.** The prepared file cast a double to float32 before anything else, and its constants were float32 too.
 
-**Fix.** A `Scaler` takes the constant's nearest float32 off the double, which the card does before it rounds. What remains is small near a tie, so float32 holds it, and it is compared with the rest of the constant.
+**Fixes that failed.** A `Scaler` took the constant off the double before it was compared. That covered only an input itself, as [A95](A95-joined-doubles-are-compared-as-float32.md) showed, and no `Floor`. A guard on the float32 would mark every request that ties exactly, such as each whole number in `Floor(x)`.
 
-**What is left.** That is exact to 2^-48 of the constant, or to 10^-45 if it is 0. A double that the card first computes on, floors or rounds is still taken for a float32. An exact answer there needs the importer to take all arithmetic on doubles into the card, which has not been built.
-A guard on the float32 would mark every request that ties exactly, such as each whole number in `Floor(x)`.
+**Fix.** What the model computes on one input in doubles, the card computes in doubles. Its stages could do that already, for trees, so no format changes. The importer now takes such arithmetic on an input, and `prepare` notes each node's type and writes it so.
+Integers of 32 and 64 bits go the same way, which fixes [A110](A110-wide-integers-were-shifted-in-float32.md).
 
-**Test.** `test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported` and `test_doubles_are_compared_with_constants_exactly`. `test_a_double_just_below_a_whole_number_is_floored_rightly_or_reported` is expected to fail.
+A value of several inputs is rounded, and watched near a jump, as before. The proof's tables are in float32, so `prepare` also computes each one that jumps in doubles, and refuses the model if the two differ.
 
-**Cost.** A few more stages in the card. Files must be prepared again.
+**What is left.** The card's `Exp`, `Log` and `Pow` of doubles can be a few parts in 10^12 from another library's, and a comparison of their results may differ by as much.
+
+**Test.** `test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported`, `test_doubles_are_compared_with_constants_exactly`, `test_a_double_just_below_a_whole_number_is_floored_rightly_or_reported`, `test_an_input_of_doubles_is_computed_on_exactly` and the importer's `TestAnInputIsComputedOnInDoubles`.
+`python/tests/random_models.py` draws small graphs, and requests near their jumps. Before this fix 15 of 301 were wrong in silence, all through doubles. `test_random_models_of_integers_are_right_or_marked_or_refused` runs 60 of them.
+
+**Cost.** A stage or two more in the card. Files must be prepared again.

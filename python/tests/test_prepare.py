@@ -21,6 +21,7 @@ import pandas
 from onnx import parser
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantType, quantize_dynamic, quantize_static
 
+import random_models
 import sliceproof
 from sliceproof import _prepare
 from sliceproof._tensors import from_tensors, to_tensors
@@ -858,7 +859,6 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"a": b + np.float32(random.uniform(-1000, 1000, (400, 1))), "b": b}, self.out, quiet=True)
         self.marked_unless_right(model, {"a": b + 5 * normal(400, 1), "b": b}, atol=0.5)
 
-    @known_bug  # known bug A95: only an input itself is compared as a double
     def test_doubles_that_are_joined_or_also_cast_are_compared_exactly(self):
         text = "(double[N, 1] a, double[N, 1] b) => (float[N, 2] y) { %s y = Cast<to = 1>(c) }"
         for nodes in ("j = Concat<axis = 1>(a, b) c = Greater(j, k)", "f = Cast<to = 1>(a) d = Cast<to = 11>(f) p = Greater(d, k) q = Greater(a, k) c = Concat<axis = 1>(q, p)", "j = Concat<axis = 1>(a, b) n = IsNaN(j) i = Where(n, k, j) c = Greater(i, k)"):
@@ -918,12 +918,44 @@ class PrepareTest(unittest.TestCase):
                 with warnings.catch_warnings(action="error"):
                     np.testing.assert_allclose(sliceproof.run(self.out, x, doubles=True)["y"], self.run_all(model, x), atol=0.02)
 
-    @known_bug  # known bug A49: the card rounds a double to float32 before it computes on it
     def test_a_double_just_below_a_whole_number_is_floored_rightly_or_reported(self):
         model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Floor(x) y = Cast<to = 1>(c) }")
         self.accurate(model, {"x": random.uniform(0, 10, (200, 1))})
         with contextlib.suppress(UserWarning), warnings.catch_warnings(action="error"):
             self.assertEqual(sliceproof.run(self.out, {"x": np.array([[3 - 1e-12]])}, doubles=True)["y"], 2)
+
+    def test_an_input_of_doubles_is_computed_on_exactly(self):
+        whole = random.integers(1, 100, (100, 2))
+        for nodes, ties in [
+            ("c = Floor(x)", whole),
+            ("c = Cast<to = 7>(x)", whole),
+            ("q = Div(x, k) t = Gather<axis = 1>(q, swap) c = Floor(t)", whole // 10 * 4.9),
+            ("s = Add(x, late) t = Sub(s, late) c = Round(t)", whole + 0.5),
+            ("m = Mod<fmod = 1>(x, k) c = Less(m, one)", whole // 10 * 4.9),
+            ("s = Mul(x, k) f = Cast<to = 1>(s) c = Cast<to = 7>(f)", whole / 4.9),
+        ]:
+            with self.subTest(nodes):
+                model = self.model("(double[N, 2] x) => (float[N, 2] y) { %s y = Cast<to = 1>(c) }" % nodes, k=4.9, swap=[1, 0], late=1.7e9, one=1.0)
+                self.accurate(model, {"x": random.uniform(0, 100, (200, 2))})
+                self.assertEqual(self.marked_unless_right(model, {"x": ties * (1 + random.integers(-2, 3, ties.shape) * 1e-12)}, atol=0.1), 0)
+
+    def test_an_input_of_integers_beyond_float32_is_shifted_exactly(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (int64[N, 1] y) { d = Sub(a, epoch) %s }"
+        for nodes in ("y = Identity(d)", "e = Abs(d) c = Less(e, b) y = Cast<to = 7>(c)"):
+            with self.subTest(nodes):
+                model, gap = self.model(text % nodes, epoch=1_700_000_001), random.integers(0, 5000, (400, 1))
+                x = {"a": 1_700_000_001 + gap, "b": gap + random.integers(-2, 3, gap.shape)}
+                self.accurate(model, x)
+                self.agrees(model, x, rtol=0)
+
+    def test_a_function_of_several_inputs_that_float32_would_round_is_refused(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { s = Add(a, b) h = Mul(s, prime) m = Mod(h, k) y = Gather(table, m) }"
+        with self.assertRaisesRegex(sliceproof.Refused, "more digits than float32 has"):
+            sliceproof.prepare(self.model(text, prime=1_000_003, k=97, table=normal(97)), {name: random.integers(0, 10, (200, 1)) for name in "ab"}, self.out)
+
+    def test_random_models_of_integers_are_right_or_marked_or_refused(self):
+        verdicts = [random_models.verdict(seed, self.folder) for seed in range(60)]
+        self.assertGreater(verdicts.count("right"), 30)
 
     def test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported(self):
         model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) y = Cast<to = 1>(c) }", k=0.5)

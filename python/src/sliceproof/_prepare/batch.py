@@ -22,6 +22,8 @@ def first_request(inputs: Sequence[Tensor], results: Sequence[Tensor]) -> dict[T
         part.shape = t.shape[:axis] + (len(mine),) + t.shape[axis + 1 :]
         part.size, part.base = t.size // t.shape[axis] * len(mine), parts[t.base]
         part.args = [parts[x] if isinstance(x, Tensor) else _constant(t, x, mine, axis - t.ndim) for x in t.args]
+        if t.divisor is not None:
+            part.divisor = np.asarray(_constant(t, t.divisor, mine, axis - t.ndim))
         if t.op == "Take" and t.attributes["axis"] == axis:
             places = np.cumsum(owners[t.source] == 0) - 1
             part.attributes = t.attributes | {"indices": places[t.attributes["indices"][mine]]}

@@ -165,6 +165,6 @@ def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float
             return hull(of(t.args[1]), of(t.args[2]))
         case "Pad" | "AveragePool":
             return hull(of(t.source), (0, 0))
-    if t.op in MOVES or t.op in ("Concat", "MaxPool", "ReduceMax"):
+    if t.op in MOVES or t.op in ("Concat", "MaxPool", "ReduceMax", "Single"):
         return hull(*map(of, t.args))
     return _BOUNDS.get(t.op, (-math.inf, math.inf))

@@ -59,7 +59,6 @@ class Converter:
         self.runtime = Runtime(model)
         self.refusals: list[str] = []
         self.guards: list[Tensor] = []
-        self._rounded: set[Tensor] = set()  # among them the inputs of doubles that the model itself takes through float32
 
     def graph(self, graph: onnx.GraphProto, scope: Scope) -> list[tuple[Any, np.dtype[Any]]]:
         for constant in graph.initializer:
@@ -133,11 +132,9 @@ class Converter:
             return [(y, y.dtype) for y in node.evaluate()]
         if node.op not in OPERATORS:
             return self._function(node)
-        if node.op in guards.COMPARISONS:
-            node.inputs = self._centered(*node.inputs) if isinstance(node.x, Tensor) else self._centered(*node.inputs[::-1])[::-1]
-        if node.op.startswith("Cast") and node.types[0] != np.float64 and isinstance(node.x, Tensor):
-            self._rounded.add(_unmoved(node.x))
+        first = Tensor("Unknown", [], ()).number
         results = OPERATORS[node.op](node)
+        _note_type(results, first, node.types[node.op == "Where"] if node.types else np.dtype(bool))
         self.guards += guards.exact(node) + guards.quotient(node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
@@ -149,18 +146,6 @@ class Converter:
                     raise Unsupported("it rounds integers in a way that prepare doesn't follow: cast them to floats first")
             typed.append((y.astype(dtype) if isinstance(y, np.ndarray) and dtype != object else y, dtype))
         return typed
-
-    def _centered(self, x: Tensor, other: g.Value) -> list[g.Value]:
-        """Takes a constant off a request's doubles before they are compared with it, so that float32 can tell them from it."""
-        source = _unmoved(x)
-        if source.op != "Input" or source.attributes["type"] != onnx.TensorProto.DOUBLE or source in self._rounded or x.integer:
-            return [x, other]
-        if isinstance(other, Tensor) or other.dtype != np.float64 or not (np.abs(other) < 1e38).all():
-            return [x, other]
-        if not x.raw or x.op == "Expand" or g.expand(x, other.shape).size > x.size:  # the proof compares those, and marks a near tie
-            return [x, other]
-        nearest = other.astype(np.float32).astype(np.float64)
-        return [g.elementwise("Offset", x, nearest), other - nearest]
 
     def _loop(self, node: Node, scope: Scope) -> list[Any]:
         body, typed = node.get("body"), list(zip(node.inputs, node.types))
@@ -208,8 +193,14 @@ class Converter:
         return self._nodes(function.node, wanted, scope)
 
 
-def _unmoved(x: Tensor) -> Tensor:
-    return _unmoved(x.source) if x.op in g.MOVES else x
+def _note_type(results: Any, first: int, dtype: np.dtype[Any]) -> None:
+    """Notes in the tensors that an operator has made, which are numbered from first on, whether it computes in doubles."""
+    pending, seen = list(results) if isinstance(results, (tuple, list)) else [results], set()
+    while pending:
+        if isinstance(t := pending.pop(), Tensor) and t.number > first and t not in seen:
+            seen.add(t)
+            t.double = g.needs_double(dtype) if t.double is None else t.double
+            pending += t.tensors
 
 
 def _where_chosen(name: str, only_readers: Mapping[str, onnx.NodeProto], scope: Scope) -> g.Value:

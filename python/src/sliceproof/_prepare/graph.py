@@ -1,6 +1,9 @@
 """The plain graph: what a model does to one request, in a few operators on float tensors of known shapes.
 
-Integers and truth values are floats too. A value is a Tensor if it depends on the request, and otherwise an array.
+Integers and truth values are floats too. What the model computes on one input in doubles or integers, the card computes in
+doubles, and any other node reads it rounded to float32.
+
+A value is a Tensor if it depends on the request, and otherwise an array.
 The functions here build nodes. They fold constants, and fold gains and biases into the weights that follow them.
 """
 
@@ -33,7 +36,7 @@ CARD_FUNCTIONS = COMPARISONS | {
     "Exp",
     "Log",
     "Pow",
-    "Offset",  # a double of the request less a constant, and only then rounded to float32
+    "Single",  # rounds to float32
 }
 
 
@@ -54,7 +57,8 @@ class Tensor:
         self.base = self  # the earliest tensor of which this one is an elementwise function
         self.raw = False  # whether a model card can compute it from the request
         self.integer = self.strings = False
-        self.divides = False  # whether it is a Mul by a reciprocal, which stands for a Div
+        self.divisor: Array | None = None  # if it is a Mul by a reciprocal, which stands for a Div
+        self.double: bool | None = None  # whether the model computes it in doubles or wide integers, once that is known
         self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
 
     @property
@@ -84,6 +88,18 @@ def ancestors(results: Iterable[Tensor], known: Iterable[Tensor] = ()) -> list[T
 def may_be_nan(t: Tensor) -> bool:
     """Whether the card computes t, or it is a function that is not defined everywhere. Once quantized, nothing is NaN."""
     return t.raw or any(x.op in ("Sqrt", "Log", "Pow", "Div", "Exp") for x in ancestors([t], [t.base]))
+
+
+def needs_double(dtype: np.dtype[Any]) -> bool:
+    """Whether a type has values that float32 lacks."""
+    return dtype.kind in "iuf" and not np.can_cast(dtype, np.float32)
+
+
+def is_wide(t: Tensor) -> bool:
+    """Whether the card may have more digits of t than float32 holds."""
+    if t.op in MOVES or t.op == "Concat":
+        return t.raw and any(map(is_wide, t.tensors))
+    return t.raw and bool(t.double) and t.op not in COMPARISONS and t.op != "Lookup"
 
 
 def jumps(t: Tensor) -> list[Tensor]:
@@ -134,9 +150,9 @@ def _moved(op: str, x: Tensor, result: Iterable[int], **attributes: Any) -> Valu
     if is_scaling(x) and op not in ("Pad", "Expand") and x.source.shape == x.shape and not _ends_a_layer(x):
         # Constants move along, so that a later product can take them into its weights.
         node = Tensor(op, [x], result, **attributes)
-        c = np.asarray(x.args[1])
+        c = np.asarray(x.args[1] if x.divisor is None else x.divisor)
         c = np.asarray(redo(node, np.broadcast_to(c, x.shape))) if c.ndim else c
-        return elementwise(x.op, redo(node, x.source), c, divides=x.divides)
+        return elementwise(x.op if x.divisor is None else "Div", redo(node, x.source), c, double=x.double)
     t = Tensor(op, [x], result, **attributes)
     t.raw, t.integer, t.strings = x.raw and op != "Pad", x.integer, x.strings
     return t
@@ -255,7 +271,7 @@ _FOLDS: dict[str, Any] = {
 }  # fmt: skip
 
 
-def elementwise(op: str, *operands: Value | float, divides: bool = False, **attributes: Any) -> Value:
+def elementwise(op: str, *operands: Value | float, divisor: Array | None = None, double: bool | None = None, **attributes: Any) -> Value:
     """Applies an elementwise operator of ONNX. The result is a sum, a product, or a function of one tensor."""
     args = [x if isinstance(x, Tensor) else np.asarray(x, np.float64) for x in operands]
     shape = np.broadcast_shapes(*(x.shape for x in args))
@@ -270,7 +286,7 @@ def elementwise(op: str, *operands: Value | float, divides: bool = False, **attr
         return elementwise("Pow", args[0], 2)
     if op in ("Add", "Mul", "Div") and not isinstance(args[1], Tensor):
         if op == "Div":
-            return expand(elementwise("Mul", args[0], 1 / args[1], divides=True), shape)
+            return expand(elementwise("Mul", args[0], 1 / args[1], divisor=args[1], double=double), shape)
         if (args[1] == (op == "Mul")).all():
             return expand(args[0], shape)
         if op == "Mul" and not args[1].any():
@@ -278,7 +294,7 @@ def elementwise(op: str, *operands: Value | float, divides: bool = False, **attr
     # Broadcasting comes last, since it multiplies the work.
     args = [_unexpanded(x) for x in args]
     t = Tensor(op, args, np.broadcast_shapes(*(x.shape for x in args)), **attributes)
-    base, t.divides = t.source.base, divides
+    base, t.divisor, t.double = t.source.base, divisor, double
     same_base = all(x.base is base for x in t.tensors) and t.shape == base.shape
     in_card = op in CARD_FUNCTIONS and (op != "Pow" or not isinstance(args[1], Tensor) and args[1].ndim == 0)
     t.raw = same_base and in_card and all(x.raw for x in t.tensors)
@@ -293,7 +309,7 @@ def elementwise(op: str, *operands: Value | float, divides: bool = False, **attr
         t.base = t.source
     elif op not in ("Add", "Mul"):
         return expand(_as_arithmetic(op, *args), shape)
-    keeps_integers = op in ("Add", "Mul", "Max", "Min", "Where", "Abs") or op == "Pow" and not isinstance(args[1], Tensor) and bool((args[1] > 0).all())
+    keeps_integers = op in ("Add", "Mul", "Max", "Min", "Where", "Abs", "Single") or op == "Pow" and not isinstance(args[1], Tensor) and bool((args[1] > 0).all())
     keeps_integers = keeps_integers and all(map(is_integer, args))
     t.integer = keeps_integers or op in COMPARISONS or op in ("Floor", "Ceil", "Round", "Sign")
     return expand(t, shape)

@@ -12,6 +12,7 @@ from . import graph as g
 from .graph import Tensor
 from .graph import elementwise as apply
 from .node import Node
+from .writer import Program
 
 EXACT = 1 << 24  # float32 has every integer below this
 QUOTIENT = 1 << 20  # the card finds a float's remainder exactly if the quotient is below this
@@ -36,8 +37,20 @@ def _unless_zero(ok: g.Value) -> Tensor:
 
 def whole(x: Tensor) -> Tensor:
     """Guards an input of floats that is taken for integers. It may still be missing."""
-    fraction = g.sub(x, apply("Floor", x))
-    return _unless_zero(g.sub(1, apply("Less", g.mul(fraction, -1), 0)))
+    return _unless_zero(g.sub(1, apply("Less", apply("Floor", x, double=x.double), x, double=x.double)))
+
+
+def check_table(t: Tensor, grid: g.Array, exact: bool) -> None:
+    """Refuses a function that the model computes in doubles or integers, if float32 would move its jumps or round its integers.
+
+    The grid has the values of t's base. Unless those are exact, t is watched, and so a jump may move by one of them."""
+    if not (t.integer or g.jumps(t)) or not any(x.double for x in g.ancestors([t], [t.base])):
+        return
+    (single,), (double,) = (Program([t], [t.base], 1, wide).run({t.base: grid}) for wide in (False, True))
+    around = [double] if exact else [np.append(double[1:], double[-1]), double, np.append(double[0], double[:-1])]
+    slack = 0 if t.integer else np.ptp(np.append(double[np.isfinite(double)], 0)) / 1000
+    if ((single < np.fmin.reduce(around) - slack) | (single > np.fmax.reduce(around) + slack)).any():
+        raise g.Unsupported("it needs more digits than float32 has, in a value that comes from bytes or from several inputs: do that before sending the request")
 
 
 def may_overflow(n: Node, x: Any, dtype: np.dtype[Any]) -> bool:
@@ -56,7 +69,7 @@ def fits(x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
 
 def is_exact_remainder(n: Node) -> bool:
     """Whether a node is a Mod of floats that the card computes."""
-    if n.op != "Mod" or n.types[0] != np.float32 or not isinstance(n.x, Tensor) or isinstance(n.inputs[1], Tensor):
+    if n.op != "Mod" or n.types[0] not in (np.float32, np.float64) or not isinstance(n.x, Tensor) or isinstance(n.inputs[1], Tensor):
         return False
     return n.x.raw and bool(np.isfinite(n.inputs[1]).all() and n.inputs[1].all())
 
@@ -66,7 +79,8 @@ def quotient(n: Node) -> list[Tensor]:
     if not is_exact_remainder(n) or (np.abs(np.frexp(n.inputs[1])[0]) == 0.5).all():
         return []
     divisor = np.abs(n.inputs[1]).astype(np.float64)
-    limit = np.where(divisor % 1 == 0, np.maximum(QUOTIENT * divisor, EXACT), QUOTIENT * divisor).clip(0, 3e38)
+    wider = 2.0**29 if n.types[0] == np.float64 else 1  # A double has so many times float32's integers.
+    limit = (wider * np.where(divisor % 1 == 0, np.maximum(QUOTIENT * divisor, EXACT), QUOTIENT * divisor)).clip(0, 3e38)
     return [_unless_zero(g.sub(1, apply("Less", limit - divisor, apply("Abs", n.x))))]
 
 

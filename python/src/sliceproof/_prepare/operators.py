@@ -195,7 +195,9 @@ def _cast(n: Node) -> Value:
         raise Unsupported("it converts between strings and numbers")
     if to == bool and n.types[0] != bool:
         return g.sub(1, apply("Equal", n.x, 0))
-    return _truncate(n.x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(n.x, n.x.shape)
+    # A cast to float32 leaves no node, which would keep a gain from the weights. So one is needed on the way back.
+    x = apply("Single", n.x) if g.is_wide(n.x) and not g.needs_double(n.types[0]) and n.types[0].kind == "f" and to != n.types[0] else n.x
+    return _truncate(x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(x, x.shape)
 
 
 def _divide(n: Node) -> Value:
@@ -221,7 +223,7 @@ def _modulo(n: Node) -> Value:
 
 
 def _remainder(a: Value, b: Array) -> Value:
-    """Computes fmod exactly in float32, for quotients below guards.QUOTIENT.
+    """Computes fmod exactly, for the quotients that guards.quotient lets through.
 
     The quotient times b would be rounded, so b is taken off four bits at a time. The quotient may be one too great."""
     rest, left = _magnitude(a), b.astype(np.float64)

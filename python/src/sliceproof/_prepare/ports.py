@@ -58,6 +58,7 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
     shape, axis, fixed_batch = _request_shape(value, rows.shape)
     t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
     t.raw, t.strings = rows.itemsize > 1, kind == TensorProto.STRING  # bytes are codes as they stand
+    t.double = g.needs_double(rows.dtype)
     t.integer = rows.dtype.kind in "iub" or rows.dtype.kind == "f" and bool(np.isin(rows, (0, 1)).all())
     return Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch)
 

@@ -279,6 +279,7 @@ class Quantizer:
         if self._takes_whole_sum(t):
             return self.floats(t.base)
         codes = self._around_edges(t) or self._fine(t.base)
+        guards.check_table(t, np.arange(codes.lo, codes.hi + 1) * codes.scale, self.is_exact(t.base, codes))
         if (g.jumps(t) or self._is_steep(t)) and (not t.base.integer or codes.name in self.writer.inexact):
             self.doubts[t] = codes
         return self.values(codes)
@@ -349,6 +350,7 @@ class Quantizer:
             name = None if self.fits(t.base) else self.floats(total)
         if name is None or name in self.writer.inexact:
             return None
+        guards.check_table(t, np.arange(first, last + 1), exact=True)
         (name,), shift = self.writer.write_all([t.base], {total: name}), np.array(first, np.float32)
         near = self.clipped(self.writer.node("Sub", name, shift), Codes("", 1, 0, last - first))
         return self.writer.node("Add", self.values(near), shift)
@@ -372,7 +374,7 @@ class Quantizer:
         if total.op != "Add" or len(total.tensors) != 2 or not all(map(self._is_public, total.tensors)):
             return None
         exponent = math.frexp(max(abs(end) for x in total.tensors for end in self.range(x, FINE)))[1]
-        if abs(exponent) > 60 or any(x.attributes.get("type") == TensorProto.DOUBLE for x in g.ancestors([total])):
+        if abs(exponent) > 60 or total.double:
             return None
         places = [Linear([], np.zeros(())) for _ in range(FLOAT_DIGITS)]
         for x in total.tensors:
@@ -674,7 +676,7 @@ class Quantizer:
         center = np.where((lo > 0) | (hi < 0), np.rint(2 * (lo + hi) / gain) * gain / 4, 0)
         if lo.size > MAX_STANDARDIZED or gain.max() <= 2 * gain.min() and not center.any():
             return x, np.ones(()), np.zeros(())
-        standard = g.mul(g.add(x, -center), 1 / gain)
+        standard = g.mul(g.elementwise("Add", x, -center, double=g.is_wide(x)), 1 / gain)
         assert isinstance(standard, Tensor)
         self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2, s.count)
         self.readers[standard] += 1

@@ -10,10 +10,11 @@ import onnx
 import onnxruntime  # type: ignore[import-untyped]
 from onnx import TensorProto, helper, numpy_helper
 
-from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
+from .graph import CARD_FUNCTIONS, COMPARISONS, Array, Tensor, Value, ancestors, is_wide
 
 ML = "ai.onnx.ml"
 WATCH = "sliceproof.watch"
+_IN_DOUBLES = CARD_FUNCTIONS - {"Single"} | {"Ceil", "Sign"}
 
 
 def session(model: onnx.ModelProto, threads: int = 0) -> Any:
@@ -32,13 +33,14 @@ def integers(*values: int) -> Array:
 class Writer:
     """The nodes and constants of a file."""
 
-    def __init__(self) -> None:
+    def __init__(self, tables_in_doubles: bool = False) -> None:
+        self._tables_in_doubles = tables_in_doubles  # which no proof can have: see Program
         self.nodes: list[onnx.NodeProto] = []
         self.constants: dict[str, TensorProto] = {}
         self.opset = 21  # the first with 16-bit quantization
         self.ends: dict[str, list[int]] = {}  # the codes at which some quantized values have saturated
         self.guards: list[str] = []  # values that no output reads, and that the card is to compute all the same
-        self._doubles: dict[str, str] = {}  # for the values that are a request's doubles, the same before they were rounded
+        self._doubles: dict[str, str] = {}  # for the values that the card has as doubles, the same before they were rounded
         self.inexact: set[str] = set()  # integers that were rounded, and all that is computed from them
 
     def constant(self, value: Array) -> str:
@@ -61,12 +63,24 @@ class Writer:
 
     def write(self, t: Tensor, *names: str) -> str:
         """Writes one node, given the names of its arguments that are tensors, or of all its arguments."""
+        if t.double and (t.raw or self._tables_in_doubles) and t.op in _IN_DOUBLES:
+            y = self._write(t, *map(self._double, names), dtype=np.float64)
+            return y if t.op in COMPARISONS else self.single(y)
         y = self._write(t, *names)
-        if t.op == "Input" and t.attributes["type"] == TensorProto.DOUBLE:
-            self._doubles[y] = self._arranged(t, t.attributes["name"])
-        elif t.op in MOVES and t.raw and names[0] in self._doubles:
-            self._doubles[y] = self._write(t, self._doubles[names[0]])
+        if is_wide(t) and t.op == "Input":
+            self._doubles[y] = self._arranged(t, self.node("Cast", t.attributes["name"], to=TensorProto.DOUBLE))
+        elif is_wide(t):
+            self._doubles[y] = self._write(t, *map(self._double, names))
         return y
+
+    def single(self, doubles: str) -> str:
+        """Rounds doubles to float32. A node that computes in doubles gets them as they were."""
+        y = self.node("Cast", doubles, to=TensorProto.FLOAT)
+        self._doubles[y] = doubles
+        return y
+
+    def _double(self, x: str) -> str:
+        return self._doubles.get(x) or self.node("Cast", x, to=TensorProto.DOUBLE)
 
     def _arranged(self, t: Tensor, x: str) -> str:
         """Gives an input the shape of its tensor."""
@@ -74,9 +88,9 @@ class Writer:
             x = self.node("Transpose", x, perm=[axis, *(i for i in range(t.ndim) if i != axis)])
         return self.reshape(x, t.shape)
 
-    def _write(self, t: Tensor, *names: str) -> str:
+    def _write(self, t: Tensor, *names: str, dtype: type = np.float32) -> str:
         given = iter(names)
-        args = [next(given) if isinstance(x, Tensor) or len(names) == len(t.args) else _floats(x) for x in t.args]
+        args = [next(given) if isinstance(x, Tensor) or len(names) == len(t.args) else _floats(x, dtype) for x in t.args]
         x, a = names[0] if names else "", t.attributes
         match t.op:
             case "Input":
@@ -86,12 +100,8 @@ class Writer:
                     else self.node("Cast", a["name"], to=TensorProto.FLOAT)
                 )
                 return self._arranged(t, y)
-            case "Offset" if x in self._doubles:  # Scaler is the one operator on doubles that the importer takes.
-                offsets = np.broadcast_to(_floats(t.args[1]), t.shape).ravel().tolist()
-                rows = self.reshape(self._doubles[x], [t.size])
-                return self.reshape(self.node("Scaler", rows, domain=ML, offset=offsets, scale=[1.0] * t.size), t.shape)
-            case "Offset":
-                return self.node("Sub", *args)
+            case "Single":
+                return self.node("Identity", x)
             case "Reshape":
                 return self.reshape(x, t.shape)
             case "Transpose":
@@ -135,10 +145,11 @@ class Writer:
                     default_float=float(a["default"]),
                     **keys,
                 )
-            case "Mul" if t.divides:  # The product may be a bit off the quotient, which Floor or Less would show.
-                return self.node("Div", x, _floats(1 / np.asarray(t.args[1])))
+            case "Mul" if t.divisor is not None:  # The product may be a bit off the quotient, which Floor or Less would show.
+                return self.node("Div", x, _floats(t.divisor, dtype))
             case "Where":
-                return self.node("Where", self.node("Cast", args[0], to=TensorProto.BOOL), *args[1:])
+                condition = self.node("Cast", args[0], to=TensorProto.FLOAT) if dtype is np.float64 else args[0]
+                return self.node("Where", self.node("Cast", condition, to=TensorProto.BOOL), *args[1:])
         y = self.node(t.op, *args, **a)
         return self.node("Cast", y, to=TensorProto.FLOAT) if t.op in COMPARISONS else y
 
@@ -182,22 +193,22 @@ class Writer:
         return model
 
 
-def _floats(x: Value) -> Array:
-    return np.asarray(x) if np.asarray(x).dtype == object else np.asarray(x, np.float32)
+def _floats(x: Value, dtype: type = np.float32) -> Array:
+    return np.asarray(x) if np.asarray(x).dtype == object else np.asarray(x, dtype)
 
 
 class Program:
-    """Computes some tensors from others, in floats, for any number of requests."""
+    """Computes some tensors from others, for any number of requests.
 
-    def __init__(self, results: Sequence[Tensor], given: Sequence[Tensor], threads: int = 0) -> None:
-        writer, self.given = Writer(), {t: f"given_{t.number}" for t in given}
-        names = [writer.node("Identity", name) for name in writer.write_all(results, dict(self.given))]
-        inputs = [
-            helper.make_tensor_value_info(name, TensorProto.STRING if t.strings else TensorProto.FLOAT, None)
-            for t, name in self.given.items()
-        ]
+    As in a prepared file, only what the card computes is in doubles, unless the tables are asked to be as the model has them."""
+
+    def __init__(self, results: Sequence[Tensor], given: Sequence[Tensor], threads: int = 0, tables_in_doubles: bool = False) -> None:
+        writer, self.given = Writer(tables_in_doubles), {t: f"given_{t.number}" for t in given}
+        self.types = {t: np.dtype(object if t.strings else np.float64 if is_wide(t) else np.float32) for t in given}
+        known = {t: writer.single(name) if is_wide(t) else name for t, name in self.given.items()}
+        names = [writer.node("Identity", name) for name in writer.write_all(results, known)]
+        inputs = [helper.make_tensor_value_info(name, helper.np_dtype_to_tensor_dtype(self.types[t]), None) for t, name in self.given.items()]
         self.session = session(writer.model(inputs, [onnx.ValueInfoProto(name=name) for name in names]), threads)
 
     def run(self, values: Mapping[Tensor, Array]) -> list[Array]:
-        feeds = {name: values[t] if t.strings else values[t].astype(np.float32) for t, name in self.given.items()}
-        return list(self.session.run(None, feeds))
+        return list(self.session.run(None, {name: values[t].astype(self.types[t]) for t, name in self.given.items()}))
