@@ -105,6 +105,9 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		}
 		log.Source, log.Ends = stores, append(log.Ends, audit.Head(head))
 		log.Reach = func(ctx context.Context) error { return reachStores(ctx, operator, stores) }
+		if database, ok := stores.(*external.Store); ok {
+			log.Source, log.AdmitsLoss = external.Examiner{Store: database}, true
+		}
 	}
 	if c.Folder == "" {
 		report, err := log.Audit(ctx, options)
@@ -127,7 +130,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
 	case files != nil:
 		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))
-		log.Reach = nil
+		log.Reach, log.AdmitsLoss = nil, false
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)

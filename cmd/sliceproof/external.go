@@ -113,10 +113,12 @@ func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) e
 			return err
 		}
 		lost, err := lostModelFiles(ctx, s)
-		if err != nil {
-			return err
+		if f.Problems = append(f.Problems, lost...); err != nil {
+			if f, err = f.StopEarly(err); err != nil {
+				return err
+			}
 		}
-		if f.Problems = append(f.Problems, lost...); len(f.Problems) > 0 {
+		if len(f.Problems) > 0 {
 			return fmt.Errorf("found damage:\n%s", strings.Join(f.Problems, "\n"))
 		}
 		con.result(f, "The bucket has %d segments, and the database their %d outcomes.\nNo damage.", f.Segments, f.Outcomes)
@@ -124,7 +126,8 @@ func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) e
 	})
 }
 
-// lostModelFiles reads the files of every published version, and returns a line for each that can't be read.
+// lostModelFiles reads the files of every published version, and returns a line for each that is missing or damaged.
+// It stops at the first that gets no answer.
 func lostModelFiles(ctx context.Context, s *external.Store) (problems []string, _ error) {
 	const patience = 30 * time.Second
 	listing, cancel := context.WithTimeout(ctx, patience)
@@ -135,16 +138,16 @@ func lostModelFiles(ctx context.Context, s *external.Store) (problems []string, 
 	}
 	for name, versions := range catalog.Published {
 		for _, model := range versions {
-			var lost map[string]error
-			_, outage := s.Examine(ctx, func() error {
-				lost = modelfile.Unreadable(ctx, s, model, patience)
-				return errors.Join(slices.Collect(maps.Values(lost))...)
-			})
-			if outage != nil {
-				return nil, outage
+			var outage error
+			for file, err := range modelfile.Unreadable(ctx, external.Examiner{Store: s}, model, patience) {
+				if errors.Is(err, store.ErrUnavailable) {
+					outage = err
+				} else {
+					problems = append(problems, fmt.Sprintf("the %s of %s, version %x: %v; publish the same file again to mend it", file, name, model[:], err))
+				}
 			}
-			for file, err := range lost {
-				problems = append(problems, fmt.Sprintf("the %s of %s, version %x: %v; publish the same file again to mend it", file, name, model[:], err))
+			if outage != nil {
+				return problems, outage
 			}
 		}
 	}

@@ -48,6 +48,8 @@ type Log struct {
 	Source Source
 	// Reach, unless nil, returns an error if the source can't be reached just now. A segment that it then fails to supply is no finding.
 	Reach func(context.Context) error
+	// AdmitsLoss says that the source answers for a segment or a card that it has lost. Then no answer is never a finding.
+	AdmitsLoss bool
 	// Last is the highest segment that the source says it has.
 	Last uint64
 	// Ends are the heads at which the source, or its cluster, says that the log now ends. They must be in the log.
@@ -98,7 +100,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 			return nil, err
 		}
 		if err := r.readAgain(ctx, first, found, false); err != nil {
-			return r.giveUp(report, err)
+			return r.giveUp(report, first, found, err)
 		}
 		for i, f := range found {
 			c.extend(report, first+uint64(i), f)
@@ -112,7 +114,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	for _, number := range dates.ahead {
 		found := []findings{r.read(ctx, number, true)}
 		if err := r.readAgain(ctx, number, found, true); err != nil {
-			return r.giveUp(report, err)
+			return r.giveUp(report, number, found, err)
 		}
 		f := found[0]
 		if f.err != nil {

@@ -280,6 +280,35 @@ func (f *flaky) Segment(ctx context.Context, number uint64) (*store.Segment, err
 	return f.History.Segment(ctx, number)
 }
 
+// partial never answers for the first segment, and may admit that it has lost the second.
+type partial struct {
+	Source
+	lost error
+}
+
+func (p partial) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	switch {
+	case number == 1:
+		return nil, store.ErrUnavailable
+	case p.lost != nil:
+		return nil, p.lost
+	}
+	return p.Source.Segment(ctx, number)
+}
+
+func TestOnlyALossThatItAdmitsIsAFindingAboutABucket(t *testing.T) {
+	audit := func(lost error) (*Report, error) {
+		h := logtest.New().Fail(march, "acme", "a").Fail(march, "acme", "b")
+		return Log{Source: partial{h, lost}, Last: h.Size(), AdmitsLoss: true, Reach: func(context.Context) error { return nil }}.Audit(t.Context(), Options{})
+	}
+	if report, err := audit(nil); !errors.Is(err, ErrUnreachable) {
+		t.Error("with a segment that gets no answer:", report, err)
+	}
+	if report, err := audit(store.ErrNotFound); err != nil || report.ProblemCount == 0 {
+		t.Error("with a lost one beside it:", report, err)
+	}
+}
+
 func TestAnOutageIsNoFinding(t *testing.T) {
 	audit := func(failures int, reach error) (*Report, error) {
 		h := logtest.New().Fail(march, "acme", "a").Fail(march, "acme", "b")

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,17 @@ const (
 	maxOutages = 3
 )
 
+func (f findings) unanswered() bool {
+	return errors.Is(f.err, store.ErrUnavailable) || errors.Is(f.err, context.DeadlineExceeded)
+}
+
 // readAgain repeats the reads that got no answer, of the segments from first on. One that gets none again, though the
 // source could be reached before and after, stays a finding: the source has lost that segment, or withholds it.
+// A source that admits its losses is not suspected of that, since a fault on the way may spare all but large objects.
 func (r reader) readAgain(ctx context.Context, first uint64, found []findings, ahead bool) (err error) {
 	unanswered := func() (indices []int) {
 		for i, f := range found {
-			if errors.Is(f.err, store.ErrUnavailable) || errors.Is(f.err, context.DeadlineExceeded) {
+			if f.unanswered() {
 				indices = append(indices, i)
 			}
 		}
@@ -40,8 +46,12 @@ func (r reader) readAgain(ctx context.Context, first uint64, found []findings, a
 			return err
 		}
 		parallel.For(len(again), func(i int) { found[again[i]] = r.read(ctx, first+uint64(again[i]), ahead) })
-		if len(unanswered()) == 0 {
+		if again = unanswered(); len(again) == 0 {
 			return nil
+		}
+		if r.AdmitsLoss {
+			err = fmt.Errorf("segment %d: %w", first+uint64(again[0]), cmp.Or(errors.Unwrap(found[again[0]].err), found[again[0]].err))
+			continue
 		}
 		if err = r.Reach(ctx); err == nil {
 			return nil
@@ -59,7 +69,12 @@ func (r reader) awaitSource(ctx context.Context) error {
 }
 
 // giveUp ends an audit whose source has gone. That must not hide the problems that have been found.
-func (reader) giveUp(report *Report, err error) (*Report, error) {
+func (reader) giveUp(report *Report, first uint64, found []findings, err error) (*Report, error) {
+	for i, f := range found {
+		if f.err != nil && !f.unanswered() {
+			report.problem("segment %d: %v", first+uint64(i), f.err)
+		}
+	}
 	if report.ProblemCount == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

@@ -1,11 +1,15 @@
 # X24. A scheduler behind a proxy that limits bodies keeps the lead
 
-This bug is open. The independent tester who found [X30](X30-a-path-that-lost-large-packets-stopped-the-cluster.md) suspected it, and a review of that fix showed it.
+The independent tester who found [X30](X30-a-path-that-lost-large-packets-stopped-the-cluster.md) suspected it, and a review of that fix showed it.
 
-**How it showed.** A proxy refused one gateway's writes of over 1 MiB. That gateway stayed the scheduler while such a write kept failing, beside a rival with a sound way to the bucket. This was shown on the store alone, and not on a whole cluster. Nothing is lost.
+**How it showed.** A proxy refused one gateway's writes of over 1 MiB. That gateway stayed the scheduler while such a write kept failing, beside a rival with a sound way to the bucket. On a whole cluster, with a limit of 64 KiB, no result came and `status` said ready. Nothing was lost.
 
 **Cause.** The probe's object has 16 KiB. Its write succeeds, and that counts as the bucket being back.
 
-**Fix.** None has been tried. A probe as large as the write that failed would see the limit. But a model's file can be too large for the probe's two seconds on a sound network, and the gateway would then count as cut off, and send that much again and again. Counting the scheduler's own failed writes would pass the lead round and round if all the gateways share the limit.
+**Fix.** Each gateway notes which of its own transfers has kept failing for 3 s while others succeeded (`external/bucket/stuck.go`). The scheduler's heartbeat names such a transfer. A rival reads the same object, or writes as many bytes, and takes over if that succeeds. Meanwhile every gateway's `status` says not ready, and names the transfer. So a limit that all gateways share deposes nobody, and is shown. With the limit of 64 KiB the result came after 9 s. If the large writes were lost and not refused, it came after 26 s, since each is given up only after 10 s of silence.
 
-**Test.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies`, in `internal/store/external`, is expected to fail.
+Two other designs were rejected. A larger probe would need a size that no limit is under, and would count a slow network as cut off. Yielding after any failed write would pass the lead round and round if all the gateways share the limit.
+
+**Test.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies`, `TestARivalTakesOverFromASchedulerThatCannotReadOneObject` and `TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody`, in `internal/store/external`; and `TestOnlyATransferThatKeepsFailingBesideOthersIsStuck`, in `…/bucket`.
+
+**Cost.** While the scheduler is stuck, each rival makes a like transfer every 5 s, and may leave an object named `probe-large`. One object that a gateway keeps failing to read makes `status` say not ready, though other work goes on. If all gateways are denied writes to one folder only, the lead does pass round. The state has a new field.

@@ -6,8 +6,10 @@ The author of the fix for [A82](A82-an-outage-of-the-bucket-failed-a-sound-audit
 
 **Cause.** Each object had one attempt, and any error was a finding.
 
-**Fix.** A check that fails is a finding only if it fails twice, and the database and the bucket answer after each time. If they don't, `fsck` exits 3 with no verdict, and does not list what it had found until then. The same goes for the files of models. Two failures of one object with a sound probe after each are still called damage.
+**Fix.** As for [A82](A82-an-outage-of-the-bucket-failed-a-sound-audit.md), only the bucket's own answer shows damage, and it must come twice. If an object gets no such answer for 30 s, `fsck` names it and exits 3 with no verdict. If it has found damage by then, it lists that and exits 1. The same goes for the files of models.
 
-**Test.** `TestFsckTakesNoOutageOfTheBucketForDamage`, in `internal/store/external`. It covers markers and segments, and not the files of models.
+**Fixes that failed.** The first took two failures for damage if a probe succeeded after each. A fault that spares small objects got past it.
 
-**Cost.** A damaged object is read twice, as are all the files of a version that has lost one.
+**Test.** `TestFsckTakesNoOutageOfTheBucketForDamage` and `TestAFaultThatSparesOtherObjectsIsNoDamage`, in `internal/store/external`.
+
+**Cost.** A damaged object is read twice.

@@ -4,7 +4,7 @@
 
 **Cause.** The probe that decides whether a scheduler has lost the bucket read and wrote only empty objects.
 
-**Fix.** It reads and writes an object of 16 KiB, which is more than a packet on any network. A fault that spares objects of that size and fails larger ones is still not seen by the probe, which is [X24](X24-a-limit-on-bodies-is-not-seen.md).
+**Fix.** It reads and writes an object of 16 KiB, which is more than a packet on any network. A fault that spares objects of that size and fails larger ones is not seen by the probe, which was [X24](X24-a-limit-on-bodies-is-not-seen.md).
 
 **Test.** `TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects`, in `internal/store/external`.
 

@@ -12,12 +12,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
@@ -39,6 +41,26 @@ func proxied(t *testing.T, config *cluster.Config, answer func(http.ResponseWrit
 	behind.External = new(*config.External)
 	behind.External.Blobs = strings.Replace(config.External.Blobs, endpoint, proxy.URL, 1) + "&region=us-east-1"
 	return &behind
+}
+
+// failing returns a configuration whose calls about some objects get a proxy's error.
+func failing(t *testing.T, config *cluster.Config, part string) *cluster.Config {
+	return proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		fails := strings.Contains(r.URL.Path, part)
+		if fails {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+		return fails
+	})
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > hang {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
 }
 
 func bucketOf(config *cluster.Config) *bucket.Bucket {
@@ -148,5 +170,57 @@ func TestFsckTakesNoOutageOfTheBucketForDamage(t *testing.T) {
 				t.Errorf("with an outage at %s (lasting: %v), fsck gave %+v and %v", first, lasts, f, err)
 			}
 		}
+	}
+}
+
+func TestAFaultThatSparesOtherObjectsIsNoDamage(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	cutShort := proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		cut := r.Method == "GET" && strings.Contains(r.URL.Path, segment(2))
+		if cut {
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			io.WriteString(w, "the first bytes")
+		}
+		return cut
+	})
+	var checks sync.WaitGroup // since each waits half a minute
+	for name, config := range map[string]*cluster.Config{"refused": failing(t, config, segment(2)), "cut short": cutShort} {
+		s := open(t, config)
+		checks.Go(func() {
+			if f, err := s.Fsck(t.Context(), func(int, int) {}); !errors.Is(err, store.ErrUnavailable) {
+				t.Errorf("with a segment that is %s, fsck gave %+v and %v", name, f, err)
+			}
+		})
+	}
+	checks.Wait()
+
+	// An audit reads through an Examiner, and so does fsck for the models' files.
+	check(bucketOf(config).Put(t.Context(), must(bucketOf(config).Next(t.Context(), segment(4), "")), []byte("another")))
+	e := external.Examiner{Store: open(t, failing(t, config, "/card"))}
+	_, wrong := e.Segment(t.Context(), 4)
+	_, missing := e.File(t.Context(), store.Digest{}, "missing")
+	soon, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, unanswered := e.File(soon, store.Digest{}, "card")
+	for _, err := range []error{wrong, missing, unanswered} {
+		if err == nil || errors.Is(err, store.ErrUnavailable) != (err == unanswered) {
+			t.Errorf("an examiner says %v", err)
+		}
+	}
+}
+
+func TestTheStatusIsNotReadyWhileTheBucketRefusesWrites(t *testing.T) {
+	t.Parallel()
+	c := newCandidate(t, found(t, shared.Primary), "PUT")
+	for _, refuses := range []bool{false, true, false} {
+		c.cut.Store(refuses)
+		eventually(t, "the status tells the truth", func() bool {
+			h := c.Health(t.Context())
+			if refuses && h.Ready {
+				t.Fatal("it is ready")
+			}
+			return h.Ready != refuses && h.Stores[1].Phase == store.Serving // so that results are still read
+		})
 	}
 }

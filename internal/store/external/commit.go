@@ -55,6 +55,12 @@ const evictIdle = `SET LOCAL ROLE NONE; SELECT pg_terminate_backend(pid) FROM pg
 	WHERE datname = current_database() AND usename = session_user AND application_name = 'sliceproof'
 	AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND coalesce(query_start < clock_timestamp() - interval '1.5s', true)`
 
+// endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise
+// keep it for hours, and a few such gateways would use up max_connections. An older server lacks some of these settings.
+const endIfAbandoned = `SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES ('idle_session_timeout', '30s'),
+	('idle_in_transaction_session_timeout', '30s'), ('tcp_keepalives_idle', '15'), ('tcp_keepalives_interval', '5'),
+	('tcp_keepalives_count', '3'), ('tcp_user_timeout', '30s')) AS w(name, wanted) USING (name)`
+
 const lockNotAvailable = "55P03"
 
 // warningKey is where a connection keeps the last warning that it was sent.
@@ -78,6 +84,13 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 		if notice.SeverityUnlocalized == "WARNING" {
 			conn.CustomData()[warningKey] = notice.Message
 		}
+	}
+	config.MaxConnIdleTime, config.HealthCheckPeriod = 15*time.Second, 5*time.Second // so the pool closes its own first
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		ctx, cancel := context.WithTimeout(ctx, lastPatience)
+		defer cancel()
+		_, err := conn.Exec(ctx, endIfAbandoned)
+		return err
 	}
 	config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
 		rotateHosts(&c.Config, turn.Load())

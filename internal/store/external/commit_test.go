@@ -6,10 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -288,5 +291,38 @@ func TestACallerWhoGivesUpIsNoOutage(t *testing.T) {
 	defer cancel()
 	if _, err := s.Head(late); err == nil || log.Len() > 0 {
 		t.Errorf("the call returned %v, and logged %s", err, &log)
+	}
+}
+
+// The gateway's host vanishes, so the server is never told that its connections have ended.
+func TestADeadGatewaysSessionsMakeRoom(t *testing.T) {
+	t.Parallel()
+	config, server := found(t, shared.Primary), fmt.Sprint(shared.Primary.Host, ":", shared.Primary.Port)
+	relay := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer relay.Close()
+	var dead atomic.Bool
+	var sessions sync.WaitGroup
+	go func() {
+		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
+			far := must(net.Dial("tcp", server))
+			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
+			sessions.Go(func() { io.Copy(near, far); io.Copy(io.Discard, far) })
+			go func() {
+				buffer := make([]byte, 1<<16)
+				for n, err := near.Read(buffer); err == nil && !dead.Load(); n, err = near.Read(buffer) {
+					far.Write(buffer[:n])
+				}
+			}()
+		}
+	}()
+	config.External.Database = strings.Replace(config.External.Database, server, relay.Addr().String(), 1)
+	must(open(t, config).Head(t.Context()))
+	dead.Store(true)
+	ended := make(chan struct{})
+	go func() { sessions.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(hang):
+		t.Error("the server keeps the sessions")
 	}
 }

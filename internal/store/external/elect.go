@@ -2,7 +2,8 @@ package external
 
 // The election needs only the database, but a scheduler can do nothing without the bucket. So each candidate keeps trying
 // the bucket. The scheduler's heartbeat says if it has lost that, and a rival that has not then takes over at once.
-// If the bucket is down or slow for all of them, the scheduler stays, and keeps its work.
+// The heartbeat also names a transfer that is stuck though the probe succeeds. A rival takes over if it can make a like one.
+// If a fault is the same for all of them, the scheduler stays, and keeps its work.
 
 import (
 	"context"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	failuresToYield, successesToTakeOver = 3, 5
 	// The probe takes more than one packet on any network, since a path may lose only the large ones.
 	probeName, probeSize = "probe", 16 << 10
+	// A rival's like transfer may be large, so it has a longer time, and is made less often.
+	likeName, likeEvery, likeTime = "probe-large", 5 * time.Second, time.Minute
 )
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
@@ -25,24 +29,68 @@ func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader s
 	if request.Token != "" {
 		failures, successes = s.reach.runs(s.probeBucket)
 	}
+	own := s.bucket.Stuck()
+	var others bucket.Transfer
 	err := s.transact(ctx, func(t *txn) {
 		request := request
-		if t.LeaderCutOff && successes >= successesToTakeOver && request.Stale != store.NeverStale {
+		if request.Stale != store.NeverStale && successes >= successesToTakeOver && (t.LeaderCutOff || s.like.made(t.LeaderStuck)) {
 			request.Stale = t.Leader.Heartbeat
 		}
+		others = t.LeaderStuck
 		if next, won := request.Wins(t.Leader); won {
-			t.Leader, t.LeaderCutOff = next, failures >= failuresToYield
+			t.Leader, t.LeaderCutOff, t.LeaderStuck, others = next, failures >= failuresToYield, own, bucket.Transfer{}
 		}
 		leader = t.Leader
 	})
+	if err == nil && request.Token != "" {
+		s.like.attempt(s.bucket, others)
+	}
 	return leader, err
 }
 
-// probeBucket writes only if its object can't be read or another write has failed, since a bucket may keep every version of an object.
+// A like is a rival's attempt at a transfer like the one at which the scheduler is stuck.
+type like struct {
+	mu      sync.Mutex
+	running bool
+	done    bucket.Transfer // from a second after it has succeeded, in which the scheduler may get over a fault that has passed
+}
+
+func (l *like) made(t bucket.Transfer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return t != bucket.Transfer{} && l.done == t
+}
+
+// attempt begins one, if there is a transfer and one is due.
+func (l *like) attempt(b *bucket.Bucket, t bucket.Transfer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.running || t == (bucket.Transfer{}) {
+		return
+	}
+	l.running = true
+	set := func(running bool, done bucket.Transfer) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.running, l.done = running, done
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), likeTime)
+		defer cancel()
+		if b.Try(ctx, t, likeName) == nil {
+			time.Sleep(probeEvery)
+			set(true, t)
+		}
+		time.Sleep(likeEvery)
+		set(false, bucket.Transfer{})
+	}()
+}
+
+// probeBucket writes only if its object can't be read or another write is in doubt, since a bucket may keep every version of an object.
 func (s *Store) probeBucket() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTime)
 	defer cancel()
-	if probe, err := s.bucket.Get(ctx, probeName); err == nil && len(probe) == probeSize && !s.bucket.LastWriteFailed() {
+	if probe, err := s.bucket.Get(ctx, probeName); err == nil && len(probe) == probeSize && !s.bucket.WriteInDoubt() {
 		return nil
 	}
 	if err := s.checkBucket(ctx); err != nil {
@@ -59,23 +107,16 @@ func (s *Store) probeBucket() error {
 type reach struct {
 	mu                  sync.Mutex
 	failures, successes int
-	probing             bool
+	began               time.Time // the last probe
 }
 
-// runs returns the counts, of which one is zero. It starts another probe if one is due.
+// runs returns the counts, of which one is zero. It starts another probe if one is due, even if the last still hangs.
 func (r *reach) runs(probe func() error) (failures, successes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.probing {
-		r.probing = true
-		go func() {
-			due := time.After(probeEvery)
-			r.count(probe())
-			<-due
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.probing = false
-		}()
+	if time.Since(r.began) >= probeEvery {
+		r.began = time.Now()
+		go func() { r.count(probe()) }()
 	}
 	return r.failures, r.successes
 }

@@ -3,8 +3,10 @@
 package external_test
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A candidate is a gateway whose way to the bucket can be cut. It then has the calls of some method refused, or else lost.
@@ -75,21 +76,28 @@ func TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects(t *testing.T) 
 
 func TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "X24")
 	yieldsBehindALimit(t, 1<<20, 20*time.Second)
+}
+
+// behindALimit has its writes of more than so many bytes refused.
+func behindALimit(t *testing.T, config *cluster.Config, limit int64) *candidate {
+	c := new(candidate)
+	c.Store = open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength <= limit {
+			return false
+		}
+		c.failed.Add(1)
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
+		return true
+	}))
+	return c
 }
 
 // yieldsBehindALimit refuses the scheduler's writes of more than so many bytes, while it keeps trying one.
 func yieldsBehindALimit(t *testing.T, limit int64, patience time.Duration) {
 	config := found(t, shared.Primary)
-	first := &candidate{Store: open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.ContentLength <= limit {
-			return false
-		}
-		io.Copy(io.Discard, r.Body)
-		w.WriteHeader(http.StatusRequestEntityTooLarge)
-		return true
-	}))}
+	first := behindALimit(t, config, limit)
 	rival := newCandidate(t, config, "")
 	first.elect(t, "first")
 	go first.PutFile(t.Context(), store.Digest{}, "name", make([]byte, 2*limit))
@@ -110,5 +118,71 @@ func TestTheSchedulerStaysWhileNobodyHasTheBucket(t *testing.T) {
 		if first.elect(t, "first") != "first" || rival.elect(t, "rival") != "first" || time.Since(began) > hang {
 			t.Fatal("the scheduler has changed, or the bucket is not tried")
 		}
+	}
+}
+
+func TestARivalTakesOverFromASchedulerThatCannotReadOneObject(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	first, rival := &candidate{Store: open(t, failing(t, config, "models/"))}, newCandidate(t, config, "")
+	check(rival.PutFile(t.Context(), store.Digest{}, "name", nil))
+	first.elect(t, "first")
+	go first.File(t.Context(), store.Digest{}, "name")
+	eventually(t, "the rival takes over", func() bool { first.elect(t, "first"); return rival.elect(t, "rival") == "rival" })
+}
+
+func TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	first, rival := behindALimit(t, config, 1<<16), behindALimit(t, config, 1<<16)
+	await := func(what string, done func() bool) {
+		eventually(t, what, func() bool {
+			if first.elect(t, "first") != "first" || rival.elect(t, "rival") != "first" {
+				t.Fatal("the scheduler has changed")
+			}
+			return done()
+		})
+	}
+	writing, stop := context.WithCancel(t.Context())
+	defer stop()
+	go first.PutFile(writing, store.Digest{}, "name", make([]byte, 1<<17))
+	for _, c := range []*candidate{first, rival} {
+		await("the status names the write", func() bool {
+			h := c.Health(t.Context())
+			return !h.Ready && strings.Contains(h.Stores[1].Detail, "write 131072 bytes")
+		})
+	}
+	await("the rival has tried twice", func() bool { return rival.failed.Load() >= 2 })
+	stop()
+	await("the trouble is over", func() bool { return rival.Health(t.Context()).Ready })
+}
+
+// The write is given up only after ten seconds of silence, and the probe must not wait for that.
+func TestTheProbeWritesWhileAWriteHangs(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	var hung, probed atomic.Int32
+	first := &candidate{Store: open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.Method != "PUT":
+		case strings.Contains(r.URL.Path, "models/"):
+			hung.Add(1)
+			io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+			return true
+		case hung.Load() > 0:
+			probed.CompareAndSwap(0, hung.Load())
+		}
+		return false
+	}))}
+	eventually(t, "the probe's object is there", func() bool {
+		first.elect(t, "first")
+		_, err := bucketOf(config).Get(t.Context(), "probe")
+		return err == nil
+	})
+	go first.PutFile(t.Context(), store.Digest{}, "name", nil)
+	eventually(t, "the probe writes", func() bool { first.elect(t, "first"); return probed.Load() > 0 })
+	if probed.Load() > 1 {
+		t.Error("the probe wrote only once the write had been given up")
 	}
 }

@@ -7,8 +7,10 @@
 package external
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +35,7 @@ type Store struct {
 	seen     witness
 	queue    queue
 	reach    reach
+	like     like
 	leaf     func(context.Context, *store.Segment) (store.Digest, error)
 	subtrees func() func(store.Head, store.Digest) map[string][]byte // may be nil
 	waited   *lru.Cache[int64, struct{}]                             // the times of loading of the settings under which a commit was seen to wait
@@ -104,12 +107,13 @@ func (s *Store) Time(ctx context.Context) (now time.Time, _ error) {
 	return now, err
 }
 
-// Health commits a transaction and reads from the bucket. It takes two seconds at most.
+// Health commits a transaction, and reads from the bucket and writes to it. It takes two seconds at most.
 func (s *Store) Health(ctx context.Context) store.Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	read := make(chan error, 1)
+	read, written := make(chan error, 1), make(chan error, 1)
 	go func() { read <- s.checkBucket(ctx) }()
+	go func() { written <- s.checkWriting(ctx) }()
 	var last txn
 	var failure error
 	j := newJob(ctx, func(t *txn) { last = *t }, nil, false)
@@ -125,6 +129,11 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	})
 
 	database, objects := describe("database", failure), describe(store.BucketName, <-read)
+	if objects.Sound { // so it is reached, and results can be read, whatever else is wrong
+		if err := cmp.Or(<-written, s.checkStuck(last.state)); err != nil {
+			objects.Sound, objects.Detail = false, err.Error()
+		}
+	}
 	for _, h := range []*store.StoreHealth{&database, &objects} {
 		h.Incarnation, h.Segments = last.Incarnation.Counter, last.Head.Number
 	}
@@ -145,7 +154,7 @@ func (s *Store) Reach(ctx context.Context) error {
 		return err
 	}
 	_, err := s.bucket.Get(ctx, probeName)
-	if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged) {
+	if !errors.Is(err, bucket.ErrNoAnswer) {
 		return nil
 	}
 	return store.Unavailable(err)
@@ -160,6 +169,35 @@ func (s *Store) checkBucket(ctx context.Context) error {
 		return errForeignBucket
 	}
 	return err
+}
+
+// writableName is an empty object.
+const writableName = "writable"
+
+// checkWriting only asks to create an object that exists, unless a write is in doubt, since a bucket may keep every version.
+func (s *Store) checkWriting(ctx context.Context) error {
+	write := s.bucket.Create
+	if s.bucket.WriteInDoubt() {
+		write = s.bucket.Put
+	}
+	if err := write(ctx, writableName, nil); err != nil && !errors.Is(err, bucket.ErrExists) {
+		return fmt.Errorf("it can be read, but not written to: %w", err)
+	}
+	return nil
+}
+
+// checkStuck returns an error if this process keeps failing at a transfer, or the scheduler says that it does.
+func (s *Store) checkStuck(now state) error {
+	const advice = ", though the bucket answers other calls: see its log, and look for a limit on the way"
+	switch own, scheduler := s.bucket.Stuck(), now.Leader.Term.Holder; {
+	case own != bucket.Transfer{}:
+		return fmt.Errorf("this gateway keeps failing to %v"+advice, own)
+	case now.LeaderCutOff:
+		return fmt.Errorf("the scheduler, %s, can't use it: see its log", scheduler)
+	case now.LeaderStuck != bucket.Transfer{}:
+		return fmt.Errorf("the scheduler, %s, keeps failing to %v"+advice, scheduler, now.LeaderStuck)
+	}
+	return nil
 }
 
 func describe(name string, err error) store.StoreHealth {

@@ -15,6 +15,15 @@ type Findings struct {
 	Problems []string `json:"problems"`
 }
 
+// StopEarly ends a check that an outage has cut short. That must not hide the problems that have been found.
+func (f *Findings) StopEarly(outage error) (*Findings, error) {
+	if len(f.Problems) == 0 {
+		return nil, outage
+	}
+	f.Problems = append(f.Problems, "stopped early: "+outage.Error())
+	return f, nil
+}
+
 // maxProblems ends a check that has found enough.
 const maxProblems = 20
 
@@ -30,26 +39,26 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	// From the head down, so that each segment is checked against the hash that its child has.
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
 		progress(int(head.Number-want.Number), int(head.Number))
-		damage, err := s.Examine(ctx, func() error { return s.checkMarker(ctx, want) })
-		if err != nil {
-			return nil, err
+		err := examine(ctx, markerName(want.Number), func() error { return s.checkMarker(ctx, want) })
+		if errors.Is(err, store.ErrUnavailable) {
+			return f.StopEarly(err)
 		}
-		if damage != nil {
+		if err != nil {
 			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
 		}
 		var segment *store.Segment
-		damage, err = s.Examine(ctx, func() (err error) { segment, err = s.readSegment(ctx, want); return err })
-		if err != nil {
-			return nil, err
+		err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) { segment, err = s.readSegment(ctx, want); return err })
+		if errors.Is(err, store.ErrUnavailable) {
+			return f.StopEarly(err)
 		}
-		if damage != nil {
-			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, damage))
+		if err != nil {
+			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, err))
 			break
 		}
 		f.Outcomes += len(segment.Outcomes)
 		err = patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
 		if errors.Is(err, store.ErrUnavailable) {
-			return nil, err
+			return f.StopEarly(err)
 		}
 		if err != nil {
 			f.Problems = append(f.Problems, err.Error())
@@ -59,24 +68,14 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	return f, nil
 }
 
-// Examine tells damage from an outage. A check's failure is damage only if it comes twice, and the storage answers after each.
-func (s *Store) Examine(ctx context.Context, check func() error) (damage, outage error) {
-	for range 2 {
-		if damage = check(); damage == nil {
-			break
-		}
-		if err := patiently(ctx, s.Reach); err != nil {
-			return nil, err
-		}
-	}
-	return damage, nil
-}
-
 // checkMarker makes a head's marker again if it is lost.
 func (s *Store) checkMarker(ctx context.Context, want store.Head) error {
 	marked, err := s.readMarker(ctx, want.Number)
 	switch {
-	case errors.Is(err, store.ErrNotFound) && s.checkSegment(ctx, want) == nil:
+	case errors.Is(err, store.ErrNotFound):
+		if err := s.checkSegment(ctx, want); err != nil {
+			return err
+		}
 		return s.bucket.Create(ctx, markerName(want.Number), want.Hash[:])
 	case err == nil && marked != want:
 		return errForked

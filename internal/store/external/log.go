@@ -135,20 +135,22 @@ func (s *Store) seemsAt(ctx context.Context, number uint64) bool {
 
 // Segment needs only the bucket, unless that has lost the marker.
 func (s *Store) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
-	err := retry(ctx, func() error {
-		head, err := s.readMarker(ctx, number)
-		if errors.Is(err, store.ErrNotFound) {
-			head, err = s.markAgain(ctx, number)
-		}
-		if err == nil {
-			segment, err = s.readSegment(ctx, head)
-		}
-		if errors.Is(err, store.ErrNotFound) {
-			// The caller knows that it exists, and must not tell a tenant otherwise.
-			return fmt.Errorf("the bucket lacks segment %d", number)
-		}
-		return err
-	})
+	err := retry(ctx, func() (err error) { segment, err = s.readNumbered(ctx, number); return err })
+	return segment, err
+}
+
+func (s *Store) readNumbered(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
+	head, err := s.readMarker(ctx, number)
+	if errors.Is(err, store.ErrNotFound) {
+		head, err = s.markAgain(ctx, number)
+	}
+	if err == nil {
+		segment, err = s.readSegment(ctx, head)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		// The caller knows that it exists, and must not tell a tenant otherwise.
+		return nil, fmt.Errorf("the bucket lacks segment %d", number)
+	}
 	return segment, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 // state is the record in the state's row.
@@ -36,7 +37,8 @@ type state struct {
 	Open     int
 
 	Leader       store.LeaderRecord
-	LeaderCutOff bool // whether it has said that it can't reach the bucket
+	LeaderCutOff bool            // whether it has said that it can't reach the bucket
+	LeaderStuck  bucket.Transfer // one that it has said keeps failing, though it can
 }
 
 // A txn is a transaction that holds the state's row, so no other is running.

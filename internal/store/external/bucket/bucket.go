@@ -18,6 +18,7 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -31,6 +32,13 @@ var ErrExists = errors.New("the object exists")
 // ErrDamaged means that Get received a whole object, which does not match its checksum.
 var ErrDamaged = errors.New("damaged")
 
+// ErrNoAnswer marks every other failure. It says nothing about the object.
+var ErrNoAnswer = errors.New("the bucket gave no answer")
+
+type unanswered struct{ error }
+
+func (e unanswered) Unwrap() []error { return []error{e.error, ErrNoAnswer} }
+
 // A Bucket is safe for concurrent use.
 type Bucket struct {
 	client       *minio.Client
@@ -40,7 +48,8 @@ type Bucket struct {
 	// Observe is told of each call. An object that is missing, or exists already, is no failure.
 	Observe func(failure error)
 
-	writeFailed atomic.Bool
+	writeInDoubt atomic.Bool
+	troubles     troubles
 }
 
 // Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION, of which only the
@@ -74,6 +83,7 @@ func Open(rawURL, folder string) (*Bucket, error) {
 	}
 	return &Bucket{
 		client: client, name: u.Host, prefix: path.Join(strings.Trim(u.Path, "/"), folder), Close: transport.CloseIdleConnections, Observe: func(error) {},
+		troubles: troubles{failing: map[Transfer]failing{}},
 	}, nil
 }
 
@@ -88,6 +98,13 @@ func (b *Bucket) Check(ctx context.Context) error {
 
 // Get returns an object, or store.ErrNotFound.
 func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	began := time.Now()
+	data, err := b.read(ctx, name)
+	b.troubles.note(Transfer{Name: name}, err, began, time.Now())
+	return data, err
+}
+
+func (b *Bucket) read(ctx context.Context, name string) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, b.explain(err)
@@ -99,9 +116,20 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	}
 	data := object[:max(0, len(object)-sha256.Size)]
 	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], object[len(data):]) {
-		return nil, b.explain(fmt.Errorf("%s is %w", b.key(name), ErrDamaged))
+		return nil, b.explain(b.whyDamaged(ctx, name, len(object)))
 	}
 	return data, b.explain(nil)
+}
+
+// whyDamaged returns ErrDamaged unless something on the way has cut the object short, or put a page in its place.
+func (b *Bucket) whyDamaged(ctx context.Context, name string, received int) error {
+	switch info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{}); {
+	case err != nil: // which is not passed on, since a proxy's 404 to a HEAD looks like the bucket's
+		return fmt.Errorf("%s did not match its checksum, and its size is unknown: %v", b.key(name), err)
+	case info.Size != int64(received):
+		return fmt.Errorf("%s has %d bytes, and %d came", b.key(name), info.Size, received)
+	}
+	return fmt.Errorf("%s is %w", b.key(name), ErrDamaged)
 }
 
 // List yields, in order, the names that begin with a prefix and sort after a given name. An error is the last that it yields.
@@ -147,17 +175,26 @@ func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *Bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	began := time.Now()
+	slow := time.AfterFunc(time.Second, func() { b.writeInDoubt.Store(true) })
+	err := b.write(ctx, name, data, options)
+	if wasSlow := !slow.Stop(); wasSlow || !errors.Is(err, ErrExists) { // a bucket that is full may say that too
+		b.writeInDoubt.Store(errors.Is(err, ErrNoAnswer))
+	}
+	b.troubles.note(writing(name, len(data)), err, began, time.Now())
+	return err
+}
+
+func (b *Bucket) write(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	sum := sha256.Sum256(data)
 	object := append(data[:len(data):len(data)], sum[:]...)
 	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
-	err = b.explain(err)
-	b.writeFailed.Store(err != nil && !errors.Is(err, ErrExists))
-	return err
+	return b.explain(err)
 }
 
-// LastWriteFailed reports whether the latest Put or Create to end did, or was given up.
-func (b *Bucket) LastWriteFailed() bool { return b.writeFailed.Load() }
+// WriteInDoubt reports whether a Put or a Create has failed, or taken over a second, since one last succeeded.
+func (b *Bucket) WriteInDoubt() bool { return b.writeInDoubt.Load() }
 
 func (b *Bucket) key(name string) string { return b.prefix + "/" + name }
 
@@ -179,5 +216,8 @@ func (b *Bucket) explain(err error) error {
 		err = fmt.Errorf("the bucket %s at %s: %w", b.name, b.client.EndpointURL(), err)
 	}
 	b.Observe(err)
-	return err
+	if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return unanswered{err}
 }
