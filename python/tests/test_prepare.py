@@ -836,7 +836,6 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": normal(400, 2)})
         self.agrees(model, {"x": normal(200, 2) / 100}, atol=0.05)
 
-    @known_bug  # known bug A93: rows in which an input is 0 are not measured apart
     def test_rows_in_which_a_large_input_is_zero_are_scored_rightly_or_reported(self):
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = ReduceSum(x, axis) }", axis=[1])
         x = np.float32([random.uniform(1e6, 1e7, 2000), random.uniform(50, 500, 2000)]).T
@@ -844,6 +843,17 @@ class PrepareTest(unittest.TestCase):
         with warnings.catch_warnings(action="ignore"):
             if not sliceproof.prepare(model, {"x": x}, self.out, quiet=True).misses:
                 self.marked_unless_right(model, {"x": x[:200]}, rtol=0.25)
+
+    def test_rows_in_which_large_inputs_cancel_are_scored_rightly_or_reported(self):
+        text = "(float[N, 1] loss, float[N, 1] paid) => (float[N, 1] y) { d = Sub(loss, paid) %s }"
+        loss = np.float32(random.uniform(5e6, 1e7, (2000, 1)))
+        x = {"loss": loss, "paid": np.float32(random.uniform(0, 4e6, (2000, 1)))}
+        x["paid"][::4] = loss[::4] - random.uniform(50, 500, (500, 1))
+        for nodes in ("y = Identity(d)", "y = Abs(d)", "r = Relu(d) y = MatMul(r, w)"):
+            with self.subTest(nodes), warnings.catch_warnings(action="ignore"):
+                model = self.model(text % nodes, w=np.float32([[0.8]]))
+                if not sliceproof.prepare(model, x, self.out, quiet=True).misses:
+                    self.marked_unless_right(model, {name: rows[:200] for name, rows in x.items()}, rtol=0.25)
 
     @known_bug  # known bug A94: only bounds that follow from each node's own are known
     def test_a_steep_function_is_reported_however_it_is_written(self):
@@ -1208,12 +1218,20 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
 
-    @known_bug  # known bug A104: the greatest of wide integers is rounded, though the cap leaves only 0 and 1
     def test_a_flag_that_is_a_capped_maximum_of_wide_integers_is_prepared(self):
         model = self.model("(int64[N, 4] a) => (int64[N, 1] y) { m = ReduceMax(a, axis) y = Min(m, one) }", axis=[1], one=1)
         x = {"a": random.integers(1000, 100_000, (600, 4)) * (random.random((600, 4)) < 0.2)}
         self.accurate(model, x)
         self.agrees(model, x, rtol=0)
+
+    def test_the_greatest_or_least_of_wide_integers_is_exact_once_it_is_bounded(self):
+        text = "(int64[N, 2] a, int64[N, 2] b) => (int64[N, K] y) { %s }"
+        for nodes in ("m = Max(a, b) y = Min(m, cap)", "m = ReduceMin(a, axis) y = Clip(m, one, cap)", "s = Min(a, b) m = ReduceMax<keepdims = 1>(s, axis) y = Min(m, cap)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, axis=[1], one=1, cap=200)
+                x = {name: np.int64(10 ** random.uniform(-1, 6, (600, 2))) for name in "ab"}
+                self.accurate(model, x)
+                self.agrees(model, x, rtol=0)
 
     def test_an_input_of_a_type_that_no_request_can_hold_is_refused(self):
         model = self.model("(uint32[N, 1] x) => (float[N, 1] y) { y = Cast<to = 1>(x) }")

@@ -138,15 +138,16 @@ class Preparation:
         return statistics
 
     def groups(self, statistics: dict[Tensor, Statistics], rows: Array) -> Array:
-        """Has a column for each value of an input that is far larger in some samples, with the rows in which it is small.
+        """Has a column for each value of an input or of a last sum that is far larger in some samples, with the rows in which it is small.
 
         The last has the rows in which all of them are."""
-        wide, groups = [t for t, s in statistics.items() if s.limits], [np.zeros((len(rows), 0), bool)]
+        wide, groups = [t for t, s in statistics.items() if s.limits or s.small is not None], [np.zeros((len(rows), 0), bool)]
         if not wide:
             return groups[0]
         values = Program(wide, [x.tensor for x in self.inputs]).run({x.tensor: x.samples[rows] for x in self.inputs})
         for t, x in zip(wide, values):
-            groups += [~(np.abs(x) > limit)[:, np.isfinite(limit)] for limit in statistics[t].limits]
+            limits = statistics[t].limits if (small := statistics[t].small) is None else [small]
+            groups += [~(np.abs(x) > limit)[:, np.isfinite(limit)] for limit in limits]
         each = np.concatenate(groups, 1)
         return np.column_stack([each, each.all(1)])
 

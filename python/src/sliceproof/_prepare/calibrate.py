@@ -7,8 +7,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 from onnx import TensorProto
 
-from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
-from .report import MIN_GROUP
+from .graph import COMPARISONS, MOVES, Array, Tensor, Value, affine, ancestors
+from .linear import is_linear
+from .report import MAX_COLUMNS, MIN_GROUP
 from .writer import Program
 
 MAX_STANDARDIZED = 1 << 11  # the most columns of an input that each get a size of their own
@@ -34,6 +35,7 @@ class Statistics:
     bounds: tuple[float, float] = (-math.inf, math.inf)
     extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
     bands: Array | None = None  # of each element of a raw tensor, rising round sizes that part small values from large ones
+    small: Array | None = None  # of each element of a last sum, the size below which a minority of the samples lies apart
 
     @property
     def limits(self) -> list[Array]:
@@ -74,7 +76,7 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     """Runs the plain graph on the samples, or on as many as a few minutes allow."""
     tensors = [t for t in ancestors(results) if not t.strings]
     measured = [t for t in tensors if t.raw or t.op not in ("Reshape", "Transpose", "Expand")]
-    size = sum(t.size for t in measured)
+    size, sums = sum(t.size for t in measured), _last_sums(results)
     rows = min(len(next(iter(samples.values()))), max(32, _VALUES_IN_ALL // size))
     program, step = Program(measured, list(samples)), max(1, _VALUES_AT_ONCE // size)
     found = {t: Statistics(np.array(np.inf), np.array(-np.inf), 0, rows * t.size) for t in measured}
@@ -89,6 +91,8 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
                 squares = float(np.nansum(values**2))
             if t.raw and not first and t.size <= MAX_STANDARDIZED:
                 s.bands = _bands(values)
+            if t in sums and not first and t.size <= MAX_COLUMNS and np.isfinite(minority := _sizes(values)[1]).any():
+                s.small = 16 * minority
             s.least, s.greatest = (
                 np.fmin(s.least, np.fmin.reduce(values, axis)),
                 np.fmax(s.greatest, np.fmax.reduce(values, axis)),
@@ -97,15 +101,21 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     for t in tensors:
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
-        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bands=s.bands)
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bands=s.bands, small=s.small if t in sums else None)
         # A reading reports a value that is beyond this guess. Bytes have no reading.
         is_mask = t.op == "Input" and t.raw and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found
 
 
-def _bands(values: Array) -> Array:
-    """Returns powers of two from some times the median size on, and likewise for any minority that is far smaller.
+def _last_sums(results: Sequence[Tensor]) -> set[Tensor]:
+    """Finds the sums of which the results are functions. Those can be small where large inputs are 0, or cancel."""
+    sums = {t for t in ancestors(results) if t.op == "ReduceSum" or is_linear(t) and is_linear(affine(t)[0])}
+    return {x for t in ancestors(results, sums) for x in t.tensors if x in sums} | sums.intersection(results)
+
+
+def _sizes(values: Array) -> tuple[Array, Array]:
+    """Returns each element's median size, and that of any minority that is far smaller, or else infinity.
 
     Values that are 0 or missing don't count."""
     sizes = np.sort(np.where(np.abs(values) > 0, np.abs(values), np.inf).astype(np.float64), 0)
@@ -116,7 +126,12 @@ def _bands(values: Array) -> Array:
         size = np.take_along_axis(sizes, count // share, 0)[0]
         # Values that pass evenly through 0 would have this size at about 2 * median / share.
         minority = np.where((count[0] // share >= MIN_GROUP) & (8 * share * size < median), size, minority)
-    bulk, small = (2 ** np.ceil(np.log2(16 * size)) for size in (median, minority))
+    return median, minority
+
+
+def _bands(values: Array) -> Array:
+    """Returns powers of two from some times the median size on, and likewise for any minority that is far smaller."""
+    bulk, small = (2 ** np.ceil(np.log2(16 * size)) for size in _sizes(values))
     below = [np.where(small * _BAND**k < bulk, small * _BAND**k, np.inf) for k in range(2)]
     return np.sort([*below, *(bulk * _BAND**k for k in range(3))], 0)
 

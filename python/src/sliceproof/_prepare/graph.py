@@ -60,6 +60,7 @@ class Tensor:
         self.divisor: Array | None = None  # if it is a Mul by a reciprocal, which stands for a Div
         self.double: bool | None = None  # whether the model computes it in doubles or wide integers, once that is known
         self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
+        self.extreme: tuple[str, Value, Value] | None = None  # the Max or the Min that it stands for
 
     @property
     def tensors(self) -> list["Tensor"]:
@@ -282,6 +283,9 @@ def elementwise(op: str, *operands: Value | float, divisor: Array | None = None,
         args.reverse()
     if op == "Equal" and not isinstance(args[1], Tensor) and np.isinf(args[1]).all():  # which a card's JSON can't hold
         return expand(elementwise("Less", 3.4e38, mul(args[0], np.sign(args[1]))), shape)
+    if op in ("Max", "Min") and isinstance(args[0], Tensor) and not isinstance(args[1], Tensor) and args[1].ndim == 0:
+        if is_integer(args[1]) and (bounded := _bounded_first(op, args[0], args[1])) is not None:
+            return expand(bounded, shape)
     if op == "Mul" and args[0] is args[1]:
         return elementwise("Pow", args[0], 2)
     if op in ("Add", "Mul", "Div") and not isinstance(args[1], Tensor):
@@ -315,12 +319,31 @@ def elementwise(op: str, *operands: Value | float, divisor: Array | None = None,
     return expand(t, shape)
 
 
+def _bounded_first(op: str, x: Tensor, limit: Array) -> Value | None:
+    """If x is the greatest or the least of some integers, bounds those instead. They may then be narrow enough to be exact."""
+    if not x.integer or x.double is False or x.raw:  # Bytes are narrow enough.
+        return None
+    if x.op == "ReduceMax":
+        return reduce(x.op, elementwise(op, x.source, limit), x.attributes["axes"])
+    if x.extreme:
+        return elementwise(x.extreme[0], *(elementwise(op, operand, limit) for operand in x.extreme[1:]))
+    if x.op == "Reshape" and (y := _bounded_first(op, x.source, limit)) is not None:
+        return reshape(y, x.shape)
+    if is_scaling(x) and x.op == "Mul" and (np.asarray(x.args[1]) == -1).all():
+        y = _bounded_first("Max" if op == "Min" else "Min", x.source, -limit)
+        return y if y is None else mul(y, -1)
+    return None
+
+
 def _as_arithmetic(op: str, a: Value, b: Value, *rest: Value) -> Value:
     match op:
         case "Div":
             return mul(a, elementwise("Div", 1, b))
         case "Max" | "Min":
-            return add(b, elementwise(op, sub(a, b), 0))
+            y = add(b, elementwise(op, sub(a, b), 0))
+            if isinstance(y, Tensor):
+                y.extreme = op, a, b
+            return y
         case "Less" | "Equal":
             return elementwise(op, sub(a, b), 0)
         case "Pow":

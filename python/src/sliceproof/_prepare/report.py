@@ -34,7 +34,7 @@ class Accuracy:
     """The error over the spread in the worst column, of all its rows or of a typical one. Large values can't hide in this
     what happens to small ones."""
     small: float | None = None
-    """The error over the size in the worst column, of the rows in which an input is far smaller than in others."""
+    """The error over the size in the worst column, of the rows in which an input or a last sum is far smaller than in others."""
 
     def misses(self, strictness: float = 1, of_spread: float = MAX_ERROR) -> list[str]:
         misses = []
@@ -44,7 +44,7 @@ class Accuracy:
         if self.worst is not None and not self.worst <= MAX_WORST_ERROR * of_spread / MAX_ERROR / strictness:
             misses.append(f"in some column, or in its typical rows, the error is {self.worst:.1%} of the spread")
         if self.small is not None and not self.small <= of_spread / strictness:
-            misses.append(f"where an input is small, the error is {self.small:.1%} of the size, which is over {of_spread:.0%}")
+            misses.append(f"where an input or a sum is small, the error is {self.small:.1%} of the size, which is over {of_spread:.0%}")
         if self.agreement is not None and 1 - self.agreement > (1 - MIN_AGREEMENT) / strictness:
             misses.append(f"only {self.agreement:.1%} of its values are the float model's")
         if (
