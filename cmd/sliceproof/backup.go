@@ -58,6 +58,13 @@ func describeBackup(m *backup.Manifest) map[string]any {
 	}
 }
 
+func noteBeyond(con *console, m *backup.Manifest) {
+	if last := m.Beyond(); last > 0 {
+		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
+			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)
+	}
+}
+
 type restoreCmd struct {
 	Backup  string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
 	Dir     string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
@@ -99,6 +106,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free, and tokens revoked since then work again unless a gateway has kept its data.",
 		done.Time.Format(time.RFC3339))
+	noteBeyond(con, done.Manifest)
 	result := describeBackup(done.Manifest)
 	result["stores"], result["old_data"] = names, done.Aside
 	con.result(result, "Restored %s, with %d segments. Restore the stores on any other hosts, and then start every node.",

@@ -199,6 +199,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		con.note("The stores held nothing after the backup, and are sealed. Stop them.")
 	} else {
 		con.note("warning: all that came after %s is left out. Never start the old stores again.", m.Time.Format(time.RFC3339))
+		noteBeyond(con, m)
 	}
 	con.result(describeBackup(m), "The database and the bucket hold %d segments and %d open requests. Start the gateways and the provers, from the folders in %s.",
 		contents.Head.Number, len(contents.Open), c.Dir)

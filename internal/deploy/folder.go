@@ -123,14 +123,18 @@ func (l *Layout) moveTo(dir string) {
 // Adopt prepares a folder that was moved or copied for running the given nodes. It refuses while the original still
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
-// those stores' founding markers.
+// those stores' founding markers. Any other copy that this user has run counts as an original too.
 func Adopt(dir string, nodes []Node) error {
 	return EditInSteps(dir, func(l *Layout, save func() error) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
 			return err
 		}
+		record, others, err := adopted(nodes)
+		if err != nil {
+			return err
+		}
 		var markers []string
-		for _, original := range l.CopyOf {
+		for _, original := range slices.Concat(l.CopyOf, others) {
 			for _, n := range nodes {
 				folder := filepath.Join(original, n.Name)
 				if n.Role != cluster.Store || sameFolder(folder, filepath.Dir(n.Config)) {
@@ -155,9 +159,37 @@ func Adopt(dir string, nodes []Node) error {
 				durable.SyncDir(filepath.Dir(marker))
 			}
 		}
-		l.CopyOf = nil
+		if record != "" && !slices.Contains(others, l.Dir) && durable.MakeDir(filepath.Dir(record)) == nil {
+			cluster.WriteJSON(record, append(others, l.Dir)) // a service's user may have no folder to write in
+		}
+		unchecked := func(n Node) bool {
+			return n.Role == cluster.Store && !slices.ContainsFunc(nodes, func(given Node) bool { return given.Name == n.Name })
+		}
+		if !slices.ContainsFunc(l.Nodes, unchecked) {
+			l.CopyOf = nil
+		}
 		return nil
 	})
+}
+
+// adopted returns the folders of a cluster that this user has run after a move, and the file that lists them, if there can be one.
+// Two copies of a folder that has gone know of each other in no other way.
+func adopted(nodes []Node) (record string, folders []string, _ error) {
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == cluster.Store })
+	home, err := os.UserConfigDir()
+	if i < 0 || err != nil {
+		return "", nil, nil
+	}
+	config, err := cluster.LoadConfig(nodes[i].Config)
+	if err != nil {
+		return "", nil, err
+	}
+	record = filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+".json")
+	if found, _ := exists(record); !found {
+		return record, nil, nil
+	}
+	err = cluster.ReadJSON(record, &folders)
+	return record, folders, err
 }
 
 // holds reports whether folder is that of the store n, and not another cluster's of that name, and has a file in its data.

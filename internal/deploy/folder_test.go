@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,7 @@ func TestAnInterruptedInitCanBeRunAgain(t *testing.T) {
 
 // The original would have founded the same cluster again, and answered 404 for all that the copy had accepted.
 func TestAnOriginalThatNeverRanFoundsNoClusterAfterItsCopy(t *testing.T) {
+	ownHome(t)
 	dir, plan := t.TempDir(), smallPlan
 	plan.Stores = 3
 	original := must(Init(dir, plan))
@@ -100,4 +102,33 @@ func TestAnOriginalThatNeverRanFoundsNoClusterAfterItsCopy(t *testing.T) {
 			t.Errorf("store-%d can found none in the copy", i+1)
 		}
 	}
+}
+
+// ownHome keeps the list of adopted folders out of the user's.
+func ownHome(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+}
+
+func TestAStaleCopyStaysRefused(t *testing.T) {
+	ownHome(t)
+	adopt := func(dir string, role cluster.Role) error {
+		return Adopt(dir, slices.DeleteFunc(must(Load(dir)).Nodes, func(n Node) bool { return n.Role != role }))
+	}
+	dir := t.TempDir()
+	must(Init(dir, smallPlan))
+	must(0, os.Mkdir(filepath.Join(dir, "store-1", "data", "archive"), 0o700))
+	first, second := copyOf(t, dir), copyOf(t, dir)
+	must(0, os.MkdirAll(filepath.Join(first, "store-1", "data", "archive"), 0o700))
+	must(0, adopt(second, cluster.Gateway))
+	if adopt(second, cluster.Store) == nil {
+		t.Error("running a host with no store has cleared the copy")
+	}
+	must(0, os.RemoveAll(dir))
+	must(0, adopt(first, cluster.Store))
+	if adopt(second, cluster.Store) == nil {
+		t.Error("two copies of a folder that has gone may both run")
+	}
+	must(0, os.RemoveAll(first))
+	must(0, adopt(second, cluster.Store))
 }

@@ -14,7 +14,7 @@ import (
 
 // StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
 // The operator's folder has every store's configuration. There a store is taken to be elsewhere if its data is
-// still as Init left it, and its address is not one of this host's.
+// still as Init left it or Replace has moved it, and its address is not one of this host's.
 func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) {
 	folders, err := os.ReadDir(dir)
 	if err != nil {
@@ -25,7 +25,7 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 		if err != nil || c.Role != cluster.Store {
 			continue
 		}
-		if slices.Contains(names, c.Name) || len(names) == 0 && isHere(c) {
+		if slices.Contains(names, c.Name) || len(names) == 0 && isHere(dir, c) {
 			stores = append(stores, c)
 		}
 	}
@@ -35,8 +35,11 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 	return stores, nil
 }
 
-func isHere(c *cluster.Config) bool {
-	if _, err := os.Stat(filepath.Join(c.Data, cluster.FoundingMarker)); err != nil {
+func isHere(dir string, c *cluster.Config) bool {
+	unused, _ := exists(filepath.Join(c.Data, cluster.FoundingMarker))
+	operators, _ := exists(filepath.Join(dir, string(cluster.Admin)))
+	replaced := slices.ContainsFunc(c.Stores, func(p cluster.Peer) bool { return p.Name == c.Name && p.Generation > 0 })
+	if !unused && !(replaced && operators) {
 		return true
 	}
 	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))

@@ -1,10 +1,13 @@
 package deploy
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 func TestAWipedStoreIsHereWhateverItsAddress(t *testing.T) {
@@ -17,5 +20,22 @@ func TestAWipedStoreIsHereWhateverItsAddress(t *testing.T) {
 	stores, err := StoresHere(dir, nil)
 	if err != nil || len(stores) != 2 || stores[0].Name != "store-2" || stores[1].Name != "store-3" {
 		t.Errorf("the stores here are %v, %v", stores, err)
+	}
+}
+
+// Replace removes the founding marker from the operator's copy of the store's folder.
+func TestAReplacedStoreIsWhereItsAddressIs(t *testing.T) {
+	dir, hosts := t.TempDir(), []string{"127.0.0.1", "192.0.2.1", "127.0.0.1"}
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440, StoreHosts: hosts, GatewayHosts: hosts}))
+	path := filepath.Join(dir, "store-2", cluster.ConfigFile)
+	successor := must(cluster.LoadConfig(path)).Stores[1]
+	successor.Generation++
+	must(0, errors.Join(cluster.SaveStore(path, successor), os.RemoveAll(filepath.Join(dir, "store-2", "data"))))
+	if stores := must(StoresHere(dir, nil)); len(stores) != 2 {
+		t.Errorf("the operator's host has %d stores", len(stores))
+	}
+	must(0, os.RemoveAll(filepath.Join(dir, "admin")))
+	if stores := must(StoresHere(dir, nil)); len(stores) != 3 {
+		t.Errorf("a host that was given the three folders has %d stores", len(stores))
 	}
 }

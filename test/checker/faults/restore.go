@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,6 +35,7 @@ func restoreBackup(s *scene) {
 	s.kill(s.all()...)
 	s.clients.Lose(from)
 	s.restore()
+	s.keepInterruptedBackup()
 	if s.rng.IntN(2) == 0 { // their hosts were down, and missed the restore
 		for _, name := range returning {
 			s.putBack(name, len(s.nodes[name].copies)-1)
@@ -73,6 +75,16 @@ func (s *scene) interruptBackup() {
 		s.clients.Run(ctx, nil, "backup", "--dir", s.clients.Dir, "--out", s.backupFolder())
 		return nil
 	})
+}
+
+// keepInterruptedBackup sets the folder aside if a killed update has left its state there. That may be the last copy
+// of what the restore has undone, and no later backup may write over it.
+func (s *scene) keepInterruptedBackup() {
+	if states, _ := filepath.Glob(filepath.Join(s.backupFolder(), "state-[0-9a-f]*")); len(states) > 1 {
+		s.do("keep the interrupted backup", func() error {
+			return os.Rename(s.backupFolder(), fmt.Sprint(s.backupFolder(), "-", time.Now().UnixNano()))
+		})
+	}
 }
 
 // restore cuts the power as soon as the command has returned.

@@ -40,7 +40,7 @@ func Restore(
 	return done, saveCounter(admin, done.Counter+1)
 }
 
-// announceRestore makes sure that no other store is serving, and then has every gateway forget what it has read.
+// announceRestore makes sure that no store is serving, and then has every gateway forget what it has read.
 // A node that is off needs no telling: a gateway starts with nothing in memory, and a store needs a majority when it
 // starts. It returns the highest counter that a gateway has met.
 func announceRestore(ctx context.Context, restored []*cluster.Config, without []string) (met uint64, _ error) {
@@ -51,12 +51,12 @@ func announceRestore(ctx context.Context, restored []*cluster.Config, without []
 	}
 	defer credentials.Close()
 	err = onEach(config.Stores, func(peer cluster.Peer) error {
-		if slices.ContainsFunc(restored, func(c *cluster.Config) bool { return c.Name == peer.Name }) {
-			return nil
-		}
+		here := slices.ContainsFunc(restored, func(c *cluster.Config) bool { return c.Name == peer.Name })
 		ctx, cancel := context.WithTimeout(ctx, answerPatience)
 		defer cancel()
 		switch report, err := peers.ReportCall.Call(ctx, credentials, peer, &builtin.None{}); {
+		case err == nil && here: // the lock is that of another folder
+			return fmt.Errorf("%s is running, from another folder or on another host: stop it, and restore it there", peer.Name)
 		case err == nil && report.Incarnation.Begun():
 			return fmt.Errorf("%s is running, and would go on serving what is undone: stop it", peer.Name)
 		case err == nil || isOff(err) || slices.Contains(without, peer.Name):

@@ -14,6 +14,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -93,18 +94,24 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 	defer lock.Close()
 	previous, err := readManifest(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		// Whatever segments are there may be the last copies, so they too must be of the cluster's history.
-		previous = &Manifest{}
-		previous.Inventory.Head, err = archive.LastSound(filepath.Join(dir, archive.Folder))
+		previous, err = &Manifest{}, nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	// Whatever segments are there may be the last copies, so they too must be of the cluster's history.
+	had, err := archive.LastSound(filepath.Join(dir, archive.Folder))
+	if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	if had.Number <= previous.Inventory.Head.Number {
+		had = previous.Inventory.Head
 	}
 	m, err := takeState(ctx, dir, previous, from)
 	if err != nil {
 		return nil, err
 	}
-	err = archive.Copy(ctx, filepath.Join(dir, archive.Folder), previous.Inventory.Head, m.Inventory, from.Fetch)
+	err = archive.Copy(ctx, filepath.Join(dir, archive.Folder), had, m.Inventory, from.Fetch)
 	if errors.Is(err, archive.ErrOtherHistory) {
 		return nil, fmt.Errorf("%s holds outcomes that the cluster has since gone on without: keep it, and use a new folder", dir)
 	}
@@ -140,15 +147,55 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	if err := m.describe(f.Name()); err != nil {
 		return nil, err
 	}
-	if lacks, err := m.lacks(ctx, f.Name(), previous, from); err != nil {
+	held, err := statesIn(dir, previous)
+	if err != nil {
 		return nil, err
-	} else if lacks {
-		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", dir)
+	}
+	for _, earlier := range held {
+		if lacks, err := m.lacks(ctx, f.Name(), earlier, from); err != nil {
+			return nil, err
+		} else if lacks {
+			return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", dir)
+		}
 	}
 	if m.State, err = hashFile(f.Name()); err != nil {
 		return nil, err
 	}
 	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
+}
+
+// statesIn describes the states that an update would delete: the manifest's, and any sound one that an interrupted update has left.
+func statesIn(dir string, previous *Manifest) (held []*Manifest, _ error) {
+	if previous.Version != 0 {
+		held = append(held, previous)
+	}
+	for _, path := range durable.Glob(dir, stateFiles) {
+		m := &Manifest{dir: dir}
+		hex.Decode(m.State[:], []byte(strings.TrimPrefix(filepath.Base(path), "state-")))
+		if m.State == previous.State {
+			continue
+		}
+		if err := m.describe(path); err == nil {
+			held = append(held, m)
+		} else if unreadable(err) {
+			return nil, err
+		}
+	}
+	return held, nil
+}
+
+// unreadable reports whether a file that failed may yet be sound.
+func unreadable(err error) bool {
+	_, fromDisk := errors.AsType[*fs.PathError](err)
+	return fromDisk && !errors.Is(err, fs.ErrNotExist)
+}
+
+// Beyond returns the last segment in the backup's folder, if an interrupted update has left any after its head, or else zero.
+func (m *Manifest) Beyond() uint64 {
+	if last, _ := archive.LastSound(filepath.Join(m.dir, archive.Folder)); last.Number > m.Inventory.Head.Number {
+		return last.Number
+	}
+	return 0
 }
 
 // describe checks a snapshot, and records what it holds.

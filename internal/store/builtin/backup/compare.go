@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -34,9 +33,6 @@ func Lacks(ctx context.Context, from Cluster, held *Manifest) (bool, error) {
 
 // lacks reports whether the cluster, of which m describes a snapshot, lacks something that an earlier backup holds.
 func (m *Manifest) lacks(ctx context.Context, snapshot string, held *Manifest, from Cluster) (bool, error) {
-	if held.Version == 0 { // it has no state
-		return false, nil
-	}
 	files := map[store.ModelKey]bool{}
 	for _, list := range m.Inventory.Files {
 		files[list.File] = true
@@ -50,7 +46,7 @@ func (m *Manifest) lacks(ctx context.Context, snapshot string, held *Manifest, f
 		return false, err
 	}
 	before, err := promisedIn(held.statePath(held.dir))
-	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
+	if unreadable(err) {
 		return false, err
 	} else if err != nil {
 		before = state.Promised{} // a state that is lost or damaged holds nothing

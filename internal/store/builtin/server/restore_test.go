@@ -345,6 +345,57 @@ func TestABackupIsNotReplacedByOneThatHoldsLess(t *testing.T) {
 	}
 }
 
+// An update has copied all but its manifest, and the cluster is then restored from that folder.
+func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
+	t.Parallel()
+	for _, left := range []string{"a segment", "an open request"} {
+		t.Run(left, func(t *testing.T) {
+			t.Parallel()
+			d, dir := layOut(t, 1).begin(), t.TempDir()
+			check(d.takeBackup(dir))
+			before := map[string][]byte{}
+			for _, path := range append(durable.Glob(dir, "state-*"), filepath.Join(dir, "manifest")) {
+				before[path] = must(os.ReadFile(path))
+			}
+			must(d.client.Accept(d.ctx, request("x", d.version), d.version))
+			if left == "a segment" {
+				d.decide("x", "proof")
+			}
+			check(d.takeBackup(dir))
+			if left == "a segment" {
+				check(os.Remove(durable.Glob(dir, "state-*")[0]))
+			}
+			for path, data := range before {
+				check(os.WriteFile(path, data, 0o600))
+			}
+			copied := filepath.Join(t.TempDir(), "copy")
+			check(os.CopyFS(copied, os.DirFS(dir)))
+			check(d.takeBackup(copied)) // while the cluster has it all
+
+			d.wipe(0)
+			check(d.restore(dir, false, 0))
+			d.start(0)
+			for _, id := range []string{"y", "z"} {
+				if err := d.takeBackup(dir); err == nil || !strings.Contains(err.Error(), "keep it") {
+					t.Fatalf("the backup says %v", err)
+				}
+				d.decide(id, "proof")
+			}
+		})
+	}
+}
+
+func TestARestoreInACopyOfTheFolderRefusesBesideTheRunningStore(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), t.TempDir()
+	check(d.takeBackup(dir))
+	copied := d.config("store-1")
+	copied.Data = t.TempDir()
+	if _, err := admin.Restore(d.ctx, nil, dir, []*cluster.Config{copied}, true); err == nil || !strings.Contains(err.Error(), "store-1 is running") {
+		t.Errorf("the restore says %v", err)
+	}
+}
+
 // silenceThird returns a cluster that waits for its third store, which is paused and alone has an outcome for x.
 func silenceThird(t *testing.T) *drill {
 	d := layOut(t, 3).begin()

@@ -1,0 +1,13 @@
+# O2. `restore` said that it had restored a store on another host
+
+An independent tester found this bug.
+
+**How it showed.** Two stores had been replaced, and ran on other hosts. `restore --accept-loss` in the operator's folder exited 0 and named all three. Nothing was undone.
+
+**Cause.** `store replace` removes the founding marker from the operator's copy of a store's folder, and a store with no marker was taken to be on this host. Nor was it asked whether it ran ([O8](O8-a-restore-in-a-copy-passed-beside-running-stores.md)).
+
+**Fix.** In the operator's folder, a store that has been replaced is on this host only if its address is.
+
+**Test.** `TestAReplacedStoreIsWhereItsAddressIs`, in `internal/deploy`.
+
+**Cost.** A replaced store that runs from the operator's folder, behind a translated address, must be named with `--stores`.
