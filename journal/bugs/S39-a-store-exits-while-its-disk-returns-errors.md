@@ -14,14 +14,14 @@ These relatives were mended with it:
 
 - A blob, a segment or a folder whose folder's fsync had failed was later taken for durable, because it could be seen.
 - A log could be pledged to a round from the kernel's cache, and be shorter when it was started.
-- A failed `stat` was taken for an answer: about the founding marker, the mark of a move to external storage, a half-installed state, and the running store's lock.
+- A failed read or `stat` was taken for an answer: about the mark of damage, the founding marker, the mark of a move to external storage, a half-installed state, and the running store's lock.
 - The index was rebuilt for an error of the whole disk. It is now kept, and opened again.
 
 **Fixes that failed.** The documents were first changed to allow the exits, which is no fix. The first file system returned errors from listing a folder. Pebble lists its folder late in opening, and
 a failure there left a compaction that crashed.
 
 **Test.** `TestNoErrorOfTheDiskEndsTheProcessOrLosesAConfirmedWrite` in `kv` fails each call to the file system in turn. `server/disk_errors_test.go` has three drills, and the checker's two now allow no exit.
-The relatives have no tests of their own, but for the index's.
+Of the relatives, the index, the pledged log and the mark of damage have tests. The checker's program also ran for two minutes on three stores, and on one, whose reads and fsyncs failed and recovered many times a second, with restarts. None exited.
 
 **Cost.** A store stops voting at the first error on a table too, where Pebble used to try again. Linking a model's file takes one more fsync on each store.
 If the failing store has the longest log when the others need a round, they wait for its disk, as they would for a store that is down (S4).

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type contents struct {
 func inspectStopped(dir string, f func(*contents) error) error {
 	if reason, err := os.ReadFile(filepath.Join(dir, damageFile)); err == nil {
 		return fmt.Errorf("%w: %s", ErrNoLog, reason)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return classify(err)
 	}
 	watermark, err := readWatermark(dir)
 	if err != nil {
@@ -83,6 +86,7 @@ func inspect(dir string, watermark uint64, f func(*contents) error) (err error) 
 	if err != nil {
 		return err
 	}
+	defer func() { err = cmp.Or(db.Err(), err) }() // or a failed read might be taken for damage, or for the end
 	defer db.Close()
 	if err := db.CheckTables(); err != nil {
 		return err

@@ -106,3 +106,32 @@ func TestALogCountsOnlyInTheIncarnationsThatItWasCarriedInto(t *testing.T) {
 		t.Fatal("the log still counts in the first incarnation")
 	}
 }
+
+func TestAMarkOfDamageThatCannotBeReadStillCounts(t *testing.T) {
+	t.Parallel()
+	data := written(t)
+	check(os.Mkdir(filepath.Join(data, stateFolder, damageFile), 0o700))
+	if _, _, err := openDisk(data, 1).Position(); !errors.Is(err, ErrNoLog) || !MayPass(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// After a failed fsync the kernel shows what was written, until it needs the memory.
+func TestALogIsNotStartedShorterThanItWasShown(t *testing.T) {
+	t.Parallel()
+	data, onDisk := written(t), filepath.Join(t.TempDir(), "state")
+	d := openDisk(data, 1)
+	check(os.CopyFS(onDisk, os.DirFS(d.dir)))
+	v := must(d.Start(0, nil))
+	for v.Campaign(); !v.Leads(); {
+		time.Sleep(time.Millisecond)
+	}
+	check(v.Drain(t.Context()))
+	v.Stop()
+	_, _, err := d.Position()
+	check(errors.Join(err, os.RemoveAll(d.dir), os.Rename(onDisk, d.dir)))
+	if v, err := d.Start(0, nil); err == nil {
+		v.Stop()
+		t.Error("it has started")
+	}
+}
