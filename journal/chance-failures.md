@@ -63,4 +63,4 @@ The gateway's tests ran under the race detector, up to seven processes at once o
 | A gateway that was restarted had no file of tokens | [G22](bugs/G22-a-write-of-the-tokens-outlasted-its-gateway.md) | fixed in the system |
 | Several of the tokens | They took a change that was in force for one that was saved, or given back to the stores | They wait for that too |
 | `TestDamageAnywhere` was told busy | Its own request waited in the load's queue while the stores restarted, and that queue says busy after 3 s | It has a client of its own, and takes no refusal |
-| Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once |
+| Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once. That changes no check, since each test has its own cluster. With no such bound, under the race detector, 32 at once on three cores pass, and 96 get the 503 or 429 that a starved store earns |
