@@ -222,16 +222,11 @@ func (d *drill) expectSoon(ids ...string) {
 // The file of segment 4 is of another history too, and damaged. It names segment 3 as its parent, but nothing names it.
 func TestADamagedSegmentOfAnotherHistoryVouchesForNothing(t *testing.T) {
 	t.Parallel()
-	other := layOut(t, 1).begin()
-	for _, id := range []string{"a", "b", "undone", "c"} {
-		other.decide(id, "before")
-	}
-	other.awaitRedundant()
-	other.kill(0)
+	other := otherHistory(t, "a", "b", "undone", "c")
 	d := rebuildBeside(t, 6, 2)
 	d.stop(0)
-	d.copyIn(0, other.files(0, segmentFiles)[2])
-	d.copyIn(0, other.files(0, segmentFiles)[3])
+	d.copyIn(0, other[2])
+	d.copyIn(0, other[3])
 	flip(d.files(0, segmentFiles)[3], 200)
 	check(os.RemoveAll(d.files(0, "archive/index")[0]))
 	d.start(0)
@@ -242,7 +237,7 @@ func TestADamagedSegmentOfAnotherHistoryVouchesForNothing(t *testing.T) {
 // Segments 2 and 4 are damaged, so nothing contradicts segment 3, which is of another history.
 func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed(t *testing.T) {
 	t.Parallel()
-	path := lastOfAnotherHistory(t)
+	path := otherHistory(t, "a", "b", "undone")[2]
 	d := rebuildBeside(t, 6, 2, 4)
 	d.stop(0)
 	d.copyIn(0, path)

@@ -17,25 +17,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
-
-// tryGoOn returns how the first go-on ends that finds the stores answering.
-func (d *drill) tryGoOn(limit time.Duration, without ...string) (err error) {
-	d.t.Helper()
-	eventually(d.t, "the stores answer", func() bool {
-		ctx, cancel := context.WithTimeout(d.ctx, limit)
-		defer cancel()
-		err = admin.GoOn(ctx, d.config("admin"), without)
-		return err == nil || !strings.Contains(err.Error(), "does not answer")
-	})
-	return err
-}
 
 // gapInTheLongestArchive returns a cluster whose first store has three segments, whose second is gone, and whose
 // third is stopped. That has five, of which one is damaged, and must rebuild its index. mend undoes the damage.
@@ -52,7 +38,7 @@ func gapInTheLongestArchive(t *testing.T, damaged int) (_ *drill, mend func()) {
 	d.kill(d.all()...)
 	path := d.files(2, segmentFiles)[damaged-1]
 	flip(path, 100)
-	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
+	d.lose(2, "archive/index")
 	d.start(0)
 	return d, func() { flip(path, 100) }
 }
@@ -63,7 +49,7 @@ func TestGoingOnKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
 			t.Parallel()
 			d, _ := gapInTheLongestArchive(t, 2)
 			if name == "with no log" {
-				check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+				d.lose(2, "state")
 			}
 			d.start(2)
 			d.goOn("store-2")
@@ -170,9 +156,9 @@ func TestNoCommandGivesUpAHistoryForItsLowerCounter(t *testing.T) {
 // Hosts that have lost everything can't know how far the counter had got.
 func TestAGatewayFollowsARestoreThatLowersTheCounter(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	d := layOut(t, 3).begin()
 	d.decide("kept", "kept")
-	check(d.takeBackup(dir))
+	dir := d.newBackup()
 	for _, wipe := range []bool{false, false, true} {
 		if d.kill(d.all()...); wipe {
 			d.wipe(d.all()...)
@@ -223,8 +209,7 @@ func TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut(t *testing.T) 
 	d := silenceThird(t)
 	d.unreachable("gateway-1", 0)
 	d.unreachable("gateway-1", 1)
-	config, gateway := d.config("gateway-1"), d.startGateway()
-	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
+	gateway := d.serveGateway()
 	d.goOn("store-3")
 	d.kill(0, 1)
 	d.resume(2)
@@ -236,13 +221,12 @@ func TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	d, mend := gapInTheLongestArchive(t, 5)
 	mend()
-	path := d.files(2, segmentFiles)[4]
-	check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
+	putBack := makeUnreadable(d.files(2, segmentFiles)[4])
 	d.start(2)
 	if err := d.tryGoOn(patience, "store-2"); err == nil {
 		t.Fatal("they went on without a result that may only be unreadable for now")
 	}
-	check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+	putBack()
 	d.goOn("store-2")
 	d.expect("5", "proof")
 }
@@ -250,54 +234,26 @@ func TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead(t *testing.T) {
 // Files are copied in from a backup of a longer history, which was abandoned. They don't follow the stores' own.
 func TestSegmentsOfAnotherHistoryDoNotStopARestart(t *testing.T) {
 	t.Parallel()
-	other := layOut(t, 1).begin()
-	for _, id := range []string{"a", "b", "undone"} {
-		other.decide(id, "before")
-	}
-	other.awaitRedundant()
-	other.kill(0)
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	other := otherHistory(t, "a", "b", "undone")
+	d := withResults(t, "x")
 	d.kill(d.all()...)
-	for _, path := range other.files(0, segmentFiles)[1:] {
-		check(os.WriteFile(filepath.Join(filepath.Dir(d.files(0, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+	for _, path := range other[1:] {
+		d.copyIn(0, path)
 	}
 	d.start(d.all()...)
 	d.expect("undone", "")
 	d.decide("y", "proof")
 }
 
-// lastOfAnotherHistory returns the file of a third segment, which decides the request "undone".
-func lastOfAnotherHistory(t *testing.T) string {
-	other := layOut(t, 1).begin()
-	for _, id := range []string{"a", "b", "undone"} {
-		other.decide(id, "before")
-	}
-	other.awaitRedundant()
-	other.kill(0)
-	return other.files(0, segmentFiles)[2]
-}
-
-func (d *drill) copyIn(i int, path string) {
-	check(os.WriteFile(filepath.Join(filepath.Dir(d.files(i, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
-}
-
 // Only the last file of that history is copied in, so there is no neighbour to contradict it.
 func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
 	t.Parallel()
-	path := lastOfAnotherHistory(t)
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	path := otherHistory(t, "a", "b", "undone")[2]
+	d := withResults(t, "x")
 	d.kill(d.all()...)
 	d.copyIn(0, path)
 	d.start(d.all()...)
-	ctx, cancel := context.WithTimeout(d.ctx, 10*time.Second)
-	defer cancel()
-	if _, err := d.client.Accept(ctx, request("y", d.version), d.version); err != nil {
-		t.Fatalf("%v: %+v", err, d.client.Health(d.ctx).Stores)
-	}
+	d.expectAcceptance("y", 10*time.Second)
 	for _, id := range []string{"2", "3", "4"} { // the log passes the file's number
 		d.expect("undone", "")
 		d.decide(id, "proof")
@@ -312,10 +268,8 @@ func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
 
 func TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt(t *testing.T) {
 	t.Parallel()
-	path := lastOfAnotherHistory(t)
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	path := otherHistory(t, "a", "b", "undone")[2]
+	d := withResults(t, "x")
 	d.kill(d.all()...)
 	d.copyIn(0, path)
 	d.copyIn(1, path)
@@ -332,20 +286,8 @@ func TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt(t *testing.T) {
 // Two disks are rolled back, and the third has lost its log. Only what lies beyond its gap shows what was committed.
 func TestARestartKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.decide("1", "proof")
-	d.decide("2", "proof")
-	d.awaitRedundant()
-	first, second := d.backUp(0), d.backUp(1)
-	d.decide("3", "proof")
-	d.decide("4", "proof")
-	d.awaitRedundant()
-	d.kill(d.all()...)
-	first()
-	second()
+	d := rollBackMost(t)
 	flip(d.files(2, segmentFiles)[1], 100)
-	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
-	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
 	d.start(d.all()...)
 	d.decide("5", "proof")
 	d.expect("3", "proof")
@@ -355,25 +297,8 @@ func TestARestartKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
 // The stores that take part are from before the last go-on, and so is the operator's folder. Only the gateway knows better.
 func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
-	rollBack := d.backUp(0)
-	d.kill(d.all()...)
-	d.wipe(1, 2)
-	d.start(d.all()...)
-	d.goOn()
-	d.decide("x", "before")
-	d.awaitRedundant()
-	must(d.startGateway().Head(d.ctx))
-	d.kill(0, 1)
-	d.pause(2)
-	d.wipe(1)
-	rollBack()
-	check(os.Remove(filepath.Join(filepath.Dir(d.config("admin").Keys), "incarnations")))
-	d.start(0, 1)
-
-	config, gateway := d.config("gateway-1"), d.startGateway()
-	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
+	d := forgetGoOns(t, 1, func(d *drill) { must(d.startGateway().Head(d.ctx)) })
+	gateway := d.serveGateway()
 	d.goOn("store-3")
 	d.kill(0, 1)
 	d.resume(2)
@@ -382,10 +307,9 @@ func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
 }
 
 // forgetGoOns returns a cluster whose third store is paused, and alone knows of some go-ons and of an outcome for x.
-// The others are running, and wait for it.
-func forgetGoOns(t *testing.T, count int) *drill {
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
+// The others are running, and wait for it. before is called while they all still know.
+func forgetGoOns(t *testing.T, count int, before ...func(*drill)) *drill {
+	d := withResults(t)
 	rollBack := d.backUp(0)
 	for range count {
 		d.kill(d.all()...)
@@ -396,6 +320,9 @@ func forgetGoOns(t *testing.T, count int) *drill {
 	}
 	d.decide("x", "before")
 	d.awaitRedundant()
+	for _, f := range before {
+		f(d)
+	}
 	d.kill(0, 1)
 	d.pause(2)
 	d.wipe(1)
@@ -403,13 +330,6 @@ func forgetGoOns(t *testing.T, count int) *drill {
 	check(os.Remove(filepath.Join(filepath.Dir(d.config("admin").Keys), "incarnations")))
 	d.start(0, 1)
 	return d
-}
-
-// serveGateway returns a gateway's client, which answers the operator's commands.
-func (d *drill) serveGateway() *builtin.Client {
-	config, gateway := d.config("gateway-1"), d.startGateway()
-	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
-	return gateway
 }
 
 // As above, but the gateway has not met the last incarnation either. Only the store that is left out knows of it.
@@ -456,8 +376,7 @@ func TestARunningGatewayLeavesItsIncarnationForNoLoneStore(t *testing.T) {
 // The new history has no segment yet, so no archive that counts is longer than the one that is counted as empty.
 func TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
+	d := withResults(t)
 	rollBack := d.backUp(1)
 	d.decide("undone", "before")
 	d.awaitRedundant()
@@ -469,11 +388,7 @@ func TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory(t *testing
 	d.expect("undone", "")
 	d.kill(1, 2)
 	d.start(d.all()...)
-	ctx, cancel := context.WithTimeout(d.ctx, 20*time.Second)
-	defer cancel()
-	if _, err := d.client.Accept(ctx, request("y", d.version), d.version); err != nil {
-		t.Fatalf("%v: %+v", err, d.client.Health(d.ctx).Stores)
-	}
+	d.expectAcceptance("y", 20*time.Second)
 	d.expect("undone", "")
 }
 
@@ -483,10 +398,8 @@ func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.
 	for _, name := range []string{"behind", "with the best log"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := lastOfAnotherHistory(t)
-			d := layOut(t, 3).begin()
-			d.decide("1", "proof")
-			d.awaitRedundant()
+			path := otherHistory(t, "a", "b", "undone")[2]
+			d := withResults(t, "1")
 			if name == "behind" {
 				d.stop(0)
 			}
@@ -498,8 +411,8 @@ func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.
 			d.kill(d.all()...)
 			if name != "behind" {
 				check(os.Remove(d.files(0, segmentFiles)[1]))
-				check(os.RemoveAll(filepath.Join(d.nodes[0].Data, "archive", "index")))
-				check(os.RemoveAll(filepath.Join(d.nodes[1].Data, "state")))
+				d.lose(0, "archive/index")
+				d.lose(1, "state")
 			}
 			d.copyIn(0, path)
 			d.start(0, 1)
@@ -522,10 +435,7 @@ func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.
 // rollBackMost returns a stopped cluster of four segments, in which two disks have gone back to segment 2, and the third
 // has lost its log and its index.
 func rollBackMost(t *testing.T) *drill {
-	d := layOut(t, 3).begin()
-	d.decide("1", "proof")
-	d.decide("2", "proof")
-	d.awaitRedundant()
+	d := withResults(t, "1", "2")
 	first, second := d.backUp(0), d.backUp(1)
 	d.decide("3", "proof")
 	d.decide("4", "proof")
@@ -533,21 +443,8 @@ func rollBackMost(t *testing.T) *drill {
 	d.kill(d.all()...)
 	first()
 	second()
-	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
-	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+	d.lose(2, "archive/index", "state")
 	return d
-}
-
-// awaitReason requires that no store gets a quorum, and that one comes to give a reason.
-func (d *drill) awaitReason(reason string) {
-	d.t.Helper()
-	d.await("they say why they wait", func(h store.Health) bool {
-		if h.Ready {
-			d.t.Fatal("they have gone on without what was confirmed")
-		}
-		return strings.Contains(fmt.Sprintf("%+v", h.Stores), reason)
-	})
-	d.expectWaiting()
 }
 
 // Segment 3 is damaged. Segment 4 is sound, so the stores must not go on as if that had never been decided.
@@ -580,27 +477,21 @@ func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
 func TestARestartDoesNotForgetASegmentThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	d := rollBackMost(t)
-	path := d.files(2, segmentFiles)[3]
-	check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
+	putBack := makeUnreadable(d.files(2, segmentFiles)[3])
 	d.start(d.all()...)
 	d.awaitReason("that it can't read")
 	d.pause(2)
-	check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+	putBack()
 	d.resume(2)
 	d.expect("4", "proof")
 }
 
 func TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart(t *testing.T) {
 	t.Parallel()
-	other := layOut(t, 1).begin()
-	for i := range 6 {
-		other.decide(fmt.Sprint("undone-", i), "before")
-	}
-	other.awaitRedundant()
-	other.kill(0)
+	other := otherHistory(t, "a", "b", "c", "d", "e", "f")
 	d := rollBackMost(t)
 	flip(d.files(2, segmentFiles)[1], 100) // the other stores have it
-	d.copyIn(2, other.files(0, segmentFiles)[5])
+	d.copyIn(2, other[5])
 	d.start(d.all()...)
 	d.expect("4", "proof")
 }
@@ -608,10 +499,8 @@ func TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart(t *testing.T) {
 // The first store has found the second silent, and the go-on comes before it has looked again.
 func TestGoingOnAsksAStoreThatHasJustStartedForASegment(t *testing.T) {
 	t.Parallel()
-	path := lastOfAnotherHistory(t)
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	path := otherHistory(t, "a", "b", "undone")[2]
+	d := withResults(t, "x")
 	d.kill(d.all()...)
 	d.copyIn(0, path)
 	d.start(0)
@@ -624,26 +513,26 @@ func TestGoingOnAsksAStoreThatHasJustStartedForASegment(t *testing.T) {
 	}
 }
 
-// Most of the stores lack the model, and the one that has it can't read it for now.
-func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
-	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
+// leaveModelToThird returns a stopped cluster in which only the first store has a log, and only the third has the model.
+func leaveModelToThird(t *testing.T) *drill {
+	d := withResults(t)
 	d.wipe(1)
 	d.kill(0, 2)
 	check(errors.Join(os.RemoveAll(d.files(0, "archive/blobs")[0]), os.RemoveAll(d.files(2, "state")[0])))
-	blobs := d.files(2, "archive/blobs/*")
-	for _, path := range blobs {
-		check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
-	}
+	return d
+}
+
+// Most of the stores lack the model, and the one that has it can't read it for now.
+func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	d := leaveModelToThird(t)
+	putBack := makeUnreadable(d.files(2, "archive/blobs/*")...)
 	d.start(d.all()...)
 	done := make(chan struct{})
 	go func() { defer close(done); d.tryGoOn(patience) }()
 	d.awaitReason("may have the last copy")
 	d.pause(2)
-	for _, path := range blobs {
-		check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
-	}
+	putBack()
 	d.resume(2)
 	<-done
 	if card := must(d.client.File(d.ctx, d.version.Model, "card")); string(card) != "v1" {
@@ -663,11 +552,7 @@ func (o pausingOperator) Begun(context.Context, recovery.Incarnation) error {
 
 func TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
-	d.wipe(1)
-	d.kill(0, 2)
-	check(errors.Join(os.RemoveAll(d.files(0, "archive/blobs")[0]), os.RemoveAll(d.files(2, "state")[0])))
+	d := leaveModelToThird(t)
 	check(os.Remove(d.files(0, "archive/model-files")[0])) // or it would fetch them before the round
 	d.start(d.all()...)
 	credentials, operator := must(rpc.LoadCredentials(d.config("admin"))), pausingOperator{func() { d.pause(2) }}

@@ -37,8 +37,8 @@ func copied() error { return nil }
 
 func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), t.TempDir()
-	check(d.takeBackup(dir))
+	d := layOut(t, 3).begin()
+	dir := d.newBackup()
 	failure := errors.New("the database is down")
 	if err := d.move(dir, func() error { return failure }); !errors.Is(err, failure) {
 		t.Fatalf("the move says %v", err)
@@ -47,9 +47,7 @@ func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 		func() error { d.decide("during", "during"); return nil },
 		func() error { return errors.New("an old backup was loaded") },
 	} {
-		if err := d.move(dir, meanwhile); err == nil || !strings.Contains(err.Error(), "changed since the backup") {
-			t.Fatalf("the move says %v", err)
-		}
+		d.refuses(d.move(dir, meanwhile), "changed since the backup")
 	}
 	d.decide("after", "after")
 	d.expect("during", "during")
@@ -93,8 +91,8 @@ func TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack(t *testing.T) {
 
 func TestOnlyOneOfTwoMovesAtOnceSucceeds(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), t.TempDir()
-	check(d.takeBackup(dir))
+	d := layOut(t, 1).begin()
+	dir := d.newBackup()
 	err := d.moveTo("first", dir, func() error { return d.moveTo("second", dir, copied) })
 	if !errors.Is(err, admin.ErrSealedForOther) {
 		t.Errorf("the move that came to the seal last says %v", err)

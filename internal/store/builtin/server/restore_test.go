@@ -24,58 +24,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
-	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
-
-// decide accepts and finishes a request in a segment of its own.
-func (d *drill) decide(id, payload string) {
-	r := request(id, d.version)
-	must(d.client.Accept(d.ctx, r, d.version))
-	must(d.client.Finish(d.ctx, results(payload, r)))
-}
-
-// expect requires a request's result to have that payload. With none, the request must be unknown.
-func (d *drill) expect(id, payload string) {
-	d.t.Helper()
-	status, got := must(d.client.Read(d.ctx, request(id, d.version).Header.Key)), ""
-	if status.State == store.Decided {
-		got = string(must(d.client.Segment(d.ctx, status.Segment)).Payload)
-	}
-	if got != payload || status.State == store.Open {
-		d.t.Errorf("%s is in state %d with %q, and should have %q", id, status.State, got, payload)
-	}
-}
-
-func (d *drill) goOn(without ...string) {
-	d.t.Helper()
-	eventually(d.t, "they go on", func() bool { return admin.GoOn(d.ctx, d.config("admin"), without) == nil })
-}
-
-func (d *drill) takeBackup(dir string) error {
-	defer storetest.NoForks()()
-	_, err := admin.Backup(d.ctx, d.config("admin"), dir)
-	return err
-}
-
-func (d *drill) restore(dir string, acceptLoss bool, stores ...int) error {
-	return d.restoreWithout(nil, dir, acceptLoss, stores...)
-}
-
-func (d *drill) restoreWithout(without []string, dir string, acceptLoss bool, stores ...int) error {
-	defer storetest.NoForks()()
-	var configs []*cluster.Config
-	for _, i := range stores {
-		configs = append(configs, d.config(d.nodes[i].Name))
-	}
-	_, err := admin.Restore(d.ctx, nil, dir, configs, acceptLoss, without...)
-	return err
-}
-
-func (d *drill) soundBackup(dir string) bool {
-	findings, err := admin.Fsck(d.ctx, dir, archive.Inventory{})
-	return err == nil && len(findings.Problems) == 0
-}
 
 // leaveOut returns a cluster that went on without its first store, which is stopped and has a longer archive.
 func leaveOut(t *testing.T) *drill {
@@ -263,8 +213,8 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 // The command passes on the hosts whose disks are lost, and refuses on the third, which the operator then leaves alone.
 func TestARestoreThatOneHostRefusedUndoesNothing(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
-	check(d.takeBackup(dir))
+	d := layOut(t, 3).begin()
+	dir := d.newBackup()
 	d.decide("late", "late")
 	d.awaitRedundant()
 	d.stop(d.all()...)
@@ -282,10 +232,10 @@ func TestARestoreThatOneHostRefusedUndoesNothing(t *testing.T) {
 
 func TestGoingOnDoesNotPassOverANewerBackup(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	d := layOut(t, 3).begin()
 	d.stop(2)
 	d.decide("late", "late")
-	check(d.takeBackup(dir))
+	dir := d.newBackup()
 	d.wipe(0, 1)
 	check(d.restore(dir, false, 0))
 	d.start(d.all()...)
@@ -351,8 +301,8 @@ func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
 	for _, left := range []string{"a segment", "an open request"} {
 		t.Run(left, func(t *testing.T) {
 			t.Parallel()
-			d, dir := layOut(t, 1).begin(), t.TempDir()
-			check(d.takeBackup(dir))
+			d := layOut(t, 1).begin()
+			dir := d.newBackup()
 			before := map[string][]byte{}
 			for _, path := range append(durable.Glob(dir, "state-*"), filepath.Join(dir, "manifest")) {
 				before[path] = must(os.ReadFile(path))
@@ -376,9 +326,7 @@ func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
 			check(d.restore(dir, false, 0))
 			d.start(0)
 			for _, id := range []string{"y", "z"} {
-				if err := d.takeBackup(dir); err == nil || !strings.Contains(err.Error(), "keep it") {
-					t.Fatalf("the backup says %v", err)
-				}
+				d.refuses(d.takeBackup(dir), "keep it")
 				d.decide(id, "proof")
 			}
 		})
@@ -387,8 +335,8 @@ func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
 
 func TestARestoreInACopyOfTheFolderRefusesBesideTheRunningStore(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), t.TempDir()
-	check(d.takeBackup(dir))
+	d := layOut(t, 1).begin()
+	dir := d.newBackup()
 	copied := d.config("store-1")
 	copied.Data = t.TempDir()
 	if _, err := admin.Restore(d.ctx, nil, dir, []*cluster.Config{copied}, true); err == nil || !strings.Contains(err.Error(), "store-1 is running") {
@@ -416,23 +364,6 @@ func leaveOutRunning(t *testing.T) *drill {
 	return d
 }
 
-// startGateway returns a client that knows only what the gateway has on its disk.
-func (d *drill) startGateway() *builtin.Client {
-	gateway := d.config("gateway-1")
-	client := builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
-	client.UntilNewIncarnation(d.ctx)
-	return client
-}
-
-func (d *drill) expectNoAnswer(gateway *builtin.Client, id string) {
-	d.t.Helper()
-	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
-	defer cancel()
-	if status, err := gateway.Read(ctx, request(id, d.version).Header.Key); err == nil {
-		d.t.Errorf("an outcome that was undone is given as %+v", status)
-	}
-}
-
 func TestARestartedGatewayDoesNotBelieveAStoreThatWasLeftOutRunning(t *testing.T) {
 	t.Parallel()
 	d := leaveOutRunning(t)
@@ -454,14 +385,12 @@ func TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning(t *tes
 
 func TestARestoreRefusesWhileANodeCouldMissIt(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
-	check(d.takeBackup(dir))
+	d := layOut(t, 3).begin()
+	dir := d.newBackup()
 	d.stop(0, 1)
 	refuses := func(node string, without ...string) {
 		t.Helper()
-		if err := d.restoreWithout(without, dir, true, 0, 1); err == nil || !strings.Contains(err.Error(), node) {
-			t.Fatalf("%s may be serving, and the command says: %v", node, err)
-		}
+		d.refuses(d.restoreWithout(without, dir, true, 0, 1), node)
 	}
 	refuses("store-3")
 	d.pause(2)
@@ -480,8 +409,8 @@ func TestARestoreRefusesWhileANodeCouldMissIt(t *testing.T) {
 // The third store is said to be switched off, and is not.
 func TestARestoreTellsAGatewayThatIsLeftRunning(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
-	check(d.takeBackup(dir))
+	d := layOut(t, 3).begin()
+	dir := d.newBackup()
 	d.decide("x", "before")
 	d.awaitRedundant()
 	config := d.config("gateway-1")
@@ -513,9 +442,7 @@ func TestARestoreTellsAGatewayThatIsLeftRunning(t *testing.T) {
 // The restore has told the gateway, and has then refused for some other reason.
 func TestARestoreThatComesToNothingLeavesAGatewayAbleToRead(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	d := withResults(t, "x")
 	must(d.startGateway().Head(d.ctx))
 	d.serveGateway()
 	must(builtin.RestoringCall.Call(d.ctx, must(rpc.LoadCredentials(d.config("store-1"))), d.config("gateway-1").Self(), &builtin.None{}))
@@ -526,9 +453,7 @@ func TestARestoreThatComesToNothingLeavesAGatewayAbleToRead(t *testing.T) {
 
 func TestARestartedGatewayReadsFromALoneStore(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
+	d := withResults(t, "x")
 	must(d.startGateway().Head(d.ctx))
 	d.kill(0, 1)
 	d.client = d.startGateway()
@@ -620,8 +545,8 @@ func TestABackupDeletesNothingButItsOwnOldState(t *testing.T) {
 // An update that was interrupted may leave one, and no later update mends it.
 func TestADamagedBlobThatABackupDoesNotNeedStopsNoRestore(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
-	check(d.takeBackup(dir))
+	d := layOut(t, 1).begin()
+	dir := d.newBackup()
 	check(os.WriteFile(filepath.Join(dir, "archive", "blobs", strings.Repeat("ab", 32)), []byte("damaged"), 0o600))
 	d.wipe(0)
 	if err := d.restore(dir, false, 0); err != nil {
@@ -631,9 +556,9 @@ func TestADamagedBlobThatABackupDoesNotNeedStopsNoRestore(t *testing.T) {
 
 func TestFsckPassesAStoreThatHasJustBeenRestored(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
+	d := layOut(t, 1).begin()
 	d.decide("x", "proof")
-	check(d.takeBackup(dir))
+	dir := d.newBackup()
 	d.wipe(0)
 	check(d.restore(dir, false, 0))
 	if f := d.fsck(0, archive.Inventory{}); len(f.Problems)+len(f.Lacks) > 0 {
@@ -643,9 +568,9 @@ func TestFsckPassesAStoreThatHasJustBeenRestored(t *testing.T) {
 
 func TestFsckFindsThatTheListOfModelFilesIsGone(t *testing.T) {
 	t.Parallel()
-	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
+	d := layOut(t, 1).begin()
 	check(d.client.PutFile(d.ctx, d.version.Model, store.CardFile, []byte("a card")))
-	check(d.takeBackup(dir))
+	dir := d.newBackup()
 	d.wipe(0)
 	check(d.restore(dir, false, 0))
 	check(os.Remove(d.files(0, "archive/model-files")[0]))
