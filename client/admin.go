@@ -82,6 +82,5 @@ func (c *Client) Activate(ctx context.Context, name string, commitment receipt.D
 	if err != nil {
 		return err
 	}
-	_, err = c.call(ctx, call{method: http.MethodPut, path: "/v1/admin/models/" + url.PathEscape(name) + "/active", body: body})
-	return err
+	return c.callJSON(ctx, call{method: http.MethodPut, path: "/v1/admin/models/" + url.PathEscape(name) + "/active", body: body}, new(api.Version))
 }

@@ -33,7 +33,10 @@ const (
 	maxPause  = 16 * time.Second
 )
 
-var errStalled = errors.New("the gateway did not answer in time")
+var (
+	errStalled = errors.New("the gateway did not answer in time")
+	errPage    = errors.New("and not as a gateway does")
+)
 
 type answer struct {
 	status int
@@ -133,7 +136,11 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 		return &answer{response.StatusCode, response.Header, body}, nil
 	}
 	var problem api.Problem
-	json.Unmarshal(body, &problem) // a proxy's page has no detail
+	json.Unmarshal(body, &problem)
+	// A proxy's page has no detail. It may say to come back, but it can say nothing about a request.
+	if code := response.StatusCode; problem.Detail == "" && code < 500 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout {
+		return nil, fmt.Errorf("%s answered %d %s, %w", g.url, code, http.StatusText(code), errPage)
+	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	return nil, &Error{
 		Status:     response.StatusCode,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -108,7 +109,7 @@ func (u uplink) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, r.Context().Err()
 		}
 		if err != nil {
-			return &http.Response{StatusCode: http.StatusConflict, Body: http.NoBody}, nil
+			return conflict(), nil
 		}
 	}
 	return &http.Response{StatusCode: http.StatusRequestTimeout, Body: http.NoBody}, nil
@@ -151,7 +152,7 @@ func (b buffer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !process.Sleep(r.Context(), b.drainTime) {
 		return nil, r.Context().Err()
 	}
-	return &http.Response{StatusCode: http.StatusConflict, Body: http.NoBody}, nil
+	return conflict(), nil
 }
 
 func TestAClaimHasTimeToLeaveTheBuffersButNotForEver(t *testing.T) {
@@ -188,4 +189,8 @@ func TestOneGatewayThatHangsDoesNotPassForASlowUplink(t *testing.T) {
 			t.Errorf("it took %v", took)
 		}
 	})
+}
+
+func conflict() *http.Response {
+	return &http.Response{StatusCode: http.StatusConflict, Body: io.NopCloser(strings.NewReader(`{"detail":"the ID is taken"}`))}
 }

@@ -111,7 +111,11 @@ func connect(urls ...string) *client.Client {
 }
 
 func answering(code int) func(http.ResponseWriter, *http.Request) bool {
-	return func(w http.ResponseWriter, _ *http.Request) bool { w.WriteHeader(code); return true }
+	return func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(code)
+		json.NewEncoder(w).Encode(api.Problem{Detail: http.StatusText(code)})
+		return true
+	}
 }
 
 const nobody = "http://127.0.0.1:1"

@@ -157,6 +157,10 @@ type call struct {
 	decided bool
 	// few says that only a few such calls are ever in progress, so their answers need no budget.
 	few bool
+	// optional says that the caller has another way to ask, and so need not wait for a proxy that bars this one.
+	optional bool
+	// check, if not nil, is given each successful answer. If it returns ErrUnverified, another gateway is asked.
+	check func(*answer) error
 }
 
 // A verdict is what one attempt at a call shows.
@@ -164,7 +168,8 @@ type verdict int
 
 const (
 	final   verdict = iota // it succeeded, or was refused as any gateway would refuse it
-	doubted                // it was refused, but this gateway may be cut off or lying, or a proxy may have answered
+	adverse                // it would end a request or a job, so it stands only if no other gateway has a better answer
+	doubted                // it was refused, but this gateway may be cut off or lying
 	busy                   // there was no room for a submission
 	failed
 )
@@ -172,16 +177,45 @@ const (
 func (c call) judge(err error) verdict {
 	refusal, ok := errors.AsType[*Error](err)
 	switch {
-	case err == nil || ok && c.expected != nil && refusal.Is(c.expected):
+	case err == nil:
 		return final
+	case ok && c.expected != nil && refusal.Is(c.expected):
+		return adverse
+	case c.optional && errors.Is(err, errPage):
+		return doubted
 	case !ok || refusal.Status >= 500 || refusal.Status == http.StatusRequestTimeout || refusal.Is(ErrBusy) && c.owed:
 		return failed
 	case refusal.Is(ErrBusy) || refusal.Is(ErrTryLater):
 		return busy
 	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed):
 		return doubted
+	case c.submission:
+		return adverse
 	}
 	return final
+}
+
+// weigh makes one attempt at a call, and checks its answer.
+func (gs *gateways) weigh(ctx context.Context, g *gateway, c call) (*answer, verdict, error) {
+	failedAt := g.failedAt.Load()
+	a, err := gs.try(ctx, g, c)
+	// A gateway says busy only once the stores have told it that the ID is new.
+	if err == nil || c.submission && errors.Is(err, ErrBusy) {
+		g.failedAt.CompareAndSwap(failedAt, 0) // unless it has failed again
+	}
+	if err != nil || c.check == nil {
+		return a, c.judge(err), err
+	}
+	if err = c.check(a); errors.Is(err, ErrUnverified) {
+		return nil, adverse, fmt.Errorf("%s: %w", g.url, err)
+	}
+	return a, final, err
+}
+
+func (g *gateway) fail() {
+	now := time.Now().UnixNano()
+	g.excludedAt.Store(now)
+	g.failedAt.Store(now)
 }
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
@@ -189,6 +223,7 @@ func (c call) judge(err error) verdict {
 // an overload would be multiplied by their number, nor to one that is excluded. The scheduler's is excluded only while
 // the others take some submissions, since they may be cut off from it.
 //
+// An adverse answer is returned once the gateways that are up have been asked, and none had a better one.
 // A refusal that is doubted is returned once every gateway has given one. do gives up when the
 // others have been failing for the client's patience, and no other call has succeeded for as long.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
@@ -196,23 +231,18 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	mayBeRecorded, timedOut := false, false
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last [failed + 1]error // by verdict
+		var gainsaid []*gateway    // gave an adverse answer
 		probed, probedAt := gs.probe(c)
 		for _, g := range gs.order(c, probed) {
 			excluded := recent(g.excludedAt.Load()) && (g.failedAt.Load() != 0 || recent(gs.acceptedAt.Load()))
-			if last[busy] != nil && (recent(g.busyAt.Load()) || excluded) {
+			if last[busy] != nil && (recent(g.busyAt.Load()) || excluded) || last[adverse] != nil && recent(g.failedAt.Load()) {
 				continue
 			}
-			failedAt := g.failedAt.Load()
-			a, err := gs.try(ctx, g, c)
+			a, v, err := gs.weigh(ctx, g, c)
 			// The attempt's error may be the context's cause, and that another request's refusal.
 			if err != nil && ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
-			// A gateway says busy only once the stores have told it that the ID is new.
-			if err == nil || c.submission && errors.Is(err, ErrBusy) {
-				g.failedAt.CompareAndSwap(failedAt, 0) // unless it has failed again
-			}
-			v := c.judge(err)
 			if g == probed && v != failed && err != errBacklog && g.failedAt.Load() == 0 {
 				g.excludedAt.CompareAndSwap(probedAt, 0) // unless it has been excluded again
 			}
@@ -222,25 +252,29 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			if err == nil {
 				gs.servedAt.Store(time.Now().UnixNano())
 			}
-			if v == final {
-				return a, err
-			}
-			now := time.Now().UnixNano()
 			switch last[v] = err; v {
+			case final:
+				for _, g := range gainsaid {
+					g.fail()
+				}
+				return a, err
+			case adverse:
+				gainsaid = append(gainsaid, g)
 			case busy:
-				g.busyAt.Store(now)
+				g.busyAt.Store(time.Now().UnixNano())
 			case failed:
-				g.excludedAt.Store(now)
-				g.failedAt.Store(now)
+				g.fail()
 				mayBeRecorded = mayBeRecorded || c.submission && !neverSent(err)
 				timedOut = timedOut || err == errStalled || errors.Is(err, &Error{Status: http.StatusRequestTimeout})
 			}
 		}
 		switch {
-		case last[busy] != nil && mayBeRecorded:
+		case last[busy] != nil && (mayBeRecorded || last[adverse] != nil):
 			return nil, tryLater(last[busy])
 		case last[busy] != nil:
 			return nil, last[busy]
+		case last[adverse] != nil:
+			return nil, last[adverse]
 		case last[failed] == nil:
 			return nil, last[doubted]
 		case c.sharing && timedOut:

@@ -19,7 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// at answers the calls whose paths have some ending with a bare status.
+// at answers the calls whose paths have some ending with a status.
 func at(ending string, code int) func(http.ResponseWriter, *http.Request) bool {
 	return func(w http.ResponseWriter, r *http.Request) bool {
 		return strings.HasSuffix(r.URL.Path, ending) && answering(code)(w, r)

@@ -91,13 +91,16 @@ func (c *Client) checkAcceptance(s Submission, signed string) ([]byte, error) {
 func (c *Client) include(ctx context.Context, id string, verify func(inclusion []byte) (*logproof.Logged, error)) ([]byte, *logproof.Logged, error) {
 	c.log.fetching <- struct{}{} // no need to watch ctx: the calls that hold the slots all time out
 	defer func() { <-c.log.fetching }()
-	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion", owed: true, decided: true})
+	var logged *logproof.Logged
+	check := func(a *answer) (err error) {
+		if logged, err = verify(a.body); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnverified, err)
+		}
+		return nil
+	}
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion", owed: true, decided: true, check: check})
 	if err != nil {
 		return nil, nil, err
-	}
-	logged, err := verify(a.body)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	in, _ := logproof.ParseInclusion(a.body) // it has just been verified
 	return a.body, logged, c.accept(ctx, logged.Checkpoint, in.Checkpoint)
@@ -167,12 +170,20 @@ func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Chec
 	}
 	path := fmt.Sprintf("/v1/consistency?from=%d&to=%d", older.Size, newer.Size)
 	tooLarge := &Error{Status: http.StatusBadRequest}
-	a, err := c.call(ctx, call{method: http.MethodGet, path: path, owed: true, expected: tooLarge, few: true})
-	if errors.Is(err, tooLarge) {
+	var unproved error
+	_, err := c.call(ctx, call{method: http.MethodGet, path: path, owed: true, expected: tooLarge, few: true, check: func(a *answer) error {
+		if err := newer.Extends(older, a.body); err != nil {
+			unproved = err
+			return ErrUnverified
+		}
+		return nil
+	}})
+	// Neither of these is ErrUnverified. That would send the caller to a gateway with another checkpoint, and hide the fork.
+	switch {
+	case errors.Is(err, tooLarge):
 		return fmt.Errorf("%w: it denies a size that it has signed: %v", ErrFork, err)
+	case errors.Is(err, ErrUnverified):
+		return unproved
 	}
-	if err != nil {
-		return err
-	}
-	return newer.Extends(older, a.body)
+	return err
 }

@@ -39,8 +39,12 @@ func decide(h *logtest.History, requests ...int) *logtest.History {
 
 // logging is a gateway that serves a history's log. lie may answer a call in its place.
 func logging(t *testing.T, h *logtest.History, lie func(http.ResponseWriter, *http.Request) bool) string {
+	return logged(h, lie).start(t)
+}
+
+func logged(h *logtest.History, lie func(http.ResponseWriter, *http.Request) bool) *gateway {
 	log := h.Log()
-	g := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+	return &gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		ctx, id := r.Context(), strings.Split(strings.TrimPrefix(r.URL.Path, "/v1/requests/"), "/")[0]
 		switch {
 		case lie != nil && lie(w, r):
@@ -58,7 +62,7 @@ func logging(t *testing.T, h *logtest.History, lie func(http.ResponseWriter, *ht
 		case r.URL.Path == "/v1/consistency":
 			from, to := must(strconv.ParseUint(r.FormValue("from"), 10, 64)), must(strconv.ParseUint(r.FormValue("to"), 10, 64))
 			if to > h.Size() {
-				w.WriteHeader(http.StatusBadRequest)
+				answering(http.StatusBadRequest)(w, r)
 			} else {
 				w.Write(must(log.Consistency(ctx, from, to)))
 			}
@@ -67,7 +71,6 @@ func logging(t *testing.T, h *logtest.History, lie func(http.ResponseWriter, *ht
 		}
 		return true
 	}}
-	return g.start(t)
 }
 
 func watching(url string, checkpoint []byte) *client.Client {
@@ -189,6 +192,9 @@ func TestASubmissionSucceedsOnlyIfTheOperatorHasSignedForIt(t *testing.T) {
 		watcher := watching(logging(t, c.History, func(w http.ResponseWriter, r *http.Request) bool {
 			if r.Method != http.MethodPut {
 				return c.receipt != nil && strings.HasSuffix(r.URL.Path, "/receipt") && c.receipt(w, r)
+			}
+			if c.code >= 400 {
+				return answering(c.code)(w, r)
 			}
 			w.WriteHeader(c.code)
 			json.NewEncoder(w).Encode(api.Outcome{ID: "1", Status: api.Done, ModelCommitment: header(1).Model, InputCommitment: header(1).InputCommitment})

@@ -56,78 +56,95 @@ func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err erro
 			return nil, denied(err)
 		}
 	}
-	own, proof, err := c.wait(ctx, s)
+	r, err := c.wait(ctx, s)
 	switch {
 	case errors.Is(err, ErrFailed) && c.log != nil:
 		return nil, cmp.Or(denied(c.includeFailure(ctx, s)), err)
 	case errors.Is(err, ErrFailed):
 		return nil, err
-	case err != nil:
-		return nil, denied(err)
 	}
-	r, err := c.verify(ctx, s, own, proof)
 	return r, denied(err)
 }
 
-// wait returns the request's own part of its receipt, and the hash of the proof. It has verified neither.
-func (c *Client) wait(ctx context.Context, s Submission) (own []byte, proof receipt.Digest, err error) {
+// wait returns the request's verified result. It has not verified a failure.
+func (c *Client) wait(ctx context.Context, s Submission) (*Result, error) {
 	defer c.sharedPolls.count(-1)
 	// Only a recent submission joins a shared poll. An older one's outcome may lie far back in the log, and the
 	// gateway would have to search from there for the whole poll.
 	if c.sharedPolls.count(1) > fewWaits && time.Since(s.said) < gatherTime {
-		switch n := c.waitTogether(ctx, s); {
-		case n.err != nil:
-			return nil, proof, n.err
-		case n.decision != nil && n.decision.Proof != nil:
-			own, err = s.version.own(n.decision.Receipt)
-			return own, *n.decision.Proof, err
-		case n.decision != nil && n.decision.Error != "":
-			return nil, proof, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", s.ID, printable(n.decision.Error))}
+		n := c.waitTogether(ctx, s)
+		if n.err != nil {
+			return nil, n.err
+		}
+		if d := n.decision; d != nil && (d.Proof != nil || d.Error != "") {
+			r, err := c.decided(ctx, s, d)
+			// That is one gateway's word, and another may have a better answer.
+			if adverse := errors.Is(err, ErrUnverified) || errors.Is(err, ErrFailed); !adverse || len(c.gateways.all) == 1 {
+				return r, err
+			}
 		}
 	}
 	return c.waitAlone(ctx, s)
 }
 
-func (c *Client) waitAlone(ctx context.Context, s Submission) (own []byte, proof receipt.Digest, _ error) {
+func (c *Client) decided(ctx context.Context, s Submission, d *api.Decision) (*Result, error) {
+	if d.Proof == nil {
+		return nil, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", s.ID, printable(d.Error))}
+	}
+	return c.verify(ctx, s, d.Receipt, *d.Proof)
+}
+
+func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ error) {
 	poll := call{method: http.MethodGet, owed: true, expected: ErrFailed, decided: s.Decided}
 	if !s.Decided {
 		poll.extraTime, poll.unheld = pollTime, "/v1/requests/"+s.ID+"/receipt?proof=omit&wait=0"
 	}
 	poll.path = fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, poll.extraTime.Seconds())
+	poll.check = func(a *answer) error {
+		if a.status != http.StatusOK {
+			return nil
+		}
+		proof, err := receipt.ParseDigest(a.header.Get(api.HeaderProof))
+		if err != nil {
+			return fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
+		}
+		head := a.body
+		a.body = nil // a batch brings thousands at once, and each holds the card
+		r, err = c.verify(ctx, s, head, proof)
+		return err
+	}
 	for ; ; poll.turn++ {
 		asked := time.Now()
-		a, err := c.call(ctx, poll)
-		if err != nil {
-			return nil, proof, err
-		}
-		if a.status == http.StatusOK {
-			if proof, err = receipt.ParseDigest(a.header.Get(api.HeaderProof)); err != nil {
-				return nil, proof, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
-			}
-			own, err = s.version.own(a.body)
-			return own, proof, err
+		if _, err := c.call(ctx, poll); err != nil || r != nil {
+			return r, err
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
 		if !process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) {
-			return nil, proof, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
 
-// verify completes a receipt with its version's start and its seal, and checks it.
-func (c *Client) verify(ctx context.Context, s Submission, own []byte, hash receipt.Digest) (*Result, error) {
+// verify completes a receipt with its seal, and checks it. It returns no refusal but that of the token.
+func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest) (*Result, error) {
+	own, err := s.version.own(head)
+	if err != nil {
+		return nil, err
+	}
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof", owed: true, decided: true, few: true})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof", owed: true, decided: true, few: true, check: func(a *answer) error {
+			if sha256.Sum256(a.body) != hash {
+				return fmt.Errorf("%w: the gateway sent another proof than was named", ErrUnverified)
+			}
+			return nil
+		}})
 		if err != nil {
 			return nil, 0, err
-		}
-		if sha256.Sum256(a.body) != hash {
-			return nil, 0, fmt.Errorf("%w: the gateway sent another proof than it named", ErrUnverified)
 		}
 		return a.body, len(a.body), nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, denied(err)
 	}
 
 	r := &Result{start: s.version.start, own: own, proof: proof}
@@ -142,7 +159,7 @@ func (c *Client) verify(ctx context.Context, s Submission, own []byte, hash rece
 	r.Saturated = slices.Concat(s.Saturated, proved.Saturated)
 	if c.log != nil {
 		if err := c.includeResult(ctx, s, r); err != nil {
-			return nil, err
+			return nil, denied(err)
 		}
 	}
 	return r, nil

@@ -76,10 +76,10 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, er
 		if err := c.uploading.Acquire(ctx, weight); err != nil {
 			return Submission{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
-		a, err := c.put(ctx, r.ID, sending)
+		s, err := c.put(ctx, r, sending)
 		c.uploading.Release(weight)
 		if err == nil {
-			return c.confirm(ctx, r, a)
+			return s, nil
 		}
 		if err == errSlow {
 			weight, inDoubt = maxUploading, true
@@ -111,24 +111,24 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 	if err != nil {
 		return Submission{}, err
 	}
-	a, err := c.put(ctx, r.ID, call{body: body})
-	if err != nil {
-		return Submission{}, err
-	}
-	return c.confirm(ctx, r, a)
+	return c.put(ctx, r, call{body: body})
 }
 
 // put sends a request. It is the only call whose refusals can be the request's own ending.
-func (c *Client) put(ctx context.Context, id string, sending call) (*answer, error) {
-	sending.method, sending.path, sending.submission = http.MethodPut, "/v1/requests/"+id, true
-	a, err := c.call(ctx, sending)
+func (c *Client) put(ctx context.Context, r *receipt.Request, sending call) (s Submission, _ error) {
+	sending.method, sending.path, sending.submission = http.MethodPut, "/v1/requests/"+r.ID, true
+	sending.check = func(a *answer) (err error) {
+		s, err = c.confirm(ctx, r, a)
+		return err
+	}
+	_, err := c.call(ctx, sending)
 	switch {
 	case errors.Is(err, &Error{Status: http.StatusPreconditionFailed}):
-		return nil, fmt.Errorf("%w: %w", ErrOtherVersion, err)
+		return s, fmt.Errorf("%w: %w", ErrOtherVersion, err)
 	case errors.Is(err, ErrFailed): // which only Wait may return, since only it asks the log
-		return nil, fmt.Errorf("%w: no gateway answers a submission with %v", ErrUnverified, err)
+		return s, fmt.Errorf("%w: no gateway answers a submission with %v", ErrUnverified, err)
 	}
-	return a, err
+	return s, err
 }
 
 // confirm checks a gateway's word that it has accepted r.
@@ -198,7 +198,7 @@ func (c *Client) Known(ctx context.Context, id string) (bool, error) {
 	if err := receipt.CheckID(id); err != nil {
 		return false, err
 	}
-	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound})
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound}, new(struct{}))
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
@@ -272,13 +272,16 @@ func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.
 
 func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
 	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*version, int, error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, few: true})
+		var card *receipt.Card
+		check := func(a *answer) (err error) {
+			if card, err = receipt.ParseCard(a.body); err != nil || card.Commitment() != commitment {
+				return fmt.Errorf("%w: the gateway sent another card than %v", ErrUnverified, commitment)
+			}
+			return nil
+		}
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, few: true, check: check})
 		if err != nil {
 			return nil, 0, err
-		}
-		card, err := receipt.ParseCard(a.body)
-		if err != nil || card.Commitment() != commitment {
-			return nil, 0, fmt.Errorf("%w: the gateway sent another card than %v", ErrUnverified, commitment)
 		}
 		empty := receipt.Receipt{Card: card}
 		return &version{card, bytes.TrimSuffix(empty.Bytes(), empty.Own())}, len(a.body), nil
@@ -291,16 +294,14 @@ func (c *Client) call(ctx context.Context, call call) (*answer, error) {
 }
 
 func (c *Client) callJSON(ctx context.Context, call call, reply any) error {
-	a, err := c.call(ctx, call)
-	if err != nil {
-		return err
-	}
-	return a.decode(reply)
+	call.check = func(a *answer) error { return a.decode(reply) }
+	_, err := c.call(ctx, call)
+	return err
 }
 
 func (a *answer) decode(reply any) error {
 	if err := json.Unmarshal(a.body, reply); err != nil {
-		return fmt.Errorf("the gateway's answer is malformed: %w", err)
+		return fmt.Errorf("%w: the gateway's answer is malformed: %w", ErrUnverified, err)
 	}
 	return nil
 }

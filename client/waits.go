@@ -146,6 +146,7 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int) (
 	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?wait=%.0f", pollTime.Seconds())
 	a, err := c.call(ctx, call{
 		method: http.MethodPost, path: path, unheld: "/v1/receipts?wait=0", about: wanted.IDs[0], body: body, extraTime: pollTime, turn: turn,
+		optional: true,
 	})
 	if err != nil {
 		return reply, err

@@ -107,7 +107,7 @@ func operator(t *testing.T, h *logtest.History, signers []note.Signer, lie func(
 		case r.URL.Path == "/v1/consistency":
 			from, to := must(strconv.ParseUint(r.FormValue("from"), 10, 64)), must(strconv.ParseUint(r.FormValue("to"), 10, 64))
 			if to > h.Size() {
-				w.WriteHeader(http.StatusBadRequest)
+				refuse(w, http.StatusBadRequest)
 			} else {
 				w.Write(must(log.Consistency(r.Context(), from, to)))
 			}
@@ -119,11 +119,11 @@ func operator(t *testing.T, h *logtest.History, signers []note.Signer, lie func(
 				Acceptance: string(must(log.Acceptance(r.Context(), store.Status{Header: header, Accepted: time.Now()}))),
 			})
 		case decided == nil:
-			w.WriteHeader(http.StatusNotFound)
+			refuse(w, http.StatusNotFound)
 		case part == "inclusion":
 			w.Write(must(log.Inclusion(r.Context(), decided.Number, headerOf(i).Key)))
 		case decided.Outcomes[0].Failure != "":
-			w.WriteHeader(http.StatusGone)
+			refuse(w, http.StatusGone)
 		case part == "receipt":
 			rec := f.batch.Tree(f.card).Receipt(i)
 			w.Header().Set(api.HeaderProof, receipt.Digest(sha256.Sum256(rec.Proof)).String())
@@ -160,12 +160,18 @@ func run(t *testing.T, url, logKey, out string, requests ...int) (submit.Summary
 	return job(t, url, logKey, out, requests...).Run(t.Context())
 }
 
-// answering answers the calls that have a method, and a path with some ending, with a bare status.
+// refuse answers as a gateway does, and not as a proxy.
+func refuse(w http.ResponseWriter, status int) {
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(api.Problem{Detail: http.StatusText(status)})
+}
+
+// answering refuses the calls that have a method, and a path with some ending.
 func answering(method, ending string, status int) func(http.ResponseWriter, *http.Request) bool {
 	return func(w http.ResponseWriter, r *http.Request) bool {
 		matches := r.Method == method && strings.HasSuffix(r.URL.Path, ending)
 		if matches {
-			w.WriteHeader(status)
+			refuse(w, status)
 		}
 		return matches
 	}

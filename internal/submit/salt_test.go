@@ -94,16 +94,18 @@ func remembering(accepted map[string]*receipt.Request, spent *atomic.Int32) func
 		case !ok:
 			return false
 		case strings.HasSuffix(id, "/receipt"):
-			w.WriteHeader(http.StatusGone)
+			refuse(w, http.StatusGone)
 		case first == nil && r.Method == http.MethodGet:
-			w.WriteHeader(http.StatusNotFound)
+			refuse(w, http.StatusNotFound)
 		case first == nil:
 			spent.Add(1)
-			w.WriteHeader(http.StatusBadRequest)
+			refuse(w, http.StatusBadRequest)
+		case r.Method == http.MethodGet:
+			json.NewEncoder(w).Encode(api.Outcome{ID: id})
 		case r.Method == http.MethodPut:
 			body, _ := io.ReadAll(r.Body)
 			if sent, err := receipt.ParseRequest(body); err != nil || sent.Fingerprint() != first.Fingerprint() {
-				w.WriteHeader(http.StatusConflict)
+				refuse(w, http.StatusConflict)
 				break
 			}
 			card := proved().card

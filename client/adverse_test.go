@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+)
+
+type lie = func(http.ResponseWriter, *http.Request) bool
+
+// page answers every call as a proxy does that has lost its gateway.
+func page(code int) lie {
+	return func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(code)
+		io.WriteString(w, "<html>Sorry</html>")
+		return true
+	}
+}
+
+// flipping serves the honest gateway's answers, each with one bit wrong.
+func flipping(honest *gateway) lie {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		answer := httptest.NewRecorder()
+		honest.ServeHTTP(answer, r)
+		body := answer.Body.Bytes()
+		body[len(body)-20] ^= 1
+		w.Header().Set(api.HeaderProof, answer.Header().Get(api.HeaderProof))
+		w.WriteHeader(answer.Code)
+		w.Write(body)
+		return true
+	}
+}
+
+func TestNoAnswerOfOneGatewayEndsARequestBesideAnHonestOne(t *testing.T) {
+	h := decide(logtest.New(), 0, 1, 2, 3)
+	flipped := flipping(logged(h, nil))
+	for ending, lies := range map[string][]lie{
+		"":             {page(200), page(400), page(404), page(413)},
+		"/1":           {flipped, answering(400), answering(403), answering(409), answering(412)},
+		"/card":        {flipped},
+		"/receipt":     {flipped, answering(410)},
+		"/proof":       {flipped},
+		"/inclusion":   {flipped},
+		"/consistency": {flipped, answering(400)},
+	} {
+		for i, lie := range lies {
+			// The liar is whichever gateway is asked first.
+			var liar atomic.Int32
+			start := func(g int32) string {
+				return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+					return strings.HasSuffix(r.URL.Path, ending) && (liar.CompareAndSwap(0, g) || liar.Load() == g) && lie(w, r)
+				})
+			}
+			c := must(client.New(client.Config{
+				Gateways: []string{start(1), start(2)}, Tenant: "alice", Pinned: pins(), Unsalted: true,
+				LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 1)),
+			}))
+			if _, err := c.Score(t.Context(), proved().requests[1]); err != nil || liar.Load() == 0 {
+				t.Errorf("lie %d at %q, by gateway %d: %v", i, ending, liar.Load(), err)
+			}
+		}
+	}
+}
+
+func TestAProxysPageSaysNothingOfARequest(t *testing.T) {
+	for _, code := range []int{200, 400, 404, 409, 410, 413} {
+		c := must(client.New(client.Config{Gateways: []string{(&gateway{before: page(code)}).start(t)}, Pinned: pins(), Unsalted: true, Patience: time.Millisecond}))
+		_, submitted := c.Submit(t.Context(), proved().requests[0])
+		_, asked := c.Known(t.Context(), "0")
+		for _, err := range []error{submitted, asked, c.Activate(t.Context(), "fraud", proved().card.Commitment())} {
+			if !errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrUnverified) {
+				t.Errorf("%d: %v", code, err)
+			}
+		}
+	}
+}
+
+func TestARefusalStandsBesideAGatewayThatIsDown(t *testing.T) {
+	c := connect((&gateway{before: answering(409)}).start(t), nobody)
+	if _, err := c.Submit(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrConflict) {
+		t.Error(err)
+	}
+}
