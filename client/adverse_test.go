@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 )
 
@@ -88,5 +91,32 @@ func TestARefusalStandsBesideAGatewayThatIsDown(t *testing.T) {
 	c := connect((&gateway{before: answering(409)}).start(t), nobody)
 	if _, err := c.Submit(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrConflict) {
 		t.Error(err)
+	}
+}
+
+func TestAnUnprovedAnswerHidesNoRefusal(t *testing.T) {
+	c := connect((&gateway{before: answering(404)}).start(t), (&gateway{before: page(200)}).start(t))
+	for id := range 20 { // which begin at either gateway
+		if known, err := c.Known(t.Context(), fmt.Sprint(id)); known || err != nil {
+			t.Fatal(known, err)
+		}
+	}
+}
+
+func TestOnlyTheLogDecidesBetweenPendingAndFailed(t *testing.T) {
+	failed := logtest.New().Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	for h, want := range map[*logtest.History]error{failed: client.ErrFailed, decide(logtest.New(), 1): nil} {
+		var polls atomic.Int32
+		pending := func(w http.ResponseWriter, r *http.Request) bool {
+			return strings.HasSuffix(r.URL.Path, "/receipt") && (h == failed || polls.Add(1) <= 2) && answering(202)(w, r)
+		}
+		c := must(client.New(client.Config{
+			Gateways: []string{logging(t, h, at("/receipt", 410)), logging(t, h, pending)}, Tenant: "alice", Pinned: pins(), Unsalted: true, LogKey: logtest.PublicKey,
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.Score(ctx, proved().requests[1]); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }

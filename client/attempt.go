@@ -42,6 +42,8 @@ type answer struct {
 	status int
 	header http.Header
 	body   []byte
+	// overruled is the adverse refusal that another gateway gave first, if any.
+	overruled error
 }
 
 // noRoom is the size of an answer that was dropped, because the gateway's other answers had taken the budget.
@@ -133,7 +135,7 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 	case response.StatusCode == http.StatusAccepted && c.decided:
 		return nil, errPending
 	case response.StatusCode < 300:
-		return &answer{response.StatusCode, response.Header, body}, nil
+		return &answer{status: response.StatusCode, header: response.Header, body: body}, nil
 	}
 	var problem api.Problem
 	json.Unmarshal(body, &problem)

@@ -167,10 +167,11 @@ type call struct {
 type verdict int
 
 const (
-	final   verdict = iota // it succeeded, or was refused as any gateway would refuse it
-	adverse                // it would end a request or a job, so it stands only if no other gateway has a better answer
-	doubted                // it was refused, but this gateway may be cut off or lying
-	busy                   // there was no room for a submission
+	final    verdict = iota // it succeeded, or was refused as any gateway would refuse it
+	adverse                 // it was refused in a way that ends a request or a job, unless another gateway has a better answer
+	unproved                // its answer did not pass the check
+	doubted                 // it was refused, but this gateway may be cut off or lying
+	busy                    // there was no room for a submission
 	failed
 )
 
@@ -207,7 +208,7 @@ func (gs *gateways) weigh(ctx context.Context, g *gateway, c call) (*answer, ver
 		return a, c.judge(err), err
 	}
 	if err = c.check(a); errors.Is(err, ErrUnverified) {
-		return nil, adverse, fmt.Errorf("%s: %w", g.url, err)
+		return nil, unproved, fmt.Errorf("%s: %w", g.url, err)
 	}
 	return a, final, err
 }
@@ -223,7 +224,7 @@ func (g *gateway) fail() {
 // an overload would be multiplied by their number, nor to one that is excluded. The scheduler's is excluded only while
 // the others take some submissions, since they may be cut off from it.
 //
-// An adverse answer is returned once the gateways that are up have been asked, and none had a better one.
+// An adverse refusal, or else an unproved answer, is returned once the gateways that are up have been asked and none had a better one.
 // A refusal that is doubted is returned once every gateway has given one. do gives up when the
 // others have been failing for the client's patience, and no other call has succeeded for as long.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
@@ -231,12 +232,15 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	mayBeRecorded, timedOut := false, false
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last [failed + 1]error // by verdict
-		var gainsaid []*gateway    // gave an adverse answer
+		var suspects []*gateway    // gave an unproved answer
 		probed, probedAt := gs.probe(c)
 		for _, g := range gs.order(c, probed) {
 			excluded := recent(g.excludedAt.Load()) && (g.failedAt.Load() != 0 || recent(gs.acceptedAt.Load()))
 			if last[busy] != nil && (recent(g.busyAt.Load()) || excluded) || last[adverse] != nil && recent(g.failedAt.Load()) {
 				continue
+			}
+			if last[adverse] != nil && c.unheld != "" {
+				c.path, c.extraTime = c.unheld, 0
 			}
 			a, v, err := gs.weigh(ctx, g, c)
 			// The attempt's error may be the context's cause, and that another request's refusal.
@@ -254,12 +258,16 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			}
 			switch last[v] = err; v {
 			case final:
-				for _, g := range gainsaid {
+				if err != nil {
+					return nil, err
+				}
+				for _, g := range suspects {
 					g.fail()
 				}
-				return a, err
-			case adverse:
-				gainsaid = append(gainsaid, g)
+				a.overruled = last[adverse]
+				return a, nil
+			case unproved:
+				suspects = append(suspects, g)
 			case busy:
 				g.busyAt.Store(time.Now().UnixNano())
 			case failed:
@@ -273,8 +281,8 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			return nil, tryLater(last[busy])
 		case last[busy] != nil:
 			return nil, last[busy]
-		case last[adverse] != nil:
-			return nil, last[adverse]
+		case last[adverse] != nil || last[unproved] != nil:
+			return nil, cmp.Or(last[adverse], last[unproved])
 		case last[failed] == nil:
 			return nil, last[doubted]
 		case c.sharing && timedOut:

@@ -170,10 +170,10 @@ func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Chec
 	}
 	path := fmt.Sprintf("/v1/consistency?from=%d&to=%d", older.Size, newer.Size)
 	tooLarge := &Error{Status: http.StatusBadRequest}
-	var unproved error
+	var mismatch error
 	_, err := c.call(ctx, call{method: http.MethodGet, path: path, owed: true, expected: tooLarge, few: true, check: func(a *answer) error {
 		if err := newer.Extends(older, a.body); err != nil {
-			unproved = err
+			mismatch = err
 			return ErrUnverified
 		}
 		return nil
@@ -183,7 +183,7 @@ func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Chec
 	case errors.Is(err, tooLarge):
 		return fmt.Errorf("%w: it denies a size that it has signed: %v", ErrFork, err)
 	case errors.Is(err, ErrUnverified):
-		return unproved
+		return mismatch
 	}
 	return err
 }

@@ -115,8 +115,13 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 	}
 	for ; ; poll.turn++ {
 		asked := time.Now()
-		if _, err := c.call(ctx, poll); err != nil || r != nil {
+		a, err := c.call(ctx, poll)
+		if err != nil || r != nil {
 			return r, err
+		}
+		// One gateway says "pending" and another "failed". Only the log can tell which is true.
+		if a.overruled != nil && (c.log == nil || c.includeFailure(ctx, s) == nil) {
+			return nil, a.overruled
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
 		if !process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) {

@@ -182,6 +182,12 @@ func (u *users) submitTable(t *testing.T) {
 	u.run(t, 1, nil, "model inputs --dir cluster --tenant insurer-02", receipt.Digest{1})
 	u.write(t, "claims.csv", []byte("id"+strings.Repeat(",x", values)+"\nfrom-a-table"+strings.Repeat(",0.25", values)+"\n"))
 	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
+	// No ID is spent on a table that only one of the pinned versions could take. A version that is not yet published is no obstacle.
+	var narrow struct{ Commitment receipt.Digest }
+	u.run(t, 0, nil, "model generate narrow.onnx --layers 1 --width 4 --inputs", values-1)
+	u.run(t, 0, &narrow, "model publish narrow.onnx --name narrow --slices 1 --dir cluster")
+	u.run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2, "--model", narrow.Commitment)
+	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2, "--model", receipt.Digest{1})
 	u.run(t, 0, nil, "extract table from-a-table --out table.receipt")
 	row := `{"name": "claim", "shape": [1, 43], "datatype": "FP32", "data": [0.25` + strings.Repeat(",0.25", values-1) + `]}`
 	u.write(t, "row.json", []byte(`{"inputs": [`+row+`]}`))

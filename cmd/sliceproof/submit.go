@@ -112,7 +112,7 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		if len(config.Pinned[c.Name]) == 0 {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
-		inputs, err := fetchInputs(ctx, config, config.Pinned[c.Name][0])
+		inputs, err := fetchInputs(ctx, config, config.Pinned[c.Name])
 		if err != nil {
 			return err
 		}

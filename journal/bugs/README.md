@@ -12,4 +12,4 @@ An ID's letter names the review that found the bug.
 | A | the importer and the clients | Y | a dishonest operator |
 | G | the gateway | P | the promises, checked from outside |
 | U | what the other reviews had not tried | K | what the project had admitted |
-| W | long runs of mixed load | | |
+| W | long runs of mixed load | T, L, O | later testers of the core, the clients and the operator's tools |

@@ -111,6 +111,15 @@ class TestModels(unittest.TestCase):
                 y = sliceproof._tensors.stack(results)["y"]
                 self.assertEqual((y.shape, y[1].ravel().tolist()), (want, [1, -1]))
 
+    def test_results_of_versions_with_other_outputs_are_all_kept(self):
+        def result(**outputs):
+            return [{"name": name, "datatype": "FP32", "shape": [1, len(data)], "data": data} for name, data in outputs.items()]
+
+        with self.assertWarnsRegex(UserWarning, "differ in the output"):
+            outputs = sliceproof._tensors.stack([result(same=[1], wider=[2], old=[3]), result(same=[4], wider=[5, 6], new=[7])])
+        lists = {name: [row if row is None else row.tolist() for row in rows] for name, rows in outputs.items()}
+        self.assertEqual(lists, {"same": [[1], [4]], "wider": [[2], [5, 6]], "old": [[3], None], "new": [None, [7]]})
+
     def test_replacing_receipts_gives_a_warning(self):
         (self.folder / "0.receipt").touch()
         with self.assertWarnsRegex(UserWarning, "already had receipts"):

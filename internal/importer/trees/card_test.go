@@ -171,3 +171,18 @@ func TestAnEvenVoteGoesToTheFirstClass(t *testing.T) {
 		}
 	}
 }
+
+// CatBoost gives each of two classes a weight. ONNX Runtime then answers 0 or 1, whatever the file's labels are.
+func TestTwoClassesThatWouldGetOtherLabelsAreRefused(t *testing.T) {
+	for labels, taken := range map[[2]int64]bool{{0, 1}: true, {1, 2}: false, {-1, 1}: false, {1, 0}: false} {
+		g, zero, zeros := graphOf(t, "forest_binary"), []int{0}, []int{0, 0}
+		g.Nodes[0].Attributes = map[string]any{
+			"nodes_treeids": zero, "nodes_nodeids": zero, "nodes_featureids": zero, "nodes_modes": []string{"LEAF"}, "nodes_values": []float32{0},
+			"nodes_truenodeids": zero, "nodes_falsenodeids": zero, "classlabels_int64s": labels[:],
+			"class_treeids": zeros, "class_nodeids": zeros, "class_ids": []int{0, 1}, "class_weights": []float32{0, 1},
+		}
+		if _, err := importGraph(g); (err == nil) != taken {
+			t.Errorf("%v: %v", labels, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package trees
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -38,8 +39,8 @@ func (im *importer) classifier(n *onnx.Node, in []*value) ([]*value, error) {
 	classify := im.amongMany
 	if classes == 2 {
 		classify = im.betweenTwo
-		if labelType == onnx.Int64 && !e.scoresOneClass() {
-			labels = []float64{0, 1} // whatever the file says
+		if labelType == onnx.Int64 && !e.scoresOneClass() && !slices.Equal(labels, []float64{0, 1}) {
+			return nil, fmt.Errorf("its two classes are %v, which ONNX Runtime would give as 0 and 1: train it on 0 and 1, or on strings", labels)
 		}
 	}
 	label, all := &value{typ: labelType, dims: []int{len(rows)}}, &value{typ: onnx.Float, dims: []int{len(rows), classes}}

@@ -150,8 +150,8 @@ class Client:
         return bytes.fromhex(answer["salt"])
 
     def _ports(self) -> Ports:
-        """Asks the network for the inputs of the first pinned version."""
-        args = ["model", "inputs", *self._tenant_flags(), *_several(self.commitments)[:1]]
+        """Asks the network for the inputs of the pinned versions, which must be the same."""
+        args = ["model", "inputs", *self._tenant_flags(), *_several(self.commitments)]
         answer = run(args, {"SLICEPROOF_TOKEN": self.token})
         if "error" in answer:
             raise Refused(answer["error"])

@@ -2,6 +2,7 @@
 
 import json
 import math
+import warnings
 import re
 from collections.abc import Callable, Mapping, Sequence
 from typing import IO, Any, Protocol
@@ -163,9 +164,22 @@ def from_tensors(tensors: Sequence[Mapping[str, Any]]) -> Arrays:
 
 
 def stack(results: Sequence[Sequence[Mapping[str, Any]]]) -> Arrays:
-    """Returns the outputs of several requests, with a row for each. A first dimension of 1 becomes that of the rows."""
+    """Returns the outputs of several requests, with a row for each. A first dimension of 1 becomes that of the rows.
+
+    Results of two versions may not fit in one array. That output is then an array of objects, with None where a row lacks it.
+    """
     rows = [{name: a if a.shape[:1] == (1,) else a[None] for name, a in from_tensors(tensors).items()} for tensors in results]
-    return {name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())}
+    outputs: Arrays = {}
+    for name in dict.fromkeys(name for row in rows for name in row):
+        arrays = [row[name] for row in rows if name in row]
+        if len(arrays) == len(rows) and len({(a.shape, a.dtype.kind) for a in arrays}) == 1:
+            outputs[name] = np.concatenate(arrays)
+            continue
+        warnings.warn(f"the versions that gave these results differ in the output {name!r}, which is an array of objects", stacklevel=3)
+        outputs[name] = np.full(len(rows), None, object)
+        for i, row in enumerate(rows):
+            outputs[name][i] = row[name][0] if name in row else None
+    return outputs
 
 
 def to_tensors(arrays: Arrays) -> list[dict[str, Any]]:
