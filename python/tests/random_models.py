@@ -22,8 +22,8 @@ from sliceproof._tensors import from_tensors, to_tensors
 
 SAMPLES, CENTERS, AROUND = 300, 3, 60  # The requests lie around a few centers, from whose values the constants are drawn.
 COMPARISONS = ["Less", "Greater", "LessOrEqual", "GreaterOrEqual", "Equal"]
-ON_FLOATS = "Add Sub Mul Div Min Max Abs Floor Ceil Round Sign ReduceSum ReduceMax Where Swap".split()
-ON_INTEGERS = "Add Sub Sub Mul Div Mod Min Max Abs Sign ReduceSum ReduceMax ReduceMin ReduceMean ArgMax Gather Where Swap".split()
+ON_ANY = "Add Sub Sub Mul Div Mod Min Max Clip Abs Neg Sign Pow MatMul CumSum ReduceSum ReduceMax ReduceMin ReduceMean ArgMax Where Logic Swap".split()
+ON_FLOATS, ON_INTEGERS = ON_ANY + ["Floor", "Ceil", "Round", "Relu", "Sqrt"], ON_ANY + ["Gather", "Narrow"]
 
 
 class RandomModel:
@@ -36,12 +36,13 @@ class RandomModel:
         self.inputs = {name: self.draw(np.dtype(kind), least, width, centers) for name, kind in zip("abc", kinds)}
         self.values |= self.inputs
         y = "a"
-        for _ in range(self.random.integers(1, 6)):
+        for _ in range(self.random.integers(1, 8)):
             y = self.step(y)
         if self.values[y].dtype.kind == "f" or self.random.random() < 0.3:
             y = self.cast(y, np.int64) if self.random.random() < 0.4 else self.compared(y)
         small = np.abs(self.values[y]).max() < 128
-        self.output = self.node("Cast", y, to=helper.np_dtype_to_tensor_dtype(np.dtype(self.pick([np.int64, np.int32] + [np.int8, bool] * int(small)))))
+        self.output = self.cast(y, self.pick([np.int64, np.int32] + [np.int8, bool] * int(small)))
+        self.output = self.node("Identity", self.output)
 
     def pick(self, choices):
         return choices[self.random.integers(len(choices))]
@@ -53,7 +54,7 @@ class RandomModel:
         centers = np.rint(centers) + self.random.integers(0, 1 + min(width // 10, 100), centers.shape)
         powers = self.random.uniform({"int64": -4, "float32": -7, "float64": -14}[dtype.name], -2, (CENTERS * AROUND, 1))
         near = np.tile(centers, (AROUND, 1)) + width * 10**powers * self.random.normal(size=(CENTERS * AROUND, 2))
-        rows = np.concatenate([centers, near, least + width * self.random.random((SAMPLES, 2))])
+        rows = np.concatenate([centers, near, least + width * self.random.random((SAMPLES, 2)) ** self.pick([1, 1, 4])])
         return (np.rint(rows) if dtype.kind == "i" else rows).astype(dtype)
 
     def step(self, x):
@@ -65,8 +66,26 @@ class RandomModel:
                 return self.node(op, x, self.other(x))
             case "Mul" if self.random.random() < 0.3 and np.abs(self.values[x]).max() < 10**6:
                 return self.node(op, x, self.cast(self.pick(list(self.values)), dtype))
+            case "Div" if self.random.random() < 0.3:
+                return self.node(op, x, self.node("Add", self.node("Abs", self.cast(self.pick(list(self.inputs)), dtype)), dtype.type(1)))
             case "Mul" | "Div" | "Mod":
-                return self.node(op, x, dtype.type(self.pick([3, 7, 100, 1003] + [0.1, 0.37] * (dtype.kind == "f"))))
+                k = dtype.type(self.pick([3, 7, 100, 1003] + [0.1, 0.37] * (dtype.kind == "f")))
+                return self.node(op, x, k, **{"fmod": int(dtype.kind == "f")} if op == "Mod" else {})
+            case "Clip":
+                tie = self.values[x][0, 0]
+                return self.node(op, x, tie - dtype.type(self.pick([1, 30])), tie + dtype.type(self.pick([0, 100])))
+            case "Pow":
+                return self.node(op, x, dtype.type(self.pick([2, 3]))) if np.abs(self.values[x]).max() < 10**5 else x
+            case "Sqrt":
+                return self.node(op, self.node("Abs", x))
+            case "MatMul":
+                return self.node(op, x, self.random.integers(-5, 6, (self.values[x].shape[1], 2)).astype(dtype))
+            case "CumSum":
+                return self.node(op, x, np.int64(1))
+            case "Logic":
+                return self.node(self.pick(["And", "Or", "Xor"]), self.compared(x), self.compared(self.pick(list(self.values))))
+            case "Narrow":
+                return self.cast(self.cast(x, self.pick([np.int32, np.int16, np.uint8])), dtype)
             case "ReduceSum" | "ReduceMax" | "ReduceMin" | "ReduceMean":
                 return self.node(op, x, np.array([1]))
             case "ArgMax":
@@ -116,7 +135,7 @@ class RandomModel:
     def __str__(self):
         inputs = [f"{name}: {x.dtype} from {x.min():.10g} to {x.max():.10g}" for name, x in self.inputs.items()]
         constants = {c.name: numpy_helper.to_array(c).tolist() for c in self.constants}
-        nodes = [f"{n.output[0]}: {self.values[n.output[0]].dtype} = {n.op_type}{[constants.get(x, x) for x in n.input]}" for n in self.nodes]
+        nodes = [f"{n.output[0]} = {n.op_type}{[constants.get(x, x) for x in n.input]} {[(a.name, a.i) for a in n.attribute]}" for n in self.nodes]
         return "\n".join(inputs + nodes)
 
 

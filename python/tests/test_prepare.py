@@ -386,6 +386,12 @@ class PrepareTest(unittest.TestCase):
                 with self.assertRaisesRegex(sliceproof.Refused, r'input "x": data\[0\]'):
                     sliceproof.run(self.out, {"x": np.float32([[1e7 * k]])})
 
+    def test_a_remainder_of_a_sum_of_integers_by_a_fraction_is_exact(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { s = Add(a, b) f = Cast<to = 1>(s) y = Mod<fmod = 1>(f, k) }"
+        model, x = self.model(text, k=np.float32(0.3)), {name: random.integers(0, 50, (400, 1)) for name in "ab"}
+        self.accurate(model, x)
+        self.agrees(model, x, atol=0.01)
+
     def test_integers_are_divided_exactly(self):
         near = np.arange(-1001, 1002)
         x = np.concatenate([near, near + 16_000_000, near - 16_000_000, near + 9_000_000])[:, None]

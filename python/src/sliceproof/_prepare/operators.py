@@ -217,7 +217,13 @@ def _modulo(n: Node) -> Value:
     if guards.is_exact_remainder(n):
         return _remainder(a, np.abs(b))
     if n.types[0].kind == "f":
-        return g.sub(a, g.mul(_truncate(apply("Div", a, b)), b))
+        # The quotient is rounded, which does no harm only if it is watched. The card's is not, nor is one of exact integers.
+        quotient = apply("Div", a, b)
+        if not isinstance(quotient, Tensor) or not quotient.raw and not quotient.base.integer:
+            return g.sub(a, g.mul(_truncate(quotient), b))
+        if isinstance(b, Tensor) or not np.isfinite(b).all() or not b.all():
+            raise Unsupported("its divisor must be a constant, and neither 0 nor infinite")
+        return _remainder(a, np.abs(b))
     rest = g.sub(a, g.mul(g.mul(_whole_times(a, b), _sign(a)), _magnitude(b)))
     return rest if n.get("fmod") else g.add(rest, g.mul(apply("Less", g.mul(rest, _sign(b)), 0), b))
 

@@ -160,7 +160,7 @@ def write_output(
                 q.argmax(_unshaped(core.source)),
                 domain=ML,
             )
-        elif core.op == "ArgMax":
+        elif core.op == "ArgMax" and kind not in (TensorProto.INT8, TensorProto.UINT8):
             name = q.argmax(core)
         elif kind in (TensorProto.INT8, TensorProto.UINT8):
             codes = q.codes(result, 1 << 16)
