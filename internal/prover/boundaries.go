@@ -32,7 +32,7 @@ type boundaries struct {
 }
 
 func (b *boundaries) init(taskMemory int64) {
-	b.held.limit, b.borrowed.limit = int(min(taskMemory/3, 4<<30)), 64<<20
+	b.held.limit, b.borrowed.limit = int(boundaryShare(taskMemory)), 64<<20
 	b.recomputing = make(chan struct{}, 1)
 }
 
@@ -123,7 +123,19 @@ func (c *cache) put(ref proverapi.BoundaryRef, codes []byte) {
 		return
 	}
 	c.codes[ref], c.order = codes, append(c.order, ref)
-	for c.size += len(codes); c.size > c.limit; c.order = c.order[1:] {
+	c.size += len(codes)
+	c.trim()
+}
+
+func (c *cache) setLimit(limit int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = limit
+	c.trim()
+}
+
+func (c *cache) trim() {
+	for ; c.size > c.limit; c.order = c.order[1:] {
 		c.drop(c.order[0])
 	}
 }

@@ -27,7 +27,22 @@ type budget struct {
 	versions int64
 	// pair is the most that two versions may take: all that one small task leaves of the limit at which it would be killed.
 	pair int64
+	// usable is what versions, tasks and boundaries may have together of the limit at which it would be killed.
+	usable int64
 }
+
+// beside divides what several versions of so many bytes leave between tasks and boundaries. Both get their usual shares
+// if those fit.
+func (b budget) beside(versions int64) (tasks, boundaries int64) {
+	room := b.usable - versions
+	tasks = min(b.tasks, max(room/4*3, smallTask))
+	return tasks, min(boundaryShare(b.tasks), max(room-tasks, 64<<20))
+}
+
+// smallTask is the memory that two versions must leave for a task.
+const smallTask = 1 << 30
+
+func boundaryShare(tasks int64) int64 { return min(tasks/3, 4<<30) }
 
 func budgetOf(config *cluster.Config) budget {
 	return newBudget(leastMemory(memlimit.FromSystem, memlimit.FromCgroup), int64(config.MemoryMiB)<<20, runtime.GOMAXPROCS(0))
@@ -43,7 +58,8 @@ func newBudget(machine, configured int64, cores int) budget {
 		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
 		tasks: min(total/8*5, hostTasks), hostTasks: hostTasks, versions: min(total/4, machine/6),
 	}
-	b.pair = max(b.versions, min(machine, cmp.Or(configured, machine))-min(b.tasks, 1<<30)-256<<20)
+	b.usable = min(machine, cmp.Or(configured, machine)) - 256<<20
+	b.pair = max(b.versions, b.usable-min(b.tasks, smallTask))
 	return b
 }
 

@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -51,6 +52,25 @@ func TestOnlyAProverWithRoomOffersToHoldTwoLargeVersions(t *testing.T) {
 	}
 }
 
+func TestTwoLargeVersionsLeaveRoomForNewBatches(t *testing.T) {
+	for _, limit := range []int64{3 * gib, 4 * gib, 16 * gib} {
+		for _, b := range []budget{newBudget(limit, 0, 2), newBudget(64*gib, limit, 2)} {
+			n := &node{machine: describeMachine(b), memory: newGate(b), versions: []*version{{}, {}}}
+			taken := func() int64 { return cmp.Or(n.offer().BatchMemory, n.offer().Memory) + int64(n.boundaries.held.limit) }
+			n.setResident(n.versions[0], 645*mib)
+			usual := taken()
+			n.setResident(n.versions[1], 645*mib)
+			if 2*645*mib+taken() > limit-256*mib || limit == 16*gib && taken() != usual {
+				t.Errorf("with %d MiB, tasks and boundaries may take %d, and usually %d", limit/mib, taken()/mib, usual/mib)
+			}
+			if n.setResident(n.versions[1], 0); taken() != usual || usual != b.tasks+b.tasks/3 {
+				t.Errorf("with %d MiB, one version leaves them %d", limit/mib, taken()/mib)
+			}
+		}
+	}
+}
+
+// Batches that were cut before the second version began to load are still proved.
 func TestTwoLargeVersionsAndTheLargestTasksFitInTheLimit(t *testing.T) {
 	knownbug.Expect(t, "K17")
 	if b := newBudget(4*gib, 0, 2); min(b.pair, 2*645*mib)+b.tasks+b.tasks/3 > 4*gib {

@@ -60,7 +60,7 @@ func (n *node) follow(scheduler cluster.Peer) {
 // offer needs the node's lock.
 func (n *node) offer() duty.Offer {
 	offer := n.machine
-	offer.Broken = map[duty.Digest]string{}
+	offer.BatchMemory, offer.Broken = n.batchMemory, map[duty.Digest]string{}
 	for _, v := range n.versions {
 		if v.prover != nil {
 			offer.Loaded = append(offer.Loaded, v.commitment)

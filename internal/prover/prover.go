@@ -53,6 +53,7 @@ type node struct {
 	attempts     map[uint64]context.CancelFunc
 	computations map[duty.TaskID]*computation
 	versions     []*version // the most recently wanted first
+	batchMemory  int64      // as in an Offer
 	// repoll cuts the current poll short, so that the next can bring the scheduler news.
 	repoll    context.CancelFunc
 	lastProof []byte // for Faults.Replay

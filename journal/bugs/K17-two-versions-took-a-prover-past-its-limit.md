@@ -12,4 +12,8 @@ An independent review of 09d26a3 found this bug. It is partly fixed.
 
 **Cost.** A prover needs about 3 GiB to roll out the 60M model under load. With less, a publication fails unless the version in use is idle, and two versions in use are each busy about half of the time.
 
-**What is left.** By the predictions, two such versions, the largest tasks and their boundaries can pass a limit of 3 or 4 GiB. That has not been seen. `TestTwoLargeVersionsAndTheLargestTasksFitInTheLimit` is expected to fail.
+**The largest batches.** By the predictions, two such versions, the largest tasks and their boundaries could still pass a limit of 3 or 4 GiB. Now a prover that holds or loads several versions asks for batches whose tasks
+fit beside them (`BatchMemory`), and keeps fewer boundaries. On 4 GiB its tasks then have 1,912 MiB in place of 2,560. `TestTwoLargeVersionsLeaveRoomForNewBatches` and `TestOnlyNewBatchesKeepToTheMemoryThatIsAskedFor` show it.
+
+**What is left.** The batches that were cut before the second version began to load are still proved, since giving them up would make a full queue late. By the predictions they can pass the limit. That has not been seen.
+`TestTwoLargeVersionsAndTheLargestTasksFitInTheLimit` is expected to fail.

@@ -18,6 +18,8 @@ type Offer struct {
 	// Slots and Memory bound the tasks that it runs side by side.
 	Slots  int
 	Memory int64
+	// BatchMemory, unless it is zero, is less than Memory, and is the most that a new batch's tasks should need.
+	BatchMemory int64
 	// VersionMemory bounds the versions that it keeps loaded. Any one version may pass that, and so may
 	// two that fit in PairMemory, or any two if that is zero.
 	VersionMemory, PairMemory int64

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ func (c *Catalog) Refresh() {
 		limits := make([]int64, len(v.Eligible))
 		var known []int64
 		for i, prover := range v.Eligible {
-			if limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone)); prover.Known {
+			if limits[i] = min(prover.Memory, max(min(prover.SharedMemory(), cmp.Or(prover.BatchMemory, prover.Memory)), alone)); prover.Known {
 				known = append(known, limits[i])
 			}
 		}
