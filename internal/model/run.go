@@ -27,6 +27,11 @@ func (m *Model) Run(inputs [][]byte) (outputs [][]byte) {
 
 // Forward is Run that also returns the tensors named in keep.
 func (m *Model) Forward(inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
+	return m.ForwardWithin(forwardBytes, inputs, keep)
+}
+
+// ForwardWithin is Forward in about so many bytes besides the tensors that it keeps, or in what one request takes.
+func (m *Model) ForwardWithin(bytes int64, inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
 	kept = make(map[TensorID]*Matrix, len(keep))
 	for _, t := range keep {
 		kept[t] = NewMatrix(m.Width(t), len(inputs))
@@ -36,7 +41,7 @@ func (m *Model) Forward(inputs [][]byte, keep []TensorID) (kept map[TensorID]*Ma
 		largest = max(largest, m.Tensors[op.Out].Shape.Len())
 	}
 	var memory recycler
-	for group := range slices.Chunk(inputs, groupRows(int64(largest))) {
+	for group := range slices.Chunk(inputs, groupRows(bytes, int64(largest))) {
 		first := len(outputs)
 		m.forward(&memory, group, func(t TensorID, a *tensor.Array) {
 			if whole := kept[t]; whole != nil {
@@ -53,13 +58,19 @@ func (m *Model) Forward(inputs [][]byte, keep []TensorID) (kept map[TensorID]*Ma
 	return kept, outputs
 }
 
+// A forward pass takes bytesPerValue for each value of its widest tensor, and usually forwardBytes at most.
+const (
+	bytesPerValue = 32
+	forwardBytes  = 512 << 20
+)
+
 // groupRows is how many requests Forward runs at a time, given the most values of any one tensor. That
 // bounds its memory, and lets small tensors stay in the cache.
-func groupRows(widest int64) int { return int(max(1, min(1<<10, 1<<24/widest))) }
+func groupRows(bytes, widest int64) int { return int(max(1, min(1<<10, bytes/bytesPerValue/widest))) }
 
 // ForwardMemory predicts what Forward takes besides the tensors that it keeps: a few wide ones at a time.
 func ForwardMemory(widest int64, rows int) int64 {
-	return 32 * widest * int64(min(rows, groupRows(widest)))
+	return bytesPerValue * widest * int64(min(rows, groupRows(forwardBytes, widest)))
 }
 
 // forward shows each tensor to visit, which must not keep it.

@@ -22,18 +22,25 @@ func (p *Prover) CommitLink(cut int, id model.TensorID, x *model.Matrix) (receip
 	return hash.Bytes(whir.RootAlone(opening, slice.LinkDims(a.Shape, a.Rows), slice.Column(a))), nil
 }
 
-// LinkMemory predicts the bytes that CommitLink takes, besides its argument.
-func (p *Prover) LinkMemory(rows, cut int, id model.TensorID) (int64, error) {
-	opening, err := p.manifest.linkOpening(rows, cut, id)
+// LinkMemory predicts the bytes that CommitLink takes for each link of a class's slices, its argument included.
+func (m *Manifest) LinkMemory(rows, cut int) map[model.TensorID]int64 {
+	c, err := m.class(rows, cut)
 	if err != nil {
-		return 0, err
+		return nil
 	}
-	t := &p.model.Tensors[id]
-	memory := whir.RootMemory(opening, slice.LinkDims(t.Shape, rows))
-	if t.Range().Len() != tensor.Byte.Len() || len(t.Ranges) > 1 { // it is unpacked into a copy
-		memory += 4 * int64(rows) * int64(t.Shape.Len())
+	memory := map[model.TensorID]int64{}
+	for node := range c.Slices {
+		s := c.statements(node)
+		for i, id := range c.Tree[node].Links {
+			shape, width := s.Tensors[s.Links[i]].Shape, c.Widths[id]
+			unpacked := shape.Len() // it may need a copy, in which a value has one byte or up to four
+			if width > shape.Len() {
+				unpacked *= 4
+			}
+			memory[id] = max(memory[id], int64(rows)*int64(width+unpacked)+whir.RootMemory(c.Keys[node].Opening, slice.LinkDims(shape, rows)))
+		}
 	}
-	return memory, nil
+	return memory
 }
 
 // linkOpening returns the parameters of a leaf that has the link. All such leaves commit alike.

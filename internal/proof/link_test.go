@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
@@ -36,6 +37,10 @@ func TestCommitLinkIsWhatEveryLeafCommitsTo(t *testing.T) {
 			for _, id := range n.Links {
 				if got, err := p.CommitLink(b.Slices, id, values[id]); err != nil || got != links[id] {
 					t.Errorf("%s: node %d, tensor %d: %v", name, node, id, err)
+				}
+				unpacked := p.model.Unpack(tensor.Heap, id, values[id]).Memory()
+				if memory := p.manifest.LinkMemory(b.Rows, b.Slices)[id]; n.Kind == Slice && memory < int64(len(values[id].Codes)+len(unpacked)) {
+					t.Errorf("%s: tensor %d takes more than %d bytes", name, id, memory)
 				}
 			}
 		}

@@ -67,6 +67,9 @@ func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*pro
 	} else if err != nil {
 		return nil, err
 	}
+	if err := whyUncheckable(v.manifest, maxCommitted); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrTrial, err)
+	}
 	tried := make(chan command.Tried, 1)
 	t.step(func(p *plan.Planner, now time.Time) {
 		v.trials = append(v.trials, tried)

@@ -51,8 +51,9 @@ type Candidate struct {
 	sought atomic.Bool
 	// yielded says that it has resigned for want of provers, and has had none since.
 	yielded atomic.Bool
-	// counted passes from one of its terms to the next, and belongs to the current one.
-	counted counts
+	// counted passes from one of its terms to the next, and belongs to the current one. countedTerm is the term that left it.
+	counted     counts
+	countedTerm int64
 
 	admission admission.Controller
 	// renewNow asks for a grant ahead of time.

@@ -1,10 +1,14 @@
 package scheduler_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -84,4 +88,70 @@ func TestSchedulersWithShortTermsStillFailARequest(t *testing.T) {
 		c.Resign()
 		return must(r.store.Read(t.Context(), q.Header.Key)).Failure != ""
 	})
+}
+
+// replaceScheduler stops a gateway for good, and has one that has only just started take over.
+func (r *rig) replaceScheduler(old, successor string) {
+	r.stop(old)
+	r.startCandidate(successor)
+	r.eventually("there is a new scheduler", func() bool { return r.candidates[successor].Status().Scheduler == successor })
+}
+
+func TestANewSchedulerAwaitsTheProversOfTheLast(t *testing.T) {
+	t.Parallel()
+	const deadline = 3 * time.Second
+	r := newRig(t, deadline)
+	r.startProver("prover-1", "stall=1,hold=1h")
+	r.startProver("prover-2", "")
+	r.eventually("the provers are ready and on record", func() bool {
+		return r.log.count("loaded a version") >= 2 && len(scheduler.SavedHandover(t.Context(), r.store).Roster) == 2
+	})
+	r.stop("prover-2")
+	r.replaceScheduler("gateway-1", "gateway-2")
+	q := r.accept(1)[0]
+	var had queue.Time
+	r.eventually("it has waited for three deadlines", func() bool {
+		had = r.candidates["gateway-2"].Had(q.Header.Key)
+		return had.Quorum > 3*deadline || must(r.store.Read(t.Context(), q.Header.Key)).State == store.Decided
+	})
+	if had.Quorum == 0 || had.Served > 0 {
+		t.Errorf("the request has failed, or is on its way to: %+v", had)
+	}
+}
+
+// By itself each new gateway would give the request two deadlines beyond the forty.
+func TestANewGatewayGoesOnFromTheSavedCounts(t *testing.T) {
+	t.Parallel()
+	const deadline = 30 * time.Second
+	r := newRig(t, deadline)
+	q := r.acceptAt(1, time.Now().Add(-41*deadline))[0]
+	var saved queue.Time
+	r.eventually("a count has been saved", func() bool {
+		for _, saved = range scheduler.SavedHandover(t.Context(), r.store).Counts {
+		}
+		return saved.Quorum > deadline/10
+	})
+	r.replaceScheduler("gateway-1", "gateway-2")
+	var had queue.Time
+	r.eventually("the new scheduler has the request", func() bool {
+		had = r.candidates["gateway-2"].Had(q.Header.Key)
+		return had.Age > 0
+	})
+	if had.Quorum < saved.Quorum || had.Age < saved.Age {
+		t.Errorf("it goes on from %+v, and not from %+v", had, saved)
+	}
+}
+
+type unreadableCache struct{ store.Store }
+
+func (unreadableCache) Cached(context.Context, store.Digest, string) ([]byte, error) {
+	return nil, errors.New("no answer")
+}
+
+func TestASchedulerThatCannotReadTheRosterTakesAProverToBeAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.wrap = func(s store.Store) store.Store { return unreadableCache{s} }
+	r.replaceScheduler("gateway-1", "gateway-2")
+	r.eventually("it awaits somebody", func() bool { return len(scheduler.SavedHandover(t.Context(), r.store).Roster) == 1 })
 }

@@ -2,11 +2,19 @@ package scheduler
 
 import (
 	"context"
+	"encoding/json"
+	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // Forget leaves the scheduler as if it had never heard of a request, if it has.
@@ -28,6 +36,41 @@ func (c *Candidate) Had(key store.Key) (had queue.Time) {
 		t.step(func(p *plan.Planner, _ time.Time) { had = p.Times()[planKey(key)] })
 	}
 	return had
+}
+
+// SavedHandover returns what the stores hold for the next scheduler.
+func SavedHandover(ctx context.Context, s store.Store) (h handover) {
+	data, _ := s.Cached(ctx, fleetKey, handoverName)
+	json.Unmarshal(data, &h)
+	return h
+}
+
+// Classes lists the classes that a scheduler uses if its referee has so many bytes, and says why it refuses the version, if it does.
+func Classes(m *proof.Manifest, bytes int64) ([]*shape.Class, error) {
+	return shapeOf(m, bytes).Classes, whyUncheckable(m, bytes)
+}
+
+// Verdict arbitrates all the links of a trial's batch in so many bytes.
+func Verdict(manifest *proof.Manifest, m *model.Model, c receipt.Class, bytes int64) (dispute.Verdict, error) {
+	of := &command.Batch{Rows: c.Rows, Slices: c.Slices, Requests: c.Rows, Chunks: []shape.Chunk{{Lo: 0, Hi: c.Rows}}}
+	b := &batch{Batch: of, version: &version{manifest: manifest}, boundaries: manifest.Boundaries(c.Slices)}
+	b.members = sync.OnceValue(b.madeUp)
+	var tensors []int
+	for id := range manifest.LinkMemory(c.Rows, c.Slices) {
+		tensors = append(tensors, int(id))
+	}
+	return b.verdict(m, tensors, bytes)
+}
+
+// RefereeRun returns the referee's outputs for a chunk.
+func RefereeRun(m *model.Model, codes [][]byte) []byte {
+	members := make([]*store.Request, len(codes))
+	for i := range members {
+		members[i] = &store.Request{Codes: codes[i]}
+	}
+	of := &command.Batch{Chunks: []shape.Chunk{{Lo: 0, Hi: len(codes)}}}
+	b := &batch{Batch: of, boundaries: []model.TensorID{m.Input}, members: func() []*store.Request { return members }}
+	return b.run(m, 0, nil).Data
 }
 
 // Resign ends the term, if there is one.

@@ -5,17 +5,25 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"net/http"
+	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -192,5 +200,57 @@ func TestTheRefereeImportsNothingInMemoryThatTheTenantsHold(t *testing.T) {
 	})
 	if r.log.count("prover cheated", "other activations") > 0 {
 		t.Error("it has run the model, though no room was made")
+	}
+}
+
+func TestTheSchedulerCommitsToEveryDisputedTensorHoweverFewFitAtOnce(t *testing.T) {
+	t.Parallel()
+	m := demo().manifest
+	class := receipt.Class{Rows: 16, Slices: slices.Max(m.Cuts())}
+	whole, piecemeal := must(scheduler.Verdict(m, demo().model, class, 1<<30)), must(scheduler.Verdict(m, demo().model, class, 1))
+	if len(whole.Links) <= class.Slices || !reflect.DeepEqual(whole, piecemeal) {
+		t.Errorf("with little memory it commits to %d tensors, and with enough to %d", len(piecemeal.Links), len(whole.Links))
+	}
+}
+
+func TestNoBatchIsCutWhoseBoundariesTheSchedulerCannotCheck(t *testing.T) {
+	t.Parallel()
+	m := demo().manifest
+	need := func(rows, cut int) int64 { return slices.Max(slices.Collect(maps.Values(m.LinkMemory(rows, cut)))) }
+	bytes := need(256, m.Cuts()[0])
+	classes, err := scheduler.Classes(m, bytes)
+	if err != nil || len(classes) == 0 || len(classes) == len(m.Card().Classes) {
+		t.Errorf("%d classes of %d are used: %v", len(classes), len(m.Card().Classes), err)
+	}
+	for _, c := range classes {
+		if need(c.Rows, c.Cut.Slices) > bytes {
+			t.Errorf("batches of %d in %d slices are used", c.Rows, c.Cut.Slices)
+		}
+	}
+	// Such a version is refused, but requests that were accepted for it must still be proved.
+	if classes, err := scheduler.Classes(m, 1); err == nil || len(classes) != 1 {
+		t.Errorf("with no class that can be checked, %d are used: %v", len(classes), err)
+	}
+}
+
+// The sums of one layer have 64 MiB for this chunk. Blocks of that size are certain to be in the memory profile.
+func TestTheRefereeRunsAWideModelAFewRowsAtATime(t *testing.T) {
+	m := must(importer.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 16000, Layers: 2, Outputs: 1})))
+	codes := slices.Repeat([][]byte{make([]byte, m.Width(m.Input))}, 1024)
+	if !bytes.Equal(scheduler.RefereeRun(m, codes), slices.Concat(m.Run(codes)...)) {
+		t.Error("its outputs are not a prover's")
+	}
+	runtime.GC()
+	runtime.GC()
+	records := make([]runtime.MemProfileRecord, 1<<14)
+	n, _ := runtime.MemProfile(records, true)
+	var largest int64
+	for _, r := range records[:min(n, len(records))] {
+		if r.AllocObjects > 0 && slices.ContainsFunc(r.Stack(), func(pc uintptr) bool { return strings.HasSuffix(runtime.FuncForPC(pc).Name(), ".RefereeRun") }) {
+			largest = max(largest, r.AllocBytes/r.AllocObjects)
+		}
+	}
+	if largest == 0 || largest > 16<<20 {
+		t.Errorf("its largest block had %d bytes", largest)
 	}
 }

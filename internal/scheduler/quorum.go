@@ -3,9 +3,6 @@ package scheduler
 import (
 	"sync"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
-	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // The planner counts towards a request's failure only the time in which the stores could have recorded its result.
@@ -42,34 +39,4 @@ func (w *writes) stuck(now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.open > 0 && now.Sub(w.moved) >= quorumLasts
-}
-
-// counts are the times that a gateway has counted for the requests which were open at the end of its last term. Another
-// gateway starts from nothing, since it can't tell what was an outage. But if this one did too, a request that ends
-// every term early, as by a seal that takes too long, would never fail.
-type counts map[queue.Key]count
-
-type count struct {
-	// accepted tells the request from one that has taken its ID after a restore.
-	accepted time.Time
-	had      queue.Time
-}
-
-func (c counts) of(r *store.Request) queue.Time {
-	if count := c[planKey(r.Header.Key)]; count.accepted.Equal(r.Accepted) {
-		return count.had
-	}
-	return queue.Time{}
-}
-
-func (t *term) keepCounts() {
-	if t.planner == nil {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.counted = counts{}
-	for key, had := range t.planner.Times() {
-		t.counted[key] = count{t.requests[key].Accepted, had}
-	}
 }

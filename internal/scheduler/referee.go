@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -21,11 +22,28 @@ import (
 )
 
 // A class is sized for the provers' memory, and a gateway has less. Besides one model, the referee keeps at most
-// maxKept bytes of a chunk's boundaries, or one of them, and takes at most maxCommitted for a batch's commitments.
+// maxKept bytes of a chunk's boundaries, or one of them. It runs a chunk in maxRunning, or in what one request takes,
+// and takes at most maxCommitted for a batch's commitments.
 const (
 	maxKept      = 64 << 20
+	maxRunning   = 64 << 20
 	maxCommitted = 256 << 20
 )
+
+// checkable reports whether the referee can commit to each link of a class in so many bytes. No other class is used,
+// since nobody could be blamed for a false commitment in it.
+func checkable(m *proof.Manifest, rows, cut int, bytes int64) bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(m.LinkMemory(rows, cut))), func(need int64) bool { return need > bytes })
+}
+
+// whyUncheckable returns an error if no class of a version is checkable.
+func whyUncheckable(m *proof.Manifest, bytes int64) error {
+	if slices.ContainsFunc(m.Card().Classes, func(c receipt.Class) bool { return checkable(m, c.Rows, c.Slices, bytes) }) {
+		return nil
+	}
+	return fmt.Errorf("a boundary of even its smallest batch is too large for a gateway to check in %d MiB; "+
+		"cut it into fewer slices, or make its widest layers narrower", bytes>>20)
+}
 
 // A referee computes for itself what provers disagree on. It does one thing at a time, and holds a model only while it has work.
 type referee struct {
@@ -58,7 +76,7 @@ func (t *term) refereeChunk(b *batch, c command.Referee) {
 // arbitrate runs a batch whose leaves disagree, and commits to the tensors in dispute.
 func (t *term) arbitrate(b *batch, c command.Arbitrate) {
 	t.inTurn(b, true, func(m *model.Model) error {
-		v, err := b.verdict(m, c.Tensors)
+		v, err := b.verdict(m, c.Tensors, maxCommitted)
 		if err == nil {
 			t.metrics.refereed.Add(float64(len(v.Chunks)))
 			t.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })
@@ -132,8 +150,8 @@ func importFile(ctx context.Context, files *modelfile.Reader, f *modelfile.File)
 func (b *batch) run(m *model.Model, chunk int, whole map[model.TensorID]*model.Matrix) *dispute.Answer {
 	codes, answer := b.codes(chunk), &dispute.Answer{Links: map[int]shape.Digest{}}
 	tensors := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(b.boundaries), maps.Keys(whole)))))
-	for _, group := range inGroups(tensors, func(id model.TensorID) int { return len(codes) * m.Width(id) }) {
-		kept, outputs := m.Forward(codes, group)
+	for _, group := range inGroups(tensors, maxKept, func(id model.TensorID) int64 { return int64(len(codes) * m.Width(id)) }) {
+		kept, outputs := m.ForwardWithin(maxRunning, codes, group)
 		result, hashes := proverapi.RunResult(kept, outputs)
 		answer.Data = result.Data
 		for id, part := range kept {
@@ -148,51 +166,50 @@ func (b *batch) run(m *model.Model, chunk int, whole map[model.TensorID]*model.M
 	return answer
 }
 
-// inGroups divides tensors into groups that fit in maxKept, or have one member.
-func inGroups(tensors []model.TensorID, size func(model.TensorID) int) (groups [][]model.TensorID) {
-	room := 0
+// inGroups divides tensors into groups that fit in so many bytes, or have one member.
+func inGroups(tensors []model.TensorID, bytes int64, size func(model.TensorID) int64) (groups [][]model.TensorID) {
+	var room int64
 	for _, id := range tensors {
 		if room -= size(id); room < 0 || groups == nil {
-			groups, room = append(groups, nil), maxKept-size(id)
+			groups, room = append(groups, nil), bytes-size(id)
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], id)
 	}
 	return groups
 }
 
-// verdict runs the whole batch, and commits to as many of the tensors as fit in maxCommitted.
-func (b *batch) verdict(m *model.Model, tensors []int) (dispute.Verdict, error) {
-	v := dispute.Verdict{Links: map[int]shape.Digest{}}
+// verdict commits to all the tensors. It runs the whole batch once for each group of them that fits in so many bytes.
+func (b *batch) verdict(m *model.Model, tensors []int, bytes int64) (dispute.Verdict, error) {
+	v := dispute.Verdict{Chunks: make([]*dispute.Answer, len(b.Chunks)), Links: map[int]shape.Digest{}}
 	prover, err := proof.NewProver(b.version.manifest, m)
 	if err != nil {
 		return v, err
 	}
-	whole := map[model.TensorID]*model.Matrix{}
-	var kept, largest int64
+	var ids []model.TensorID
 	for _, tensor := range tensors {
-		id := model.TensorID(tensor)
-		memory, err := prover.LinkMemory(b.Rows, b.Slices, id)
-		if err != nil {
-			return v, err
-		}
-		if size := int64(b.Rows) * int64(m.Width(id)); kept+size+max(largest, memory) <= maxCommitted {
-			whole[id], kept, largest = model.NewMatrix(m.Width(id), b.Rows), kept+size, max(largest, memory)
-		}
+		ids = append(ids, model.TensorID(tensor))
 	}
-	for chunk := range b.Chunks {
-		v.Chunks = append(v.Chunks, b.run(m, chunk, whole))
-	}
+	memory := b.version.manifest.LinkMemory(b.Rows, b.Slices)
 	order, slots := (&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order(), make([]byte, b.Rows)
-	for id, x := range whole {
-		for c := range x.Width {
-			channel := x.Channel(c)
-			copy(slots, channel)
-			for row, slot := range order {
-				channel[row] = slots[min(slot, b.Requests)] // all padding is alike
-			}
+	for _, group := range inGroups(ids, bytes, func(id model.TensorID) int64 { return memory[id] }) {
+		whole := map[model.TensorID]*model.Matrix{}
+		for _, id := range group {
+			whole[id] = model.NewMatrix(m.Width(id), b.Rows)
 		}
-		if v.Links[int(id)], err = prover.CommitLink(b.Slices, id, x); err != nil {
-			return v, err
+		for chunk := range b.Chunks {
+			v.Chunks[chunk] = b.run(m, chunk, whole)
+		}
+		for id, x := range whole {
+			for c := range x.Width {
+				channel := x.Channel(c)
+				copy(slots, channel)
+				for row, slot := range order {
+					channel[row] = slots[min(slot, b.Requests)] // all padding is alike
+				}
+			}
+			if v.Links[int(id)], err = prover.CommitLink(b.Slices, id, x); err != nil {
+				return v, err
+			}
 		}
 	}
 	return v, nil

@@ -31,7 +31,7 @@ import (
 )
 
 // A term is the time from one gateway's election as scheduler until it stops being that. It starts from nothing
-// but the stores' records, and nothing of it outlasts its context but the time that it counted for the open requests.
+// but the stores' records, and nothing of it outlasts its context but its measurements and its handover.
 //
 // Events reach the planner one at a time, through step. Whatever takes longer
 // than a map lookup, such as verifying or calling the stores, happens outside.
@@ -133,6 +133,7 @@ func (t *term) run() error {
 				if t.takeOver(change) {
 					t.serving.Store(t)
 					ticking.Go(t.tick)
+					go t.saveHandovers()
 					tookOver()
 				}
 				return
@@ -179,9 +180,11 @@ func (t *term) takeOver(change store.Change) bool {
 	}
 	var record capacity.Record
 	t.loadMeasured(fleetKey, speedsName, &record)
+	roster := t.readHandover()
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration}
 	t.planner = plan.New(time.Now(), config, record)
 	t.step(func(p *plan.Planner, now time.Time) {
+		p.Await(now, roster)
 		for model, v := range known {
 			t.versions[model] = v
 			t.describe(p, now, v)
@@ -251,10 +254,12 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 			t.requests[key] = &r
 			t.version(r.Header.Model)
 			// From here on the request ages by the monotonic clock. An age within two deadlines of the last mark counts
-			// only as far as this process has watched the wall clocks, or setting them could fail the request early.
-			believed := max((clock.LastMark-clock.FailMark)*t.Node.Deadline.Duration, t.Clock.Steady())
+			// only as far as this process has watched the wall clocks, or an earlier scheduler the request. Otherwise setting
+			// them could fail the request early.
+			had := t.counted.of(&r)
+			believed := max((clock.LastMark-clock.FailMark)*t.Node.Deadline.Duration, t.Clock.Steady(), had.Age)
 			age := min(max(agreed.Sub(r.Accepted), 0), believed)
-			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age), Had: t.counted.of(&r)})
+			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age), Had: had})
 		}
 	}
 	decided := slices.Collect(maps.Keys(unlisted))

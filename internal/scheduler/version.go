@@ -90,7 +90,7 @@ func (t *term) describe(p *plan.Planner, now time.Time, v *version) {
 		return
 	}
 	t.versions[v.commitment] = v
-	p.Describe(now, v.commitment, shapeOf(v.manifest), v.costs)
+	p.Describe(now, v.commitment, shapeOf(v.manifest, maxCommitted), v.costs)
 }
 
 func (v *version) wait(ctx context.Context) error {
@@ -102,7 +102,9 @@ func (v *version) wait(ctx context.Context) error {
 	}
 }
 
-func shapeOf(m *proof.Manifest) *shape.Model {
+// shapeOf leaves out the classes that are not checkable in so many bytes. If none is, the version can't be published. One
+// that was published before keeps its first class.
+func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 	kinds := map[proof.Kind]shape.Kind{proof.Slice: shape.Slice, proof.Ends: shape.Ends, proof.Join: shape.Join, proof.Root: shape.Root}
 	ints := func(ids []model.TensorID) (s []int) {
 		for _, id := range ids {
@@ -111,6 +113,7 @@ func shapeOf(m *proof.Manifest) *shape.Model {
 		return s
 	}
 	var classes []*shape.Class
+	anyCheckable := whyUncheckable(m, bytes) == nil
 	for _, slices := range m.Cuts() {
 		var nodes []shape.Node
 		for _, n := range m.Tree(slices) {
@@ -118,6 +121,9 @@ func shapeOf(m *proof.Manifest) *shape.Model {
 		}
 		cut := shape.NewCut(nodes)
 		for _, rows := range m.Classes(slices) {
+			if !checkable(m, rows, slices, bytes) && (anyCheckable || len(classes) > 0) {
+				continue
+			}
 			class := &shape.Class{Cut: cut, Rows: rows, Run: shape.Cost(m.RunCost(rows))}
 			for node := range nodes {
 				class.Nodes = append(class.Nodes, shape.Cost(m.Cost(proof.Task{Rows: rows, Slices: slices, Node: node})))

@@ -10,6 +10,8 @@ An independent review of 09d26a3 found this bug, by reading. It is partly fixed.
 is truly slow would then be cancelled for ever, and a larger league would still outlast the deadline.
 
 What is left is that the holder of the enrolment token can take all the names that replicas are allowed. Honest replicas show the same token, so nothing tells them apart. Provers with their own certificates are not affected.
+We considered giving a newcomer the place of an idle name. But an honest replica is idle too under a light load, so the holder could then also put out the honest replicas that are already there, which it can't now.
+It can also have its names do honest work until they matter. Only another secret can tell them apart: replace the token, or give the provers certificates.
 
 **Test.** `TestProversInLeagueCannotKeepATaskFromAnHonestOne`, in which the request now takes 31 s.
 

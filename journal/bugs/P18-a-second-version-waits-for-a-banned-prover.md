@@ -1,11 +1,13 @@
-# P18: a second version waits for a banned prover
+# P18: a second version waited for a banned prover
 
-This bug is open. An independent check of the promises found it in the fix for C35.
+An independent check of the promises found this bug in the fix for C35.
 
 **How it showed.** Only one prover of three could hold two versions, and it was banned. The second model had 81 of 81 requests refused, beside two honest provers that could have taken turns. None failed.
 
-**Cause.** By reading, the room for versions counts banned provers too. So the version stays listed, is not admitted, and has no work that could be seen to be stuck.
+**Cause.** The room for versions counted banned provers too. So the version stayed listed, was not admitted, and had no work that could be seen to be stuck. A prover that never loaded it had the same effect.
 
-**Fixes that failed.** None has been tried. Leaving banned provers out of `Catalog.room` may be enough.
+**Fix.** Banned provers are left out of `Catalog.room`, unless all are banned. And a listed version that is still asked for after a deadline, and at least a minute, with no prover is treated like one whose work is stuck.
 
-**Test.** `TestASecondVersionDoesNotWaitForABannedProver` is expected to fail.
+**Test.** `TestASecondVersionDoesNotWaitForABannedProver` and `TestASecondVersionDoesNotWaitForAProverThatNeverLoadsIt`.
+
+**Cost.** The versions take turns meanwhile, so the first is refused for a part of the time too.

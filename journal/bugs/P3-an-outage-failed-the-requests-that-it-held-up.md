@@ -15,7 +15,7 @@ Nor does a request fail at twice the deadline while tasks of late batches are st
 `TestABacklogThatIsBeingWorkedOffFailsNoRequest` shows it.
 
 A new scheduler starts both counts from zero. That alone would let a request stay open for ever if each term were shorter than a deadline, as when a seal always takes too long.
-So a gateway keeps its counts from one of its terms to the next. They are not saved, so gateways that never live for a deadline never fail a request. That was so before.
+So a gateway keeps its counts from one of its terms to the next. Since C41 they are saved too, and P17 and T1 have changed what counts.
 
 **Test.** `internal/scheduler/plan/expiry_test.go` holds both bounds to a second, from both sides. `internal/scheduler` has both with real stores, and
 `TestTimeWithoutTheStoresDoesNotCountTowardsFailure` and `TestSchedulersWithShortTermsStillFailARequest`. `TestANewSchedulerGrantsNoNewDeadline` demanded the bug, and

@@ -2,12 +2,12 @@ package plan
 
 import (
 	"maps"
-	"slices"
+	"math"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 )
 
@@ -21,34 +21,75 @@ const maxTick = time.Second
 func (p *Planner) SetQuorum(quorum bool) { p.noQuorum = !quorum }
 
 // Times returns what has been counted for the open requests, for a later planner to go on from.
-func (p *Planner) Times() map[queue.Key]queue.Time { return p.requests.Times() }
+func (p *Planner) Times() map[queue.Key]queue.Time {
+	return p.requests.Times(p.clock.Now, 0, math.MaxInt)
+}
+
+// LateTimes is Times for at most so many of the oldest requests that have missed their deadline.
+func (p *Planner) LateTimes(most int) map[queue.Key]queue.Time {
+	return p.requests.Times(p.clock.Now, p.clock.Deadline, most)
+}
+
+// A Roster names the provers that are there or may come back, and says for how many more deadlines each would be awaited.
+type Roster map[string]int
+
+// Roster is for the next scheduler to Await.
+func (p *Planner) Roster() Roster {
+	roster := Roster{}
+	for name, until := range p.away {
+		roster[name] = int(math.Ceil(until.Sub(p.clock.Now).Seconds() / p.clock.Deadline.Seconds()))
+	}
+	for _, prover := range p.fleet.Live() {
+		roster[prover.Name] = clock.LastMark
+	}
+	return roster
+}
+
+// Await takes an earlier scheduler's provers to be away until they are heard. It must come before any is.
+func (p *Planner) Await(now time.Time, roster Roster) {
+	for name, deadlines := range roster {
+		p.away[name] = now.Add(time.Duration(min(deadlines, clock.LastMark)) * p.clock.Deadline)
+	}
+}
 
 func (p *Planner) countTime() {
 	passed := min(p.clock.Since(p.counted), maxTick)
+	// Provers that are working through late batches, as after the loss of a larger one, will come to every request.
+	catchingUp := p.work.CatchingUp(p.counted)
 	p.counted = p.clock.Now
-	if p.noQuorum {
-		return
-	}
 	for _, v := range p.catalog.Versions {
-		able := func(prover *fleet.Prover) bool {
-			ban, _ := prover.Suspension(p.clock.Now)
-			useless := ban > 0 || len(p.away) > 0 && (prover.Doubtful() || slices.ContainsFunc(prover.Jobs(), func(j *fleet.Job) bool { return j.Late }))
-			return !useless && prover.Responsive(p.clock.Now) && prover.Memory >= v.Shape.LeastMemory()
+		if catchingUp {
+			v.Queue.ResetServed()
 		}
-		v.Queue.Count(passed, v.Queue.Open() > 0 && v.Menu != nil && slices.ContainsFunc(v.Eligible, able))
+		if !p.noQuorum {
+			v.Queue.Count(passed, v.Queue.Open() > 0 && v.Menu != nil && p.allCanTake(v))
+		}
 	}
+}
+
+// allCanTake reports whether every prover that might be honest could be given a version's tasks, and there is one.
+// Those that are there may all be stalling or cheating, in ways that can't be told from a request that can't be
+// proved. So their time says nothing of the request while another is away, is loading, or has a long rest ahead.
+func (p *Planner) allCanTake(v *catalog.Version) (all bool) {
+	least := v.Shape.LeastMemory()
+	for _, prover := range p.fleet.Live() {
+		ban, rest := prover.Suspension(p.clock.Now)
+		if ban > 0 || prover.Memory < least {
+			continue
+		}
+		// If all are suspended, all are used.
+		if !prover.Responsive(p.clock.Now) || !v.LoadableBy(prover) || !prover.Has(v.Model) || rest > p.clock.Deadline && !v.Suspended {
+			return false
+		}
+		all = true
+	}
+	return all && len(p.away) == 0
 }
 
 func (p *Planner) expire() {
 	now, deadline := p.clock.Now, p.clock.Deadline
-	maps.DeleteFunc(p.away, func(prover *fleet.Prover, went time.Time) bool {
-		return prover.Alive() || now.Sub(went) > clock.LastMark*deadline
-	})
-	var served []queue.Key
-	// Provers that are working through late batches, as after the loss of a larger one, will come to these requests.
-	if now.Sub(p.work.LateProgress) > deadline {
-		served = p.requests.Expire(now.Add(-clock.FailMark*deadline), func(had queue.Time) bool { return had.Served >= clock.FailMark*deadline })
-	}
+	maps.DeleteFunc(p.away, func(_ string, until time.Time) bool { return !now.Before(until) })
+	served := p.requests.Expire(now.Add(-clock.FailMark*deadline), func(had queue.Time) bool { return had.Served >= clock.FailMark*deadline })
 	unserved := p.requests.Expire(now.Add(-clock.LastMark*deadline), func(had queue.Time) bool { return had.Quorum >= deadline })
 	for _, c := range []command.Expire{{Keys: served}, {Keys: unserved, Unserved: true}} {
 		if len(c.Keys) > 0 {

@@ -7,9 +7,10 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/test/knownbug"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
@@ -89,7 +90,6 @@ func TestAProverThatDeliversNothingFailsNoRequestWhileTheOtherIsAway(t *testing.
 }
 
 func TestNorDoesItUnderANewScheduler(t *testing.T) {
-	knownbug.Expect(t, "P17")
 	awayBesideAStaller(t, true)
 }
 
@@ -107,6 +107,121 @@ func awayBesideAStaller(t *testing.T, election bool) {
 	s.drain()
 	if s.failed > 0 || len(s.latencies) != 1 {
 		t.Error(s)
+	}
+}
+
+// The first prover never helps a request to its result. For five deadlines the second gets no chance to.
+func TestNoRequestFailsBeforeEveryProverHasHadItsChance(t *testing.T) {
+	for name, outage := range map[string]func(s *sim, bad, good *simProver){
+		"it was rested before it fell silent": func(s *sim, _, good *simProver) {
+			for p := s.planner.fleet.Prover(good.name); !p.Doubtful(); {
+				p.Miss(s.now)
+			}
+			s.kill(good)
+		},
+		"it stalls too, for a while": func(s *sim, _, good *simProver) {
+			good.delay = never
+			s.run(0, deadline)
+			s.kill(good)
+		},
+		"it is slow to load the version": func(_ *sim, _, good *simProver) {
+			good.forge = func(o *fleet.Offer) { o.Loaded = nil }
+		},
+		"the other delivers all but slices, and schedulers come and go": func(s *sim, bad, good *simProver) {
+			bad.delay = func(a *workload.Attempt) time.Time {
+				if a.Order.Kind == shape.Slice {
+					return never(a)
+				}
+				return s.now
+			}
+			s.kill(good)
+			for range 3 {
+				s.run(0, deadline/2)
+				s.failOver(0)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newCluster(t, 1, prompt, separate(2, 4))
+			s.mustPublish(scorer(1))
+			bad, good := s.provers[0], s.provers[1]
+			bad.delay = never
+			s.submit(0, s.models[0])
+			outage(s, bad, good)
+			s.run(0, 5*deadline)
+			if good.forge, good.delay = nil, nil; good.dead {
+				s.join(good)
+			}
+			s.drain()
+			if s.failed > 0 || len(s.latencies) != 1 {
+				t.Error(s)
+			}
+		})
+	}
+}
+
+func TestAProverIsAwaitedForFortyDeadlinesUnderAnySchedulers(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.beating = []string{"a"}
+	s.planner.Leave(s.now, "b", 0)
+	for range 4 {
+		s.expect(s.planner.Roster()["b"] > 0, "it should be awaited")
+		s.wait(10 * deadline)
+		roster := s.planner.Roster()
+		s.elect()
+		s.planner.Await(s.now, roster)
+	}
+	s.wait(time.Second)
+	s.accept(1)
+	s.expectFailureIn(2*deadline, false)
+}
+
+func TestARequestDoesNotFailWhileItWaitsForSeals(t *testing.T) {
+	s := newStory(t, "a")
+	s.storesStall = true
+	s.accept(1)
+	s.finish()
+	s.accept(2)
+	s.wait(3 * deadline)
+	s.expect(len(commands[command.Expire](s)) == 0, "one is proved, and the other waits behind it")
+	s.storesStall = false // and yet no outcome comes, as when the seal has failed
+	s.wait(2*deadline + time.Second)
+	s.expect(len(commands[command.Expire](s)) > 0, "they should fail now")
+}
+
+// The request has waited for over two deadlines, while its tasks were done one by one.
+func TestAnOutageDoesNotUseUpTheTimeThatProgressHasGiven(t *testing.T) {
+	for name, outage := range map[string]func(*story){
+		"no quorum": func(s *story) {
+			s.planner.SetQuorum(false)
+			s.wait(3 * deadline)
+			s.planner.SetQuorum(true)
+		},
+		"no prover": func(s *story) {
+			s.beating = nil
+			s.planner.Leave(s.now, "a", 0)
+			s.wait(3 * deadline)
+			s.beating = []string{"a"}
+		},
+		"an election": func(s *story) {
+			key := queue.Key{Tenant: "insurer", ID: "1"}
+			had := s.planner.Times()[key]
+			s.elect()
+			s.planner.Accept(s.now, queue.Request{Key: key, Model: theModel, Accepted: s.now.Add(-had.Age), Had: had})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, "a")
+			s.accept(1)
+			for range 3 {
+				s.wait(deadline - time.Second)
+				s.do("")
+			}
+			s.wait(deadline / 2)
+			outage(s)
+			s.expectFailureIn(2*deadline-deadline/2, false)
+		})
 	}
 }
 
@@ -166,5 +281,26 @@ func TestABacklogThatIsBeingWorkedOffFailsNoRequest(t *testing.T) {
 	s.drain()
 	if s.failed > 0 || s.quantile(1) < 2*deadline.Seconds() {
 		t.Error("no request should fail, though some take over twice the deadline:", s)
+	}
+}
+
+// The next scheduler goes on from the counts, and knows nothing else of the last one's progress.
+func TestNorDoesAnElectionWhileItIsWorkedOff(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(8, 2))
+	s.mustPublish(scorer(1))
+	s.run(6000, 2*time.Minute)
+	s.reset()
+	s.bias = 6
+	s.run(0, 2*deadline)
+	for key, had := range s.planner.Times() {
+		s.open[key].Had = had
+	}
+	left := len(s.open)
+	s.failOver(0)
+	s.run(0, 6*deadline)
+	s.drain()
+	if s.failed > 0 || left == 0 {
+		t.Error(left, "requests were left, and none should fail:", s)
 	}
 }

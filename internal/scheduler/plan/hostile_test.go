@@ -294,6 +294,11 @@ func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {
 	playLeague(t, false)
 }
 
+func TestALeagueMakesNothingLateWhenTheBoundariesAreHuge(t *testing.T) {
+	t.Parallel()
+	playLeague(t, true)
+}
+
 func playLeague(t *testing.T, hugeLinks bool) {
 	s := newCluster(t, 1, prompt, separate(5, 4))
 	s.hugeLinks = hugeLinks

@@ -10,12 +10,6 @@ import (
 
 // Each test in this file shows a bug that is still open. When one is fixed, its test moves to its subject's file.
 
-// Nobody can be blamed for a commitment that the scheduler has no memory to make, so the league is never banned.
-func TestALeagueMakesNothingLateWhenTheBoundariesAreHuge(t *testing.T) {
-	knownbug.Expect(t, "C8")
-	playLeague(t, true)
-}
-
 // In the last two a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
 // calm. They pass now, but any change to the planner gives a seed other events.
 func TestWorldsAcceptALightLoad(t *testing.T) {

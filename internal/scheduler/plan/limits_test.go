@@ -157,6 +157,26 @@ func TestATrickleForSomeVersionsShutsNoOtherOut(t *testing.T) {
 	}
 }
 
+// A version must be remembered for longer than it has to wait for its turn, and than its client waits between tries.
+func TestAVersionThatIsAskedForOnceInADeadlineGetsItsTurn(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(4, 4))
+	for i := range 4 {
+		m := inCuts(byte(i+1), 2, 0.001, 2)
+		m.Resident = 600 << 20
+		s.mustPublish(m)
+	}
+	s.steadily(2*time.Minute, 1, 1, 1)
+	for range 15 {
+		s.submit(3, s.models[3])
+		s.steadily(deadline-10*time.Second, 1, 1, 1)
+	}
+	s.expectOnTime()
+	if 4*s.refused[3] > 3*s.offered[3] {
+		t.Errorf("%d of its %d requests were refused", s.refused[3], s.offered[3])
+	}
+}
+
 // One tenant keeps the provers' memory full of small versions. The other's needs the room of three of them, and is
 // asked for only once in 40 s.
 func TestSeveralVersionsMakeWayForALargeOneThatIsSeldomAskedFor(t *testing.T) {

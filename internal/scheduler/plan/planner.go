@@ -64,8 +64,8 @@ type Planner struct {
 	// counted is the time up to which the requests' times have been counted. None is while noQuorum.
 	counted  time.Time
 	noQuorum bool
-	// away says when the provers went that were delivering, and may come back.
-	away map[*fleet.Prover]time.Time
+	// away says until when each prover that has gone is awaited.
+	away map[string]time.Time
 }
 
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from
@@ -74,7 +74,7 @@ func New(now time.Time, config Config, record capacity.Record) *Planner {
 	p := &Planner{
 		clock: clock.New(now, config.Deadline, config.Target), out: &command.Outbox{},
 		requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record), known: record.Known, counted: now,
-		away: map[*fleet.Prover]time.Time{},
+		away: map[string]time.Time{},
 	}
 	p.catalog = catalog.New(p.clock, p.out, p.requests, p.fleet, p.meter)
 	p.work = workload.New(p.clock, p.out, p.fleet, p.meter, p.catalog)

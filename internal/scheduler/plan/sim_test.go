@@ -57,13 +57,14 @@ type sim struct {
 	// The scheduler arbitrates one batch at a time too.
 	arbitrating []command.Arbitrate
 	verdictAt   time.Time
-	// hugeLinks says that every tensor is too large for a gateway to commit to.
+	// hugeLinks says that a gateway has the memory for one tensor at a time, and so runs a batch once for each.
 	hugeLinks bool
 
 	// What the stores hold.
 	open     map[queue.Key]*simRequest
 	recorded map[string]*command.Batch
 	record   capacity.Record
+	roster   Roster
 
 	tally
 }
@@ -159,6 +160,7 @@ func (s *sim) mustPublish(models ...*simModel) {
 
 func (s *sim) elect() {
 	s.planner, s.committing, s.arbitrating = New(s.now, s.config, s.record), nil, nil
+	s.planner.Await(s.now, s.roster)
 	for _, m := range s.models {
 		s.planner.Describe(s.now, m.digest, m.Model, m.costs)
 	}
@@ -263,6 +265,9 @@ func (s *sim) advance() {
 		clear(s.wanted)
 		s.controllers[steps/4%2].Renew(s.now, s.planner.Grant(2))
 	}
+	if steps%perSecond == 0 {
+		s.roster = s.planner.Roster()
+	}
 	s.timed(start)
 	for len(s.committing) > 0 && !s.now.Before(s.committing[0].done) {
 		s.commit(s.committing[0].Finish)
@@ -275,25 +280,25 @@ func (s *sim) advance() {
 }
 
 // arbitrationTime is about what the 60M model takes on one core, its import included.
-func arbitrationTime(c command.Arbitrate) time.Duration {
-	return 2*time.Second + time.Duration(c.Batch.Rows)*4*time.Millisecond + time.Duration(len(c.Tensors))*300*time.Millisecond
+func (s *sim) arbitrationTime(c command.Arbitrate) time.Duration {
+	runs := 1
+	if s.hugeLinks {
+		runs = len(c.Tensors)
+	}
+	return 2*time.Second + time.Duration(runs*c.Batch.Rows)*4*time.Millisecond + time.Duration(len(c.Tensors))*300*time.Millisecond
 }
 
 func (s *sim) arbitrate() {
 	if len(s.arbitrating) == 0 || s.now.Before(s.verdictAt) {
 		return
 	}
-	verdict := pretendVerdict(s.arbitrating[0])
-	if s.hugeLinks {
-		clear(verdict.Links)
-	}
-	s.planner.Arbitrated(s.now, s.arbitrating[0], verdict)
+	s.planner.Arbitrated(s.now, s.arbitrating[0], pretendVerdict(s.arbitrating[0]))
 	s.arbitrating = s.arbitrating[1:]
 	for len(s.arbitrating) > 1 && s.planner.work.InFlight(s.arbitrating[0].Batch) == nil {
 		s.arbitrating = s.arbitrating[1:]
 	}
 	if len(s.arbitrating) > 0 {
-		s.verdictAt = s.now.Add(arbitrationTime(s.arbitrating[0]))
+		s.verdictAt = s.now.Add(s.arbitrationTime(s.arbitrating[0]))
 	}
 }
 
@@ -313,7 +318,7 @@ func (s *sim) execute(c command.Command) {
 		s.planner.Refereed(s.now, c, pretendRun(c.Batch, 0))
 	case command.Arbitrate:
 		if s.arbitrating = append(s.arbitrating, c); len(s.arbitrating) == 1 {
-			s.verdictAt = s.now.Add(arbitrationTime(c))
+			s.verdictAt = s.now.Add(s.arbitrationTime(c))
 		}
 	case command.Check:
 		s.planner.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // In these, accepted requests depend on the provers with the most memory, which then go or don't deliver.
@@ -77,6 +76,33 @@ func TestABatchOutlivesAnUpgradeToLessMemory(t *testing.T) {
 	s.kill(old...)
 	s.run(400, 200*time.Second)
 	s.expectNoneFailed()
+}
+
+// The provers load a second version, and so ask for smaller batches.
+func TestOnlyNewBatchesKeepToTheMemoryThatIsAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, thrifty, separate(2, 16))
+	s.mustPublish(inCuts(1, 6, 0.01, 2, 8))
+	s.run(400, 100*time.Second)
+	for len(s.recorded) == 0 {
+		s.run(400, step)
+	}
+	cut := s.planner.work.Batches[0]
+	less := cut.Class.Memory - 1
+	for _, p := range s.provers {
+		p.forge = func(o *fleet.Offer) { o.BatchMemory = less }
+	}
+	s.run(0, 2*time.Second)
+	if cut.Ended {
+		t.Error("the batch that had been cut was given up")
+	}
+	for range 200 {
+		s.run(400, time.Second)
+		if slices.ContainsFunc(s.planner.work.Batches, func(b *workload.Batch) bool { return b != cut && b.Class.Memory > less }) {
+			t.Fatal("a new batch needs more")
+		}
+	}
+	s.expectOnTime()
 }
 
 // Three versions are in use, at a tenth of the capacity. Three provers can keep any two loaded, and the rest all three.
@@ -202,10 +228,19 @@ func TestASecondVersionDoesNotWaitForTheOnlyProverThatHoldsTwo(t *testing.T) {
 }
 
 func TestASecondVersionDoesNotWaitForABannedProver(t *testing.T) {
-	knownbug.Expect(t, "P18")
 	s := besideOneThatHoldsTwo(t)
 	s.drain()
 	s.provers[0].faults = faults{corrupt: 1}
 	s.steadily(10*time.Minute, 1, 0)
+	s.expectTurns()
+}
+
+// The second version has no open request that could be seen to be stuck, since none is admitted.
+func TestASecondVersionDoesNotWaitForAProverThatNeverLoadsIt(t *testing.T) {
+	t.Parallel()
+	s := besideOneThatHoldsTwo(t)
+	s.drain()
+	s.provers[0].forge = func(o *fleet.Offer) { o.Loaded = o.Loaded[:min(1, len(o.Loaded))] }
+	s.steadily(5 * time.Second)
 	s.expectTurns()
 }

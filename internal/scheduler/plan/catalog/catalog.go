@@ -54,9 +54,10 @@ type Version struct {
 	needs int64
 	// pairNeeds takes the place of needs for the second version of the list.
 	pairNeeds int64
-	// classes bounds the memory of its classes, and unserved is since when its requests have had no prover.
-	classes  ceiling
-	unserved time.Time
+	// classes bounds the memory of its classes. unserved is since when its requests have had no prover, and refused
+	// since when it has been listed with none that new ones could be admitted for.
+	classes           ceiling
+	unserved, refused time.Time
 }
 
 // A Catalog is one term's versions.

@@ -14,7 +14,11 @@ import (
 // StuckMark is the fraction of the deadline for which work may wait on some provers, while the others lack the memory for it.
 const StuckMark = 0.25
 
-const maxCeilingTime = 15 * time.Minute
+const (
+	maxCeilingTime = 15 * time.Minute
+	// loadTime is ample for a prover to load a version.
+	loadTime = time.Minute
+)
 
 // A ceiling is a bound on memory that lapses. It lasts two deadlines, and twice as long each time that it is soon needed again.
 type ceiling struct {
@@ -71,13 +75,23 @@ func (c *Catalog) Spread(v *Version) {
 	}
 }
 
-// spreadIfUnserved spreads a version whose requests have long had no prover.
+// spreadIfUnserved spreads a version that has long had no prover, if requests wait for it or are being refused. The
+// refused can wait for longer, as they must while a large version is loading.
 func (c *Catalog) spreadIfUnserved(v *Version) {
-	if v.Menu != nil || v.Queue.Open() == 0 || v.listed.IsZero() {
+	waiting := v.Menu == nil && v.Queue.Open() > 0
+	if !waiting || v.listed.IsZero() {
 		v.unserved = time.Time{}
 	} else if v.unserved.IsZero() {
 		v.unserved = c.clock.Now
 	} else if c.clock.Since(v.unserved).Seconds() > c.clock.Mark(StuckMark) {
+		c.Spread(v)
+	}
+	if v.Menu != nil && !v.Suspended || v.listed.IsZero() {
+		v.refused = time.Time{}
+	} else if v.refused.IsZero() {
+		v.refused = c.clock.Now
+	} else if v.Wanted.Sub(v.refused) > max(loadTime, c.clock.Deadline) {
+		v.refused = time.Time{}
 		c.Spread(v)
 	}
 }

@@ -17,8 +17,10 @@ import (
 const (
 	// minLoads may take more than a prover's usual room for versions, so that a large model can be replaced by its next version.
 	minLoads = 2
-	// forgetAfter is how long a version that is not loaded is remembered with no work to do.
+	// A version that is not loaded and has no work to do is remembered for forgetAfter, and for forgetMark deadlines. It
+	// waits a deadline for its turn, and would start afresh if it were forgotten between two requests.
 	forgetAfter = time.Minute
+	forgetMark  = 4
 )
 
 // Loads lists the versions that a prover should keep loaded.
@@ -132,7 +134,15 @@ func (c *Catalog) room() (most room) {
 	if len(c.fleet.Live()) == 0 {
 		return room{0, math.MaxInt64}
 	}
-	for _, prover := range c.fleet.Live() {
+	// A banned prover gets no work while there is another.
+	counted := slices.DeleteFunc(slices.Clone(c.fleet.Live()), func(p *fleet.Prover) bool {
+		ban, _ := p.Suspension(c.clock.Now)
+		return ban > 0
+	})
+	if len(counted) == 0 {
+		counted = c.fleet.Live()
+	}
+	for _, prover := range counted {
 		most = room{max(most.usual, prover.RoomForVersions()), max(most.pair, prover.RoomForPair())}
 	}
 	return room{min(most.usual, c.versions.at(c.clock.Now)), min(most.pair, c.pair.at(c.clock.Now))}
@@ -149,7 +159,7 @@ func (c *Catalog) reviseLoads() {
 	}
 	c.Crowded = slices.ContainsFunc(c.Versions, func(v *Version) bool { return v.Shape != nil && v.Queue.Open() > 0 && v.listed.IsZero() })
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
-		if v.claim(c.clock.Now) < upNext || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= forgetAfter {
+		if v.claim(c.clock.Now) < upNext || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= max(forgetAfter, forgetMark*c.clock.Deadline) {
 			return false
 		}
 		c.requests.Forget(v.Model)

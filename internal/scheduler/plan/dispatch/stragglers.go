@@ -14,6 +14,8 @@ const (
 	// A task is spread once it has had spreadAfter copies, and its batch's oldest request has had spreadMark of the deadline.
 	spreadAfter = 2
 	spreadMark  = 1.0 / 3
+	// A prover that has failed at a task, or has a bad record, gets a spare copy too once it has waited forgiveMark.
+	forgiveMark = 0.5
 )
 
 // FindStragglers finds the attempts that are late, and makes room for their copies. It goes by time alone, since a
@@ -105,7 +107,7 @@ func (d *Dispatcher) makeWayForCopy(t *workload.Task) {
 	}
 }
 
-// spread gives each task that holds an old batch up to every idle prover that has not had it, or is back from an outage. The wait for
+// spread gives each task that holds an old batch up to every idle prover that has not had it, or is back from an outage, and in time to all. The wait for
 // a copy doubles each time, so provers in league could otherwise pass a task among themselves until it failed.
 func (d *Dispatcher) spread(b *workload.Batch) {
 	now := d.clock.Now
@@ -120,7 +122,7 @@ func (d *Dispatcher) spread(b *workload.Batch) {
 			if len(prover.Jobs()) > 0 || !prover.Responsive(now) || t.Memory > prover.Memory || !prover.HasMemory(t.Memory) {
 				continue
 			}
-			if t.TakeDropped(prover) || t.Assignments[prover] == 0 && t.Suits(now, prover) {
+			if t.TakeDropped(prover) || t.Assignments[prover] == 0 && t.Suits(now, prover) || t.KeptFrom(now, prover).Seconds() > d.clock.Mark(forgiveMark) {
 				d.work.Assign(t, prover)
 			}
 		}

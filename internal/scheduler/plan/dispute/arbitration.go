@@ -23,7 +23,7 @@ type arbitration struct {
 // A Verdict is what the scheduler has computed of a batch.
 type Verdict struct {
 	Chunks []*Answer
-	// Links is the commitments to the tensors that were asked for, but for those that are too large for a gateway.
+	// Links is the commitments to the tensors that were asked for.
 	Links map[int]shape.Digest
 }
 

@@ -8,8 +8,10 @@ import (
 // Time is how long a request could have been worked for. An outage adds nothing to it, and so fails no request.
 type Time struct {
 	// Quorum is the time in which the stores could have recorded a result. Served is the part of that in which a
-	// prover could have taken the request too.
+	// prover could have taken the request too, since the last call of ResetServed.
 	Quorum, Served time.Duration
+	// Age is the request's whole age, outages included. Only Times fills it in.
+	Age time.Duration
 }
 
 // Count adds a time with a quorum to that of all the version's open requests.
@@ -20,9 +22,16 @@ func (q *Queue) Count(d time.Duration, served bool) {
 	}
 }
 
+// ResetServed starts Served afresh for all the version's open requests.
+func (q *Queue) ResetServed() { q.time.Served, q.resets = 0, q.resets+1 }
+
 func (r *request) had() Time {
 	now := r.queue.time
-	return Time{r.Had.Quorum + now.Quorum - r.added.Quorum, r.Had.Served + now.Served - r.added.Served}
+	had := Time{Quorum: r.Had.Quorum + now.Quorum - r.added.Quorum, Served: now.Served}
+	if r.resets == r.queue.resets {
+		had.Served += r.Had.Served - r.added.Served
+	}
+	return had
 }
 
 // Expire stops working for the requests that were accepted by the given time and have had enough, and returns them.
@@ -48,12 +57,16 @@ func (t *Table) Expire(by time.Time, enough func(Time) bool) (keys []Key) {
 	return keys
 }
 
-// Times returns what each request that is being worked for has had.
-func (t *Table) Times() map[Key]Time {
+// Times returns what the oldest requests that are being worked for have had. It leaves out those younger than minAge.
+func (t *Table) Times(now time.Time, minAge time.Duration, most int) map[Key]Time {
 	times := map[Key]Time{}
 	for _, r := range t.arrivals {
+		had := r.had()
+		if had.Age = now.Sub(r.Accepted); had.Age < minAge || len(times) == most {
+			break
+		}
 		if !r.gone {
-			times[r.Key] = r.had()
+			times[r.Key] = had
 		}
 	}
 	return times

@@ -23,10 +23,11 @@ type Request struct {
 
 type request struct {
 	Request
-	queue *Queue
-	added Time   // the queue's time when it was added
-	group *Group // nil while it is queued
-	gone  bool   // decided, or on its way to failing
+	queue  *Queue
+	added  Time   // the queue's time when it was added
+	resets int    // and its resets then
+	group  *Group // nil while it is queued
+	gone   bool   // decided, or on its way to failing
 }
 
 // A Table is all the open requests. The zero value is empty.
@@ -59,7 +60,7 @@ func (t *Table) Add(now time.Time, accepted Request) {
 	if t.open[accepted.Key] != nil {
 		return
 	}
-	r := &request{Request: accepted, queue: q, added: q.time}
+	r := &request{Request: accepted, queue: q, added: q.time, resets: q.resets}
 	if r.Accepted.After(now) {
 		r.Accepted = now
 	}

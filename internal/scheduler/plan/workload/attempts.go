@@ -49,12 +49,13 @@ func (w *Workload) Assign(t *Task, prover *fleet.Prover) {
 		Started: w.clock.Now, Atypical: kept,
 	}
 	if t.Assignments == nil {
-		t.Assignments = map[*fleet.Prover]int{}
+		t.Assignments, t.given = map[*fleet.Prover]int{}, map[*fleet.Prover]time.Time{}
 	}
 	if t.Begun.IsZero() {
 		t.Begun = w.clock.Now
 	}
 	t.Assignments[prover]++
+	t.given[prover] = w.clock.Now
 	t.Attempts, w.Attempts[order.ID], t.ResumeOn = append(t.Attempts, a), a, remove(t.ResumeOn, prover)
 	if !kept {
 		t.ResumeOn = nil
@@ -126,7 +127,7 @@ func (w *Workload) Complete(t *Task) {
 	w.CancelAll(t)
 	t.ResumeOn, t.Begun = nil, time.Time{}
 	if w.clock.Since(t.Batch.Oldest) > w.clock.Deadline && !t.Batch.Trial() {
-		w.LateProgress = w.clock.Now
+		w.lateProgress = w.clock.Now
 	}
 }
 

@@ -34,6 +34,8 @@ type progress struct {
 
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt
+	// given is when each prover was last given the task.
+	given map[*fleet.Prover]time.Time
 	// dropped are the provers that went away with an attempt at it, and have not been given a spare copy since.
 	dropped []*fleet.Prover
 	// No attempt starts before retry.
@@ -79,6 +81,11 @@ func (t *Task) TakeDropped(prover *fleet.Prover) bool {
 	dropped := slices.Contains(t.dropped, prover)
 	t.dropped = remove(t.dropped, prover)
 	return dropped
+}
+
+// KeptFrom is for how long a task that has begun has not been given to a prover.
+func (t *Task) KeptFrom(now time.Time, prover *fleet.Prover) time.Duration {
+	return min(now.Sub(t.Begun), now.Sub(t.given[prover]))
 }
 
 // CountCopy says that the next attempt starts because the others are late.

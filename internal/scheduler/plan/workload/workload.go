@@ -24,8 +24,6 @@ type Workload struct {
 	Storing []*command.Batch
 	// Attempts are those whose answers are wanted, by ID.
 	Attempts map[uint64]*Attempt
-	// LateProgress is when a task was last done for a batch that had missed its deadline.
-	LateProgress time.Time
 
 	clock   *clock.Clock
 	out     *command.Outbox
@@ -37,11 +35,29 @@ type Workload struct {
 	serial uint64
 	// storingSince is when work could begin on the first of Storing.
 	storingSince time.Time
+	// storingOldest is the Oldest of each of Storing that is no trial.
+	storingOldest map[*command.Batch]time.Time
+	// lateProgress is when a task was last done for a batch that had missed its deadline.
+	lateProgress time.Time
 }
 
 // New returns a workload with no batches.
 func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, meter *capacity.Meter, catalog *catalog.Catalog) *Workload {
-	return &Workload{Attempts: map[uint64]*Attempt{}, clock: clock, out: out, fleet: fleet, meter: meter, catalog: catalog}
+	return &Workload{
+		Attempts: map[uint64]*Attempt{}, storingOldest: map[*command.Batch]time.Time{},
+		clock: clock, out: out, fleet: fleet, meter: meter, catalog: catalog,
+	}
+}
+
+// CatchingUp reports whether a batch that has missed its deadline is proved and waits to be sealed and stored, or has had
+// a task done since the given time.
+func (w *Workload) CatchingUp(since time.Time) bool {
+	for _, oldest := range w.storingOldest {
+		if w.clock.Since(oldest) > w.clock.Deadline {
+			return true
+		}
+	}
+	return !w.lateProgress.Before(since)
 }
 
 // Refresh has the catalog make its forecasts again, and applies them to the batches.

@@ -1,0 +1,16 @@
+# T1: an outage failed a backlog that was being worked off
+
+An independent tester found this bug.
+
+**How it showed.** Slowed provers were finishing requests that were over two deadlines old. After 8 s with no quorum, or a pause of the provers, all that were left failed. In the simulator an election failed 40,597.
+
+**Cause.** The requests' served time had passed two deadlines. All that spared them was the time of the last progress, which ran on through an outage, and which a new term forgot while it kept the counts.
+
+**Fix.** Progress on a late batch starts the served time afresh, so there is one count. A count that may be out of date leaves a request at least a deadline.
+
+**Fixes that failed.** Capping the counts at the end of a term cured the election, but not the pause.
+
+**Test.** `TestAnOutageDoesNotUseUpTheTimeThatProgressHasGiven` and `TestNorDoesAnElectionWhileItIsWorkedOff`.
+
+**Cost.** A request fails two deadlines after the last progress, and not one. Provers that finish no task at all in two deadlines still fail it: nothing tells them from provers that stall.
+A request whose seal ends every term is now failed at forty deadlines.
