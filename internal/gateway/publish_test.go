@@ -96,6 +96,27 @@ func TestPublishingAgainStoresTheFilesThatWereLost(t *testing.T) {
 	h.must(err)
 }
 
+// Our clients take an outcome only with its inclusion file, whose large subtrees are kept in the stores' cache.
+func TestAnInclusionIsServedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 1})
+	h := &harness{Cluster: c, t: t, stores: c.Client()}
+	g, _ := h.start(), h.activate(1)
+	for i := range 33 {
+		g.call(alice, fmt.Sprint("PUT /v1/requests/", i), claim("1")).is(202)
+		h.fail(fmt.Sprint(i))
+	}
+	h.WaitRedundant()
+	g.stop()
+	h.StopStore("store-2")
+	h.StopStore("store-3")
+	h.StartStore("store-2")
+	without := h.start().call(alice, "GET /v1/requests/32/inclusion", "").is(200)
+	h.StartStore("store-3")
+	h.WaitRedundant()
+	h.start().call(alice, "GET /v1/requests/32/inclusion", "").is(200, without.body)
+}
+
 // Our clients verify a result only with its card.
 func TestACardIsServedWithoutAQuorum(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -38,7 +40,11 @@ func (l *Log) reader(ctx context.Context) tlog.HashReaderFunc {
 }
 
 func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
-	h, ok := l.hashes.Get(s)
+	known := l.hashes
+	if s.level >= cachedLevel {
+		known = l.largeHashes
+	}
+	h, ok := known.Get(s)
 	switch {
 	case ok:
 		return h, nil
@@ -50,7 +56,7 @@ func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
 		h, err = l.cachedHash(ctx, s)
 	}
 	if err == nil {
-		l.hashes.Add(s, h)
+		known.Add(s, h)
 	}
 	return h, err
 }
@@ -110,18 +116,37 @@ func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
 		return tlog.Hash{}, err
 	}
 	name := cachedName(s.level, last)
-	cached, err := l.stores.Cached(ctx, store.Digest{}, name)
-	if err == nil && len(cached) == tlog.HashSize {
+	var cached []byte
+	l.reading.try(ctx, func(ctx context.Context) (err error) {
+		cached, err = l.stores.Cached(ctx, store.Digest{}, name)
+		return err
+	})
+	if len(cached) == tlog.HashSize {
 		return tlog.Hash(cached), nil
 	}
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return tlog.Hash{}, err
-	}
 	h, err := l.hashHalves(ctx, s)
-	if err == nil {
-		l.stores.PutCached(ctx, store.Digest{}, name, h[:]) // if that fails, the next gateway to need it tries again
+	if err == nil { // if that fails, the next gateway to need it tries again
+		l.writing.try(ctx, func(ctx context.Context) error { return l.stores.PutCached(ctx, store.Digest{}, name, h[:]) })
 	}
 	return h, err
+}
+
+// The cache may need a quorum, and the segments need none. So a call to it that fails within cachePatience, or outlasts
+// that, is done without, and so are the others of its kind for cacheRest.
+const cachePatience, cacheRest = 2 * time.Second, 10 * time.Second
+
+// An optional is a kind of call that the log can do without.
+type optional struct{ failed atomic.Pointer[time.Time] }
+
+func (o *optional) try(ctx context.Context, call func(context.Context) error) {
+	if failed := o.failed.Load(); failed != nil && time.Since(*failed) < cacheRest {
+		return
+	}
+	soon, cancel := context.WithTimeout(ctx, cachePatience)
+	defer cancel()
+	if err := call(soon); err != nil && !errors.Is(err, store.ErrNotFound) && ctx.Err() == nil {
+		o.failed.Store(new(time.Now()))
+	}
 }
 
 func cachedName(level int, last store.Digest) string { return fmt.Sprintf("log-%d-%x", level, last) }

@@ -47,13 +47,19 @@ type Log struct {
 	kept    Summaries // or nil
 
 	blocks *cache.Cache[uint64, *Block]
-	hashes *lru.Cache[subtree, tlog.Hash]
+	// The large subtrees' hashes are kept apart, so that a long computation does not push out its own progress.
+	hashes, largeHashes *lru.Cache[subtree, tlog.Hash]
+	reading, writing    optional // of the stores' cache
 }
 
 // New returns a log that signs each note with all of the keys that signers then returns. They have one name.
 func New(stores Stores, cards Cards, signers func() []note.Signer) *Log {
 	hashes, _ := lru.New[subtree, tlog.Hash](keptHashes) // fails only for a size below one
-	return &Log{stores, cards, signers, nil, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}
+	large, _ := lru.New[subtree, tlog.Hash](keptHashes / 4)
+	return &Log{
+		stores: stores, cards: cards, signers: signers,
+		blocks: cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes: hashes, largeHashes: large,
+	}
 }
 
 // Consult has the log compute its hashes from summaries, where there are any. Call it before any other method.

@@ -30,6 +30,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
@@ -157,6 +158,16 @@ func WithQuorum[T any](ctx context.Context, m *Member, f func(context.Context, *
 			return consensus.ErrNoLeader
 		}
 		result, err = f(ctx, v)
+		return cmp.Or(v.Damage(), err)
+	})
+	return result, err
+}
+
+// ReadStale reads the state of a settled voter with no quorum. It is committed, and may be far behind.
+func ReadStale[T any](ctx context.Context, m *Member, f func(*state.View) (T, error)) (result T, _ error) {
+	v := m.settled.Load()
+	err := v.Use(ctx, func(context.Context) (err error) {
+		result, err = voter.Read(v, f)
 		return cmp.Or(v.Damage(), err)
 	})
 	return result, err

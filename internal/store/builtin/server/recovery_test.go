@@ -339,3 +339,18 @@ func TestWaitingStoresNameTheWayOut(t *testing.T) {
 		t.Errorf("they say %q", detail)
 	}
 }
+
+// Or a gateway would have to read the whole log to prove one outcome.
+func TestTheLogsCachedHashesAreReadWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	check(d.client.PutCached(d.ctx, store.Digest{}, "log", []byte("a hash")))
+	d.awaitRedundant()
+	d.kill(1, 2)
+	d.await("there is no quorum", func(h store.Health) bool { return !h.Stores[0].Quorum })
+	ctx, cancel := context.WithTimeout(d.ctx, 30*time.Second)
+	defer cancel()
+	if data, err := d.client.Cached(ctx, store.Digest{}, "log"); string(data) != "a hash" {
+		t.Errorf("got %q, %v", data, err)
+	}
+}
