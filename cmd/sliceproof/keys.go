@@ -98,7 +98,7 @@ func reportKey(con *console, dir string, kind deploy.KeyKind, untold deploy.Unto
 	object, text := map[string]any{"kind": kind}, "The certificates are new, and last a year."
 	switch kind {
 	case deploy.Authority:
-		text = "The new authority is in ca.pem. Tenants' older copies of that go on working."
+		text = "The new authority is in ca.pem. Tenants' copies of that go on working if they are from before no more than three replacements, counting interrupted ones."
 	case deploy.AdminToken:
 		text = "The admin's new token is in cluster.json."
 	case deploy.EnrolmentToken:

@@ -2,6 +2,10 @@ package deploy
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -60,11 +64,7 @@ func TestAStolenNoticeSecretCanBeReplaced(t *testing.T) {
 func TestNoCertificateIsIssuedByAWrongClock(t *testing.T) {
 	dir, _ := stoppedCluster(t)
 	var behind atomic.Int64
-	config := must(cluster.LoadConfig(filepath.Join(dir, "gateway-1", cluster.ConfigFile)))
-	config.WallClock = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
-	gateway := must(rpc.LoadCredentials(config))
-	defer gateway.Close()
-	go gateway.Serve(t.Context(), must(net.Listen("tcp", config.Listen)), http.NotFoundHandler())
+	config := serveKeys(t, dir, "gateway-1", func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) })
 	for _, by := range []time.Duration{48 * time.Hour, -400 * 24 * time.Hour} {
 		behind.Store(int64(by))
 		for _, kind := range []KeyKind{Certificates, Authority} {
@@ -78,4 +78,65 @@ func TestNoCertificateIsIssuedByAWrongClock(t *testing.T) {
 	must(ReplaceKey(t.Context(), dir, AdminToken, nil))
 	behind.Store(int64(time.Hour))
 	must(ReplaceKey(t.Context(), dir, Certificates, nil))
+}
+
+// serveKeys runs as much of a node as answers the calls about its keys.
+func serveKeys(t *testing.T, dir, name string, clock func() time.Time) *cluster.Config {
+	config := must(cluster.LoadConfig(filepath.Join(dir, name, cluster.ConfigFile)))
+	config.WallClock = clock
+	node := must(rpc.LoadCredentials(config))
+	t.Cleanup(node.Close)
+	go node.Serve(t.Context(), must(net.Listen("tcp", config.Listen)), http.NotFoundHandler())
+	return config
+}
+
+func TestANodeKeepsItsCertificateRatherThanTakeOneThatIsNotValidYet(t *testing.T) {
+	dir, _ := stoppedCluster(t)
+	config, key := serveKeys(t, dir, "store-1", nil), pki.NewKey()
+	keys := must(pki.ParseKeys(must(os.ReadFile(config.Keys))))
+	early := &x509.Certificate{Subject: keys.Node.Leaf.Subject, NotBefore: time.Now().Add(24 * time.Hour), NotAfter: keys.Node.Leaf.NotAfter}
+	keys.Node = must(pki.NewPair(key, [][]byte{must(x509.CreateCertificate(rand.Reader, early, early, key.Public(), key))}))
+	admin := must(rpc.LoadCredentials(must(LoadAdmin(dir))))
+	defer admin.Close()
+	if _, err := rpc.SetKeysCall.Call(t.Context(), admin, config.Self(), new(must(json.Marshal(keys)))); err == nil || !strings.Contains(err.Error(), "clock") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACopyFromBeforeARenewalIsAnOldCopy(t *testing.T) {
+	for _, names := range [][]string{nil, {"store-1"}} {
+		dir, _ := stoppedCluster(t)
+		serveKeys(t, dir, "gateway-1", nil)
+		old := filepath.Join(t.TempDir(), "old")
+		must(0, os.CopyFS(old, os.DirFS(dir)))
+		must(ReplaceKey(t.Context(), dir, Certificates, names))
+		if _, err := ReplaceKey(t.Context(), old, AdminToken, nil); !errors.Is(err, ErrOldCopy) {
+			t.Errorf("after renewing %v: %v", names, err)
+		}
+	}
+}
+
+func TestRunningAReplacementAgainShutsNoTenantOut(t *testing.T) {
+	dir, k := stoppedCluster(t)
+	tenants := k.authority.Trusted
+	for run := range 6 {
+		if run == 4 { // as a command that is killed at once leaves it
+			k = must(loadKeyring(dir, nil))
+			k.secrets.Replacing = []KeyKind{Authority}
+			must(0, k.saveSecrets())
+		}
+		if _, err := ReplaceKey(t.Context(), dir, Authority, nil); (err != nil) != (run == 3 || run == 5) {
+			t.Errorf("run %d: %v", run, err)
+		}
+	}
+	must(RetireKey(t.Context(), dir, Authority, true))
+	public := must(pki.ParseKeys(must(os.ReadFile(filepath.Join(dir, "gateway-1", cluster.KeysFile))))).Public
+	links := x509.NewCertPool()
+	for _, der := range public.Certificate.Certificate {
+		links.AddCert(must(x509.ParseCertificate(der)))
+	}
+	if _, err := public.Leaf.Verify(x509.VerifyOptions{Roots: tenants.Pool(), Intermediates: links}); err != nil {
+		t.Error(err)
+	}
+	must(ReplaceKey(t.Context(), dir, Authority, nil))
 }

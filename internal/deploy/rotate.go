@@ -55,6 +55,17 @@ func ReplaceKey(ctx context.Context, dir string, kind KeyKind, names []string) (
 		}
 		var err error
 		untold, err = k.distribute(ctx, holders, kind == Certificates)
+		if err != nil || len(names) == 0 {
+			return err
+		}
+		// The gateways hear of every step, since it is they who are asked whether a folder is an old copy.
+		others, err := k.holders(AdminToken, nil)
+		if err != nil {
+			return err
+		}
+		others = slices.DeleteFunc(others, func(c *cluster.Config) bool { return c.Role != cluster.Gateway || slices.Contains(names, c.Name) })
+		behind, err := k.distribute(ctx, others, false)
+		maps.Copy(untold, behind)
 		return err
 	})
 	return untold, err
@@ -131,8 +142,13 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if kind == Certificates {
 		survey := k.survey(ctx)
-		return cmp.Or(survey.forKeys(), survey.clock)
+		if err := cmp.Or(survey.forKeys(), survey.clock); err != nil {
+			return err
+		}
+		k.secrets.Step() // or an older copy of the folder would put the old certificates back
+		return k.saveSecrets()
 	}
+	interrupted := slices.Contains(k.secrets.Replacing, kind)
 	others := slices.DeleteFunc(slices.Clone(k.secrets.Replacing), func(other KeyKind) bool { return other == kind })
 	k.secrets.Replacing = append(others, kind)
 	if err := k.saveSecrets(); err != nil {
@@ -142,13 +158,27 @@ func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if err := survey.forKeys(); err != nil {
 		return err
 	}
+	// Running the command again must never be what shuts out the holders of an older ca.pem.
+	unfinished := kind == Authority && survey.authority == nil && k.authority.IsNewest() && len(k.authority.Trusted) > 1 && k.authority.ChainIsFull()
+	var refusal error
 	if kind == Authority && survey.clock != nil {
-		return survey.clock
+		refusal = survey.clock
+	} else if unfinished && !interrupted {
+		refusal = errors.New("the last replacement of the authority is not finished, and a further one would shut out the oldest copies of ca.pem " +
+			"that still work: finish it with 'keys retire authority'")
+	}
+	if refusal != nil {
+		if !interrupted {
+			k.secrets.Replacing = others
+		}
+		return errors.Join(refusal, k.saveSecrets())
 	}
 	k.secrets.Step()
 	k.secrets.Renew(k.keys())
-	if err := k.add(kind); err != nil {
-		return err
+	if !unfinished {
+		if err := k.add(kind); err != nil {
+			return err
+		}
 	}
 	if err := k.layout.save(k.dir); err != nil {
 		return err

@@ -107,6 +107,9 @@ func (a *Authority) Signed(p *Pair) bool {
 	return p != nil && p.Leaf.CheckSignatureFrom(a.pair.Leaf) == nil
 }
 
+// ChainIsFull says that a further replacement would drop the link to the oldest authority that still has one.
+func (a *Authority) ChainIsFull() bool { return len(a.cross()) >= maxCrossCertificates }
+
 func (a *Authority) cross() [][]byte { return a.pair.Certificate.Certificate[1:] }
 
 func (a *Authority) issue(template *x509.Certificate) (*Pair, error) {

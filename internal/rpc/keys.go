@@ -99,6 +99,9 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	if err == nil {
 		err = c.checkNotOld(keys, write)
 	}
+	if err == nil {
+		err = c.checkValid(keys)
+	}
 	if err == nil && write {
 		err = c.writeFile(c.config.Keys, file)
 	}
@@ -144,6 +147,16 @@ func (c *Credentials) checkNotOld(file *pki.Keys, sent bool) error {
 		return ErrOldCopy
 	case len(lost) > len(now.Lost):
 		return fmt.Errorf("it is an old copy, in which every %s has been retired", strings.Join(lost, " and "))
+	}
+	return nil
+}
+
+// checkValid refuses to give up a certificate that works for one that does not, as from an operator whose clock is wrong.
+func (c *Credentials) checkValid(file *pki.Keys) error {
+	now := time.Now()
+	valid := func(p *pki.Pair) bool { return now.After(p.Leaf.NotBefore) && now.Before(p.Leaf.NotAfter) }
+	if held := c.Keys(); held != nil && held.Node != nil && file.Node != nil && valid(held.Node) && !valid(file.Node) {
+		return fmt.Errorf("its certificate is valid from %v to %v, and this node's clock says %v", file.Node.Leaf.NotBefore, file.Node.Leaf.NotAfter, now.UTC())
 	}
 	return nil
 }

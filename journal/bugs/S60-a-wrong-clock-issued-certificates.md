@@ -1,14 +1,15 @@
 # S60: a wrong clock on the operator's host could stop the cluster
 
-**Who found it.** An independent review, by reading.
+**Who found it.** An independent review, by reading, and an independent tester, as O3.
 
 **How it showed.** With the clock two days ahead, `keys replace certificates` wrote certificates that were not valid until the next day. Every node takes what its `keys.json` holds, and could then make no new connection.
 
 **Cause.** A certificate is dated by the operator's clock, which nothing checked.
 
 **Fix.** Every command that issues one for an existing cluster first reads the gateways' clocks, and refuses if most of those that answer are over 12 hours from its own. That call checks the gateway's chain at the time when the chain began,
-so it works however wrong the clock is, and when the certificates have expired. With no gateway running there is nothing to compare with. The remedy then is to set the clock and run the command again.
+so it works however wrong the clock is, and when the certificates have expired.
+With no gateway running there is nothing to compare with. So a running node also refuses to give up a valid certificate for one that its own clock says is not. Set the clock, and run the command again.
 
-**Test.** `TestNoCertificateIsIssuedByAWrongClock` in `internal/deploy`.
+**Test.** `TestNoCertificateIsIssuedByAWrongClock` and `TestANodeKeepsItsCertificateRatherThanTakeOneThatIsNotValidYet` in `internal/deploy`.
 
 **Cost.** If a cluster's only gateway has the wrong clock, that must be set first.
