@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/user"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
@@ -35,7 +37,9 @@ func runLogged(command *kong.Context) error {
 	}
 	host, _ := os.Hostname()
 	log := slog.New(slog.NewJSONHandler(file, nil)).With("user", cmp.Or(os.Getenv("SUDO_USER"), who), "host", host, "command", withoutPasswords(command.Args))
-	log.Info("began")
+	if err := log.Handler().Handle(context.Background(), slog.NewRecord(time.Now(), slog.LevelInfo, "began", 0)); err != nil {
+		return fmt.Errorf("the command can't be logged, so it was not run: %w", err)
+	}
 	err = command.Run()
 	if err != nil {
 		log.Warn("failed", "error", err)

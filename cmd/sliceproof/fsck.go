@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -27,6 +28,7 @@ type fsckCmd struct {
 
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var want archive.Inventory
+	answered := false
 	if c.Dir != "" {
 		layout, err := loadLayout(c.Dir)
 		if err != nil {
@@ -46,7 +48,8 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		if operator.External != nil && len(c.Data) == 0 {
 			return fsckExternal(ctx, con, operator)
 		}
-		if want, err = admin.Committed(ctx, operator); err != nil {
+		want, err = admin.Committed(ctx, operator)
+		if answered = err == nil; !answered {
 			con.note("The cluster does not answer, so each archive is checked on its own.")
 		}
 	}
@@ -56,8 +59,18 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 
 	archives := map[string]*archive.Findings{}
 	var lines, problems []string
+	var unsure []error
 	for _, data := range c.Data {
-		f, err := admin.Fsck(ctx, data, want)
+		f, err := admin.FsckAgainst(ctx, data, func(inUse bool) (_ archive.Inventory, err error) {
+			if answered || !inUse {
+				return want, nil
+			}
+			committed, err := committedFor(ctx, data)
+			if err != nil {
+				unsure = append(unsure, fmt.Errorf("%s is in use, and the cluster can't be asked where its log should end: %w", data, err))
+			}
+			return committed, nil
+		})
 		if err != nil {
 			return err
 		}
@@ -74,6 +87,19 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		con.note("%s", strings.Join(lines, "\n"))
 		return fmt.Errorf("found damage, which a running store repairs from its peers:\n%s", strings.Join(problems, "\n"))
 	}
+	if len(unsure) > 0 {
+		con.note("%s", strings.Join(lines, "\n"))
+		return unreachableError(fmt.Errorf("%w\nIts files are sound, but the last may be missing: stop the store, and check it again", errors.Join(unsure...)))
+	}
 	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
 	return nil
+}
+
+// committedFor asks the cluster as the store whose folder holds data.
+func committedFor(ctx context.Context, data string) (archive.Inventory, error) {
+	config, err := cluster.LoadConfig(filepath.Join(filepath.Dir(data), cluster.ConfigFile))
+	if err != nil {
+		return archive.Inventory{}, err
+	}
+	return admin.Committed(ctx, config)
 }

@@ -24,6 +24,11 @@ import (
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
 // checks its own index and replicated state.
 func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+	return FsckAgainst(ctx, data, func(bool) (archive.Inventory, error) { return want, nil })
+}
+
+// FsckAgainst is Fsck for a caller that finds out what the archive should hold once it knows whether the folder is in use.
+func FsckAgainst(ctx context.Context, data string, wanted func(inUse bool) (archive.Inventory, error)) (*archive.Findings, error) {
 	dir := filepath.Join(data, archive.Folder)
 	if backup.Is(data) {
 		_, findings, err := backup.Check(ctx, data)
@@ -35,11 +40,19 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 	if _, err := os.Stat(dir); err != nil {
 		return &archive.Findings{Problems: []string{"there is no archive: " + err.Error()}}, nil
 	}
+	// Checks take turns, or one would take the other for a running store.
+	if unlock, err := durable.LockDir(dir); err == nil {
+		defer unlock()
+	}
 	lock, err := durable.LockFolder(data)
 	if err == nil {
 		defer lock.Close()
 	}
 	stopped := !errors.Is(err, durable.ErrLocked)
+	want, err := wanted(!stopped)
+	if err != nil {
+		return nil, err
+	}
 	record, unread := incarnation.Load(data)
 	_, err = os.Stat(filepath.Join(dir, "index"))
 	noIndexYet := record.Restored() && errors.Is(err, fs.ErrNotExist) // its first start builds one

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/knownbug"
@@ -366,5 +367,21 @@ func TestTheStateHoldsOnlyOpenWork(t *testing.T) {
 	})
 	if s := must(d.client.Accept(d.ctx, done, d.version)); s.State != store.Decided {
 		t.Errorf("a decided request was accepted again: %+v", s)
+	}
+}
+
+func TestOneFsckDoesNotTakeAnotherForARunningStore(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	d.stop(0)
+	defer storetest.NoForks()()
+	second := make(chan *archive.Findings, 1)
+	must(admin.FsckAgainst(d.ctx, d.nodes[0].Data, func(bool) (none archive.Inventory, _ error) {
+		go func() { second <- must(admin.Fsck(d.ctx, d.nodes[0].Data, none)) }()
+		time.Sleep(300 * time.Millisecond)
+		return none, nil
+	}))
+	if !(<-second).IndexChecked {
+		t.Error("it passed over the index and the state")
 	}
 }
