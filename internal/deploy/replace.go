@@ -60,6 +60,14 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	if err != nil {
 		return nil, nil, err
 	}
+	// A store that runs from this very folder would take up its successor's keys.
+	if _, err := os.Stat(filepath.Join(folder, "data", durable.LockName)); err == nil {
+		lock, err := durable.LockFolder(filepath.Join(folder, "data"))
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w: end that process, and keep its supervisor from starting it again", err)
+		}
+		defer lock.Close()
+	}
 	c := &cluster.Config{
 		Name: name, Role: cluster.Store, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
 		Cluster: admin.Cluster, Addr: moveAddr(peer.Addr, host, port),

@@ -28,6 +28,9 @@ var InventoryCall = rpc.Method[builtin.None, Committed]{
 // join makes this store a voter in a cluster that has a quorum without it.
 func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	start := time.Now()
+	if err := m.checkAlone(ctx); err != nil {
+		return err
+	}
 	// Copy most of the archive first, so that the seed is still recent when it is installed.
 	if err := m.copyArchive(ctx, donor); err != nil {
 		return err
@@ -59,6 +62,17 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	}
 	m.Log.Info("joined", "from", donor.Name, "seconds", time.Since(start).Seconds())
 	return m.turnOn("joined", 0, floor{})
+}
+
+// checkAlone fails if another process answers at this store's address, with its keys. That one is the store.
+func (m *Member) checkAlone(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	self := m.Peers.Stores()[m.Peers.Self]
+	if report, err := peers.ReportCall.Call(ctx, m.Peers, self, &builtin.None{}); err == nil && report.Process != m.process {
+		return fmt.Errorf("another process is %s, at %s: stop this one", self.Name, self.Addr)
+	}
+	return nil
 }
 
 // catchUp replaces the state of a voter that is running, and lacks entries that the leader has dropped.

@@ -51,7 +51,8 @@ type Config struct {
 // A Member is safe for concurrent use.
 type Member struct {
 	Config
-	fatal chan error // holds the reason for the store to stop
+	process uint64     // as in a Report
+	fatal   chan error // holds the reason for the store to stop
 
 	// lifecycle is held to turn the voter on or off, and to use the fields below or the disk.
 	lifecycle sync.Mutex
@@ -72,7 +73,7 @@ type Member struct {
 
 // New reads the disk, and returns a member whose voter is off.
 func New(c Config) (*Member, error) {
-	m := &Member{Config: c, fatal: make(chan error, 1)}
+	m := &Member{Config: c, process: rand.Uint64(), fatal: make(chan error, 1)}
 	_, _, err := m.readLog()
 	return m, err
 }
@@ -199,7 +200,7 @@ func (m *Member) report() recovery.Report {
 	return recovery.Report{
 		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
 		Voting: m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
-		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(),
+		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(), Process: m.process,
 	}
 }
 

@@ -65,6 +65,7 @@ type Generations [MaxStores]int
 type Report struct {
 	Incarnation Incarnation
 	Generations Generations
+	Process     uint64 // drawn at each start
 
 	Voting    bool // its voter is on
 	Led       bool // and knows of a leader

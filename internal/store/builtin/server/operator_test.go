@@ -335,3 +335,31 @@ func TestACopyOfTheStateRefusesNoCommit(t *testing.T) {
 		t.Error("the copy changes the epoch, so a store that keeps failing to join would have every Commit refused")
 	}
 }
+
+func TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.pause(1)
+	if _, _, err := deploy.Replace(d.ctx, d.dir, "store-2", "localhost", must(deploy.FreePort())); !errors.Is(err, durable.ErrLocked) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// As when a supervisor starts a replaced store again, from a folder that now has its successor's keys.
+func TestASecondProcessWithAStoresKeysDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	first := d.running[1]
+	t.Cleanup(func() { first.Process.Kill(); first.Wait() })
+	d.edit(1, func(c *cluster.Config) { c.Listen, c.MetricsListen, c.Data = "127.0.0.1:0", "", t.TempDir() })
+	check(os.Remove(d.nodes[1].LogPath()))
+	d.start(1)
+	eventually(t, "it finds that it is not the store", func() bool {
+		log := string(must(os.ReadFile(d.nodes[1].LogPath())))
+		if strings.Contains(log, "msg=joined") {
+			t.Fatal("it has joined")
+		}
+		return strings.Contains(log, "another process")
+	})
+	d.kill(1)
+}
