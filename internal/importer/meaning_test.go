@@ -92,6 +92,9 @@ func TestAnInputIsComputedOnInDoubles(t *testing.T) {
 		"rounded on the way": with(onnx.Double, func(g *testGraph, x string) string {
 			return late(g, g.cast(g.cast(x, onnx.Float), onnx.Double))
 		}, "[-1.00]", 1.7e9+60),
+		"rounded, and then squared": with(onnx.Double, func(g *testGraph, x string) string {
+			return g.node("Floor", g.node("Pow", g.cast(x, onnx.Float), g.float(2)))
+		}, "[16.00]", 4-1e-7),
 		"a sum that is rounded on the way": with(onnx.Double, func(g *testGraph, x string) string {
 			return late(g, g.cast(g.cast(g.node("Add", x, double(g, 1.7e9)), onnx.Float), onnx.Double))
 		}, "[-1.00]", 60),

@@ -955,6 +955,15 @@ class PrepareTest(unittest.TestCase):
                 self.accurate(model, {"x": random.uniform(0, 100, (200, 2))})
                 self.assertEqual(self.marked_unless_right(model, {"x": ties * (1 + random.integers(-2, 3, ties.shape) * 1e-12)}, atol=0.1), 0)
 
+    def test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump(self):
+        for nodes, k, ties in [("p = Pow(x, k)", 0.5, np.arange(1, 32) ** 2), ("l = Log(x) p = Div(l, k)", math.log(2), 2 ** np.arange(10))]:
+            with self.subTest(nodes):
+                model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s y = Floor(p) }" % nodes, k=k)
+                x = {"x": random.uniform(1, 1000, (400, 1))}
+                self.accurate(model, x, 0.05)
+                self.marked_unless_right(model, {"x": np.float64(ties[:, None])}, atol=0.1)
+                self.assertLess(self.marked_unless_right(model, x, atol=0.1), 0.1)
+
     def test_an_input_of_integers_beyond_float32_is_shifted_exactly(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (int64[N, 1] y) { d = Sub(a, epoch) %s }"
         for nodes in ("y = Identity(d)", "e = Abs(d) c = Less(e, b) y = Cast<to = 7>(c)"):

@@ -103,6 +103,12 @@ def is_wide(t: Tensor) -> bool:
     return t.raw and bool(t.double) and t.op not in COMPARISONS and t.op != "Lookup"
 
 
+def is_approximate(t: Tensor) -> bool:
+    """Whether the card computes t in doubles from an exponential, a logarithm or a power, on which libraries differ."""
+    steps = [x for x in ancestors([t]) if x.double and not x.integer] if t.raw and not t.integer else []
+    return any(x.op in ("Exp", "Log") or x.op == "Pow" and x.args[1] not in (2, 3) for x in steps)
+
+
 def jumps(t: Tensor) -> list[Tensor]:
     """Lists the nodes between t and its base that are not continuous."""
     return [x for x in ancestors([t], [t.base]) if x.op in JUMPS]
@@ -301,6 +307,9 @@ def elementwise(op: str, *operands: Value | float, divisor: Array | None = None,
     base, t.divisor, t.double = t.source.base, divisor, double
     same_base = all(x.base is base for x in t.tensors) and t.shape == base.shape
     in_card = op in CARD_FUNCTIONS and (op != "Pow" or not isinstance(args[1], Tensor) and args[1].ndim == 0)
+    tests_for_nan = op == "Equal" and args[0] is args[1]
+    # The card's last digits of an approximate value are its own, so a jump of it is left to the proof, which watches it.
+    in_card = in_card and not (op in JUMPS and not tests_for_nan and any(map(is_approximate, t.tensors)))
     t.raw = same_base and in_card and all(x.raw for x in t.tensors)
     if (
         t.raw

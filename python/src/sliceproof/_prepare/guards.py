@@ -71,7 +71,7 @@ def is_exact_remainder(n: Node) -> bool:
     """Whether a node is a Mod of floats that the card computes."""
     if n.op != "Mod" or n.types[0] not in (np.float32, np.float64) or not isinstance(n.x, Tensor) or isinstance(n.inputs[1], Tensor):
         return False
-    return n.x.raw and bool(np.isfinite(n.inputs[1]).all() and n.inputs[1].all())
+    return n.x.raw and not g.is_approximate(n.x) and bool(np.isfinite(n.inputs[1]).all() and n.inputs[1].all())
 
 
 def quotient(n: Node) -> list[Tensor]:
