@@ -67,3 +67,14 @@ func TestAHeadIsCheckedAndStrippedBeforeItsProofIsFetched(t *testing.T) {
 		t.Errorf("got %v, after %d calls for the proof", err, g.proofs.Load())
 	}
 }
+
+func TestNoResultBringsTheCardAgain(t *testing.T) {
+	c := connect(new(gateway).start(t))
+	must(c.Score(t.Context(), proved().requests[0]))
+	s := must(c.Submit(t.Context(), proved().requests[1]))
+	_, before := c.Traffic()
+	must(c.Wait(t.Context(), s))
+	if _, after := c.Traffic(); after-before > int64(len(proved().batch.Tree(proved().card).Receipt(1).Own())) {
+		t.Errorf("a result took %d bytes", after-before)
+	}
+}

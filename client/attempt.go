@@ -18,11 +18,6 @@ import (
 )
 
 const (
-	// answerTime is a little more than a gateway waits for the stores. It starts again whenever another
-	// progressBytes have been sent or received, so that a slow link makes a call slow, and not impossible.
-	answerTime    = 15 * time.Second
-	progressBytes = 64 << 10
-
 	// Thousands of calls may be answered at once. So one gateway's answers that are longer than shortAnswer share
 	// maxReading bytes while they are read.
 	shortAnswer = 16 << 10
@@ -33,10 +28,7 @@ const (
 	maxPause  = 16 * time.Second
 )
 
-var (
-	errStalled = errors.New("the gateway did not answer in time")
-	errPage    = errors.New("and not as a gateway does")
-)
+var errPage = errors.New("and not as a gateway does")
 
 type answer struct {
 	status int
@@ -69,8 +61,8 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	if !dropped {
 		return a, err
 	}
-	queued, cancel := context.WithTimeoutCause(ctx, answerTime+c.extraTime, errStalled)
-	defer cancel()
+	queued, watchdog := g.watch(ctx, c)
+	defer watchdog.stop()
 	if g.reading.Acquire(queued, int64(size)) != nil {
 		return nil, context.Cause(queued)
 	}
@@ -80,13 +72,8 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 
 // exchange sends a call once. The caller has reserved some of the gateway's budget for the answer.
 func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved int64) (*answer, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(answerTime+c.extraTime, func() { cancel(errStalled) })
-	defer timer.Stop()
-	watch := func(r io.Reader) io.Reader {
-		return &progress{Reader: r, made: func() { timer.Reset(answerTime + c.extraTime) }}
-	}
+	ctx, watchdog := g.watch(ctx, c)
+	defer watchdog.stop()
 
 	request, err := http.NewRequestWithContext(ctx, c.method, g.url+c.path, nil)
 	if err != nil {
@@ -95,7 +82,9 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	if c.body != nil {
 		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
-		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(watch(bytes.NewReader(c.body))), nil }
+		request.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(watchdog.sending(bytes.NewReader(c.body), c.extraTime)), nil
+		}
 		request.Body, _ = request.GetBody()
 		request.ContentLength = int64(len(c.body))
 	}
@@ -113,7 +102,7 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 		g.excludedAt.Store(time.Now().UnixNano())
 	}
 
-	source := watch(response.Body)
+	source := watchdog.receiving(response.Body)
 	body, err := io.ReadAll(io.LimitReader(source, shortAnswer+1))
 	if err == nil && len(body) > shortAnswer && response.StatusCode < 300 {
 		size := int64(maxAnswer)
@@ -149,22 +138,6 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 		Detail:     printable(cmp.Or(problem.Detail, http.StatusText(response.StatusCode))),
 		RetryAfter: time.Duration(max(0, min(seconds, int(maxPause/time.Second)))) * time.Second,
 	}
-}
-
-// progress calls made each time that another progressBytes have been read.
-type progress struct {
-	io.Reader
-	made  func()
-	bytes int
-}
-
-func (p *progress) Read(b []byte) (int, error) {
-	n, err := p.Reader.Read(b)
-	if p.bytes += n; p.bytes >= progressBytes {
-		p.bytes = 0
-		p.made()
-	}
-	return n, err
 }
 
 // printable makes one short line of a gateway's words. With escape codes it could write anything on a terminal.

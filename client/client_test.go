@@ -87,7 +87,10 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		json.NewEncoder(w).Encode(api.Outcome{ID: id, ModelCommitment: f.card.Commitment(), InputCommitment: rec.Entry.InputCommitment})
 	case "receipt":
 		w.Header().Set(api.HeaderProof, receipt.Digest(sha256.Sum256(rec.Proof)).String())
-		rec.Proof = nil
+		if rec.Proof = nil; r.URL.Query().Get("card") == "omit" {
+			w.Write(rec.Own())
+			return
+		}
 		w.Write(rec.Bytes())
 	case "proof":
 		g.proofs.Add(1)

@@ -65,6 +65,7 @@ type gateway struct {
 	submissions, others *http.Client
 	submitting          chan struct{}       // holds a token for each submission in progress
 	reading             *semaphore.Weighted // counts the bytes of its long answers
+	downlink            downlink
 
 	// These are Unix nanoseconds. excludedAt is zero once a probe has been answered with no hint to go elsewhere,
 	// and failedAt once a later call has succeeded.
@@ -98,6 +99,8 @@ func newGateways(config Config) (*gateways, error) {
 				// Pings tell a gateway that has frozen from one that has nothing to say yet.
 				SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second,
 				MaxReceiveBufferPerConnection: 2 << 20, // and not a gigabyte
+				// Only a whole frame is a sign of life, and on a slow link a long one would outlast a ping.
+				MaxReadFrameSize: 16 << 10,
 			},
 		}
 		ip, _ := netip.ParseAddr(u.Hostname())
@@ -141,6 +144,10 @@ type call struct {
 	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
+	// overruns counts the attempts that ended with errOverrun.
+	overruns int
+	// until, if not zero, is when the caller would rather ask in another way than go round the gateways again.
+	until time.Time
 	// unheld is set if the gateway is asked to hold the call until it has news. It is the path that asks for an answer at once.
 	unheld string
 	// submission says that the call brings new work, which a gateway may be too busy for.
@@ -272,6 +279,9 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				g.busyAt.Store(time.Now().UnixNano())
 			case failed:
 				g.fail()
+				if err == errOverrun { // so the gateway was answering until now
+					c.overruns, giveUp = c.overruns+1, time.Time{}
+				}
 				mayBeRecorded = mayBeRecorded || c.submission && !neverSent(err)
 				timedOut = timedOut || err == errStalled || errors.Is(err, &Error{Status: http.StatusRequestTimeout})
 			}
@@ -296,7 +306,8 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 		}
 		// A cluster that comes and goes may serve other calls, and be away at each of this one's few attempts.
 		served := time.Since(time.Unix(0, gs.servedAt.Load())) < gs.patience && time.Since(giveUp) < (maxPatiences-1)*gs.patience
-		if (time.Until(giveUp) >= delay || served) && process.Sleep(ctx, jitter(delay)) {
+		wanted := c.until.IsZero() || time.Now().Before(c.until)
+		if (time.Until(giveUp) >= delay || served) && wanted && process.Sleep(ctx, jitter(delay)) {
 			continue
 		}
 		if errors.Is(last[doubted], errToken) && ctx.Err() == nil {

@@ -97,9 +97,9 @@ func (c *Client) decided(ctx context.Context, s Submission, d *api.Decision) (*R
 func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ error) {
 	poll := call{method: http.MethodGet, owed: true, expected: ErrFailed, decided: s.Decided}
 	if !s.Decided {
-		poll.extraTime, poll.unheld = pollTime, "/v1/requests/"+s.ID+"/receipt?proof=omit&wait=0"
+		poll.extraTime, poll.unheld = pollTime, "/v1/requests/"+s.ID+"/receipt?card=omit&proof=omit&wait=0"
 	}
-	poll.path = fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, poll.extraTime.Seconds())
+	poll.path = fmt.Sprintf("/v1/requests/%s/receipt?card=omit&proof=omit&wait=%.0f", s.ID, poll.extraTime.Seconds())
 	poll.check = func(a *answer) error {
 		if a.status != http.StatusOK {
 			return nil
@@ -109,7 +109,7 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 			return fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
 		}
 		head := a.body
-		a.body = nil // a batch brings thousands at once, and each holds the card
+		a.body = nil // a batch brings thousands at once
 		r, err = c.verify(ctx, s, head, proof)
 		return err
 	}

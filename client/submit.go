@@ -251,11 +251,11 @@ type version struct {
 	start []byte
 }
 
-// own returns a copy of what follows the start in a receipt without its seal.
+// own returns a copy of what follows the start in a receipt without its seal. The gateway was asked to leave the start out.
 func (v *version) own(head []byte) ([]byte, error) {
 	const others = 4 << 10 // is room for the tenant, the ID and the path
-	own, ok := bytes.CutPrefix(head, v.start)
-	if !ok || len(own) > receipt.Width(v.card.Outputs)+others {
+	own := bytes.TrimPrefix(head, v.start)
+	if len(own) > receipt.Width(v.card.Outputs)+others {
 		return nil, fmt.Errorf("%w: the gateway sent no receipt of the version %v", ErrUnverified, v.card.Commitment())
 	}
 	return bytes.Clone(own), nil

@@ -57,7 +57,7 @@ func (c *Client) waitTogether(ctx context.Context, s Submission) news {
 	ps.mu.Lock()
 	p := ps.filling[c.token]
 	if p == nil {
-		asking, cancel := context.WithTimeout(context.Background(), pollTime)
+		asking, cancel := context.WithCancel(context.Background())
 		p = &sharedPoll{after: s.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
 		ps.filling[c.token] = p
 		go c.lead(asking, p)
@@ -86,7 +86,8 @@ func (c *Client) waitTogether(ctx context.Context, s Submission) news {
 	}
 }
 
-// lead asks for a shared poll's outcomes until it has them all, or ctx ends.
+// lead asks for a shared poll's outcomes until it has them all, ctx ends, or it has had no news for pollTime. It does not
+// cut an answer short: on a slow link, the members would only ask for the same bytes again.
 func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	defer p.cancel()
 	select {
@@ -95,6 +96,7 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	}
 	ps := &c.sharedPolls
 	var reply api.Decisions
+	until := time.Now().Add(pollTime)
 	for turn := -1; ; {
 		ps.mu.Lock()
 		before := len(p.members)
@@ -119,13 +121,16 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 			return
 		}
 		if turn++; len(wanted.IDs) < before {
-			turn = 0
+			turn, until = 0, time.Now().Add(pollTime)
 		}
-		var err error
-		if reply, err = c.askTogether(ctx, wanted, turn); err != nil {
+		err := context.DeadlineExceeded
+		if time.Now().Before(until) {
+			reply, err = c.askTogether(ctx, wanted, turn, until)
+		}
+		if err != nil {
 			// The members now ask alone, unless no gateway could be reached. In that case they get the error,
 			// since asking alone would only make each of them time out again.
-			if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+			if !errors.Is(err, ErrUnreachable) || !time.Now().Before(until) {
 				err = nil
 			}
 			ps.mu.Lock()
@@ -138,15 +143,16 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	}
 }
 
-func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int) (reply api.Decisions, _ error) {
+func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int, until time.Time) (reply api.Decisions, _ error) {
 	body, err := json.Marshal(wanted)
 	if err != nil {
 		return reply, err
 	}
-	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?wait=%.0f", pollTime.Seconds())
+	hold := time.Until(until).Truncate(time.Second) + time.Second
+	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?card=omit&wait=%.0f", hold.Seconds())
 	a, err := c.call(ctx, call{
-		method: http.MethodPost, path: path, unheld: "/v1/receipts?wait=0", about: wanted.IDs[0], body: body, extraTime: pollTime, turn: turn,
-		optional: true,
+		method: http.MethodPost, path: path, unheld: "/v1/receipts?card=omit&wait=0", about: wanted.IDs[0], body: body, extraTime: hold,
+		turn: turn, until: until, optional: true,
 	})
 	if err != nil {
 		return reply, err

@@ -26,6 +26,9 @@ func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client
 			held.Done()
 			<-r.Context().Done()
 		case r.Method == http.MethodPost:
+			if r.URL.Query().Get("card") != "omit" {
+				t.Error("each outcome would bring the card")
+			}
 			var wanted api.Wanted
 			json.NewDecoder(r.Body).Decode(&wanted)
 			answer(w, wanted)

@@ -68,6 +68,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/card"
         - name: proof
           in: query
           description: Stop short of the seal, which ends the receipt and is the same for a whole batch.
@@ -151,6 +152,7 @@ paths:
       summary: One wait for many requests. It answers with those that the next segment of the log to name any of them decides
       tags: [requests]
       parameters:
+        - $ref: "#/components/parameters/card"
         - $ref: "#/components/parameters/wait"
       requestBody:
         required: true
@@ -537,6 +539,11 @@ components:
   parameters:
     id: {name: id, in: path, required: true, description: It belongs to its tenant., schema: {$ref: "#/components/schemas/Name"}}
     name: {name: name, in: path, required: true, description: A model's name., schema: {$ref: "#/components/schemas/Name"}}
+    card:
+      name: card
+      in: query
+      description: Begin each receipt after its card. All receipts of a version are the same up to there.
+      schema: {type: string, enum: [omit]}
     wait:
       name: wait
       in: query

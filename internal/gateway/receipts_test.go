@@ -203,3 +203,22 @@ func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
 	h.must(g.handlers.requests.Receipts(c))
 	reply{t: t, code: w.Code, body: w.Body.String()}.is(200, `"error":"too late"`)
 }
+
+func TestACallerThatHasTheCardNeedNotBeSentItAgain(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	b := h.finish(card, nil, "a")
+	own := string(b.Tree(card).Receipt(0).Own())
+	for want, got := range map[*string]string{
+		new(own):                   string(g.call(alice, "POST /v1/receipts?card=omit&wait=60", `{"ids": ["a"]}`).decisions().Outcomes[0].Receipt),
+		new(own):                   g.call(alice, "GET /v1/requests/a/receipt?card=omit&proof=omit", "").is(200).body,
+		new(own + string(b.Proof)): g.call(alice, "GET /v1/requests/a/receipt?card=omit", "").is(200).body,
+	} {
+		if got != *want {
+			t.Errorf("got %q, want %q", got, *want)
+		}
+	}
+	g.call(alice, "GET /v1/requests/a/receipt?card=no", "").is(400)
+	g.call(alice, "POST /v1/receipts?card=no", `{"ids": ["a"]}`).is(400)
+}

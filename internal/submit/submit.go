@@ -191,7 +191,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			}
 			r.busy.accepted()
 			request = nil // it is not held through the wait
-			// An outcome that exists fills no batch. If thousands were fetched at once, each would bring the card.
+			// An outcome that exists fills no batch. Fetching thousands at once would only crowd the gateways and the link.
 			if !submission.Decided {
 				leave()
 			}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,14 +47,23 @@ func (c *Call) write(status int, contentType string, parts ...[]byte) {
 	c.Status = status
 	c.W.Header().Set("Content-Type", contentType)
 	c.W.Header().Set("Content-Length", strconv.Itoa(length))
-	http.NewResponseController(c.W).SetWriteDeadline(time.Now().Add(limit.WriteTime))
+	control := http.NewResponseController(c.W)
+	control.SetWriteDeadline(time.Now().Add(limit.WriteTime))
 	c.W.WriteHeader(status)
+	// The deadline follows progress. An answer that was cut short would only be asked for again.
 	for _, part := range parts {
-		c.W.Write(part)
+		for step := range slices.Chunk(part, limit.WriteStep) {
+			if _, err := c.W.Write(step); err != nil {
+				return
+			}
+			if length > limit.WriteStep {
+				control.SetWriteDeadline(time.Now().Add(limit.WriteTime))
+			}
+		}
 	}
 	// Flush before returning, so that the call stays charged to its tenant for as long as the caller takes to
 	// read.
-	http.NewResponseController(c.W).Flush()
+	control.Flush()
 }
 
 // SendJSON answers with v, as Send does.

@@ -30,6 +30,10 @@ const (
 // and a goroutine, and cost the stores a read: this one only searches the segments
 // that the gateway reads anyway. It answers with the first that decides any of them.
 func (h *Handler) Receipts(c *call.Call) error {
+	withCard, err := wants(c, "card")
+	if err != nil {
+		return err
+	}
 	ids, after, err := readWanted(c)
 	if err != nil {
 		return err
@@ -38,7 +42,7 @@ func (h *Handler) Receipts(c *call.Call) error {
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return err
 	}
-	return h.sendReceipts(c, ids, after, statuses)
+	return h.sendReceipts(c, ids, after, statuses, withCard)
 }
 
 // readWanted charges the tenant for the IDs until the call ends.
@@ -78,10 +82,10 @@ var errTooManyIDs = problem.New(http.StatusBadRequest, "ids: there must be from 
 
 // sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
 // on, so that they hide no others. The answer's cursor stays before any outcome that it leaves out.
-func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statuses []store.Status) error {
+func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statuses []store.Status, withCard bool) error {
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	var a answer
+	a := answer{withCard: withCard}
 	err := h.gather(ctx, c, &a, statuses)
 	after, until := segment, segment+results.MaxSearch
 	if len(a.outcomes) < len(statuses) {
@@ -108,6 +112,7 @@ func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statu
 
 // An answer is encoded as it is gathered, so that a slow reader holds no batch.
 type answer struct {
+	withCard bool
 	outcomes [][]byte
 	size     int // which the tenant is charged twice, since the outcomes are joined to be sent
 	withheld []string
@@ -131,10 +136,10 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 			} else if err != nil {
 				return err
 			}
-			if paid = 2 * b.HeadBytes(); !c.Charge.Grow(paid, quota.Brief) {
+			if paid = 2 * b.HeadBytes(a.withCard); !c.Charge.Grow(paid, quota.Brief) {
 				return call.ErrCrowded
 			}
-			d.Receipt, d.Proof = b.Head(status.Row), new(b.ProofHash)
+			d.Receipt, d.Proof = b.Head(status.Row, a.withCard), new(b.ProofHash)
 		}
 		outcome := call.Encode(d)
 		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {

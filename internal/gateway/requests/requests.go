@@ -99,28 +99,39 @@ func (h *Handler) sendOutcome(c *call.Call, status store.Status) error {
 
 // Receipt sends a receipt. With ?proof=omit it stops short of the seal,
 // which ends the receipt, is nearly all of it, and is the same for a whole batch.
+// With ?card=omit it begins after the card, which is the same for a whole version.
 func (h *Handler) Receipt(c *call.Call) error {
-	omit := c.R.URL.Query().Get("proof")
-	if omit != "" && omit != "omit" {
-		return problem.New(http.StatusBadRequest, "proof: can only be \"omit\"")
+	withProof, badProof := wants(c, "proof")
+	withCard, badCard := wants(c, "card")
+	if err := cmp.Or(badProof, badCard); err != nil {
+		return err
 	}
-	return h.sendResult(c, func(b *results.Batch, row int) [][]byte {
+	return h.sendResult(c, withCard, func(b *results.Batch, row int) [][]byte {
 		// Encoded without it, so that a slow reader holds no proof of its own.
-		head := b.Head(row)
-		if omit != "" {
+		head := b.Head(row, withCard)
+		if !withProof {
 			return [][]byte{head}
 		}
 		return [][]byte{head, b.Proof}
 	})
 }
 
+// wants reports whether the query leaves a part of a receipt in.
+func wants(c *call.Call, part string) (bool, error) {
+	value := c.R.URL.Query().Get(part)
+	if value != "" && value != "omit" {
+		return false, problem.New(http.StatusBadRequest, "%s: can only be \"omit\"", part)
+	}
+	return value == "", nil
+}
+
 // Proof sends the seal that ends a request's receipt.
 func (h *Handler) Proof(c *call.Call) error {
-	return h.sendResult(c, func(b *results.Batch, _ int) [][]byte { return [][]byte{b.Proof} })
+	return h.sendResult(c, false, func(b *results.Batch, _ int) [][]byte { return [][]byte{b.Proof} })
 }
 
 // sendResult sends the given parts of a request's receipt, if it has one.
-func (h *Handler) sendResult(c *call.Call, parts func(b *results.Batch, row int) [][]byte) error {
+func (h *Handler) sendResult(c *call.Call, withCard bool, parts func(b *results.Batch, row int) [][]byte) error {
 	status, err := h.find(c)
 	switch {
 	case err != nil:
@@ -136,7 +147,7 @@ func (h *Handler) sendResult(c *call.Call, parts func(b *results.Batch, row int)
 	if err != nil {
 		return err
 	}
-	if err := c.Hold(2 * b.HeadBytes()); err != nil {
+	if err := c.Hold(2 * b.HeadBytes(withCard)); err != nil {
 		return err
 	}
 	c.W.Header().Set(api.HeaderProof, b.ProofHash.String())

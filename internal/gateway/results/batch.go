@@ -27,15 +27,23 @@ type Batch struct {
 	ProofHash receipt.Digest
 }
 
-// Head is a row's receipt without the seal that ends it.
-func (b *Batch) Head(row int) []byte {
+// Head is a row's receipt without the seal that ends it, and perhaps without all that comes up to the end of its card.
+func (b *Batch) Head(row int, withCard bool) []byte {
 	r := b.tree.Receipt(row)
+	if !withCard {
+		return r.Own()
+	}
 	r.Proof = nil
 	return r.Bytes()
 }
 
 // HeadBytes is about the length of a Head.
-func (b *Batch) HeadBytes() int { return len(b.Card.Bytes()) + len(b.PaddingOutput) }
+func (b *Batch) HeadBytes(withCard bool) int {
+	if !withCard {
+		return len(b.PaddingOutput)
+	}
+	return len(b.Card.Bytes()) + len(b.PaddingOutput)
+}
 
 // Batch returns the batch that holds a request's result at status.Row.
 //
