@@ -26,6 +26,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -59,6 +60,8 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a move ends among the configurations", s.finishMove)
 	t.Run("a half-finished move is given up", s.giveUpMove)
 	t.Run("two databases hold the backup", s.moveToAnEarlierLoad)
+	t.Run("a gateway is left behind", func(t *testing.T) { s.leaveGatewayBehind(t, "behind", true) })
+	t.Run("a gateway is left behind, alone", func(t *testing.T) { knownbug.Expect(t, "X45"); s.leaveGatewayBehind(t, "alone", false) })
 	t.Run("two moves run at once", s.moveTwiceAtOnce)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
@@ -299,6 +302,43 @@ func (s storage) giveUpMove(t *testing.T) {
 	if first.Health(t.Context()).Ready {
 		t.Error("both databases serve")
 	}
+}
+
+// A move with --accept-loss seals nothing. The store and the second gateway are then started on their own host, from the old folder.
+func (s storage) leaveGatewayBehind(t *testing.T, database string, hearsOfIt bool) {
+	n := &network{dir: t.TempDir(), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 2 --provers 0 --base-port", must(deploy.FreeBlock()))
+	layout := must(deploy.Load(n.path("cluster")))
+	check(t, os.CopyFS(n.path("host"), os.DirFS(n.path("cluster"))))
+	start := func(folder string) (stop func(), log string) {
+		running, output := n.command(t.Context(), "node --config", folder+"/node.json"), must(os.CreateTemp(n.dir, "log"))
+		defer output.Close()
+		running.Stdout, running.Stderr = output, output
+		check(t, running.Start())
+		stop = func() { running.Process.Kill(); running.Wait() }
+		t.Cleanup(stop)
+		return stop, output.Name()
+	}
+	stop, _ := start("host/store-1")
+	eventually(t, func() bool { return n.command(t.Context(), "backup --out last --dir cluster").Run() == nil })
+	stop()
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", s.flags(t, database))
+	stayedBehind := func(log string) bool { return bytes.Contains(must(os.ReadFile(log)), []byte("has moved")) }
+	if hearsOfIt {
+		stopFirst, _ := start("cluster/gateway-1")
+		stopSecond, log := start("host/gateway-2")
+		eventually(t, func() bool { return stayedBehind(log) })
+		stopFirst()
+		stopSecond()
+	}
+	start("host/store-1")
+	_, log := start("host/gateway-2")
+	eventually(t, func() bool {
+		if code, _ := n.call(layout.Tenants["insurer-01"], "GET", layout.Gateways[1]+"/v1/requests/none", ""); code == 404 {
+			t.Fatal("the gateway answers from the stores")
+		}
+		return stayedBehind(log)
+	})
 }
 
 // inFolder makes flags name a folder of their bucket.

@@ -26,18 +26,21 @@ import (
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	for {
+	for !isLeftBehind(config) {
 		credentials, err := rpc.LoadCredentials(config)
 		if err != nil {
 			return err
 		}
-		if err := runIncarnation(ctx, config, credentials, log); !errors.Is(err, store.ErrNewIncarnation) {
+		if err := runIncarnation(ctx, config, credentials, log); errors.Is(err, errLeftBehind) {
+			break
+		} else if !errors.Is(err, store.ErrNewIncarnation) {
 			return err
 		}
 		config = new(*config)
 		config.Stores = credentials.Stores() // some of which may have been replaced since the start
 		log.Warn("the stores have begun a new incarnation, so the gateway starts afresh")
 	}
+	return stayBehind(ctx, log)
 }
 
 // runIncarnation serves until the stores begin a new incarnation, which voids all that the gateway has read.
@@ -72,7 +75,8 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 		database.Observe(log, registry)
 		clock.Consult(database)
 	}
-	bound := stores.UntilNewIncarnation(ctx)
+	bound, stop := context.WithCancelCause(stores.UntilNewIncarnation(ctx))
+	defer stop(nil)
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
@@ -85,9 +89,11 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
-	peerHandler := g.peerHandler(candidate.Handler())
+	peerHandler := hearOfMove(config, stop, g.peerHandler(candidate.Handler()))
 	if client, ok := stores.(*builtin.Client); ok {
 		peerHandler = client.Handler(peerHandler)
+	} else {
+		group.Go(func() error { g.tellOfMove(ctx); return nil })
 	}
 	group.Go(func() error { return credentials.Serve(ctx, private, peerHandler) })
 	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
@@ -102,7 +108,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	err = group.Wait()
-	if cause := context.Cause(bound); errors.Is(cause, store.ErrNewIncarnation) {
+	if cause := context.Cause(bound); errors.Is(cause, store.ErrNewIncarnation) || errors.Is(cause, errLeftBehind) {
 		return cause
 	}
 	return err

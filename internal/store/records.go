@@ -191,6 +191,6 @@ type StoreHealth struct {
 	Full     bool   `json:"full"`
 	Segments uint64 `json:"segments"`
 	Detail   string `json:"detail,omitempty"`
-	// LostModel says that no store has some file of an active version, since a go-on gave it up.
+	// LostModel says that no store has some file of an active version, since a go-on gave it up or the bucket has lost it.
 	LostModel bool `json:"lost_model,omitempty"`
 }

@@ -3,7 +3,7 @@
 //
 // It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
 // an outcome which it has shown is never contradicted, even by a database that comes back old.
-// docs/design/external-storage.md gives the argument. It imports packages store, coalesce, bucket and cluster.
+// docs/design/external-storage.md gives the argument. It imports packages store, coalesce, modelfile, bucket and cluster.
 package external
 
 import (
@@ -34,6 +34,7 @@ type Store struct {
 	bucket   *bucket.Bucket
 	seen     witness
 	queue    queue
+	search   lossSearch
 	reach    reach
 	like     like
 	leaf     func(context.Context, *store.Segment) (store.Digest, error)
@@ -141,8 +142,14 @@ func (s *Store) Health(ctx context.Context) store.Health {
 		database.Detail = "a trial: " + last.settings.check().Error()
 	}
 	ready := database.Sound && objects.Sound
+	if ready {
+		soon, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		s.losses(soon).show(&objects)
+	}
+	sound := ready && objects.Sound
 	return store.Health{
-		Ready: ready, Sound: ready, Redundant: ready && last.settings.check() == nil,
+		Ready: ready, Sound: sound, Redundant: sound && last.settings.check() == nil,
 		Stores: []store.StoreHealth{database, objects},
 	}
 }

@@ -47,7 +47,11 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
 		}
 		var segment *store.Segment
-		err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) { segment, err = s.readSegment(ctx, want); return err })
+		err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
+			segment, err = s.readSegment(ctx, want)
+			s.reportLoss(ctx, segmentName(want), err)
+			return err
+		})
 		if errors.Is(err, store.ErrUnavailable) {
 			return f.StopEarly(err)
 		}

@@ -146,6 +146,7 @@ func (s *Store) readNumbered(ctx context.Context, number uint64) (segment *store
 	}
 	if err == nil {
 		segment, err = s.readSegment(ctx, head)
+		s.reportLoss(ctx, segmentName(head), err)
 	}
 	if errors.Is(err, store.ErrNotFound) {
 		// The caller knows that it exists, and must not tell a tenant otherwise.

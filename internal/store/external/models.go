@@ -2,6 +2,7 @@ package external
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 
@@ -17,10 +18,15 @@ func (s *Store) PutFile(ctx context.Context, model store.Digest, name string, da
 }
 
 func (s *Store) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
-	err := retry(ctx, func() (err error) {
-		data, err = s.bucket.Get(ctx, fileName(model, name))
-		return err
-	})
+	err := retry(ctx, func() (err error) { data, err = s.readFile(ctx, fileName(model, name)); return err })
+	return data, err
+}
+
+func (s *Store) readFile(ctx context.Context, object string) ([]byte, error) {
+	data, err := s.bucket.Get(ctx, object)
+	if !errors.Is(err, store.ErrNotFound) { // a caller may ask for any version
+		s.reportLoss(ctx, object, err)
+	}
 	return data, err
 }
 

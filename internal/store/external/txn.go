@@ -36,6 +36,8 @@ type state struct {
 	Changes  int64       // how many transactions have made one; see changes.go
 	Open     int
 
+	Lost string // an object that was found missing or damaged; see losses.go
+
 	Leader       store.LeaderRecord
 	LeaderCutOff bool            // whether it has said that it can't reach the bucket
 	LeaderStuck  bucket.Transfer // one that it has said keeps failing, though it can
