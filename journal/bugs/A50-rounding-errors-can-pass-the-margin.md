@@ -1,14 +1,20 @@
 # A50: a request's rounding errors can pass the margin of a near tie
 
+This bug is partly fixed.
+
 **How it showed.** The author of the fix for A41 attacked it. A model compares the sum of 400 inputs with 5. A request of 400 equal values falls on the wrong side, and is not marked.
 
 **Cause.** The margin is measured on the samples, whose 400 rounding errors mostly cancel. Those of equal values add up.
 
 **Fix.** Where a jump or an `ArgMax` is of a sum of inputs, or of functions of one input each, the margin is at least the sum of the greatest rounding errors of those.
 
-**What is left.** Behind a hidden layer the margin is still only measured, and so is the share of the weights' rounding. A bound would be multiplied again by each layer, so that a deep model would mark every request.
+[The fix for A94](A94-some-near-ties-are-not-watched.md) then carried a bound through hidden layers too, with the weights' rounding. It is the margin wherever at most 1,024 roundings lead to the jump.
 
-**Test.** `test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump` and `test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes`.
-`test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump` is expected to fail.
+**What is left.** Beyond that, and behind a normalization, a power, a quotient or an `Exp`, the margin is an estimate, and the report says so. It is widened towards the bound, up to sixteenfold, while that marks at most 3% more of the samples.
+We tried the bound there too. Each layer multiplies it by the sum of its weights' sizes, while real errors grow by the root of the sum of their squares. At the last class of a small quadratic discriminant it was 300 times the estimate, and marked 99% of the samples.
+In a small GRU it passed the whole range of its gates within some steps. No margin can then both hold for every request and leave ordinary ones unmarked, unless the bound is computed for each request inside the proof. We did not build that, and refusing such models would refuse every transformer.
+
+**Test.** `test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump`, `test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes` and `test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump`.
+`test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate` is expected to fail.
 
 **Cost.** A linear model of hundreds of inputs has a margin that is up to six times wider, and marks as many times more results. Files must be prepared again.

@@ -6,8 +6,8 @@
 
 **Fix.** A bounded function that rises by over a quarter of its range from one code to the next is watched like a jump.
 
-**What is left.** A function with no bounds, a softmax, and a last `Sigmoid` or a `Clip` of an input that is read in parts are not watched so. They have the ordinary error of their operand times their slope, which the report measures only where the samples are.
+That left out a softmax, and a function with no bounds. [The fix for A94](A94-some-near-ties-are-not-watched.md) replaced it with one rule for all of them. A softmax is watched where its two greatest scores that are not masked are near each other.
 
-**Test.** `test_a_function_that_is_as_steep_as_a_jump_is_reported_there`. `test_a_softmax_that_is_as_steep_as_a_jump_is_reported_there` is expected to fail.
+**Test.** `test_a_function_that_is_as_steep_as_a_jump_is_reported_there`, `test_a_softmax_that_is_as_steep_as_a_jump_is_reported_there` and `test_a_steep_softmax_is_reported_where_the_scores_that_are_not_masked_nearly_tie`.
 
-**Cost.** Such a model gets 16 bits and a watch, and a last sum then has a range. Files must be prepared again.
+**Cost.** Such a model gets 16 bits and a watch. Files must be prepared again.

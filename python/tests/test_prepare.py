@@ -736,7 +736,6 @@ class PrepareTest(unittest.TestCase):
                 self.marked_unless_right(model, {"a": samples["b"] + 10 * normal(400, 1), "b": samples["b"]}, atol=0.1)
                 self.assertLess(self.marked_unless_right(model, samples, atol=0.1), 0.02)
 
-    @known_bug  # known bug A53: only a function of one value is watched where it is steep
     def test_a_softmax_that_is_as_steep_as_a_jump_is_reported_there(self):
         model = self.model("(float[N, 2] x) => (float[N, 2] y) { s = MatMul(x, w) y = Softmax(s) }", w=np.float32([[1, -1], [-1, 1]]))
         x = np.float32(random.uniform(0, 100_000, (400, 2)))
@@ -797,13 +796,20 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": normal(400, 400)})
         self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)})
 
-    @known_bug  # known bug A50: behind a hidden layer the margin is measured on samples, whose rounding errors mostly cancel
     def test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump(self):
         text = "(float[N, 400] x) => (float[N, 1] y) { h = MatMul(x, v) a = Tanh(h) s = MatMul(a, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
         model = self.model(text, v=np.eye(400, dtype=np.float32), w=np.ones((400, 1), np.float32), k=np.float32(5))
         with warnings.catch_warnings(action="ignore"):
             sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    @known_bug  # known bug A50: the bound would mark most samples here, and their own errors mostly cancel
+    def test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate(self):
+        text = "(float[N, 4000] x) => (float[N, 1] y) { h = MatMul(x, v) a = Relu(h) s = MatMul(a, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, v=np.ones((4000, 2), np.float32), w=np.ones((2, 1), np.float32), k=np.float32(20))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(200, 4000)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.linspace([0.002] * 4000, 0.003, 30, dtype=np.float32)}, atol=0.01)
 
     def near_a_tie(self, nodes, most, by):
         text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) %s }"
@@ -812,6 +818,52 @@ class PrepareTest(unittest.TestCase):
         with warnings.catch_warnings(action="ignore"):
             sliceproof.prepare(model, samples, self.out, quiet=True)
         self.marked_unless_right(model, {"a": samples["b"] + by * normal(400, 1), "b": samples["b"]}, atol=0.5)
+
+    def test_a_rounded_sum_that_is_guarded_against_overflow_is_reported(self):
+        model = self.model("(float[N, 2] x) => (int32[N, 1] y) { s = ReduceSum(x, axis) y = Cast<to = 6>(s) }", axis=[1])
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
+
+    def test_a_peak_that_is_narrower_than_a_code_is_reported(self):
+        self.near_a_tie("e = Sub(d, one) p = Abs(e) m = Sub(one, p) r = Relu(m) s = Div(d, k) t = Tanh(s) y = Add(r, t)", 1_000_000, 1)
+
+    def test_functions_that_are_steep_only_together_are_reported(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { s = MatMul(x, v) %s t = Gemm(h, w, b) y = Tanh(t) }"
+        for nodes in ("h = Sigmoid(s)", "h = Softmax(s)", "p = Abs(s) q = Add(p, one) r = Div(s, q) m = Relu(r) h = Sqrt(m)"):
+            with self.subTest(nodes):
+                constants = {"v": np.float32([[1, -1], [-1, 1]]) / 300, "w": np.float32([[300], [0]]), "b": np.float32([-150]), "one": np.float32(1)}
+                model, x = self.model(text % nodes, **constants), np.float32(random.uniform(0, 100_000, (400, 2)))
+                with warnings.catch_warnings(action="ignore"):
+                    sliceproof.prepare(model, {"x": x}, self.out, quiet=True)
+                self.marked_unless_right(model, {"x": np.float32(x[:, :1] + np.c_[random.uniform(-20, 120, 400), np.zeros(400)])}, atol=0.5)
+
+    def test_a_steep_softmax_is_reported_where_the_scores_that_are_not_masked_nearly_tie(self):
+        text = "(float[N, 3] x, bool[N, 3] kept) => (float[N, 3] y) { s = MatMul(x, w) z = Where(%s, s, huge) p = Softmax(z) y = Tanh(p) }"
+        for mask in ("kept", "fixed"):
+            with self.subTest(mask):
+                constants = {"w": np.eye(3, dtype=np.float32) + np.float32(0.01), "fixed": [True, True, False]}
+                model = self.model(text % mask, huge=np.float32(-1e9), **constants)
+                samples = {"x": np.float32(random.uniform(0, 5000, (400, 3))), "kept": np.c_[np.ones((400, 2)), random.random(400) < 0.5] > 0}
+                with warnings.catch_warnings(action="ignore"):
+                    sliceproof.prepare(model, samples, self.out, bits=16, quiet=True)
+                x = np.float32(random.uniform(0, 2500, (400, 1)) + normal(400, 3) + [0, 0, 2000])
+                self.marked_unless_right(model, {"x": x, "kept": np.tile([True, True, False], (400, 1))}, atol=0.1)
+                self.assertLess(self.marked_unless_right(model, samples, atol=0.1), 0.03)
+
+    def test_a_softmax_that_is_spelled_out_marks_few_results_though_its_scores_are_far_apart(self):
+        text = """(float[N, 4] x) => (float[N, 2] y) {
+            q = Mul(x, x) s = MatMul(q, w) m = ReduceMax(s, axis) d = Sub(s, m) e = Exp(d) t = ReduceSum(e, axis) y = Div(e, t) }"""
+        model = self.model(text, w=-200 * np.eye(4, 2, dtype=np.float32), axis=[1])
+        x = normal(400, 4) / 2 + np.eye(4, dtype=np.float32)[random.integers(0, 2, 400)] * 8
+        self.assertLess(self.accurate(model, {"x": x}, 0.05).saturated, 10)
+
+    def test_the_report_says_whether_near_ties_are_marked_by_a_bound(self):
+        text = "(float[N, 64] x) => (int64[N] y) { %s s = MatMul(h, w) y = ArgMax<axis = 1, keepdims = 0>(s) }"
+        for nodes, estimated in [("h = Tanh(x)", False), ("a = MatMul(x, v) b = Relu(a) c = MatMul(b, v) h = Relu(c)", True)]:
+            report = self.accurate(self.model(text % nodes, v=normal(64, 64), w=normal(64, 2)), {"x": normal(1000, 64)})
+            self.assertEqual("by an estimate" in str(report), estimated)
+            self.assertLess(report.saturated, 0.08 * report.held_out)
 
     def test_two_jumps_at_one_place_are_reported(self):
         for nodes in (
@@ -861,13 +913,11 @@ class PrepareTest(unittest.TestCase):
                 if not sliceproof.prepare(model, x, self.out, quiet=True).misses:
                     self.marked_unless_right(model, {name: rows[:200] for name, rows in x.items()}, rtol=0.25)
 
-    @known_bug  # known bug A94: only bounds that follow from each node's own are known
     def test_a_steep_function_is_reported_however_it_is_written(self):
         for nodes in ("p = Relu(d) m = Sub(d, one) q = Relu(m) y = Sub(p, q)", "p = Abs(d) q = Add(p, one) y = Div(d, q)", "y = Atan(d)"):
             with self.subTest(nodes):
                 self.near_a_tie(nodes, 100_000, 10)
 
-    @known_bug  # known bug A94: steepness is judged by the step of the codes, and not by their error
     def test_a_sigmoid_of_two_amounts_that_are_near_each_other_is_reported(self):
         model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) y = Sigmoid(d) }")
         b = np.float32(random.uniform(0, 100_000, (400, 1)))
@@ -885,7 +935,6 @@ class PrepareTest(unittest.TestCase):
                 with contextlib.suppress(UserWarning), warnings.catch_warnings(action="error"):
                     np.testing.assert_allclose(sliceproof.run(self.out, x, doubles=True)["y"], self.run_all(model, x), atol=0.02)
 
-    @known_bug  # known bug A96: the margin for errors that add up is known only for a sum of inputs
     def test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum(self):
         text = "(float[N, 400] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s c = Greater(q, k) y = Cast<to = 1>(c) }"
         for nodes in ("p = Softmax(s) q = Gather<axis = 1>(p, first)", "q = ReduceMax(s, axis)"):

@@ -40,6 +40,7 @@ _WITH_TAILS = Precision(16, split=True, tails=True)  # the last resort, where so
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
+_FEW_MARKED = 0.01  # of the samples, which is not worth a finer precision
 _MAX_MEASURED = 256  # samples on which the errors of doubts.py are measured
 
 
@@ -151,18 +152,43 @@ class Preparation:
         each = np.concatenate(groups, 1)
         return np.column_stack([each, each.all(1)])
 
-    def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array | None = None) -> onnx.ModelProto:
-        """Writes the file. Without rows to measure errors on it has the same outputs, but is only for trying a precision."""
+    def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
+        """Writes a file that has the right outputs, but is only for trying a precision."""
         q, outputs = self._written(statistics, precision)
-        if rows is not None:
-            self._mark_doubts(q, rows)
         return q.writer.model([x.declared for x in self.inputs], outputs)
 
+    def watched(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array) -> tuple[onnx.ModelProto, doubts.Watch]:
+        """Writes the file, which marks a result that rounding may have decided. Errors are measured on the rows."""
+        q, outputs = self._written(statistics, precision)
+        inputs, rows, operands = [x.declared for x in self.inputs], rows[:_MAX_MEASURED], [x for each in q.operands.values() for x in each]
+        samples = {}
+        if operands:
+            runner = session(q.writer.model(inputs, [onnx.ValueInfoProto(name=q.writer.node("Identity", x.name)) for x in operands]))
+            program = Program([x.tensor for x in operands], [x.tensor for x in self.inputs])
+            rounded = zip(*(runner.run(None, self.feeds(row)) for row in rows))
+            true = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
+            samples = dict(zip(operands, zip(rounded, true)))
+
+        def is_accurate() -> bool:
+            pairs = zip(self.expected(rows), self.run(session(q.writer.model(inputs, outputs)), rows))
+            return not any(compare(x, y.reshape(x.shape), None, self.groups(statistics, rows)).misses() for x, y in pairs)
+
+        with _deep_recursion(len(statistics)):
+            watch = doubts.Watch(q, samples, is_accurate)
+        return q.writer.model(inputs, outputs), watch
+
     def is_doubtful(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array, may_split: bool) -> bool:
-        """Says whether a precision would have ordinary requests marked as saturated, and the next would mark fewer."""
-        marks = self._mark_doubts(self._written(statistics, precision)[0], rows)
-        if not marks or precision.bits < 16:
-            return marks
+        """Says whether a finer precision would mark fewer ordinary requests, or would have bounds where this has estimates."""
+        watch, finest = self.watched(statistics, precision, rows)[1], replace(precision, bits=16, split=may_split)
+        if watch.marks and precision.bits < 16:
+            return True
+        if (watch.estimated or watch.spent > _FEW_MARKED) and not precision.split and finest != precision:
+            with suppress(Unsupported):
+                other = self.watched(statistics, finest, rows)[1]
+                if watch.estimated and not other.estimated or watch.spent > max(_FEW_MARKED, 2 * other.spent):
+                    return True
+        if not watch.marks:
+            return False
         if not may_split or precision.tails or precision.split and not any(s.limits for s in statistics.values()):
             return False
         finer = replace(precision, split=True, tails=precision.split)
@@ -172,20 +198,9 @@ class Preparation:
     def _marked_share(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array) -> float:
         rows = rows[:_MAX_MEASURED]
         with tempfile.TemporaryDirectory() as folder, suppress(_program.Refused, Unsupported):
-            onnx.save(self.quantize(statistics, precision, rows), draft := Path(folder, "prepared.onnx"))
+            onnx.save(self.watched(statistics, precision, rows)[0], draft := Path(folder, "prepared.onnx"))
             return self.proved(draft, rows)[1] / len(rows)
         return 1
-
-    def _mark_doubts(self, q: Quantizer, rows: Array) -> bool:
-        if not q.doubts:
-            return False
-        rows, names = rows[:_MAX_MEASURED], [doubts.measured(q, t) for t in q.doubts]
-        runner = session(q.writer.model([x.declared for x in self.inputs], [onnx.ValueInfoProto(name=name) for name in names]))
-        program = Program([doubts.operand(t) for t in q.doubts], [x.tensor for x in self.inputs])
-        rounded = zip(*(runner.run(None, self.feeds(row)) for row in rows))
-        true = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
-        marked = [doubts.mark(q, t, np.concatenate(a), np.concatenate(b)) for t, a, b in zip(q.doubts, rounded, true)]
-        return any(marked)
 
     def _written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> tuple[Quantizer, list[onnx.ValueInfoProto]]:
         q = Quantizer(self.numeric, self.exact, statistics, precision)
@@ -321,8 +336,8 @@ def prepare(
     is_doubtful = partial(p.is_doubtful, statistics, rows=trial, may_split=may_split)
     precision, plain = _choose(precisions, attempt, is_doubtful, statistics, may_split)
 
-    def save(precision: Precision) -> tuple[list[Array], int]:
-        prepared = p.quantize(statistics, precision, trial)
+    def save(precision: Precision) -> tuple[list[Array], int, bool]:
+        prepared, watch = p.watched(statistics, precision, trial)
         metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
         metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
         helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
@@ -331,15 +346,15 @@ def prepare(
             onnx.save(prepared, draft)
             answer = p.proved(draft, held_out)
             os.replace(draft, out)
-        return answer
+        return *answer, watch.estimated
 
     try:
-        proved, saturated = save(precision)
+        proved, saturated, estimated = save(precision)
     except _program.Refused:  # the room for the extremes may pass a limit that only the importer knows
         if precision == plain:
             raise
         precision = plain
-        proved, saturated = save(precision)
+        proved, saturated, estimated = save(precision)
     notes = []
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
@@ -349,6 +364,8 @@ def prepare(
         notes.append("Rare categories or bytes have products of their own, which adds half as many again.")
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
+    if estimated:
+        notes.append("The worst case of its rounding errors is too wide to be of use, so near ties are marked by an estimate of them.")
     if saturated:
         notes.append(f"In {saturated} of those a value was beyond its calibrated range, or too near a tie, and so saturated.")
     if p.was_quantized:

@@ -1,102 +1,269 @@
 """Marking a result as saturated where rounding may have decided it.
 
-Most functions turn a small error into a small error. Two kinds don't: those that jump, such as a comparison, a Floor or an
-ArgMax, and a normalization of a row whose values are nearly equal. The error of their operand is measured on the samples, and a
-request that comes too close for that error is marked.
+Most functions turn a small error into a small error. Those that jump don't, such as a comparison, a Floor or an ArgMax. Nor do
+those that are steep beside their operand's error, nor a normalization of a row whose values are nearly equal. One rule covers all
+but the last: a request is marked if an error within the margin could make a function jump, or move it by over 5% of its size.
+
+The margin is the bound of errors.py, which holds for every request, if at most some thousand roundings lead to the operand. Through
+more weights that bound grows far faster than any real error does. The margin is then an estimate from the samples, widened towards
+the bound for as long as that marks few of them. An estimate holds only for requests that meet no steeper place than the samples
+do, so any other such place is watched too. Watch.estimated says if some margin is no bound.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
+from functools import cache
 
 import numpy as np
 from onnx import TensorProto
 
 from . import graph as g
+from .curves import Curve, widened
+from .errors import EXACT, UNKNOWN, Error, Errors
 from .graph import Array, Tensor
 from .linear import is_linear
-from .quantize import INT16, Codes, Quantizer
-from .report import MAX_ERROR
+from .quantize import INT16, Codes, Operand, Quantizer
+from .report import MAX_COLUMNS, MAX_ERROR, MAX_SATURATED
 from .writer import Program, integers
 
-_MARGIN = 3  # times the error that 95% of the samples keep within
+_MARGIN = 3  # times the error that 95% of the samples keep within, which is the estimate
+_BEYOND = 1.5  # times the greatest error of a sample that is not marked, if that is more
+_RARE = 0.01  # of the samples, which are too few to show the errors of a place
+_UNSEEN = 3  # times as steep as at any such sample
+_WIDEST = 16  # times the estimate. The errors of some thousands of equal values add up to so much.
+_FEW_PATHS = 1 << 10  # a bound on so many errors is not far beyond what they can do
+_AFFORDABLE = 0.03  # the share of the samples that may be marked for margins that are wider than the estimates
+_STEEP = 0.25  # of its size: a function that an error moves by more is as good as a jump
+_FAINT = 2.0**-12  # of its size: a function that moves by less has errors like those of any rounding
 _ROUNDING = math.sqrt(1 / 12)  # the RMS error of rounding, in codes
 _ORDINARY = 8  # a row is not blamed for the errors before it until it deviates so many times less than most do
 _NOISE = 2.0**-20  # of a function's range: float32 can make a jump of this size where there is none
 _SLIGHT = 0.01  # of a rounded quantity, and of its range: one unit more or less is then no worse than any other error
 
 
-def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
-    """Watches one of q.doubts, given its operand's values for some samples. Says whether ordinary requests may be marked."""
-    codes = q.doubts[t]
-    rounded, true = rounded.astype(np.float64) / codes.scale, true.astype(np.float64) / codes.scale
-    errors = np.where(np.isfinite(true), rounded - true, 0)
-    if t.op == "Normalize":
-        return _mark_flat_rows(q, t, codes, rounded, errors)
-    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max()) + 0.5 * (t in q.narrowed)
-    # The samples' rounding errors mostly cancel. Those of a request's equal values add up, in both values of a tie.
-    margin = max(margin, q.rounding(operand(t), codes) * math.sqrt(2 if t.op == "ArgMax" else 1))
-    if operand(t).integer and codes.scale == 1 and not margin:
-        return False
-    return (_mark_near_ties if t.op == "ArgMax" else _mark_near_jumps)(q, t, codes, max(margin, 1))
+class Watch:
+    """Adds the marks to a file, given each of q.operands for some samples: as the file has it, and as it truly is.
+
+    Margins and errors are in the operand's codes."""
+
+    def __init__(self, q: Quantizer, samples: Mapping[Operand, tuple[Sequence[Array], Sequence[Array]]], is_accurate: Callable[[], bool]) -> None:
+        self._is_accurate = cache(is_accurate)  # whether the outputs are, on the samples
+        self.marks = False  # whether ordinary requests may be marked
+        self.estimated = False  # whether some margin is less than its bound, where that matters
+        self._q, self._samples, errors = q, samples, Errors(q, self._watch)
+        self._marked: Array = np.zeros((), bool)  # the samples that are marked so far
+        self._spent: Array = np.zeros((), bool)  # those of them that only the margins beyond the estimates mark
+        self._early = set(g.ancestors(x.tensor for x in samples))  # what some function may magnify
+        # A function that only another reads, with no rounding between them, is watched as a part of that one.
+        runs = {x.function for x in samples if not x.rounded and x.tensor is not x.function.source}.intersection(q.tensors)
+        inner = {t.source for t in runs if q.readers[t.source] == 1} - q.doubts
+        for t in sorted(q.operands.keys() - inner, key=lambda t: t.number):
+            errors.of(t)
+
+    @property
+    def spent(self) -> float:
+        """The share of the samples that only the margins beyond the estimates mark."""
+        return float(self._spent.mean())
+
+    def _watch(self, x: Operand, before: Error) -> Error:
+        """Watches a function whose operand has some error. Returns the error that it has in a result that is not marked."""
+        q, t, bound = self._q, x.function, before.most / x.codes.scale
+        rounded, true = (np.concatenate(values).astype(np.float64) / x.codes.scale for values in self._samples[x])
+        errors = np.where(np.isfinite(true), rounded - true, 0)
+        typical = float(np.quantile(np.abs(errors), 0.95, axis=0).max())
+        if t.op == "Normalize":
+            self._watch_flat_rows(x, rounded, errors, min(bound, _WIDEST * _MARGIN * typical))
+            return UNKNOWN
+        if not bound and not typical and x.tensor.integer:
+            return EXACT
+        kind = _Ties(q, x, rounded) if t.op in ("ArgMax", "Softmax") else _Places(q, x, rounded)
+        greatest = np.abs(errors).reshape(len(errors), -1).max(1)
+        estimate = max(_MARGIN * typical, _BEYOND * float(np.where(self._marked, 0, greatest).max()))
+        bound = max(bound, typical) * kind.scale
+        if t in q.doubts:  # The rounding of inputs is allowed for, whatever share of the samples that marks.
+            estimate = max(estimate, q.rounding(x.tensor, x.codes) * kind.scale, 1)
+        else:
+            estimate = min(estimate, bound)
+        tight = before.paths <= _FEW_PATHS and math.isfinite(bound)
+        wanted = bound if tight else min(bound, _WIDEST * estimate)
+        margin: float | None = None
+        if tight and (t in q.doubts or not _is_loose(x) and kind.is_steep(bound, _STEEP)):
+            margin = max(bound, estimate)
+            self._spent = self._spent | kind.marked(margin) & ~kind.marked(estimate)
+        elif t in q.doubts or self._is_like_a_jump(x, kind, estimate):
+            margin = self._affordable(kind.marked, wanted, estimate, kind.marked(estimate)) or estimate
+        elif kind.is_steep(bound, MAX_ERROR) if wanted == bound else kind.is_steep(estimate, _STEEP):
+            margin = self._affordable(kind.marked, wanted, estimate, np.zeros((), bool))
+        self.estimated |= (margin or 0) < bound and kind.is_steep(bound, MAX_ERROR)
+        kind.watch(margin)
+        if t in self._early:
+            kind.watch_unseen(estimate, ~self._marked)
+        self._marked = self._marked | kind.marked()
+        self.marks |= kind.write()
+        most = kind.error(bound)
+        return Error(most, math.inf if _is_loose(x) else before.paths) if most else EXACT
+
+    def _is_like_a_jump(self, x: Operand, kind: "_Ties | _Places", estimate: float) -> bool:
+        # One value of a wide layer decides little, so there only its own rounding counts.
+        if not kind.is_steep(max(estimate / _MARGIN, 0.5) if x.function.size <= MAX_COLUMNS else 0.5, _STEEP):
+            return False
+        # In a softmax that is spelled out, every sample is where the Exp is steepest, and the outputs show that it does no harm.
+        return not (_is_loose(x) and kind.marked(estimate).mean() > 1 - MAX_SATURATED and self._is_accurate())
+
+    def _watch_flat_rows(self, x: Operand, rows: Array, errors: Array, bound: float) -> None:
+        """A normalization's error is its operand's, over the row's deviation."""
+        t = x.function
+
+        def deviations(x: Array) -> Array:
+            return np.asarray(x.std(-1) if t.attributes["centered"] else np.sqrt((x**2).mean(-1)))
+
+        def marked(least: float) -> Array:
+            return np.asarray((deviations(rows) ** 2 + epsilon < math.ceil(least) ** 2).reshape(len(rows), -1).any(1))
+
+        epsilon, most = t.attributes["epsilon"] / x.codes.scale**2, np.median(deviations(rows)) / _ORDINARY
+        least = max(_ROUNDING / MAX_ERROR, min(np.median(deviations(errors)) / MAX_ERROR, most))
+        least = math.ceil(self._affordable(marked, min(bound / _STEEP, most), least, marked(least)) or least)
+        if epsilon < least**2:
+            self._q.writer.ends[self._q.floats(t)] = [least]
+        self._marked = self._marked | marked(least)
+        self.marks |= bool(marked(least).any())
+
+    def _affordable(self, marked: Callable[[float], Array], margin: float, least: float, anyway: Array) -> float | None:
+        """Narrows a margin until it marks few of the samples, besides those that are marked anyway."""
+        while margin >= least and margin > 0.25:
+            spent = self._spent | marked(margin) & ~anyway
+            if spent.sum() + 1 <= _AFFORDABLE * spent.size:  # A few samples can't show that it marks few.
+                self._spent = spent
+                return margin
+            margin /= math.sqrt(2)
+        return None
 
 
-def operand(t: Tensor) -> Tensor:
-    return t.source if t.op in ("Normalize", "ArgMax") else t.base
+class _Ties:
+    """An ArgMax or a Softmax, which is in doubt where a row's two greatest values are near each other."""
+
+    scale = math.sqrt(2)  # A margin is for errors that are independent. In the worst case two values' add up.
+
+    def __init__(self, q: Quantizer, x: Operand, rounded: Array) -> None:
+        self._q, self._codes, self._jumps, self._count = q, x.codes, x.function.op == "ArgMax", rounded.shape[-1]
+        best = np.partition(rounded, -2, -1)[..., -2:] if self._count > 1 else rounded * [0, 0] + [0, np.inf]
+        self._gaps = (best[..., 1] - best[..., 0]).reshape(len(rounded), -1).min(1)
+        self._watched = -1  # the greatest gap that is marked
+
+    def _gap(self, margin: float, share: float = MAX_ERROR) -> int:
+        """Values that are further below the greatest have at most some share of the probability between them."""
+        below = 0 if self._jumps else math.log(self._count / share) / self._codes.scale
+        return math.ceil(min(math.sqrt(2) * margin + below, self._codes.levels)) if self.is_steep(margin, share) else -1
+
+    def _change(self, margin: float) -> float:
+        return 1 if self._jumps else math.tanh(math.sqrt(2) * margin * self._codes.scale / 4)
+
+    def is_steep(self, margin: float, share: float) -> bool:
+        return self._count > 1 and self._change(margin) > share
+
+    def marked(self, margin: float | None = None) -> Array:
+        return np.asarray(self._gaps <= (self._watched if margin is None else self._gap(margin)))
+
+    def watch(self, margin: float | None) -> None:
+        self._watched = -1 if margin is None else self._gap(margin)
+
+    def watch_unseen(self, margin: float, rows: Array) -> None:
+        least = np.where(rows & ~self.marked(), self._gaps, np.inf).min() - math.log(4 * _UNSEEN) / self._codes.scale
+        if not self._jumps:
+            self._watched = max(self._watched, math.floor(min(least, self._gap(margin, _FAINT))))
+
+    def error(self, bound: float) -> float:
+        if self._jumps:
+            return 0
+        nats = (self._watched - math.sqrt(2) * bound) * self._codes.scale
+        return min(self._change(bound), self._count * math.exp(-max(nats, 0))) + 2.0**-10  # A proof's softmax adds so much.
+
+    def write(self) -> bool:
+        """Counts the values of each row that are near its greatest."""
+        if self._watched < 0:
+            return False
+        q, node, last, units = self._q, self._q.writer.node, integers(-1), replace(self._codes, scale=1)
+        top = q.clipped(node("ReduceMax", q.values(units), last), units)
+        below = node("Add", q.times(units, np.array(1), 1), q.times(top, np.array(-1), 1))
+        near = q.clipped(node("Add", below, np.array(self._watched + 1, np.float32)), Codes("", 1, 0, 1))
+        q.mark(node("Sub", node("ReduceSum", q.values(near), last), np.ones((), np.float32)))
+        return True
 
 
-def measured(q: Quantizer, t: Tensor) -> str:
-    """Names the value of the file that has the error of t's operand."""
-    return q.floats(t.base) if t in q.narrowed else q.values(q.doubts[t])
+class _Places:
+    """A function of one value, which is in doubt at some of its operand's codes."""
+
+    scale = 1
+
+    def __init__(self, q: Quantizer, x: Operand, rounded: Array) -> None:
+        t, codes = x.function, x.codes
+        self._q, self._t, self._operand, self._curve = q, t, x, Curve(t, x.tensor, codes)
+        self._sizes = np.fmax(np.abs(self._curve.values), _extent(q, t))
+        self._jumps = _near_jumps(q, t, codes) if t in q.doubts else np.zeros(codes.levels, bool)
+        self._rows = (np.rint(np.nan_to_num(rounded)).clip(codes.lo, codes.hi) - codes.lo).astype(np.int32).reshape(len(rounded), -1)
+        self._margin, self._watched = 0.0, np.zeros(codes.levels, bool)
+
+    def _reach(self, margin: float) -> float:
+        return min(margin + 0.5 * (not self._operand.rounded), self._operand.codes.levels)
+
+    def _steep(self, margin: float, share: float) -> Array:
+        return np.asarray(self._curve.changes(self._reach(margin)) > share * self._sizes)
+
+    def _near(self, margin: float) -> Array:
+        return np.asarray(widened(self._jumps, math.ceil(self._reach(margin))) | self._steep(margin, MAX_ERROR))
+
+    def is_steep(self, margin: float, share: float) -> bool:
+        return bool(self._steep(margin, share).any())
+
+    def marked(self, margin: float | None = None) -> Array:
+        return np.asarray((self._watched if margin is None else self._near(margin))[self._rows].any(1))
+
+    def watch(self, margin: float | None) -> None:
+        if margin is not None:
+            self._margin, self._watched = margin, self._near(margin)
+
+    def watch_unseen(self, margin: float, rows: Array) -> None:
+        changes = self._curve.changes(self._reach(margin))
+        seen = np.fmax.reduce(changes[self._rows[rows & ~self.marked()]], 1, initial=0)
+        seen = np.quantile(seen, 1 - _RARE, method="higher") if seen.size else 0
+        self._watched = self._watched | (changes > np.fmax(_UNSEEN * seen, _FAINT * self._sizes)) & self._in_range()
+
+    def _in_range(self) -> Array:
+        """A value that is rounded, and is beyond its range, is marked for that."""
+        if self._t not in self._q.steps or self._q.readers[self._t] > 1:
+            return np.ones((), bool)
+        lo, hi = self._q.range(self._t, math.inf)
+        return np.asarray((lo <= self._curve.values) & (self._curve.values <= hi))
+
+    def error(self, bound: float) -> float:
+        # Were a jump beyond the margin to count, all that follows would be marked for its sake.
+        changes = self._curve.changes(self._reach(self._margin if self._jumps.any() else bound))
+        return float(np.fmax.reduce(changes[~self._watched & self._in_range()], initial=0))
+
+    def write(self) -> bool:
+        q, codes, near = self._q, self._operand.codes, self._watched
+        if not near.any():
+            return False
+        # A table says which codes are too near. It has a row for every few of them, if there are more than an index can tell.
+        step = math.ceil(codes.levels / INT16)
+        table = widened(np.pad(near, (0, step - 1), "edge"), step // 2)[::step]
+        shifted = q.writer.node("Sub", self._operand.name, np.array(codes.lo * codes.scale, np.float32))
+        row = q.clipped(shifted, Codes("", step * codes.scale, 0, len(table) - 1)).name
+        flags = q.writer.node("Gather", table.astype(np.int16), q.writer.node("Cast", row, to=TensorProto.INT64))
+        q.mark(q.values(Codes(flags, 1, 0, 1)))
+        return True
 
 
-def _mark_flat_rows(q: Quantizer, t: Tensor, codes: Codes, rows: Array, errors: Array) -> bool:
-    """A normalization's error is its operand's, over the row's deviation."""
-
-    def deviations(x: Array) -> Array:
-        return np.asarray(x.std(-1) if t.attributes["centered"] else np.sqrt((x**2).mean(-1)))
-
-    before = min(np.median(deviations(errors)) / MAX_ERROR, np.median(deviations(rows)) / _ORDINARY)
-    least, epsilon = math.ceil(max(_ROUNDING / MAX_ERROR, before)), t.attributes["epsilon"] / codes.scale**2
-    if epsilon < least**2:
-        q.writer.ends[q.floats(t)] = [least]
-    return bool((deviations(rows) ** 2 + epsilon < least**2).any())
-
-
-def _mark_near_ties(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bool:
-    """Counts the values of each row that are near its greatest."""
-    node, last, units = q.writer.node, integers(-1), replace(codes, scale=1)
-    top = q.clipped(node("ReduceMax", q.values(units), last), units)
-    below = node("Add", q.times(units, np.array(1), 1), q.times(top, np.array(-1), 1))
-    near = q.clipped(node("Add", below, np.array(math.ceil(math.sqrt(2) * margin) + 1, np.float32)), Codes("", 1, 0, 1))
-    q.mark(node("Sub", node("ReduceSum", q.values(near), last), np.ones((), np.float32)))
-    return True
-
-
-def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bool:
-    near = _near_jumps(q, t, codes)
-    if not near.any():
-        return False
-    # A table says which codes are too near. It has a row for every few of them, if there are more than an index can tell.
-    step = math.ceil(codes.levels / INT16)
-    reach, places = math.ceil(margin) + step // 2, np.arange(0, codes.levels + step - 1, step)
-    below = np.concatenate([[0], np.cumsum(near)])
-    table = below[np.minimum(places + reach + 1, codes.levels)] > below[np.maximum(places - reach, 0)]
-    shifted = q.writer.node("Sub", q.values(codes), np.array(codes.lo * codes.scale, np.float32))
-    row = q.clipped(shifted, Codes("", step * codes.scale, 0, len(table) - 1)).name
-    flags = q.writer.node("Gather", table.astype(np.int16), q.writer.node("Cast", row, to=TensorProto.INT64))
-    q.mark(q.values(Codes(flags, 1, 0, 1)))
-    return True
+def _is_loose(x: Operand) -> bool:
+    """Whether a function's slope may have no limit. A bound that holds at its steepest is then far beyond its other errors."""
+    return any(t.op in ("Exp", "Log", "Pow", "Sqrt", "Div", "Tan") for t in g.ancestors([x.function], [x.tensor]))
 
 
 def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
     """Says of each code of t's base whether t may jump between it and its neighbours."""
-    grid, s = np.arange(codes.lo, codes.hi + 1) * codes.scale, q.statistics[t]
+    grid = np.arange(codes.lo, codes.hi + 1) * codes.scale
     extent, near = _extent(q, t), np.zeros(codes.levels, bool)
-    if not g.jumps(t):  # It is only steep, and so is watched wherever a code more or less matters.
-        (y,) = Program([t], [t.base], threads=1).run({t.base: grid})
-        rises = np.abs(np.diff(y, prepend=y[0], append=y[-1])) > MAX_ERROR * (s.bounds[1] - s.bounds[0])
-        near = rises[:-1] | rises[1:]
     for jump in g.jumps(t):
         results, *tensors = Program([jump, *jump.tensors], [t.base], threads=1).run({t.base: grid})
         args = [(tensors.pop(0) if isinstance(x, Tensor) else x).astype(np.float64) for x in jump.args]

@@ -219,7 +219,7 @@ def _ending(q: Quantizer, t: Tensor) -> str:
         return name
     if t.op in ("Reshape", "Transpose", "Take") and _ends_in_card(t):
         return q.writer.write(t, _ending(q, t.source))
-    return q.writer.write(t, q.values(q.output(t.source))) if _ends_in_card(t) else q.values(q.output(t))
+    return q.writer.write(t, q.given(t, t.source, q.output(t.source))) if _ends_in_card(t) else q.values(q.output(t))
 
 
 def _ends_in_card(t: Tensor) -> bool:

@@ -19,7 +19,7 @@ and an index must be exact, or the model is refused.
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from onnx import TensorProto
@@ -39,7 +39,7 @@ UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
 FLOAT_DIGITS = 5  # of a float that is compared with another
 WINDOW = 64  # a compared sum has codes for this part of its range on each side of the constants
-STEEP = 0.25  # of its range: a function that rises by more from one code to the next is watched like a jump
+FAR = 4  # times its range: a value that is not rounded is not watched beyond that
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -74,6 +74,25 @@ class Inexact(g.Unsupported):
     """An output of integers or an index would be rounded at this precision."""
 
 
+@dataclass(frozen=True)
+class Operand:
+    """What the file gives to a function that can magnify an error: see doubts.py."""
+
+    function: Tensor
+    tensor: Tensor
+    name: str = field(compare=False)  # of its floats in the file
+    codes: Codes  # in which it is watched
+    rounded: bool = True  # whether its floats are the values of those codes
+
+
+@dataclass(frozen=True)
+class Sum:
+    """How errors pass through a sum of the file: see errors.py."""
+
+    gains: list[tuple[Tensor, float, int]]  # each operand, the most that one result's weights add up to, and their number
+    slack: float  # the most that the rounding of weights and biases can add
+
+
 def _single(x: float) -> float:
     return float(np.float32(x))
 
@@ -90,9 +109,12 @@ class Quantizer:
         self.spill, self.tails = precision.spill, precision.tails
         self.tensors = g.ancestors(results)
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
-        self.doubts: dict[Tensor, Codes] = {}  # the functions that can magnify an error, and their operands: see doubts.py
-        self.narrowed: set[Tensor] = set()  # those of them whose operands have codes only near the jumps
+        self.operands: dict[Tensor, list[Operand]] = {}  # of each function, for each time that it is written
+        self.doubts: set[Tensor] = set()  # those of them that are watched however small their operands' errors are
+        self.sums: dict[Tensor, list[Sum]] = {}
+        self.steps: dict[Tensor, float] = {}  # the coarsest to which each tensor is rounded
         self._moved: dict[Tensor, float] = {}  # the most by which the rounding of inputs can move a sum of them
+        self._runs: dict[str, tuple[Tensor, str]] = {}  # for a function of floats, the tensor and the floats that it starts from
         self._guards: set[Tensor] = set()
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
@@ -167,6 +189,7 @@ class Quantizer:
             codes = replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
         else:
             codes = self.clipped(self.floats(t), like)
+        self.steps[t] = max(self.steps.get(t, 0), 0 if t.integer and like.scale == 1 else like.scale)
         if t.integer and like.scale != 1:
             self.writer.inexact.add(codes.name)
         # An end is watched unless no value lies beyond it, or the card computes the value and reports that itself.
@@ -253,8 +276,7 @@ class Quantizer:
             case "Reshape" | "Transpose" | "Take" | "Expand" | "Concat":
                 return self.writer.write(t, *map(self.floats, t.tensors))
             case "Max" | "Min" if t.args[0] is t.source and not isinstance(t.args[1], Tensor):
-                self._doubt_if_steep(t)
-                return self.writer.write(t, self.floats(t.source))
+                return self._of_floats(t, self.floats(t.source))
             case "Embed" | "Pad" | "MaxPool" | "ReduceMax":
                 return self.values(self._fine(t))
             case "ReduceSum" | "AveragePool":
@@ -267,8 +289,8 @@ class Quantizer:
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
                 room = BUDGET / t.shape[-1]  # for the sum of a row, and for that of its high bytes' squares
                 levels = min(1 << 16 if outliers else FINE, room, 250 * math.sqrt(room))
-                codes = self.doubts[t] = self.codes(t.source, self._most(levels), exact=False)
-                return self.writer.write(t, self.values(codes))
+                self.doubts.add(t)
+                return self.writer.write(t, self.given(t, t.source, self.codes(t.source, self._most(levels), exact=False)))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
@@ -277,28 +299,39 @@ class Quantizer:
 
     def _operand(self, t: Tensor) -> str:
         if self._takes_whole_sum(t):
-            return self.floats(t.base)
-        codes = self._around_edges(t) or self._fine(t.base)
+            return self._given_whole(t, t.base, self.floats(t.base))
+        narrowed = self._around_edges(t)
+        codes = narrowed or self._fine(t.base)
         guards.check_table(t, np.arange(codes.lo, codes.hi + 1) * codes.scale, self.is_exact(t.base, codes))
-        if (g.jumps(t) or self._is_steep(t)) and (not t.base.integer or codes.name in self.writer.inexact):
-            self.doubts[t] = codes
+        if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
+            self.doubts.add(t)
+        self._note(Operand(t, t.base, self.floats(t.base) if narrowed else self.values(codes), codes, rounded=not narrowed))
         return self.values(codes)
 
-    def _is_steep(self, t: Tensor) -> bool:
-        """Whether a bounded function, such as a Sigmoid, rises so much from one code to the next that it is like a jump."""
-        least, greatest = self.statistics[t].bounds
-        if t.base is t or t.raw or not math.isfinite(greatest - least):
-            return False
-        grid = np.linspace(*self.range(t.base, FINE), int(self._most(FINE)))
-        (y,) = Program([t], [t.base], threads=1).run({t.base: grid})
-        return bool((np.abs(np.diff(y)) > STEEP * (greatest - least)).any())
+    def _note(self, operand: Operand) -> str:
+        if operand not in self.operands.setdefault(operand.function, []):
+            self.operands[operand.function].append(operand)
+        return operand.name
 
-    def _doubt_if_steep(self, t: Tensor) -> None:
-        """Watches a steep function of a sum that is not rounded, since that sum's inputs are.
+    def given(self, t: Tensor, x: Tensor, codes: Codes) -> str:
+        """Returns the values of x's codes, and notes that t is computed from them."""
+        return self._note(Operand(t, x, self.values(codes), codes))
 
-        If they are read in parts, ordinary rows are far finer than the sum's codes, which would have them all marked."""
-        if not self.tails and not t.base.integer and self._is_steep(t):
-            self.doubts[t] = self._fine(t.base)
+    def _given_whole(self, t: Tensor, x: Tensor, name: str) -> str:
+        """Notes that t is computed from floats that are not rounded. Their codes reach every place at which t is clipped."""
+        limits = [float(np.asarray(y.args[1])) for y in g.ancestors([t], [x]) if y.op in ("Max", "Min") and len(y.tensors) == 1 and y.args[1].ndim == 0]
+        lo, hi = self.range(x, FINE)
+        ends = np.clip([lo, hi, *limits], lo - FAR * (hi - lo), hi + FAR * (hi - lo))
+        scale = _single(max(np.ptp(ends) / (INT16 - 8), 1e-30))
+        codes = Codes("", scale, math.floor(ends.min() / scale) - 2, math.ceil(ends.max() / scale) + 2)
+        return self._note(Operand(t, x, name, codes, rounded=False))
+
+    def _of_floats(self, t: Tensor, source: str) -> str:
+        """Writes a function of floats that are not rounded. A run of such, as a Clip's Max and Min are, counts as one function."""
+        x, name = self._runs.get(source, (t.source, source))
+        y = self.writer.write(t, source)
+        self._runs[y] = x, self._given_whole(t, x, name)
+        return y
 
     def _around_edges(self, t: Tensor) -> Codes | None:
         """Spends all the codes of a sum near the constants with which t compares it, if products are split for accuracy.
@@ -312,7 +345,6 @@ class Quantizer:
         if hi - lo > WINDOW / 2 * reach:
             return None
         scale = _single((hi - lo) / FINE)
-        self.narrowed.add(t)
         return self.clipped(self.floats(t.base), Codes("", scale, round(lo / scale), round(hi / scale)))
 
     def function(self, t: Tensor, base: str) -> str:
@@ -427,7 +459,9 @@ class Quantizer:
         """Compares a layer's sums as they are, since rounding them would make ties."""
         x = t.source
         if x.shape[-1] > 1 and (not x.integer or self.output(x).name in self.writer.inexact):
-            self.doubts[t] = self.output(x)
+            self.doubts.add(t)
+        if x.shape[-1] > 1:
+            self.given(t, x, self.output(x))
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
         name = self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
         self.writer.inexact.discard(name)  # If its operand was rounded, it is watched.
@@ -443,9 +477,7 @@ class Quantizer:
         by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
         if by_scalar or t.op in ("Exp", "Sigmoid", "Reshape", "Transpose", "Take"):
             inner = self.unrounded(t.source)
-            if inner and t.op in ("Sigmoid", "Max", "Min"):
-                self._doubt_if_steep(t)
-            return inner and self.writer.write(t, inner)
+            return inner and (self.writer.write(t, inner) if t.op in g.MOVES else self._of_floats(t, inner))
         return None
 
     def output(self, t: Tensor) -> Codes:
@@ -481,15 +513,19 @@ class Quantizer:
                 "a softmax is masked in a way that prepare doesn't recognize: add the mask to the scores, or use Where"
             )
         if len(t.args) == 1:
-            return self.values(codes)
+            return self.given(t, scores, codes)
         penalty, kept = codes.levels + min(math.ceil(HIDING / codes.scale), 1 << 25), t.args[1]
         if not isinstance(kept, Tensor):
             total = self.times(codes, np.ones(()), codes.scale)
-            return self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
-        # A hidden score becomes 0, and every other gains the penalty. A row that is all hidden is then uniform, as in floats.
-        bits = self.codes(kept, 2)
-        total = self.writer.node("Mul", self.values(codes), self.values(bits))
-        return self.writer.node("Add", total, self.times(bits, np.array(penalty), codes.scale))
+            total = shown = self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
+        else:
+            # A hidden score becomes 0, and every other gains the penalty. A row that is all hidden is then uniform, as in floats.
+            bits = self.codes(kept, 2)
+            total = self.writer.node("Mul", self.values(codes), self.values(bits))
+            total = self.writer.node("Add", total, self.times(bits, np.array(penalty), codes.scale))
+            shown = self.writer.node("Add", total, self._constant(np.array(-penalty), codes.scale, np.int32))
+        self._note(Operand(t, scores, self.values(codes), self.clipped(shown, codes)))  # in which a hidden score is the least
+        return total
 
     # Sums with weights.
 
@@ -530,6 +566,7 @@ class Quantizer:
         least = 2.01 * limit * len(excesses) / (share or 1)
         unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps) - share, public, least)
         names = [self._term(term, codes, unit) for term, codes in terms]
+        self._note_sum(t, terms, excesses, unit, steps, bias)
         for (term, codes), step in zip(split, steps):
             names += self._remainder(term, codes, unit, step)
         names += [self._excess(term, unit, limit) for term in excesses]
@@ -540,6 +577,19 @@ class Quantizer:
         if integer and (unit != 1 or public and _magnitude(terms, bias) >= guards.EXACT):
             self.writer.inexact.add(total)
         return total
+
+    def _note_sum(self, t: Tensor, terms: Sequence[tuple[Term, Codes]], excesses: Sequence[Term], unit: float, steps: Sequence[int], bias: Array) -> None:
+        """Notes how far a sum can be off. Its terms' weights are for codes, and steps are those of its split products."""
+        gains, slack = [], float(np.abs(bias - np.rint(bias / unit) * unit).max()) + sum(steps) * unit / 2
+        for term, codes in terms:
+            lost = replace(term, weights=term.weights - np.rint(term.weights / unit) * unit)
+            if steps and term.product and np.abs(lost.weights).max() >= unit / 1000:
+                finer = _unit([(lost, codes)], np.zeros(()), False, BUDGET)
+                lost = replace(term, weights=lost.weights - np.rint(lost.weights / finer) * finer)
+            gains.append((term.operand, _gain(term) / codes.scale, len(term.by_channel(term.weights)) if term.product else 1))
+            slack += _gain(lost) * codes.magnitude
+        # An excess is as coarse as its rare values are large, so no one bound suits it and the ordinary requests.
+        self.sums.setdefault(t, []).append(Sum(gains, math.inf if excesses else slack))
 
     def rounding(self, t: Tensor, codes: Codes) -> float:
         """Says by how many codes the rounding of inputs can move t, if t is a function of one, or a sum of them."""
@@ -717,6 +767,11 @@ def _spread(term: Term, weights: Array, codes: Codes) -> float:
     columns = term.by_channel(weights) if term.product else weights.reshape(1, -1)
     up, down = np.maximum(columns, 0).sum(0), np.minimum(columns, 0).sum(0)
     return float((up * codes.hi + down * codes.lo).max() - (up * codes.lo + down * codes.hi).min())
+
+
+def _gain(term: Term) -> float:
+    """Says how far a term can move if each value of its operand moves by 1."""
+    return float(np.abs(term.by_channel(term.weights)).sum(0).max() if term.product else np.abs(term.weights).max())
 
 
 def _magnitude(terms: Sequence[tuple[Term, Codes]], bias: Array) -> float:
