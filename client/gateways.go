@@ -99,8 +99,6 @@ func newGateways(config Config) (*gateways, error) {
 				// Pings tell a gateway that has frozen from one that has nothing to say yet.
 				SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second,
 				MaxReceiveBufferPerConnection: 2 << 20, // and not a gigabyte
-				// Only a whole frame is a sign of life, and on a slow link a long one would outlast a ping.
-				MaxReadFrameSize: 16 << 10,
 			},
 		}
 		ip, _ := netip.ParseAddr(u.Hostname())

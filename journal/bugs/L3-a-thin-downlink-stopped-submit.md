@@ -4,16 +4,15 @@ An independent tester found this bug.
 
 **How it showed.** Beside a healthy gateway, `submit` downloaded hundreds of megabytes, verified few results and exited 3. With a card of 524 KB that took a link of 20 Mbit/s and 2,000 claims. With a card of 4 KB it took 2 Mbit/s and 25,000 claims, and 106 MB brought 15 results.
 
-**Cause.** Every result brought the card again. Then four time-outs took no account of progress, and each threw away what had been downloaded:
+**Cause.** Every result brought the card again. Then three time-outs took no account of progress, and each threw away what had been downloaded:
 
 1. The gateway gave a whole answer 30 s.
 2. The client wanted 64 KiB of each answer in 15 s, however many shared the link.
 3. A shared poll ended after two minutes even while it was delivering, and its members then all asked alone.
-4. An HTTP/2 frame could be 1 MiB long. Only a whole frame is a sign of life, so at 1 Mbit/s a ping timed out behind one.
 
 The client also set no bound on a gateway that sent just enough. One that dripped 16 MiB could hold a poll for nine hours beside a healthy one.
 
-**Fix.** The clients ask for receipts with `card=omit`. The gateway gives 30 s for each 16 KiB, and charges the answer to its tenant throughout, as before. At the client, a call has not stalled while the link is busy with the same gateway's answers (`client/watchdog.go`). A shared poll ends only between answers, once it has had no news for two minutes. Frames are at most 16 KiB.
+**Fix.** The clients ask for receipts with `card=omit`. The gateway gives 30 s for each 16 KiB, and charges the answer to its tenant throughout, as before. At the client, a call has not stalled while the link is busy with the same gateway's answers (`client/watchdog.go`). A shared poll ends only between answers, once it has had no news for two minutes.
 
 A client can't tell a gateway that drips from a link that is slow. So a call that is unfinished after five minutes goes to the next gateway, with twice as long each time.
 
