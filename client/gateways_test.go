@@ -31,10 +31,11 @@ func TestFollowsNoRedirect(t *testing.T) {
 		t.Errorf("%s %s was sent on", r.Method, r.URL)
 		return true
 	}}).start(t)
-	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+	url := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		http.Redirect(w, r, elsewhere+r.URL.Path, http.StatusTemporaryRedirect)
 		return true
-	}}).start(t))
+	}}).start(t)
+	c := must(client.New(client.Config{Gateways: []string{url}, Pinned: pins(), Unsalted: true, Patience: 300 * time.Millisecond}))
 	_, submitted := c.Submit(t.Context(), proved().requests[0])
 	if _, listed := c.Models(t.Context()); submitted == nil || listed == nil {
 		t.Errorf("got %v and %v", submitted, listed)
