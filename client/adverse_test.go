@@ -120,3 +120,16 @@ func TestOnlyTheLogDecidesBetweenPendingAndFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFalseAnswerDoesNotStandWhileTheHonestGatewayIsAwayForAMoment(t *testing.T) {
+	var calls atomic.Int32
+	liar := (&gateway{before: page(200)}).start(t)
+	honest := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return calls.Add(1)%2 == 1 && answering(503)(w, r) }}).start(t)
+	if _, err := connect(liar, honest).Score(t.Context(), proved().requests[0]); err != nil {
+		t.Error(err)
+	}
+	c := must(client.New(client.Config{Gateways: []string{liar, nobody}, Pinned: pins(), Unsalted: true, Patience: 300 * time.Millisecond}))
+	if _, err := c.Score(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrUnverified) {
+		t.Errorf("beside a gateway that stays away: %v", err)
+	}
+}

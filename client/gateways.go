@@ -229,8 +229,8 @@ func (g *gateway) fail() {
 // an overload would be multiplied by their number, nor to one that is excluded. The scheduler's is excluded only while
 // the others take some submissions, since they may be cut off from it.
 //
-// An adverse refusal, or else an unproved answer, is returned once the gateways that are up have been asked and none had a better one.
-// A refusal that is doubted is returned once every gateway has given one. do gives up when the
+// An adverse refusal is returned once the gateways that are up have been asked and none had a better answer.
+// An unproved answer, or a refusal that is doubted, is returned once every gateway has given one. do gives up when the
 // others have been failing for the client's patience, and no other call has succeeded for as long.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
@@ -289,7 +289,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			return nil, tryLater(last[busy])
 		case last[busy] != nil:
 			return nil, last[busy]
-		case last[adverse] != nil || last[unproved] != nil:
+		case last[adverse] != nil || last[unproved] != nil && last[failed] == nil:
 			return nil, cmp.Or(last[adverse], last[unproved])
 		case last[failed] == nil:
 			return nil, last[doubted]
@@ -307,6 +307,9 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 		wanted := c.until.IsZero() || time.Now().Before(c.until)
 		if (time.Until(giveUp) >= delay || served) && wanted && process.Sleep(ctx, jitter(delay)) {
 			continue
+		}
+		if last[unproved] != nil && ctx.Err() == nil {
+			return nil, last[unproved]
 		}
 		if errors.Is(last[doubted], errToken) && ctx.Err() == nil {
 			return nil, last[doubted]
