@@ -136,7 +136,7 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 	if err != nil {
 		return nil, err
 	}
-	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
+	proof, err := load(ctx, c.proofs, hash, asker{c.token, s.ID}, func(ctx context.Context) ([]byte, int, error) {
 		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof", owed: true, decided: true, few: true, check: func(a *answer) error {
 			if sha256.Sum256(a.body) != hash {
 				return fmt.Errorf("%w: the gateway sent another proof than was named", ErrUnverified)

@@ -271,7 +271,7 @@ func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.
 }
 
 func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
-	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*version, int, error) {
+	return load(ctx, c.cards, commitment, asker{token: c.token}, func(ctx context.Context) (*version, int, error) {
 		var card *receipt.Card
 		check := func(a *answer) (err error) {
 			if card, err = receipt.ParseCard(a.body); err != nil || card.Commitment() != commitment {
