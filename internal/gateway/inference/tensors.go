@@ -7,6 +7,7 @@ package inference
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -34,6 +35,9 @@ type wireParameters struct {
 	BinaryDataSize   *int    `json:"binary_data_size,omitempty"`
 	BinaryData       *bool   `json:"binary_data,omitempty"`
 	BinaryDataOutput bool    `json:"binary_data_output,omitempty"`
+	// These ask for the best classes in place of an output's values, and for shared memory. They are read only to be refused.
+	Classification     int    `json:"classification,omitempty"`
+	SharedMemoryRegion string `json:"shared_memory_region,omitempty"`
 }
 
 // An inference is the JSON of an infer call.
@@ -49,6 +53,7 @@ var inferenceFields = []string{
 	"inputs", "inputs.name", "inputs.shape", "inputs.datatype", "inputs.data",
 	"inputs.parameters", "inputs.parameters.binary_data_size",
 	"outputs", "outputs.name", "outputs.parameters", "outputs.parameters.binary_data",
+	"outputs.parameters.classification", "outputs.parameters.shared_memory_region",
 }
 
 // parseInference rewrites the body as a request file and parses that, so that
@@ -74,6 +79,14 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	var in inference
 	if err := strictjson.Unmarshal(body, &in, inferenceFields); err != nil {
 		return nil, nil, err
+	}
+	for _, t := range in.Outputs {
+		if t.Parameters.Classification != 0 {
+			return nil, nil, errors.New("outputs.parameters.classification: is not offered, since only an output's own values are proved; leave out class_count")
+		}
+		if t.Parameters.SharedMemoryRegion != "" {
+			return nil, nil, errors.New("outputs.parameters.shared_memory_region: is not offered")
+		}
 	}
 	file := inference{ID: in.ID, Parameters: wireParameters{Salt: in.Parameters.Salt}}
 	binary := map[int][]byte{} // by input

@@ -59,6 +59,18 @@ func TestNestingThatIsNotTheShapesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOutputInAFormThatIsNotOfferedIsRefused(t *testing.T) {
+	for parameters, taken := range map[string]bool{
+		`"binary_data": false`: true, `"classification": 0`: true,
+		`"classification": 2`: false, `"classification": "2"`: false, `"shared_memory_region": "out"`: false,
+	} {
+		_, _, err := parseInference([]byte(`{"outputs": [{"name": "y", "parameters": {`+parameters+`}}], `+inputs(`"data": [1, 1]`)+`}`), "")
+		if (err == nil) != taken {
+			t.Errorf("%s: %v", parameters, err)
+		}
+	}
+}
+
 func FuzzParseInference(f *testing.F) {
 	head := `{"id": "a", "parameters": {"binary_data_output": true}, ` + inputs(`"parameters": {"binary_data_size": 8}`) + `}`
 	f.Add(head+"\xcd\xcc\xcc\x3d\x00\x00\x00\x40", strconv.Itoa(len(head)))
