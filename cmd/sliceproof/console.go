@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,18 @@ type console struct {
 	stdout, stderr io.Writer
 	json           bool
 	object         any // printed at the end, since an error may have to be added to it
+}
+
+// A checkedWriter remembers its first error, so that no command exits 0 with its output lost.
+type checkedWriter struct {
+	io.Writer
+	err error
+}
+
+func (w *checkedWriter) Write(b []byte) (int, error) {
+	n, err := w.Writer.Write(b)
+	w.err = cmp.Or(w.err, err)
+	return n, err
 }
 
 // result reports what the command found: object with --json, and otherwise the

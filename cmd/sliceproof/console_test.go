@@ -1,7 +1,11 @@
 package main
 
 import (
+	"context"
+	"io"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -11,5 +15,33 @@ func TestANoteHasNoEscapeCodes(t *testing.T) {
 	(&console{stderr: &text}).note("two\n\tlines: %s", "\x1b[2K\r\u009b2K")
 	if got := text.String(); got != "two\n\tlines: ?[2K??2K\n" {
 		t.Errorf("got %q", got)
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestNoCommandSucceedsIfItsOutputIsLost(t *testing.T) {
+	for _, line := range []string{"version", "version --json", "--help"} {
+		if code := run(t.Context(), strings.Fields(line), fullDisk{}, io.Discard); code == exitOK {
+			t.Errorf("%s exits 0", line)
+		}
+	}
+}
+
+func TestASubmitThatIsInterruptedSaysSoWhateverItsInput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	for file, text := range map[string]string{"a.csv": "id,x\na,1\n", "a.json": `{"id": "a", "inputs": [{"name": "x", "shape": [1], "datatype": "FP32", "data": [1]}]}`} {
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		line := "submit " + file + " --name m --tenant acme --token t --gateway http://127.0.0.1:1 --out out --salt-key key --model " + strings.Repeat("ab", 32)
+		var notes strings.Builder
+		if code := run(ctx, strings.Fields(line), io.Discard, &notes); code != exitUnreachable {
+			t.Errorf("%s: exit %d: %s", file, code, &notes)
+		}
 	}
 }

@@ -43,9 +43,16 @@ func main() {
 
 // run executes one command line and returns its exit code.
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int) {
+	output := &checkedWriter{Writer: stdout}
+	stdout = output
 	// A line that doesn't parse must still get its error as JSON.
 	con := &console{stdout: stdout, stderr: stderr, json: slices.Contains(args, "--json")}
 	defer con.flush()
+	defer func() {
+		if code == exitOK && output.err != nil {
+			code = con.fail(fmt.Errorf("the command was carried out, but its output is lost: %w", output.err))
+		}
+	}()
 	defer func() {
 		if r := recover(); r != nil {
 			code = con.fail(fmt.Errorf("internal error, please report it: %v", r))

@@ -63,6 +63,8 @@ type tenantFlags struct {
 	Dir     string   `placeholder:"D" help:"Take the gateways, the authority, the log's key and the token of --tenant from D/cluster.json."`
 }
 
+var errSubmitInterrupted = unreachableError(errors.New("interrupted; run it again to resume"))
+
 func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	config, err := c.config()
 	if err != nil {
@@ -113,6 +115,9 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
 		inputs, err := fetchInputs(ctx, config, config.Pinned[c.Name])
+		if ctx.Err() != nil {
+			return errSubmitInterrupted
+		}
 		if err != nil {
 			return err
 		}
@@ -131,7 +136,7 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	bar.Close()
 	switch {
 	case err != nil && ctx.Err() != nil:
-		return unreachableError(errors.New("interrupted; run it again to resume"))
+		return errSubmitInterrupted
 	case errors.Is(err, client.ErrFork) || errors.Is(err, client.ErrNewIncarnation):
 		return fmt.Errorf("%w\nKeep both checkpoints, and ask the operator. To go on all the same, add --accept-new-log", err)
 	case errors.Is(err, submit.ErrEvidence):

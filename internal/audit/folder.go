@@ -28,16 +28,12 @@ func Receipts(dir string) (files []File, _ error) {
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a folder", dir)
 	}
-	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		path = filepath.Join(dir, path)
+	err := walk(dir, map[string]bool{}, func(path string) error {
 		switch {
 		case filepath.Ext(path) == ".receipt":
 			read := func(context.Context) ([]byte, error) { return receiptdir.ReadFile(path, receipt.MaxSize) }
 			files = append(files, File{name: strconv.Quote(path), read: read})
-		case entry.Name() == receiptdir.ListFile:
+		case filepath.Base(path) == receiptdir.ListFile:
 			folder, err := receiptdir.Read(filepath.Dir(path))
 			if err != nil {
 				return err
@@ -55,6 +51,42 @@ func Receipts(dir string) (files []File, _ error) {
 		return nil
 	})
 	return files, err
+}
+
+// walk visits each file below dir. It follows symbolic links, but enters no folder twice. A link that leads nowhere is
+// an error, since it may stand for a folder on a disk that is not mounted.
+func walk(dir string, entered map[string]bool, visit func(path string) error) error {
+	resolved, err := filepath.EvalSymlinks(dir)
+	if err == nil {
+		resolved, err = filepath.Abs(resolved)
+	}
+	if err != nil || entered[resolved] {
+		return err
+	}
+	entered[resolved] = true
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path, isDir := filepath.Join(dir, entry.Name()), entry.IsDir()
+		if entry.Type()&fs.ModeSymlink != 0 {
+			target, err := os.Stat(path)
+			if err != nil {
+				return fmt.Errorf("a symbolic link can't be followed: %w", err)
+			}
+			isDir = target.IsDir()
+		}
+		if isDir {
+			err = walk(path, entered, visit)
+		} else {
+			err = visit(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Files verifies receipts. Nothing in them can show that another was left out: only
