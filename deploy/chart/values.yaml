@@ -26,7 +26,7 @@ gateway:
   resources:
     requests: {cpu: 4, memory: 3Gi}
     limits: {memory: 3Gi}
-  # GOMEMLIMIT, if not the default of 1600MiB. A model's file may be 96 MiB, and a quarter of what you add. Keep it 448 MiB or more below the limit above.
+  # GOMEMLIMIT, if not the default of 1600MiB. A model's file may be 200 MiB, and a quarter of what you add. Keep it 448 MiB or more below the limit above.
   heapLimit: ""
   nodeSelector: {}
   tolerations: []

@@ -122,6 +122,7 @@ func newGateway(
 			Stores: stores, Catalog: versions, Provers: network, Limits: g.tokens.Limits, Log: log, Stopping: g.stopping,
 			Tenants:   g.resources.Budget,
 			HeapBytes: debug.SetMemoryLimit(-1), // which only reads it
+			LiveBytes: models.LiveBytes,
 		}),
 		status:  state,
 		metrics: counts,

@@ -221,11 +221,23 @@ func (g *front) beginUpload(length int) (answer func() string) {
 
 func TestAnUploadThatTheTenantsCannotLendEnoughForIsToldTheLimitThatItNeeds(t *testing.T) {
 	h := newHarness(t)
-	for heap, want := range map[int64]string{limit.HeapBytes: "GOMEMLIMIT of at least 1857MiB", 1857 << 20: "100 Continue"} {
+	for heap, want := range map[int64]string{limit.HeapBytes: "GOMEMLIMIT of at least 2257MiB", 2257 << 20: "100 Continue"} {
 		g := h.start()
 		g.handlers.models.HeapBytes = heap
-		if got := g.beginUpload(160 << 20)(); !strings.Contains(got, want) {
+		if got := g.beginUpload(260 << 20)(); !strings.Contains(got, want) {
 			t.Errorf("with a heap of %d MiB: %s", heap>>20, got)
+		}
+	}
+}
+
+// GPT-2 and BERT-base need more than the tenants lend.
+func TestALargeUploadBorrowsOnlyWhatTheOpenRequestsAreNotUsing(t *testing.T) {
+	h := newHarness(t)
+	for live, want := range map[int64]string{50 << 20: "100 Continue", 400 << 20: "503"} {
+		g := h.start()
+		g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return live }
+		if got := g.beginUpload(170 << 20)(); !strings.HasPrefix(got, want) {
+			t.Errorf("with %d MiB live: %s", live>>20, got)
 		}
 	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Log     *slog.Logger
 	// HeapBytes is the limit of the gateway's heap, which a model must fit in to be imported.
 	HeapBytes int64
+	// LiveBytes is this package's, except in tests.
+	LiveBytes func() int64
 	// Tenants is the budget that lends an import its memory.
 	Tenants *quota.Budget
 	// Stopping is closed to end every trial.

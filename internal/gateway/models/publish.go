@@ -64,7 +64,7 @@ func (h *Handler) checkLength(upload int64) error {
 		return problem.New(http.StatusRequestEntityTooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
 	}
 	need := upload * limit.ImportedPerByte
-	if need <= h.importLimit() {
+	if need <= h.importLimit(limit.IdleBytes) {
 		return nil
 	}
 	if need > limit.ImportBytes {
@@ -84,9 +84,9 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	case <-c.R.Context().Done():
 		return commitment, false, c.R.Context().Err()
 	}
-	most := min(limit.MaxModel, h.importLimit()/limit.ImportedPerByte)
+	most := min(limit.MaxModel, h.importLimit(0)/limit.ImportedPerByte)
 	if c.R.ContentLength >= 0 {
-		most = min(most, c.R.ContentLength)
+		most = min(limit.MaxModel, c.R.ContentLength)
 	}
 	release, made := h.MakeRoom(c.R.Context(), most)
 	defer release()
@@ -142,7 +142,7 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 
 func errNoRoom() error {
 	return problem.New(http.StatusServiceUnavailable,
-		"this gateway's tenants, or its referee, hold the memory that the import needs; send it again, or to another gateway")
+		"this gateway's tenants, its open requests or its referee hold the memory that the import needs; send it again, or to another gateway")
 }
 
 // readUpload returns a manifest and the ONNX file of the model that it is for.

@@ -2,6 +2,8 @@ package models
 
 import (
 	"context"
+	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
@@ -11,9 +13,19 @@ import (
 // roomPatience is how long an import waits for the tenants' calls to end.
 const roomPatience = 3 * time.Second
 
-// importLimit is the memory that all imports together may take: what the tenants lend, and what the heap has beyond a
-// gateway's other needs.
-func (h *Handler) importLimit() int64 { return min(limit.ImportBytes+h.spare(), h.HeapBytes) }
+// importLimit is the memory that all imports together may take: what the tenants lend, what the heap has beyond a
+// gateway's other needs, and the part of the open requests' that is idle.
+func (h *Handler) importLimit(idle int64) int64 {
+	return min(limit.ImportBytes+h.spare()+idle, h.HeapBytes)
+}
+
+// LiveBytes measures the heap. It collects first, or an import that has just ended would count.
+func LiveBytes() int64 {
+	runtime.GC()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
+}
 
 func (h *Handler) spare() int64 { return max(h.HeapBytes-limit.HeapBytes, 0) }
 
@@ -24,18 +36,22 @@ func (h *Handler) MakeRoom(ctx context.Context, fileBytes int64) (release func()
 	need := fileBytes * limit.ImportedPerByte
 	ctx, cancel := context.WithTimeout(ctx, roomPatience)
 	defer cancel()
-	made = h.withhold(need)
-	for !made && process.Sleep(ctx, 20*time.Millisecond) {
-		made = h.withhold(0)
+	var idle int64
+	if need > h.importLimit(0) {
+		idle = max(limit.IdleBytes-h.LiveBytes(), 0) // as if all that is live were open requests
 	}
-	return func() { h.withhold(-need) }, made
+	made = h.withhold(need, idle)
+	for !made && process.Sleep(ctx, 20*time.Millisecond) {
+		made = h.withhold(0, idle)
+	}
+	return func() { h.withhold(-need, limit.IdleBytes) }, made
 }
 
-func (h *Handler) withhold(more int64) bool {
+func (h *Handler) withhold(more, idle int64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.importing += more
-	fits := h.importing <= h.importLimit()
+	fits := h.importing <= h.importLimit(idle)
 	if !fits && h.breakOff != nil {
 		h.breakOff()
 	}
