@@ -62,6 +62,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("two databases hold the backup", s.moveToAnEarlierLoad)
 	t.Run("a gateway is left behind", func(t *testing.T) { s.leaveGatewayBehind(t, "behind", true) })
 	t.Run("a gateway is left behind, alone", func(t *testing.T) { knownbug.Expect(t, "X45"); s.leaveGatewayBehind(t, "alone", false) })
+	t.Run("the database of a half-finished move is lost", s.loseDatabaseDuringMove)
 	t.Run("two moves run at once", s.moveTwiceAtOnce)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
@@ -339,6 +340,18 @@ func (s storage) leaveGatewayBehind(t *testing.T, database string, hearsOfIt boo
 		}
 		return stayedBehind(log)
 	})
+}
+
+func (s storage) loseDatabaseDuringMove(t *testing.T) {
+	n, flags := backedUp(t), s.flags(t, "lost")
+	check(t, os.CopyFS(n.path("old"), os.DirFS(n.path("cluster"))))
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", flags)
+	database := must(external.Open(must(deploy.LoadAdmin(n.path("cluster")))))
+	check(t, database.Publish(t.Context(), "fraud", store.Digest{}))
+	database.Close()
+	empty := s.flags(t, "empty")
+	n.refused(t, "store go-on", "restore last --dir old --accept-loss", empty)
+	n.run(t, 0, nil, "store go-on --dir old --accept-loss")
 }
 
 // inFolder makes flags name a folder of their bucket.

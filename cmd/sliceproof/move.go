@@ -26,7 +26,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external"
 )
 
-const finishThatMove = "run this with that move's --database and --blobs; or to undo all that was done there, stop the stores and add --accept-loss"
+const finishThatMove = "run this with that move's --database and --blobs; or if that database is lost, " +
+	"or to undo all that was done there, stop the stores and add --accept-loss"
 
 func (c *restoreCmd) move(
 	ctx context.Context, con *console, operator *cluster.Config, m *backup.Manifest, contents *store.Contents, to *cluster.External,
@@ -55,8 +56,10 @@ func (c *restoreCmd) move(
 	}
 	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
 	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
+	d := &destination{contents: contents, con: con, operator: operator, earlier: gateways, acceptLoss: c.AcceptLoss}
 	err = withExternal(on(operator, to), func(s *external.Store) error {
-		return move.Run(ctx, &destination{storage: s, contents: contents, con: con, operator: operator, earlier: gateways})
+		d.storage = s
+		return move.Run(ctx, d)
 	})
 	if errors.Is(err, admin.ErrSealedForOther) {
 		return fmt.Errorf("%w: %s", err, finishThatMove)
@@ -67,18 +70,23 @@ func (c *restoreCmd) move(
 	if err := deploy.MoveToExternal(c.Dir, to); err != nil {
 		return fmt.Errorf("the move is not complete, so run it again: %w", err)
 	}
+	if d.lost {
+		return fmt.Errorf("the configurations now name this storage, and nothing was loaded, since %w", external.ErrLost)
+	}
 	return nil
 }
 
 // A destination is an admin.Destination.
 type destination struct {
-	storage  *external.Store
-	contents *store.Contents
-	con      *console
-	operator *cluster.Config
-	earlier  map[string]*cluster.External // of each gateway that an earlier move has put elsewhere
+	storage    *external.Store
+	contents   *store.Contents
+	con        *console
+	operator   *cluster.Config
+	earlier    map[string]*cluster.External // of each gateway that an earlier move has put elsewhere
+	acceptLoss bool
 
 	name string
+	lost bool                        // whether the cluster has served from the bucket, and the database no longer shows that
 	open func(context.Context) error // nil if an earlier run has opened it
 }
 
@@ -92,7 +100,20 @@ func (d *destination) Load(ctx context.Context, sealedFor string) (_ string, err
 	if loaded, err := d.storage.Holds(ctx, d.contents.Point); err != nil || loaded && d.name != "" {
 		return d.name, err
 	}
-	if d.open, err = stage(ctx, d.con, d.storage, d.contents); err != nil {
+	d.open, err = stage(ctx, d.con, d.storage, d.contents)
+	if errors.Is(err, external.ErrLost) {
+		switch opened, failure := d.storage.WasOpened(ctx); {
+		case failure != nil:
+			return "", failure
+		case !opened:
+			return "", errors.New("the bucket has segments that the backup lacks, from a move that was given up: use another folder of it")
+		case !d.acceptLoss:
+			return "", fmt.Errorf("%w, after stopping the stores and running this with --accept-loss", err)
+		}
+		d.lost = true // which go-on mends, once the configurations lead there
+		return d.name, nil
+	}
+	if err != nil {
 		return "", err
 	}
 	if d.name, err = d.storage.Name(ctx); err == nil && d.name == "" {

@@ -67,10 +67,8 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 			provers++
 		}
 	}
-	if len(layout.CopyOf) > 0 {
-		if err := deploy.Adopt(c.Init.Dir, nodes); err != nil {
-			return err
-		}
+	if err := deploy.Adopt(c.Init.Dir, nodes); err != nil {
+		return err
 	}
 	con.noteIfSlow()
 	self, err := os.Executable()

@@ -125,38 +125,28 @@ func (l *Layout) moveTo(dir string) {
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
 // those stores' founding markers. Any other copy that this user has run counts as an original too.
 func Adopt(dir string, nodes []Node) error {
+	record, others, err := adopted(nodes)
+	if err != nil {
+		return err
+	}
+	if l, err := Load(dir); err != nil {
+		return err
+	} else if len(l.CopyOf) == 0 { // it may be an old copy that has been put back where it was made
+		_, err := checkOriginals(dir, others, nodes)
+		return err
+	}
 	return EditInSteps(dir, func(l *Layout, save func() error) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
 			return err
 		}
-		record, others, err := adopted(nodes)
+		markers, err := checkOriginals(dir, slices.Concat(l.CopyOf, others), nodes)
 		if err != nil {
 			return err
-		}
-		var markers []string
-		for _, original := range slices.Concat(l.CopyOf, others) {
-			for _, n := range nodes {
-				folder := filepath.Join(original, n.Name)
-				if n.Role != cluster.Store || sameFolder(folder, filepath.Dir(n.Config)) {
-					continue
-				}
-				held, err := holds(folder, "archive", n)
-				if err != nil {
-					return fmt.Errorf("%s is a copy of %s, which may still hold the data of %s: %w. If you are sure that it "+
-						`does not, or will never run again, remove "copy_of" from %s`, dir, original, n.Name, err, LayoutFile)
-				}
-				if unused, _ := holds(folder, cluster.FoundingMarker, n); unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
-					markers = append(markers, filepath.Join(folder, "data", cluster.FoundingMarker))
-				}
-				if held {
-					return fmt.Errorf("%s is a copy of %s, where %s still has its data. If the copy was made after that cluster "+
-						"last stopped, rename or delete %[2]s, and never run it again. Otherwise the copy lacks results", dir, original, n.Name)
-				}
-			}
 		}
 		for _, marker := range markers {
 			if os.Remove(marker) == nil { // an original that can't be written can't be run either
 				durable.SyncDir(filepath.Dir(marker))
+				durable.WriteFile(elsewhereFile(filepath.Dir(marker)))
 			}
 		}
 		if record != "" && !slices.Contains(others, l.Dir) && durable.MakeDir(filepath.Dir(record)) == nil {
@@ -170,6 +160,32 @@ func Adopt(dir string, nodes []Node) error {
 		}
 		return nil
 	})
+}
+
+// checkOriginals refuses if one of them holds a store's data. It returns the founding markers of those that have never run.
+func checkOriginals(dir string, originals []string, nodes []Node) (markers []string, _ error) {
+	for _, original := range originals {
+		for _, n := range nodes {
+			folder := filepath.Join(original, n.Name)
+			if n.Role != cluster.Store || sameFolder(folder, filepath.Dir(n.Config)) {
+				continue
+			}
+			held, err := holds(folder, "archive", n)
+			if err != nil {
+				return nil, fmt.Errorf("%s is a copy of %s, which may still hold the data of %s: %w. If you are sure that it "+
+					`does not, or will never run again, remove it from "copy_of" in %s, and from the list in your configuration's sliceproof/folders`,
+					dir, original, n.Name, err, LayoutFile)
+			}
+			if unused, _ := holds(folder, cluster.FoundingMarker, n); unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
+				markers = append(markers, filepath.Join(folder, "data", cluster.FoundingMarker))
+			}
+			if held {
+				return nil, fmt.Errorf("%s is a copy of %s, where %s still has its data. If the copy was made after that cluster "+
+					"last stopped, rename or delete %[2]s, and never run it again. Otherwise the copy lacks results", dir, original, n.Name)
+			}
+		}
+	}
+	return markers, nil
 }
 
 // adopted returns the folders of a cluster that this user has run after a move, and the file that lists them, if there can be one.

@@ -124,8 +124,14 @@ func TestAStaleCopyStaysRefused(t *testing.T) {
 	if adopt(second, cluster.Store) == nil {
 		t.Error("running a host with no store has cleared the copy")
 	}
-	must(0, os.RemoveAll(dir))
+	aside := filepath.Join(t.TempDir(), "aside")
+	must(0, os.Rename(dir, aside))
 	must(0, adopt(first, cluster.Store))
+	must(0, os.Rename(aside, dir))
+	if adopt(dir, cluster.Store) == nil {
+		t.Error("the original may run again")
+	}
+	must(0, os.RemoveAll(dir))
 	if adopt(second, cluster.Store) == nil {
 		t.Error("two copies of a folder that has gone may both run")
 	}

@@ -14,7 +14,7 @@ import (
 
 // StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
 // The operator's folder has every store's configuration. There a store is taken to be elsewhere if its data is
-// still as Init left it or Replace has moved it, and its address is not one of this host's.
+// still as Init left it or Replace or Adopt has moved it, and its address is not one of this host's.
 func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) {
 	folders, err := os.ReadDir(dir)
 	if err != nil {
@@ -35,11 +35,15 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 	return stores, nil
 }
 
+// elsewhereFile is beside the data of a store whose founding marker Adopt has taken away.
+func elsewhereFile(data string) string { return filepath.Join(filepath.Dir(data), "runs-elsewhere") }
+
 func isHere(dir string, c *cluster.Config) bool {
 	unused, _ := exists(filepath.Join(c.Data, cluster.FoundingMarker))
 	operators, _ := exists(filepath.Join(dir, string(cluster.Admin)))
 	replaced := slices.ContainsFunc(c.Stores, func(p cluster.Peer) bool { return p.Name == c.Name && p.Generation > 0 })
-	if !unused && !(replaced && operators) {
+	adopted, _ := exists(elsewhereFile(c.Data))
+	if !unused && !adopted && !(replaced && operators) {
 		return true
 	}
 	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))

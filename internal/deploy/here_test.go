@@ -39,3 +39,14 @@ func TestAReplacedStoreIsWhereItsAddressIs(t *testing.T) {
 		t.Errorf("a host that was given the three folders has %d stores", len(stores))
 	}
 }
+
+func TestAStoreThatRunsFromACopyIsWhereItsAddressIs(t *testing.T) {
+	ownHome(t)
+	dir, hosts := t.TempDir(), []string{"127.0.0.1", "192.0.2.1", "127.0.0.1"}
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440, StoreHosts: hosts, GatewayHosts: hosts}))
+	copied := copyOf(t, dir)
+	must(0, Adopt(copied, must(Load(copied)).Nodes[2:3]))
+	if stores := must(StoresHere(dir, nil)); len(stores) != 2 {
+		t.Errorf("the operator's host has %d stores", len(stores))
+	}
+}

@@ -8,6 +8,8 @@ An independent tester found this bug.
 
 **Fix.** The cluster must hold everything sound that the update would delete or replace: the folder's last sound segment, and each state that an interrupted update has left, with its open requests and revocations. Otherwise `backup` refuses the folder. `restore` warns of segments beyond the manifest.
 
+An independent tester got past the first fix with an update that was killed when its state was whole, but not yet named (O25). Such a state now counts too.
+
 **Test.** `TestABackupKeepsWhatAnInterruptedUpdateLeft`, in `internal/store/builtin/server`.
 
 **Cost.** After a restore from such a folder, backups need a new one. The checker used to write over it, and now sets it aside as an operator would. The segments can be audited, but are not restored.

@@ -8,6 +8,8 @@ An independent tester found this bug.
 
 **Fix.** In the operator's folder, a store that has been replaced is on this host only if its address is.
 
-**Test.** `TestAReplacedStoreIsWhereItsAddressIs`, in `internal/deploy`.
+An independent tester found that `up` in a host's copy takes the marker away too, with the same effect (O26). It now leaves a file, `runs-elsewhere`, which makes the address decide.
+
+**Test.** `TestAReplacedStoreIsWhereItsAddressIs` and `TestAStoreThatRunsFromACopyIsWhereItsAddressIs`, in `internal/deploy`.
 
 **Cost.** A replaced store that runs from the operator's folder, behind a translated address, must be named with `--stores`.

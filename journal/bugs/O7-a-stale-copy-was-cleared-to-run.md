@@ -8,6 +8,8 @@ An independent tester found this bug while trying to break the fix for [X2](X2-u
 
 **Fix.** `copy_of` stays until every store has been checked. And `up` lists each moved or copied folder whose stores it runs, in `sliceproof/folders` in the user's configuration folder. Those count as originals for any other copy.
 
+An independent tester got past that with an old copy that was put back at the first path, and so did not look like a copy (O23). `up` now reads the list for every folder.
+
 **Test.** `TestAStaleCopyStaysRefused`, in `internal/deploy`.
 
 **Cost.** One small file for each cluster that has been moved. Another user's copy, or one on another machine, is still not seen, just as an original there is not.

@@ -10,6 +10,8 @@ The independent tester who found [X30](X30-a-path-that-lost-large-packets-stoppe
 
 Two other designs were rejected. A larger probe would need a size that no limit is under, and would count a slow network as cut off. Yielding after any failed write would pass the lead round and round if all the gateways share the limit.
 
+At first the rival wrote to another folder. An independent tester denied all gateways the segments' folder (O22), and the lead passed round while `status` mostly said ready.
+
 **Test.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies`, `TestARivalTakesOverFromASchedulerThatCannotReadOneObject` and `TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody`, in `internal/store/external`; and `TestOnlyATransferThatKeepsFailingBesideOthersIsStuck`, in `…/bucket`.
 
-**Cost.** While the scheduler is stuck, each rival makes a like transfer every 5 s, and may leave an object named `probe-large`. One object that a gateway keeps failing to read makes `status` say not ready, though other work goes on. If all gateways are denied writes to one folder only, the lead does pass round. The state has a new field.
+**Cost.** While the scheduler is stuck, each rival makes a like transfer every 5 s, and may leave an object named `-probe` in that folder. One object that a gateway keeps failing to read makes `status` say not ready, though other work goes on. The state has a new field.

@@ -4,6 +4,7 @@ package external_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"log"
@@ -89,6 +90,47 @@ func TestAProxysPageIsNotTheBucketsAnswer(t *testing.T) {
 	}
 }
 
+// A web server gives a static page the headers of an object, whatever the call's method was.
+func TestAMaintenancePageIsNeitherAWriteNorDamage(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	check(bucketOf(config).Put(ctx, "sound", nil))
+	for _, page := range []string{"", "<html>We will be back soon</html>"} {
+		for _, only := range []string{"", "PUT"} { // the bucket may be back for the next call
+			b := bucketOf(proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+				if only != "" && r.Method != only {
+					return false
+				}
+				w.Header().Set("ETag", `"d41d8cd98f00b204e9800998ecf8427e"`)
+				http.ServeContent(w, httptest.NewRequest("GET", "/", nil), "page.html", time.Now(), strings.NewReader(page))
+				return true
+			}))
+			calls := map[string]error{"Put": b.Put(ctx, "sound", []byte("new")), "Create": b.Create(ctx, "new", nil)}
+			if only == "" {
+				_, calls["Get"] = b.Get(ctx, "sound")
+			}
+			for call, err := range calls {
+				if !errors.Is(err, bucket.ErrNoAnswer) {
+					t.Errorf("%s took %q for %v", call, page, err)
+				}
+			}
+		}
+	}
+}
+
+// An encrypted bucket's ETag is not the object's hash.
+func TestAWriteWithAnotherETagIsReadBack(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	check(bucketOf(proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == "PUT" {
+			check(bucketOf(config).Put(t.Context(), "name", []byte("data")))
+			w.Header().Set("ETag", `"other"`)
+		}
+		return r.Method == "PUT"
+	})).Put(t.Context(), "name", []byte("data")))
+}
+
 func TestATransferThatStallsIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
@@ -129,7 +171,12 @@ func TestATransferThatStallsIsMadeAgain(t *testing.T) {
 func TestReachTellsAnOutageOfTheBucketFromLostObjects(t *testing.T) {
 	t.Parallel()
 	var status atomic.Int32
-	s := open(t, proxied(t, found(t, shared.Primary), func(w http.ResponseWriter, r *http.Request) bool {
+	config := found(t, shared.Primary)
+	check(bucketOf(config).Put(t.Context(), "probe", nil))
+	s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if status.Load() == http.StatusOK && r.URL.Query().Has("list-type") { // so the object is damaged, and no page is in its place
+			return false
+		}
 		switch code := int(status.Load()); code {
 		case 0:
 			return false
@@ -139,7 +186,7 @@ func TestReachTellsAnOutageOfTheBucketFromLostObjects(t *testing.T) {
 		default:
 			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 			w.WriteHeader(code)
-			io.WriteString(w, "not what was put")
+			w.Write(make([]byte, sha256.Size))
 		}
 		return true
 	}))

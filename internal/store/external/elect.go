@@ -21,7 +21,7 @@ const (
 	// The probe takes more than one packet on any network, since a path may lose only the large ones.
 	probeName, probeSize = "probe", 16 << 10
 	// A rival's like transfer may be large, so it has a longer time, and is made less often.
-	likeName, likeEvery, likeTime = "probe-large", 5 * time.Second, time.Minute
+	likeEvery, likeTime = 5 * time.Second, time.Minute
 )
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
@@ -77,7 +77,7 @@ func (l *like) attempt(b *bucket.Bucket, t bucket.Transfer) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), likeTime)
 		defer cancel()
-		if b.Try(ctx, t, likeName) == nil {
+		if b.Try(ctx, t) == nil {
 			time.Sleep(probeEvery)
 			set(true, t)
 		}

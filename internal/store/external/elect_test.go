@@ -81,9 +81,13 @@ func TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies(t *testing.T) {
 
 // behindALimit has its writes of more than so many bytes refused.
 func behindALimit(t *testing.T, config *cluster.Config, limit int64) *candidate {
+	return refusing(t, config, func(r *http.Request) bool { return r.ContentLength > limit })
+}
+
+func refusing(t *testing.T, config *cluster.Config, refuses func(*http.Request) bool) *candidate {
 	c := new(candidate)
 	c.Store = open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.ContentLength <= limit {
+		if !refuses(r) {
 			return false
 		}
 		c.failed.Add(1)
@@ -134,7 +138,17 @@ func TestARivalTakesOverFromASchedulerThatCannotReadOneObject(t *testing.T) {
 func TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
-	first, rival := behindALimit(t, config, 1<<16), behindALimit(t, config, 1<<16)
+	staysBehindOneFault(t, behindALimit(t, config, 1<<16), behindALimit(t, config, 1<<16))
+}
+
+func TestAFolderThatAllAreDeniedDeposesNobody(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	denied := func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/models/") }
+	staysBehindOneFault(t, refusing(t, config, denied), refusing(t, config, denied))
+}
+
+func staysBehindOneFault(t *testing.T, first, rival *candidate) {
 	await := func(what string, done func() bool) {
 		eventually(t, what, func() bool {
 			if first.elect(t, "first") != "first" || rival.elect(t, "rival") != "first" {

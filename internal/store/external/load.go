@@ -20,7 +20,8 @@ const loading = "a restore has not finished: run it again"
 
 var (
 	errUsed = errors.New("the database has requests, outcomes or switches that the backup lacks: restore into an empty one")
-	errLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
+	// ErrLost means that the storage has served, and its database has since lost that.
+	ErrLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
 		"bring the database back, or run sliceproof store go-on")
 )
 
@@ -60,7 +61,7 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 		case !logFits || t.Sequence != t.Loaded || t.Switched || !c.Point.Includes(t.Backup):
 			return errUsed
 		case !markersFit || t.changeName() < unknownChange:
-			return errLost // which the new incarnation would hide
+			return ErrLost // which the new incarnation would hide
 		}
 		t.Backup, t.Name = c.Point, cmp.Or(t.Name, rand.Text())
 		return nil
@@ -120,6 +121,12 @@ func (s *Store) Holds(ctx context.Context, p store.Point) (bool, error) {
 	}
 	last, err := s.lastIncarnation(ctx)
 	return last >= now.Incarnation.Counter, err
+}
+
+// WasOpened reports whether the bucket shows that a Load has finished, into any database.
+func (s *Store) WasOpened(ctx context.Context) (bool, error) {
+	last, err := s.lastIncarnation(ctx)
+	return last > 1, err
 }
 
 const givenUp = "it was given up, and the cluster has moved to other storage: start the gateways from the folders that that move wrote"

@@ -131,7 +131,11 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 
 // takeState writes a snapshot beside the previous one, and returns the manifest to go with it.
 func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster) (*Manifest, error) {
-	f, err := os.OpenFile(filepath.Join(dir, "state-partial"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	partial := filepath.Join(dir, "state-partial")
+	if err := keepIfWhole(dir, partial); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +166,20 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 		return nil, err
 	}
 	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
+}
+
+// keepIfWhole gives its name to a state that an interrupted update had finished writing.
+func keepIfWhole(dir, partial string) (err error) {
+	var m Manifest
+	if err = m.describe(partial); err == nil {
+		if m.State, err = hashFile(partial); err == nil {
+			return os.Rename(partial, m.statePath(dir))
+		}
+	}
+	if unreadable(err) {
+		return err
+	}
+	return nil
 }
 
 // statesIn describes the states that an update would delete: the manifest's, and any sound one that an interrupted update has left.

@@ -298,7 +298,7 @@ func TestABackupIsNotReplacedByOneThatHoldsLess(t *testing.T) {
 // An update has copied all but its manifest, and the cluster is then restored from that folder.
 func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
 	t.Parallel()
-	for _, left := range []string{"a segment", "an open request"} {
+	for _, left := range []string{"a segment", "an open request", "a state with no name yet"} {
 		t.Run(left, func(t *testing.T) {
 			t.Parallel()
 			d := layOut(t, 1).begin()
@@ -314,6 +314,8 @@ func TestABackupKeepsWhatAnInterruptedUpdateLeft(t *testing.T) {
 			check(d.takeBackup(dir))
 			if left == "a segment" {
 				check(os.Remove(durable.Glob(dir, "state-*")[0]))
+			} else if left != "an open request" {
+				check(os.Rename(durable.Glob(dir, "state-*")[0], filepath.Join(dir, "state-partial")))
 			}
 			for path, data := range before {
 				check(os.WriteFile(path, data, 0o600))

@@ -1,13 +1,15 @@
 // Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so the
 // package promises that Get returns the bytes that were put, or an error, and that only the bucket's own answer
-// means that an object is missing. A call makes one attempt, which ends if it stalls. It imports only package store.
+// means that an object is missing or has been written. A call makes one attempt, which ends if it stalls. It imports only package store.
 package bucket
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -122,14 +124,18 @@ func (b *Bucket) read(ctx context.Context, name string) ([]byte, error) {
 }
 
 // whyDamaged returns ErrDamaged unless something on the way has cut the object short, or put a page in its place.
+// It takes the size from a listing, since nothing shows whether the answer to a HEAD is the bucket's.
 func (b *Bucket) whyDamaged(ctx context.Context, name string, received int) error {
-	switch info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{}); {
-	case err != nil: // which is not passed on, since a proxy's 404 to a HEAD looks like the bucket's
-		return fmt.Errorf("%s did not match its checksum, and its size is unknown: %v", b.key(name), err)
-	case info.Size != int64(received):
-		return fmt.Errorf("%s has %d bytes, and %d came", b.key(name), info.Size, received)
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(name), Recursive: true}) {
+		if object.Err != nil {
+			return fmt.Errorf("%s did not match its checksum, and its size is unknown: %v", b.key(name), object.Err)
+		}
+		if object.Key == b.key(name) && object.Size == int64(received) {
+			return fmt.Errorf("%s is %w", b.key(name), ErrDamaged)
+		}
+		break
 	}
-	return fmt.Errorf("%s is %w", b.key(name), ErrDamaged)
+	return fmt.Errorf("the %d bytes that came are not %s", received, b.key(name))
 }
 
 // List yields, in order, the names that begin with a prefix and sort after a given name. An error is the last that it yields.
@@ -189,7 +195,13 @@ func (b *Bucket) write(ctx context.Context, name string, data []byte, options mi
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	sum := sha256.Sum256(data)
 	object := append(data[:len(data):len(data)], sum[:]...)
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
+	reply, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
+	// A proxy's page may have the status 200 and an ETag, but not the object's hash. Nor has an encrypted bucket's answer.
+	if tag := md5.Sum(object); err == nil && reply.ETag != hex.EncodeToString(tag[:]) {
+		if there, failure := b.read(ctx, name); failure != nil || !bytes.Equal(there, data) {
+			err = fmt.Errorf("%s was said to be written, and can't be read back: %v", b.key(name), cmp.Or(failure, errors.New("it differs")))
+		}
+	}
 	return b.explain(err)
 }
 

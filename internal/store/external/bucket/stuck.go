@@ -23,7 +23,7 @@ type Transfer struct {
 }
 
 func writing(name string, size int) Transfer {
-	folder, _, _ := strings.Cut(name, "/") // since a segment that is drafted again has another name
+	folder := strings.SplitAfter(name, "/")[0] // since a segment that is drafted again has another name
 	return Transfer{Name: folder, Write: true, Size: size}
 }
 
@@ -104,11 +104,14 @@ func (s *troubles) stuck(now time.Time) (found Transfer) {
 // Stuck returns a transfer that keeps failing though the bucket answers other calls, if there is one.
 func (b *Bucket) Stuck() Transfer { return b.troubles.stuck(time.Now()) }
 
+// scratch ends the name of an object that Try writes. It sorts before every number, so no listing of the log comes to it.
+const scratch = "-probe"
+
 // Try makes a transfer like one that is stuck elsewhere, and returns nil if the bucket answers. A write goes to the
-// object that is named. Its failure leaves nothing stuck here.
-func (b *Bucket) Try(ctx context.Context, t Transfer, scratch string) (err error) {
+// same folder, since a policy may deny only that. Its failure leaves nothing stuck here.
+func (b *Bucket) Try(ctx context.Context, t Transfer) (err error) {
 	if t.Write {
-		err = b.write(ctx, scratch, make([]byte, t.Size), minio.PutObjectOptions{})
+		err = b.write(ctx, t.Name+scratch, make([]byte, t.Size), minio.PutObjectOptions{})
 	} else {
 		_, err = b.read(ctx, t.Name)
 	}
