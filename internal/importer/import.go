@@ -75,6 +75,7 @@ type importer struct {
 	counted       map[*onnx.Tensor]bool           // among the parameters
 	parameters    int
 
+	folds   folds           // where a range that ends at 0 may stand for a Relu
 	watched int             // how many of the graph's watched values have been computed
 	flag    *model.TensorID // 1 if any of those has saturated; nil if none can
 }
@@ -83,7 +84,7 @@ func newImporter(g *onnx.Graph, batch, fileBytes int) *importer {
 	return &importer{
 		graph: g, batch: batch, budget: newBudget(g, fileBytes), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
 		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
-		distributions: map[model.TensorID]distribution{},
+		distributions: map[model.TensorID]distribution{}, folds: findFolds(g),
 	}
 }
 

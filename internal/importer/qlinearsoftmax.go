@@ -62,6 +62,8 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	// Each power is from 0 to 4096·E, and that of the greatest score is 4096·E.
 	sum := b.BoundedSum(tensor.Range{Lo: one, Hi: r.n * one}, r.shape(), r.total(1, whole), tensor.Times(1, b.Whole(carry)))
 
+	im.watchTies(sum, one, r.n, int64(k))
+
 	below := b.Table(d, func(d int32) int32 { return int32(math.RoundToEven(fineStepsPerNat * min(s*float64(d), farthest))) })
 	z := b.Sum(b.Shape(d), tensor.Times(1, b.Whole(below)), tensor.Times(1, r.across(fineLog(b, sum, one))))
 	y := monotone(b, z, func(z int64) int64 {
@@ -71,6 +73,21 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	// 2^-20. So the codes add up to at most 1.001·k before they are rounded, leaving out those that are 0 for being farthest.
 	im.distributions[y] = distribution{r.axis, float64(1.01*k) + float64((r.n+1)/2)}
 	return im.hold(y, c.dims, r.axes, q.scale).expr, nil
+}
+
+// watchTies sets the flag for a row whose probability is shared by m equal scores, if k/m is halfway between two codes.
+// Only the roundings of float32 then decide which of them ONNX Runtime gives. The row's sum is m times one.
+func (im *importer) watchTies(sum model.TensorID, one, n, k int64) {
+	steps := []model.Step{{Value: 0}}
+	for m := int64(2); m <= n; m += 2 {
+		if 2*k%m == 0 && 2*k/m%2 == 1 {
+			near := m*one>>18 + 1
+			steps = append(steps, model.Step{From: int32(m*one - near), Value: 1}, model.Step{From: int32(m*one + near + 1), Value: 0})
+		}
+	}
+	if len(steps) > 1 && im.graph.Watched == nil {
+		im.raiseFlag(im.b.Steps(sum, steps))
+	}
 }
 
 // fineLog returns N·ln(x/one) to within a few units, for x from one to 2^28. A step function can't have so many steps, so it

@@ -10,11 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -60,7 +62,7 @@ func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int)
 		t.Fatalf("ONNX Runtime said %.400s", answer)
 	}
 	for k, ours := range mustImport(t, file).Run(requests) {
-		for i, v := range ours {
+		for i, v := range ours[:rows*n] { // A flag may follow.
 			step := int(v) - theirs.Outputs[y][k][i]
 			if step < -1 || step > 1 {
 				t.Fatalf("a value is %d steps off", step)
@@ -79,6 +81,27 @@ func TestAnInnerQLinearSoftmaxIsAsExactAsFloat32(t *testing.T) {
 		t.Logf("in rows of %d, %d of %d values differ", n, count, values)
 		if count > values/20_000 {
 			t.Fail()
+		}
+	}
+}
+
+// With the scale 1/255.5 the probabilities add up to 255 codes, so each of two equal ones is 127.5.
+func TestEqualScoresThatMakeAnExactTieSetTheFlag(t *testing.T) {
+	for _, c := range []struct {
+		unit float64
+		x    []float64
+		ties bool
+	}{
+		{255.5, []float64{9, 9, -9}, true}, {255.5, []float64{9, 8.8, -9}, false}, {255.5, []float64{9, 9, 9}, false},
+		{255.5, []float64{9, 9, 5}, false}, {255.5, []float64{9, -9, -9}, false}, {256, []float64{9, 9, -9}, false},
+	} {
+		g := new(testGraph)
+		s, z, zero, one := g.float(0.1), g.tensor(onnx.Uint8, nil, 128), g.tensor(onnx.Uint8, nil, 0), g.float(1)
+		x := g.node("QuantizeLinear", g.input(onnx.Float, onnx.Symbolic, 3), s, z)
+		p := g.with("QLinearSoftmax", map[string]any{"opset": 13}, x, s, z, g.float(1/c.unit), zero)
+		y, saturated := result(t, g.file(g.node("Abs", g.node("DequantizeLinear", p, one, zero))), c.x...)
+		if slices.Contains(saturated, receipt.Activation) != c.ties {
+			t.Errorf("%v gave %v, and saturates at: %v", c, y, saturated)
 		}
 	}
 }

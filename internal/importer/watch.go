@@ -55,15 +55,15 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 	codes, wide := q.codes(), q
 	wide.spare = codes.Len() / 32
 	// quantize_static folds a Relu or a Clip into the range, and what those cut off has not saturated. A Relu shows as an
-	// end at 0. A Clip shows as a width that is a round number, which samples hardly ever give. A symmetric range leaves
-	// out the least code.
+	// end at 0, and in the declarations (folded.go). A Clip shows as a width that is a round number, which samples hardly
+	// ever give. A symmetric range leaves out the least code.
 	clipped := isRound(step, codes.Len()-1) || codes.Lo == -codes.Hi-1 && isRound(step, codes.Len()-2)
 	if !im.graph.Calibrated || im.graph.Watched != nil || !isByte(q.typ) || clipped || x.has(ending) {
 		return im.quantize(x, q)
 	}
 	var ends []int32
 	for _, side := range [][2]int64{{codes.Lo, wide.codes().Lo}, {codes.Hi, wide.codes().Hi}} {
-		if side[0] != 0 {
+		if side[0] != 0 || !im.folds.may(x.dims) {
 			ends = append(ends, int32(side[1])+q.zero)
 		}
 	}

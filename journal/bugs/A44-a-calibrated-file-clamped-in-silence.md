@@ -8,10 +8,15 @@
 
 **Fixes that failed.** Watching the end codes themselves, as `prepare` does, marked all 16 held-out requests of each of two small transformers, since calibration leaves no room beyond the samples. With spare codes they had two and one marked.
 
-**What is left.** `quantize_static` folds a `Relu` or a `Clip` into a range, and the file doesn't say so. An end at 0 is taken for a `Relu`, so a value that was positive in every sample and is negative in a request is still clamped in silence.
+**The clamp at 0.** `quantize_static` folds a `Relu` into a range that ends at 0, and a value that was positive in every sample gets the same range. At first neither was watched. But the file keeps the float model's declarations of shapes, with that of the value which went
+with the `Relu`. `folded.go` lists those, and an end at 0 is now watched if none has the value's size. Sizes are used, since the declarations don't say which node a value belonged to. Of the tests' models that we tried, two got such a watch, and neither marked any more samples.
+
+**What is left.** An end at 0 is not watched if a value of the same size was folded, or if the declarations are incomplete. Without them no fix is possible. We quantized `MatMul`, `MatMul` and `MatMul`, `Relu`, `MatMul` on samples whose hidden value was positive.
+In both forms the two files had the same nodes and constants, byte for byte, though a negative hidden value means something else in each. Refusing such files would refuse every network with a `Relu`, and marking them would mark nearly all its results.
 A range whose width is a multiple of 1/4 is taken for a `Clip`. What any other folded `Clip` cuts off is marked, though the score is right. Files from other quantizers, and 16-bit ones, are not watched.
 
-**Test.** `test_an_activation_of_a_file_from_quantize_static_that_saturates_is_reported` and `test_a_file_from_quantize_static_reports_a_clamp_but_not_a_folded_relu_or_clip`. `test_a_file_from_quantize_static_reports_a_clamp_at_zero` is expected to fail.
+**Test.** `test_an_activation_of_a_file_from_quantize_static_that_saturates_is_reported` and `test_a_file_from_quantize_static_reports_a_clamp_but_not_a_folded_relu_or_clip`. `test_a_file_from_quantize_static_reports_a_clamp_at_zero` and `test_a_clamp_at_zero_is_told_from_a_folded_relu` try the end at 0.
+`test_a_file_with_no_declared_shapes_reports_a_clamp_at_zero` is expected to fail.
 
 **Cost.** Such a file has another commitment, and its card has a flag. By `model inspect`, a batch of 1,024 costs no more for a small recommender, 12% more for a convolutional network, and 24% and 46% more for two transformers.
-Figures that were measured on files from `quantize_static` before this fix are too low by about as much. An empty list under `sliceproof.watch` turns the watch off.
+Figures that were measured on files from `quantize_static` before this fix are too low by about as much. An empty list under `sliceproof.watch` turns the watch off. A QDQ file from which some tool has removed only the unused declarations needs that, or its `Relu`s are marked.

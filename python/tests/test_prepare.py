@@ -1116,13 +1116,39 @@ class PrepareTest(unittest.TestCase):
                 quantize_static(model, self.out, Samples(samples), activation_type=kind, extra_options={"ActivationSymmetric": True})
                 self.agrees(model, samples, atol=0.5)
 
-    @known_bug  # known bug A44: samples that are all positive give the same range as a folded Relu
     def test_a_file_from_quantize_static_reports_a_clamp_at_zero(self):
         logging.disable(logging.WARNING)
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[1], [-1]]))
         x = np.abs(normal(400, 2))
         quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}))
         self.agrees_or_warns(model, {"x": np.float32([[0, 1]])}, atol=0.1)
+
+    def positive_in_the_samples(self, nodes, form):
+        """Quantizes a model whose first value is positive in every sample, and returns it with a request in which that is negative."""
+        logging.disable(logging.WARNING)
+        text = "(float[N, 2] x) => (float[N, 1] y) { h = MatMul(x, w) %s }"
+        model = self.model(text % nodes, w=np.float32([[1], [-1]]), v=np.float32([[1, -1, 1]]), u=np.float32([[1], [-1], [1]]))
+        x = np.abs(normal(400, 2))
+        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}), form, activation_type=QuantType.QUInt8)
+        return model, {"x": np.float32([[0, 1]])}
+
+    def test_a_clamp_at_zero_is_told_from_a_folded_relu(self):
+        for nodes, marked in [
+            ("a = MatMul(h, v) b = Relu(a) y = MatMul(b, u)", 1),
+            ("r = Relu(h) a = MatMul(r, v) y = MatMul(a, u)", 0),
+            ("y = Relu(h)", 0),
+        ]:
+            for form in QuantFormat:
+                with self.subTest(nodes, form=form):
+                    self.assertEqual(self.marked_unless_right(*self.positive_in_the_samples(nodes, form), atol=0.1), marked)
+
+    @known_bug  # known bug A44: with no declarations, the file is the same as if the model had a Relu there
+    def test_a_file_with_no_declared_shapes_reports_a_clamp_at_zero(self):
+        model, request = self.positive_in_the_samples("a = MatMul(h, v) y = MatMul(a, u)", QuantFormat.QOperator)
+        file = onnx.load(self.out)
+        del file.graph.value_info[:]
+        onnx.save(file, self.out)
+        self.marked_unless_right(model, request, atol=0.1)
 
     def test_a_model_is_taken_though_its_rare_categories_cannot_be_quantized(self):
         text = """(float[N, 3] x, int64[N] kind) => (float[N, 3] y) {

@@ -1,0 +1,67 @@
+package importer
+
+// quantize_static folds a Relu into the range of the value before it, which then ends at 0. So does the range of a value
+// that was only positive in the samples. The nodes don't tell the two apart, but the declarations of shapes do: it keeps
+// those of the float model, and so also that of the value which went with the Relu.
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+)
+
+// folds is what a file's declarations say of the values into which a Relu was folded.
+type folds struct {
+	known bool         // whether the declarations are all there, as quantize_static leaves them
+	sizes map[int]bool // of those values, apart from their first dimension
+}
+
+// may reports whether a Relu may have been folded into a value of some shape.
+func (f folds) may(dims []int) bool { return !f.known || f.sizes[rowSize(dims)] }
+
+func rowSize(dims []int) int { return onnx.Count(dims[min(1, len(dims)):]) }
+
+func findFolds(g *onnx.Graph) folds {
+	// The float model's names of the values that the file still has.
+	kept, declared := map[string]bool{}, map[string]bool{}
+	values := slices.Concat(g.Declared, g.Outputs)
+	for _, v := range values {
+		declared[v.Name] = true
+	}
+	for _, t := range g.Initializers {
+		kept[floatName(t.Name)] = true
+	}
+	for _, v := range g.Inputs {
+		kept[v.Name] = true
+	}
+	for _, n := range g.Nodes {
+		for _, name := range n.Out {
+			switch {
+			case n.Op == "DequantizeLinear": // If it gives a value another name, then it does so in a Relu's place.
+			case n.Op == "QuantizeLinear" && declared[name]: // Another tool has declared the values anew.
+				return folds{}
+			case n.Op != "QuantizeLinear" && name != "" && !declared[floatName(name)]:
+				return folds{}
+			default:
+				kept[floatName(name)] = true
+			}
+		}
+	}
+	f := folds{true, map[int]bool{}}
+	for _, v := range values {
+		if kept[v.Name] {
+			continue
+		}
+		if v.Dims == nil || slices.Contains(v.Dims[min(1, len(v.Dims)):], onnx.Symbolic) {
+			return folds{}
+		}
+		f.sizes[rowSize(v.Dims)] = true
+	}
+	return f
+}
+
+// floatName returns the name that a value of a quantized file had in the float model.
+func floatName(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, "_quantized"), "_QuantizeLinear_Input")
+}
