@@ -78,7 +78,7 @@ def quantize(source):
     other = [Precision(8), Precision(12), Precision(16, split=True, spill=True)][zlib.crc32(source.name.encode()) % 3]
     statistics = preparation.statistics(calibration)
     for precision in (Precision(16), other):
-        model = preparation.quantize(statistics, precision, calibration[:32])
+        model, _ = preparation.watched(statistics, precision, calibration[:32])
         write(out / f"{source.stem}.{'split' if precision.split else precision.bits}.onnx", model, preparation, requests)
     for form in (QuantFormat.QDQ, QuantFormat.QOperator) if source.stem in STATIC else ():
         path = out / f"{source.stem}.{form.name}.onnx"
