@@ -15,5 +15,6 @@ The same rule showed three relatives, which are fixed with it:
 - `_choose` could go back to a precision that had been refused as inexact, if the last one was no better than some earlier one.
 
 **Test.** `test_an_output_of_rounded_integers_is_refused_beside_a_watched_comparison`, `test_an_index_of_rounded_integers_is_refused`, `test_a_mean_of_integers_is_an_integer_and_their_root_is_refused` and `test_a_precision_that_was_refused_is_not_chosen`. `test_an_output_of_integers_is_prepared_if_only_watched_jumps_read_those_that_are_rounded` shows what is still taken.
+The rule is only as good as the watch. While that measured its margin on the samples, `Min(Abs(a - b), 200) > z` was still wrong in silence, since the cap hid the error in every sample. The bound that fixed A96 closed that: `test_a_capped_gap_of_wide_integers_is_compared_rightly_or_reported`.
 
 **Cost.** Some models that were prepared, with wrong outputs, are refused. No model of the zoo is.

@@ -1262,6 +1262,12 @@ class PrepareTest(unittest.TestCase):
         text = "(int64[N, 1] a, int64[N, 1] b) => (uint8[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) y = Cast<to = 2>(m) }"
         self.gap_is_right_or_refused(self.model(text, cap=200))
 
+    def test_a_capped_gap_of_wide_integers_is_compared_rightly_or_reported(self):
+        text = "(int64[N, 1] a, int64[N, 1] b, int64[N, 1] z) => (int64[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) %s }"
+        for nodes in ("c = Greater(m, z) y = Cast<to = 7>(c)", "j = Concat<axis = 1>(m, z) y = ArgMax<axis = 1>(j)"):
+            with self.subTest(nodes):
+                self.gap_is_right_or_refused(self.model(text % nodes, cap=200), z=random.integers(0, 100, (600, 1)))
+
     def test_an_index_of_rounded_integers_is_refused(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) y = Gather(table, m) }"
         self.gap_is_right_or_refused(self.model(text, cap=200, table=np.arange(201, dtype=np.float32) % 2))
