@@ -10,6 +10,7 @@ type Contents struct {
 	Head        Head
 	Open        []Request // oldest first
 	Catalog     Catalog
+	Switches    []string // names each switch that was ever made
 	Tokens      Tokens
 	Cached      map[ModelKey][]byte
 	Files       []ModelKey
@@ -23,11 +24,40 @@ type Contents struct {
 type Point struct {
 	History  uint64 // names the cluster and its incarnation
 	Promises uint64 // how many changes had been confirmed
+	Sum      uint64 // a digest of those changes
 }
 
-// Includes reports whether all that was confirmed at another point had been confirmed at p.
-func (p Point) Includes(other Point) bool {
+// MayFollow reports whether p could be a later point than another. Only their contents can show that it is, since stores
+// that all go back to old disks count again from there.
+func (p Point) MayFollow(other Point) bool {
 	return other == Point{} || p.History == other.History && p.Promises >= other.Promises
+}
+
+// Decides reports whether a log leads from one head to another, and decides some requests on the way.
+// It deletes those that it finds.
+func Decides(
+	ctx context.Context, log func(ctx context.Context, number uint64) ([]byte, error), first, last Head, requests map[Header]bool,
+) (bool, error) {
+	if last.Number <= first.Number {
+		return last == first && len(requests) == 0, nil
+	}
+	for number := first.Number + 1; number <= last.Number; number++ {
+		data, err := log(ctx, number)
+		if err != nil {
+			return false, err
+		}
+		segment, err := ParseSegment(data)
+		if err != nil || number == first.Number+1 && segment.Parent != first.Hash {
+			return false, err
+		}
+		for _, o := range segment.Outcomes {
+			delete(requests, o.Header)
+		}
+		if len(requests) == 0 {
+			break
+		}
+	}
+	return len(requests) == 0, nil
 }
 
 // A ModelKey names a model file or a cached value.

@@ -54,18 +54,22 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 	if err != nil {
 		return err
 	}
+	var earlier earlierLoad
 	err = r.step(ctx, func(t *txn) error {
-		switch logFits, err := includes(ctx, c, t.Head); {
+		if t.Sequence != t.Loaded || t.Switched || !c.Point.MayFollow(t.Backup) {
+			return errUsed
+		}
+		switch fits, err := earlier.within(ctx, c, t.Head); {
 		case err != nil:
 			return err
-		case !logFits || t.Sequence != t.Loaded || t.Switched || !c.Point.Includes(t.Backup):
+		case !fits:
 			return errUsed
 		case !markersFit || t.changeName() < unknownChange:
 			return ErrLost // which the new incarnation would hide
 		}
 		t.Backup, t.Name = c.Point, cmp.Or(t.Name, rand.Text())
 		return nil
-	})
+	}, earlier.readOpen, earlier.readSwitches)
 	if err != nil {
 		return err
 	}
@@ -93,6 +97,52 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 		}
 	}
 	return nil
+}
+
+// loadedSwitch begins the name, among the database's switches, of one that a backup had.
+const loadedSwitch = "loaded "
+
+// An earlierLoad is what an earlier backup has put in the database, and a new one would replace.
+type earlierLoad struct {
+	open     map[store.Header]bool
+	switches map[string]bool
+}
+
+func (e *earlierLoad) readOpen(b batch) {
+	e.open = map[store.Header]bool{}
+	var tenant, id, header []byte
+	each(b, `SELECT tenant, id, header FROM open_requests`, nil, []any{&tenant, &id, &header}, func() error {
+		var h store.Header
+		err := codec.Unmarshal(header, &h)
+		h.Key = store.Key{Tenant: string(tenant), ID: string(id)}
+		e.open[h] = true
+		return err
+	})
+}
+
+func (e *earlierLoad) readSwitches(b batch) {
+	e.switches = map[string]bool{}
+	var id []byte
+	each(b, `SELECT id FROM switches`, nil, []any{&id}, func() error {
+		if name, loaded := strings.CutPrefix(string(id), loadedSwitch); loaded {
+			e.switches[name] = true
+		}
+		return nil
+	})
+}
+
+// within reports whether the contents have all of it, and the log that ends in head.
+func (e *earlierLoad) within(ctx context.Context, c *store.Contents, head store.Head) (bool, error) {
+	for _, name := range c.Switches {
+		delete(e.switches, name)
+	}
+	for _, request := range c.Open {
+		delete(e.open, request.Header)
+	}
+	if len(e.switches) > 0 {
+		return false, nil
+	}
+	return store.Decides(ctx, c.Segment, head, c.Head, e.open)
 }
 
 // nameObject holds the bucket's part of the storage's name.
@@ -229,6 +279,9 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	return r.step(ctx, func(t *txn) error {
 		for name, version := range c.Catalog.Active {
 			t.activate(name, version.Model, fmt.Sprint("load ", t.counter))
+		}
+		for _, name := range c.Switches {
+			t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(loadedSwitch+name))
 		}
 		t.mergeTokens(saved, c.Tokens)
 		return nil

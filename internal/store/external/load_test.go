@@ -94,3 +94,21 @@ func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
 		t.Error("it serves again")
 	}
 }
+
+// Stores that went on from old disks have a backup whose count is higher, and which lacks what the first one brought.
+func TestASecondRestoreUndoesNothingThatTheFirstBrought(t *testing.T) {
+	t.Parallel()
+	request := storetest.Request(1, store.Version{Model: store.Digest{1}, Since: 1})
+	for name, first := range map[string]store.Contents{"a switch": {Switches: []string{"one"}}, "a request": {Open: []store.Request{request}}} {
+		s := open(t, found(t, shared.Primary))
+		load := func(c store.Contents, promises uint64) error {
+			c.Point = store.Point{History: 1, Promises: promises}
+			return s.Load(t.Context(), &c, func(int, int) {})
+		}
+		check(load(first, 1))
+		if load(store.Contents{}, 2) == nil {
+			t.Errorf("%s was undone", name)
+		}
+		check(load(first, 2))
+	}
+}

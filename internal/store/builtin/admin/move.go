@@ -75,8 +75,8 @@ var ErrSealedForOther = errors.New("another move has sealed the stores, for anot
 var errChanged = errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
 	"or to undo what came after it, stop the stores and add --accept-loss")
 
-// compare returns an error unless the stores hold just what the backup does. They hold all of it, and have confirmed no
-// more changes than it has. It also returns the destination for which they are sealed, if any.
+// compare returns an error unless the stores hold just what the backup does. It also returns the destination for which
+// they are sealed, if any.
 func (m Move) compare(ctx context.Context, credentials *rpc.Credentials, loaded bool) (sealedFor string, _ error) {
 	if err := m.checkStopped(ctx, credentials, nil); err != nil {
 		return "", err
@@ -85,13 +85,13 @@ func (m Move) compare(ctx context.Context, credentials *rpc.Credentials, loaded 
 	if err != nil {
 		return "", err
 	}
-	switch lacks, err := backup.Lacks(ctx, running{credentials, builtin.NewClient(m.Admin, credentials)}, m.Backup); {
+	switch difference, err := backup.Compare(ctx, running{credentials, builtin.NewClient(m.Admin, credentials)}, m.Backup); {
 	case err != nil:
 		return "", fmt.Errorf("comparing the stores with the backup: %w", err)
-	case lacks:
+	case difference.Lacks:
 		return "", errors.New("the stores lack what the backup holds, as when they run from old disks: keep this backup, " +
 			"start them where they last ran, and run this again; or if those disks are lost, stop the stores and add --accept-loss")
-	case reply.At.To("") != state.SealAt(m.Backup.Meta).To(""):
+	case difference.Adds || reply.At.To("") != state.SealAt(m.Backup.Meta).To(""):
 		return "", errChanged
 	}
 	return reply.At.Destination, nil

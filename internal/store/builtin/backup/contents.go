@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 
@@ -31,7 +32,12 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	if m.Meta.Sealed { // nothing has been confirmed in any later incarnation
 		history.Incarnation = m.Meta.Seal.Incarnation
 	}
-	c.Point, c.Incarnation = store.Point{History: history.ID(), Promises: m.Meta.Promises}, m.Incarnation.Counter
+	promised, err := promisedIn(m.statePath(dir))
+	if err != nil {
+		return nil, nil, err
+	}
+	sum := promised.Sum() + binary.BigEndian.Uint64(promised.Head.Hash[:])
+	c.Point, c.Incarnation = store.Point{History: history.ID(), Promises: m.Meta.Promises, Sum: sum}, m.Incarnation.Counter
 	blobs := map[store.ModelKey][]store.Digest{}
 	for _, list := range m.Inventory.Files {
 		c.Files, blobs[list.File] = append(c.Files, list.File), list.Blobs

@@ -76,7 +76,7 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		}
 		old, _ := incarnation.Load(config.Data) // with no record, only the contents can tell
 		record.Counter = max(record.Counter, old.Counter)
-		if !r.AcceptLoss && newer(config.Data, old, m) {
+		if !r.AcceptLoss && newer(ctx, config.Data, old, m) {
 			return nil, fmt.Errorf("%s %w", config.Name, ErrNewer)
 		}
 	}
@@ -113,7 +113,7 @@ func checked(ctx context.Context, dir string) (*Manifest, error) {
 
 // newer reports whether a store's data folder holds something that the backup lacks. Data that can't be read
 // counts as newer.
-func newer(data string, old incarnation.Record, m *Manifest) bool {
+func newer(ctx context.Context, data string, old incarnation.Record, m *Manifest) bool {
 	// A lower counter proves nothing, since whoever began that incarnation may not have known of the backup's.
 	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation && old.Counter >= m.Incarnation.Counter {
 		return true
@@ -125,8 +125,12 @@ func newer(data string, old incarnation.Record, m *Manifest) bool {
 	if reader, err := archive.NewReader(filepath.Join(data, archive.Folder)); err == nil && reader.Last > m.Inventory.Head.Number {
 		return true // though it is damaged
 	}
-	later, err := voter.Newer(data, m.Meta)
-	return later || err != nil
+	promised, err := voter.Promised(data)
+	if err != nil {
+		return true
+	}
+	holds, _ := m.holds(ctx, promised)
+	return !holds
 }
 
 const asidePrefix = "before-restore-"

@@ -100,6 +100,15 @@ func (l *Log) After(index uint64) (commands [][]byte) {
 	return commands
 }
 
+// Unapplied yields the position and the command of each entry that the state does not reflect. A command may be empty.
+func (l *Log) Unapplied(yield func(recovery.Position, []byte) bool) {
+	for _, e := range l.entries {
+		if _, command := splitEntry(e.GetData()); e.GetIndex() > l.applied.Index && !yield(position(e), command) {
+			return
+		}
+	}
+}
+
 // An entry's data is a random number, by which its proposer knows it, and then the command.
 
 func joinEntry(proposal uint64, command []byte) []byte {

@@ -53,17 +53,20 @@ func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 	d.expect("during", "during")
 }
 
+// confirmations are the kinds of change that the stores confirm.
+var confirmations = map[string]func(d *drill, id string){
+	"a result":  func(d *drill, id string) { d.decide(id, id) },
+	"a request": func(d *drill, id string) { must(d.client.Accept(d.ctx, request(id, d.version), d.version)) },
+	"a switch":  func(d *drill, id string) { check(d.client.Activate(d.ctx, "fraud", d.version.Model, id)) },
+	"a revocation": func(d *drill, id string) {
+		must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{id: true}}))
+	},
+}
+
 // The stores run from an old disk, which lacks one change of the backup's. They have since confirmed none, one or two others.
 func TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(d *drill, id string){
-		"a result":  func(d *drill, id string) { d.decide(id, id) },
-		"a request": func(d *drill, id string) { must(d.client.Accept(d.ctx, request(id, d.version), d.version)) },
-		"a switch":  func(d *drill, id string) { check(d.client.Activate(d.ctx, "fraud", d.version.Model, id)) },
-		"a revocation": func(d *drill, id string) {
-			must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{id: true}}))
-		},
-	} {
+	for name, change := range confirmations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d, dir := layOut(t, 1).begin(), t.TempDir()
@@ -87,6 +90,22 @@ func TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Putting a file again is counted, and adds nothing. So these stores have all that the backup has, the same count, and a switch.
+func TestAMoveLeavesOutNothingThatOldStoresHaveConfirmed(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), t.TempDir()
+	put := func() { check(d.client.PutFile(d.ctx, d.version.Model, "file", []byte("file"))) }
+	put()
+	putBack := d.backUp(0)
+	put()
+	check(d.takeBackup(dir))
+	putBack()
+	d.start(0)
+	d.awaitRedundant()
+	confirmations["a switch"](d, "other")
+	d.refuses(d.move(dir, copied), "changed since the backup")
 }
 
 func TestOnlyOneOfTwoMovesAtOnceSucceeds(t *testing.T) {

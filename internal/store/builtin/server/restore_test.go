@@ -210,6 +210,35 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 	}
 }
 
+// The store has gone on from an old disk, and has confirmed fewer changes than the backup has, but another one.
+func TestARestoreUndoesNothingThatAnOldDiskHasConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, change := range confirmations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, 1).begin()
+			must(d.client.Accept(d.ctx, request("a", d.version), d.version))
+			putBack := d.backUp(0)
+			for _, id := range []string{"a", "b", "c", "d"} {
+				d.decide(id, id)
+			}
+			dir := d.newBackup()
+			for _, end := range []func(...int){d.stop, d.kill} { // after a kill the change may be in the Raft log alone
+				putBack()
+				d.start(0)
+				d.awaitRedundant()
+				change(d, "other")
+				end(0)
+				if err := d.restore(dir, false, 0); !errors.Is(err, backup.ErrNewer) {
+					t.Fatalf("the restore says %v", err)
+				}
+			}
+			putBack()
+			check(d.restore(dir, false, 0)) // the old disk itself holds nothing that the backup lacks
+		})
+	}
+}
+
 // The command passes on the hosts whose disks are lost, and refuses on the third, which the operator then leaves alone.
 func TestARestoreThatOneHostRefusedUndoesNothing(t *testing.T) {
 	t.Parallel()

@@ -63,15 +63,7 @@ func (m *Machine) Apply(entries []Entry) ([]Result, error) {
 	t := &txn{view: view, written: map[string]write{}, meta: view.Meta}
 	results, metas := make([]Result, len(entries)), make([]Meta, len(entries))
 	for i, e := range entries {
-		if e.Position.Index != t.meta.Applied.Index+1 {
-			t.fail(fmt.Errorf("entry %d does not follow entry %d", e.Position.Index, t.meta.Applied.Index))
-		}
-		t.meta.Applied = e.Position
-		if len(e.Command) > 0 {
-			command, err := ParseCommand(e.Command)
-			t.fail(err)
-			results[i] = t.apply(command)
-		}
+		results[i] = t.applyEntry(e)
 		metas[i] = t.meta
 	}
 	t.fail(view.Close())
@@ -86,6 +78,19 @@ func (m *Machine) Apply(entries []Entry) ([]Result, error) {
 	close(m.changed)
 	m.meta, m.changed = t.meta, make(chan struct{})
 	return results, nil
+}
+
+func (t *txn) applyEntry(e Entry) Result {
+	if e.Position.Index != t.meta.Applied.Index+1 {
+		t.fail(fmt.Errorf("entry %d does not follow entry %d", e.Position.Index, t.meta.Applied.Index))
+	}
+	t.meta.Applied = e.Position
+	if len(e.Command) == 0 {
+		return Result{}
+	}
+	command, err := ParseCommand(e.Command)
+	t.fail(err)
+	return t.apply(command)
 }
 
 func (m *Machine) remember(meta Meta) {

@@ -161,13 +161,19 @@ func SnapshotContents(r io.Reader) (*store.Contents, error) {
 	}
 	defer v.Close()
 	c := &store.Contents{Head: v.Meta.Head, Cached: map[store.ModelKey][]byte{}}
-	var errs [4]error
+	var errs [5]error
 	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
 	c.Catalog, errs[1] = v.Catalog()
 	c.Tokens, errs[2] = v.Tokens()
 	errs[3] = v.each(cachedTable, func(key, value []byte) error {
 		model := store.Digest(key)
 		c.Cached[store.ModelKey{Model: model, Name: string(key[len(model):])}] = slices.Clone(value)
+		return nil
+	})
+	errs[4] = v.each(switchTable, func(name, verdict []byte) error {
+		if string(verdict) != switchRefused {
+			c.Switches = append(c.Switches, string(name))
+		}
 		return nil
 	})
 	return c, errors.Join(errs[:]...)

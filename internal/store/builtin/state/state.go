@@ -49,7 +49,7 @@ type Meta struct {
 	Open, OpenBytes int64
 	// Files is the index of the entry that last changed the models' files.
 	Files uint64
-	// Promises counts the changes that were acknowledged as durable. A restore that lowers it loses some of them.
+	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see Promised.
 	Promises uint64
 	Sum      uint64
 	// Sealed says that the cluster has moved to other storage, by that Seal.

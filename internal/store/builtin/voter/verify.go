@@ -140,21 +140,20 @@ func Check(data string, f func(*state.View) error) error {
 	return inspectStopped(stoppedFolder(data), func(c *contents) error { return f(c.view) })
 }
 
-// Newer reports whether a stopped store may have acknowledged a change that the state than lacks. It looks in the
-// store's state, and in the entries of its log that have yet to be applied.
-func Newer(data string, than state.Meta) (newer bool, _ error) {
+// Promised returns all that a stopped store may have acknowledged. That includes the entries of its log that it has yet to apply.
+func Promised(data string) (p state.Promised, _ error) {
 	if !exists(stoppedFolder(data)) {
-		return false, nil
+		return p, nil
 	}
-	err := inspectStopped(stoppedFolder(data), func(c *contents) error {
-		newer = c.view.Meta.Promises > than.Promises
-		for _, data := range c.log.After(max(than.Applied.Index, c.view.Meta.Applied.Index)) {
-			command, err := state.ParseCommand(data)
-			newer = newer || err != nil || command.Promises()
+	err := inspectStopped(stoppedFolder(data), func(c *contents) (err error) {
+		var next []state.Entry
+		for position, command := range c.log.Unapplied {
+			next = append(next, state.Entry{Position: position, Command: command})
 		}
-		return nil
+		p, err = c.view.Promised(next)
+		return err
 	})
-	return newer, err
+	return p, err
 }
 
 // Sealed reports whether a stopped store is seen to have a seal, applied or not.
