@@ -21,6 +21,7 @@ A graph failed if a result that was not marked was off by a fifth of the output'
 - The bound only where it marks few samples. A steep function then fed another, whose samples all missed the step, and 6 of 115 graphs failed.
 - The bound over the root of the number of roundings, as a likely error. That too marked every result of naive Bayes.
 - Marking wherever an `Exp` is steep. In a softmax that is spelled out, the greatest score is always there. It is now left alone if nearly all samples are there and the outputs are accurate.
+- The bound for a last `Sigmoid` or `Clip` of an input that is read in parts. It is the largest part's, and marked 97% of the results of a logistic regression with 1% of amounts in the millions. Such a function is left alone if it would mark over a fifth of the samples and the outputs are accurate, and the report then speaks of an estimate.
 
 **Test.** `test_a_steep_function_is_reported_however_it_is_written`, `test_a_sigmoid_of_two_amounts_that_are_near_each_other_is_reported`, `test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum`,
 `test_a_peak_that_is_narrower_than_a_code_is_reported` and `test_functions_that_are_steep_only_together_are_reported`.

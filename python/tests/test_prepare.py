@@ -825,6 +825,16 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
 
+    def test_a_few_large_samples_leave_the_ordinary_scores_of_a_bounded_function_unmarked(self):
+        x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
+        x[::100, 0] = random.uniform(5e6, 1e7, 20)
+        for nodes in ("y = Sigmoid(s)", "y = Clip(s, zero, cap)"):
+            with self.subTest(nodes):
+                text = "(float[N, 2] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s }" % nodes
+                model = self.model(text, w=np.float32([[0.001], [0.02]]), b=np.float32([-2]), zero=np.float32(0), cap=np.float32(3))
+                self.accurate(model, {"x": x})
+                self.agrees(model, {"x": x}, atol=0.03)
+
     def test_a_peak_that_is_narrower_than_a_code_is_reported(self):
         self.near_a_tie("e = Sub(d, one) p = Abs(e) m = Sub(one, p) r = Relu(m) s = Div(d, k) t = Tanh(s) y = Add(r, t)", 1_000_000, 1)
 

@@ -73,7 +73,7 @@ class Watch:
         errors = np.where(np.isfinite(true), rounded - true, 0)
         typical = float(np.quantile(np.abs(errors), 0.95, axis=0).max())
         if t.op == "Normalize":
-            self._watch_flat_rows(x, rounded, errors, min(bound, _WIDEST * _MARGIN * typical))
+            self._watch_flat_rows(x, rounded, errors, bound, _MARGIN * typical)
             return UNKNOWN
         if not bound and not typical and x.tensor.integer:
             return EXACT
@@ -88,7 +88,9 @@ class Watch:
         tight = before.paths <= _FEW_PATHS and math.isfinite(bound)
         wanted = bound if tight else min(bound, _WIDEST * estimate)
         margin: float | None = None
-        if tight and (t in q.doubts or not _is_loose(x) and kind.is_steep(bound, _STEEP)):
+        if q.tails and not x.rounded and t not in q.doubts and kind.marked(bound).mean() > MAX_SATURATED and self._is_accurate():
+            pass  # The bound is for the largest inputs. Those of most samples are read in a far finer part.
+        elif tight and (t in q.doubts or not _is_loose(x) and kind.is_steep(bound, _STEEP)):
             margin = max(bound, estimate)
             self._spent = self._spent | kind.marked(margin) & ~kind.marked(estimate)
         elif t in q.doubts or self._is_like_a_jump(x, kind, estimate):
@@ -111,7 +113,7 @@ class Watch:
         # In a softmax that is spelled out, every sample is where the Exp is steepest, and the outputs show that it does no harm.
         return not (_is_loose(x) and kind.marked(estimate).mean() > 1 - MAX_SATURATED and self._is_accurate())
 
-    def _watch_flat_rows(self, x: Operand, rows: Array, errors: Array, bound: float) -> None:
+    def _watch_flat_rows(self, x: Operand, rows: Array, errors: Array, bound: float, estimate: float) -> None:
         """A normalization's error is its operand's, over the row's deviation."""
         t = x.function
 
@@ -123,7 +125,8 @@ class Watch:
 
         epsilon, most = t.attributes["epsilon"] / x.codes.scale**2, np.median(deviations(rows)) / _ORDINARY
         least = max(_ROUNDING / MAX_ERROR, min(np.median(deviations(errors)) / MAX_ERROR, most))
-        least = math.ceil(self._affordable(marked, min(bound / _STEEP, most), least, marked(least)) or least)
+        least = math.ceil(self._affordable(marked, min(min(bound, _WIDEST * estimate) / _STEEP, most), least, marked(least)) or least)
+        self.estimated |= max(least, math.sqrt(epsilon)) < bound / _STEEP
         if epsilon < least**2:
             self._q.writer.ends[self._q.floats(t)] = [least]
         self._marked = self._marked | marked(least)
