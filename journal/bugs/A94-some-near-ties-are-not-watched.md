@@ -13,7 +13,7 @@ An independent tester found these around the fixes for A53 and A50.
 `doubts.py` marks a result wherever that is a jump, or over 5% of the function's size. What a function can move by elsewhere is its own error, and is carried on. Where the bound is of no use, the margin is an estimate, and the report says so. That is what is left, and is [A50](A50-rounding-errors-can-pass-the-margin.md).
 
 We tried it on random graphs of up to three layers, with 20 kinds of function and gains of up to 100,000. Their requests were found by bisecting towards the steepest place between two inputs, half of them of equal values.
-A graph failed if a result that was not marked was off by a fifth of the output's size. Before the fix 31 of 115 failed. Of 188 graphs that the fix had not been tried on, two failed. Both had estimates, and the report called one of them not accurate. None failed whose margins were all bounds.
+A graph failed if a result that was not marked was off by a fifth of the output's size. Before the fix 31 of 115 failed. Of 375 graphs that the fix had not been tried on, four failed. The report called three of them not accurate, and the fourth had estimates. None failed whose report had neither a miss nor an estimate.
 
 **Fixes that failed.**
 
@@ -26,5 +26,5 @@ A graph failed if a result that was not marked was off by a fifth of the output'
 **Test.** `test_a_steep_function_is_reported_however_it_is_written`, `test_a_sigmoid_of_two_amounts_that_are_near_each_other_is_reported`, `test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum`,
 `test_a_peak_that_is_narrower_than_a_code_is_reported` and `test_functions_that_are_steep_only_together_are_reported`.
 
-**Cost.** None of the tests' 39 models is refused or takes more bits. Four are now split, which doubles their weights, and six mark one or two more of 50 samples. Of 53 scikit-learn pipelines on five data sets, about a dozen more are split, and ten mark 1 to 5% more results.
+**Cost.** None of the tests' 39 models is refused or takes more bits. Four are now split, which doubles their weights, and five mark one or two more of 50 samples. Of 53 scikit-learn pipelines on five data sets, about twenty more are split, and ten mark 1 to 5% more results.
 One naive Bayes model, which the report already called not accurate, now marks all its results. Of the random graphs, which are far steeper than trained ones, over a third mark more than a fifth of their samples, where an eighth did. Files must be prepared again.
