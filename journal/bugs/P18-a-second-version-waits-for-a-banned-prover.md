@@ -10,4 +10,4 @@ An independent check of the promises found this bug in the fix for C35.
 
 **Test.** `TestASecondVersionDoesNotWaitForABannedProver` and `TestASecondVersionDoesNotWaitForAProverThatNeverLoadsIt`.
 
-**Cost.** The versions take turns meanwhile, so the first is refused for a part of the time too.
+**Cost.** The versions take turns meanwhile, so the first is refused for a part of the time too. On real processes the two had 0 and 45 of 46 refused before, and 30 and 23 after.
