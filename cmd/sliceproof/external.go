@@ -182,7 +182,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		err = usageError(errors.New("the cluster is on other external storage already"))
 	default:
 		err = withExternal(operator, func(s *external.Store) error {
-			open, err := stage(ctx, con, s, contents)
+			open, err := stage(ctx, con, s, contents, (*external.Store).Stage)
 			if err != nil {
 				return err
 			}
@@ -206,12 +206,15 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	return nil
 }
 
+// A stager is Stage or StageOnce.
+type stager func(*external.Store, context.Context, *store.Contents, func(done, total int)) (func(context.Context) error, error)
+
 // stage copies a backup's contents in, and returns the function that lets the storage serve.
-func stage(ctx context.Context, con *console, s *external.Store, contents *store.Contents) (open func(context.Context) error, _ error) {
+func stage(ctx context.Context, con *console, s *external.Store, contents *store.Contents, with stager) (open func(context.Context) error, _ error) {
 	if err := s.Found(ctx); err != nil {
 		return nil, err
 	}
 	bar := con.bar("loaded")
 	defer bar.Close()
-	return s.Stage(ctx, contents, bar.Set)
+	return with(s, ctx, contents, bar.Set)
 }

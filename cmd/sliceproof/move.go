@@ -97,10 +97,7 @@ func (d *destination) Load(ctx context.Context, sealedFor string) (_ string, err
 	if sealedFor != "" && d.name != sealedFor {
 		return "", admin.ErrSealedForOther
 	}
-	if loaded, err := d.storage.Holds(ctx, d.contents.Point); err != nil || loaded && d.name != "" {
-		return d.name, err
-	}
-	d.open, err = stage(ctx, d.con, d.storage, d.contents)
+	d.open, err = stage(ctx, d.con, d.storage, d.contents, (*external.Store).StageOnce)
 	if errors.Is(err, external.ErrLost) {
 		switch opened, failure := d.storage.WasOpened(ctx); {
 		case failure != nil:

@@ -52,6 +52,7 @@ func addTenant(
 		if change != (Change{}) {
 			limits := change.apply(known.Limits[tenant])
 			changes.Limits, serial = map[string]store.Limits{tenant: limits}, limits.Serial
+			changes.After = map[string]uint64{tenant: known.Limits[tenant].Serial}
 		}
 		token = l.Tenants[tenant]
 		has := live[cluster.HashToken(token)]
@@ -86,7 +87,7 @@ func addTenant(
 			return err
 		}
 		if serial != 0 && known.Limits[tenant].Serial != serial {
-			return fmt.Errorf("the stores have kept other limits for %s, which were set from elsewhere", tenant)
+			return fmt.Errorf("the stores have kept other limits for %s, which were set from elsewhere: run this again", tenant)
 		}
 		l.Tenants[tenant] = token
 		delete(l.Unconfirmed, tenant)

@@ -112,6 +112,22 @@ func TestLimitsThatDidNotTakeAreNotConfirmed(t *testing.T) {
 	}
 }
 
+func TestOfTwoChangesAtOnceNeitherDropsTheOthersLimit(t *testing.T) {
+	c := start(t)
+	other, models := copyOf(t, c.Dir), Change{Models: &[]string{"fraud"}}
+	first := store.Limits{Serial: 1, Rate: 5} // from a machine whose clock is behind, or that read the limits sooner
+	_, _, err := addTenant(t.Context(), other, "insurer-01", models, func(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
+		must(tellStores(ctx, c.Dir, store.Tokens{Limits: map[string]store.Limits{"insurer-01": first}}))
+		return tellStores(ctx, dir, changes)
+	})
+	if err != nil {
+		must(add(t, other, "insurer-01", models))
+	}
+	if limits := must(tellStores(t.Context(), c.Dir, store.Tokens{})).Limits["insurer-01"]; limits.Rate != 5 || len(limits.Models) != 1 {
+		t.Errorf("the limits are %+v", limits)
+	}
+}
+
 func TestAnOldCopyGivesNoProverAnothersName(t *testing.T) {
 	c := start(t)
 	old, names := copyOf(t, c.Dir), map[string]bool{}

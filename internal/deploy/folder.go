@@ -146,7 +146,6 @@ func Adopt(dir string, nodes []Node) error {
 		for _, marker := range markers {
 			if os.Remove(marker) == nil { // an original that can't be written can't be run either
 				durable.SyncDir(filepath.Dir(marker))
-				durable.WriteFile(elsewhereFile(filepath.Dir(marker)))
 			}
 		}
 		if record != "" && !slices.Contains(others, l.Dir) && durable.MakeDir(filepath.Dir(record)) == nil {

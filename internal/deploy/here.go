@@ -13,8 +13,6 @@ import (
 )
 
 // StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
-// The operator's folder has every store's configuration. There a store is taken to be elsewhere if its data is
-// still as Init left it or Replace or Adopt has moved it, and its address is not one of this host's.
 func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) {
 	folders, err := os.ReadDir(dir)
 	if err != nil {
@@ -35,18 +33,23 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 	return stores, nil
 }
 
-// elsewhereFile is beside the data of a store whose founding marker Adopt has taken away.
-func elsewhereFile(data string) string { return filepath.Join(filepath.Dir(data), "runs-elsewhere") }
-
+// isHere takes a store's folder for the store itself, whatever its address, unless that folder may only stand for one that
+// runs elsewhere. Then the address decides. Such a folder is one that is as Init left it; or, where all the nodes' folders are
+// together, one that Adopt has emptied, one that Replace has written, or any in a copy whose stores have not all been adopted.
 func isHere(dir string, c *cluster.Config) bool {
-	unused, _ := exists(filepath.Join(c.Data, cluster.FoundingMarker))
-	operators, _ := exists(filepath.Join(dir, string(cluster.Admin)))
-	replaced := slices.ContainsFunc(c.Stores, func(p cluster.Peer) bool { return p.Name == c.Name && p.Generation > 0 })
-	adopted, _ := exists(elsewhereFile(c.Data))
-	if !unused && !adopted && !(replaced && operators) {
-		return true
+	standsIn, _ := exists(filepath.Join(c.Data, cluster.FoundingMarker))
+	if l, err := Load(dir); err == nil {
+		entries, err := os.ReadDir(c.Data)
+		standsIn = standsIn || err == nil && len(entries) == 0 || len(l.CopyOf) > 0
 	}
-	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))
+	if operators, _ := exists(filepath.Join(dir, string(cluster.Admin))); operators {
+		standsIn = standsIn || slices.ContainsFunc(c.Stores, func(p cluster.Peer) bool { return p.Name == c.Name && p.Generation > 0 })
+	}
+	return !standsIn || isThisHost(hostOf(c.Addr))
+}
+
+func isThisHost(host string) bool {
+	l, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 	if err == nil {
 		l.Close()
 	}
@@ -61,7 +64,7 @@ func HasRunHere(n Node) bool {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return true
 	case len(entries) == 0:
-		return n.Host == "localhost" || net.ParseIP(n.Host).IsLoopback()
+		return isThisHost(n.Host)
 	}
 	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == cluster.FoundingMarker })
 }

@@ -50,3 +50,22 @@ func TestAStoreThatRunsFromACopyIsWhereItsAddressIs(t *testing.T) {
 		t.Errorf("the operator's host has %d stores", len(stores))
 	}
 }
+
+// A host was given a copy of the whole folder, after the first store had run from the original.
+func TestAnotherHostsDataInACopyIsNotThatStore(t *testing.T) {
+	dir, hosts := t.TempDir(), []string{"192.0.2.1", "127.0.0.1", "192.0.2.3"}
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440, StoreHosts: hosts, GatewayHosts: hosts}))
+	data := filepath.Join(dir, "store-1", "data")
+	must(0, os.Rename(filepath.Join(data, cluster.FoundingMarker), filepath.Join(data, "incarnation")))
+	if stores := must(StoresHere(copyOf(t, dir), nil)); len(stores) != 1 || stores[0].Name != "store-2" {
+		t.Errorf("the second store's host has %d stores", len(stores))
+	}
+}
+
+func TestAWipedStoreHasRunHereIfItsAddressIsThisHosts(t *testing.T) {
+	for host, want := range map[string]bool{"127.0.0.1": true, "0.0.0.0": true, "192.0.2.1": false} { // every host can listen on the second
+		if got := HasRunHere(Node{Host: host, Data: t.TempDir()}); got != want {
+			t.Errorf("at %s it says %v", host, got)
+		}
+	}
+}

@@ -17,6 +17,9 @@ type Tokens struct {
 	Revoked map[string]bool   `json:"revoked"`
 	// Limits is by tenant, and nil if there are none. The higher Serial wins, and of two equal ones the first.
 	Limits map[string]Limits `json:"limits,omitempty"`
+	// After is part of a change, and is not kept. A tenant's limits were made from those with this Serial, and are taken only
+	// in their place. So of two changes at once, the second can't undo the first.
+	After map[string]uint64 `json:"after,omitempty"`
 }
 
 // Limits restrict one tenant. The zero value restricts nothing.
@@ -53,6 +56,12 @@ func (t *Tokens) RetiredKeys() (notices []string) {
 	return notices
 }
 
+// Fits reports whether a tenant's limits in t may take the place of those with a serial number.
+func (t *Tokens) Fits(tenant string, serial uint64) bool {
+	after, given := t.After[tenant]
+	return !given || after == serial
+}
+
 // Merge adds other's changes to t, and reports whether any was new.
 func (t *Tokens) Merge(other Tokens) bool {
 	if t.Issued == nil {
@@ -68,7 +77,7 @@ func (t *Tokens) Merge(other Tokens) bool {
 	}
 	changed := len(t.Issued)+len(t.Revoked) > before
 	for tenant, limits := range other.Limits {
-		if limits.Serial > t.Limits[tenant].Serial {
+		if other.Fits(tenant, t.Limits[tenant].Serial) && limits.Serial > t.Limits[tenant].Serial {
 			if t.Limits == nil {
 				t.Limits = map[string]Limits{}
 			}

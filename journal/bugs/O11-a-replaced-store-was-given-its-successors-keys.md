@@ -7,8 +7,8 @@
 **Cause.** The successor's keys are written over the store's folder, and nothing asked whether a process was running from it.
 
 **Fix.** The command refuses while that folder's data is locked. A supervisor may still start the old store from there afterwards. So before it joins, a store calls its own address, and stays out if another process answers.
-That can't help while the successor is silent. Raft's messages go only to the successor's address, so the old one never takes part in a quorum, but it could copy the results.
+That did not help while the successor was silent, and the old one could then copy the results. So a store that was replaced joins only once it has heard its own answer at that address.
 
-**Test.** `TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys` and `TestASecondProcessWithAStoresKeysDoesNotJoin` in `internal/store/builtin/server`.
+**Test.** `TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys`, `TestAReplacedMachineCopiesNothingWhileItsSuccessorIsSilent` and `TestASecondProcessWithAStoresKeysDoesNotJoin` in `internal/store/builtin/server`.
 
-**Cost.** A store that can't reach its own address joins a second later. A store's report has one more field.
+**Cost.** A store that can't reach its own address joins a second later, and a successor that can't does not join, and says why. A store's report has one more field.

@@ -8,7 +8,7 @@ An independent tester found this bug.
 
 **Fix.** In the operator's folder, a store that has been replaced is on this host only if its address is.
 
-An independent tester found that `up` in a host's copy takes the marker away too, with the same effect (O26). It now leaves a file, `runs-elsewhere`, which makes the address decide.
+An independent tester found that `up` in a host's copy takes the marker away too, with the same effect (O26). The address now decides for a store whose `data` is empty there. See also [S74](S74-restore-and-fsck-mistook-where-a-store-is.md).
 
 **Test.** `TestAReplacedStoreIsWhereItsAddressIs` and `TestAStoreThatRunsFromACopyIsWhereItsAddressIs`, in `internal/deploy`.
 

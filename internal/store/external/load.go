@@ -38,14 +38,37 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 // Stage gives up nothing, so it refuses a database that has accepted a request or a switch, or was loaded from contents that
 // these don't include, or whose log is not a beginning of the other's. A second Stage copies only the segments that the first did not.
 func (s *Store) Stage(ctx context.Context, c *store.Contents, progress func(done, total int)) (open func(context.Context) error, _ error) {
+	return s.stage(ctx, c, progress, nil)
+}
+
+// StageOnce is Stage, but never closes storage that has been opened with these contents. For that it returns no function.
+func (s *Store) StageOnce(ctx context.Context, c *store.Contents, progress func(done, total int)) (open func(context.Context) error, _ error) {
+	before, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name, err := s.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if loaded, err := s.holds(ctx, before, c.Point); err != nil || loaded && name != "" {
+		return nil, err
+	}
+	return s.stage(ctx, c, progress, &before.Incarnation)
+}
+
+// stage begins only while the database is still in an incarnation, if it is given one.
+func (s *Store) stage(
+	ctx context.Context, c *store.Contents, progress func(done, total int), in *store.Incarnation,
+) (open func(context.Context) error, _ error) {
 	r := s.newRepair(loading)
-	if err := r.load(ctx, c, progress); err != nil {
+	if err := r.load(ctx, c, progress, in); err != nil {
 		return nil, err
 	}
 	return func(ctx context.Context) error { return r.finish(ctx, c.Incarnation) }, nil
 }
 
-func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
+func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int), in *store.Incarnation) error {
 	lastMarked, unknownChange, err := r.survey(ctx)
 	if err != nil {
 		return err
@@ -56,6 +79,9 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 	}
 	var earlier earlierLoad
 	err = r.step(ctx, func(t *txn) error {
+		if in != nil && t.Incarnation != *in {
+			return errors.New("another restore has opened the database meanwhile: run this again")
+		}
 		if t.Sequence != t.Loaded || t.Switched || !c.Point.MayFollow(t.Backup) {
 			return errUsed
 		}
@@ -162,12 +188,11 @@ func (s *Store) Name(ctx context.Context) (string, error) {
 	return now.Name + " " + string(name), err
 }
 
-// Holds reports whether a Load of contents at that point has finished, into this database and this bucket. They may have
+// holds reports whether a Load of contents at that point has finished, into this database and this bucket. They may have
 // been used since.
-func (s *Store) Holds(ctx context.Context, p store.Point) (bool, error) {
-	now, err := s.current(ctx)
-	if err != nil || now.Backup != p || now.Old == loading || now.Old == givenUp {
-		return false, err
+func (s *Store) holds(ctx context.Context, now state, p store.Point) (bool, error) {
+	if now.Backup != p || now.Old == loading || now.Old == givenUp {
+		return false, nil
 	}
 	last, err := s.lastIncarnation(ctx)
 	return last >= now.Incarnation.Counter, err

@@ -3,6 +3,8 @@
 package external_test
 
 import (
+	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -79,6 +81,22 @@ func TestARestoreThatAnotherHasOvertakenOpensNothing(t *testing.T) {
 			t.Fatal("the database serves in the midst of a restore")
 		}
 	}))
+}
+
+// The first of two moves opens the database just after the second has found it unfinished.
+func TestASecondMoveDoesNotCloseADatabaseThatHasOpened(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	backup, first := &store.Contents{Point: store.Point{History: 1}}, open(t, config)
+	opening := must(first.StageOnce(ctx, backup, func(int, int) {}))
+	openFirst := sync.OnceValue(func() error { return opening(ctx) })
+	second := open(t, proxied(t, config, func(http.ResponseWriter, *http.Request) bool { check(openFirst()); return false }))
+	for range 2 {
+		if reopen, _ := second.StageOnce(ctx, backup, func(int, int) {}); reopen != nil {
+			t.Fatal("the database serves nobody again")
+		}
+	}
+	must(first.Head(ctx))
 }
 
 func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {

@@ -98,6 +98,12 @@ func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
 	if read := must(connect().Tokens(ctx, store.Tokens{})); !reflect.DeepEqual(read.Limits["acme"], latest) {
 		t.Errorf("the limits are %v", read.Limits)
 	}
+	for _, step := range [][2]uint64{{2, 10}, {10, 11}} { // the serial number that a change was made from, and the one that results
+		change := store.Tokens{Limits: map[string]store.Limits{"acme": {Serial: 11}}, After: map[string]uint64{"acme": step[0]}}
+		if got := must(c.Tokens(ctx, change)).Limits["acme"].Serial; got != step[1] {
+			t.Errorf("a change of the limits numbered %d has left those numbered %d", step[0], got)
+		}
+	}
 }
 
 func election(ctx context.Context, t *testing.T, connect Connect) {

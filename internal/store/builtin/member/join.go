@@ -65,12 +65,16 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 }
 
 // checkAlone fails if another process answers at this store's address, with its keys. That one is the store.
+// A successor must hear its own answer there, since the machine that it replaced may have been started from its folder.
 func (m *Member) checkAlone(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	self := m.Peers.Stores()[m.Peers.Self]
-	if report, err := peers.ReportCall.Call(ctx, m.Peers, self, &builtin.None{}); err == nil && report.Process != m.process {
+	switch report, err := peers.ReportCall.Call(ctx, m.Peers, self, &builtin.None{}); {
+	case err == nil && report.Process != m.process:
 		return fmt.Errorf("another process is %s, at %s: stop this one", self.Name, self.Addr)
+	case err != nil && self.Generation > 0:
+		return fmt.Errorf("%s was moved to %s, and this process can't reach itself there: %w", self.Name, self.Addr, err)
 	}
 	return nil
 }

@@ -176,3 +176,15 @@ func TestAfterAMoveTheStoresNeverConfirmAnything(t *testing.T) {
 		t.Fatalf("a restore of a backup of sealed stores says %v", err)
 	}
 }
+
+func TestDamageToASealedStoreDoesNotLetItBeRestored(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	dir := d.newBackup()
+	check(d.move(dir, copied))
+	d.stop(0)
+	flip(d.files(0, "state/watermark")[0], 3)
+	if err := d.restore(dir, true, 0); !errors.Is(err, backup.ErrMoved) {
+		t.Errorf("a restore says %v", err)
+	}
+}

@@ -345,6 +345,26 @@ func TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys(t *test
 	}
 }
 
+func TestAReplacedMachineCopiesNothingWhileItsSuccessorIsSilent(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.kill(1)
+	listen := d.config("store-2").Listen
+	_, _, err := deploy.Replace(d.ctx, d.dir, "store-2", "localhost", must(deploy.FreePort()))
+	check(err)
+	d.decide("x", "proof")
+	d.edit(1, func(c *cluster.Config) { c.Listen, c.MetricsListen = listen, "" }) // the old machine does not have the new address
+	check(os.Remove(d.nodes[1].LogPath()))
+	d.start(1)
+	eventually(t, "it finds that it is not the store", func() bool {
+		log := string(must(os.ReadFile(d.nodes[1].LogPath())))
+		if strings.Contains(log, "msg=joined") || len(durable.Glob(d.nodes[1].Data, segmentFiles)) > 0 {
+			t.Fatal("it has copied a result")
+		}
+		return strings.Contains(log, "can't reach itself")
+	})
+}
+
 // As when a supervisor starts a replaced store again, from a folder that now has its successor's keys.
 func TestASecondProcessWithAStoresKeysDoesNotJoin(t *testing.T) {
 	t.Parallel()

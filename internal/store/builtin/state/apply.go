@@ -1,9 +1,11 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -184,8 +186,27 @@ func (t *txn) changeTokens(changes *store.Tokens) {
 		t.promise(revokedTable.key(hash), nil)
 	}
 	for tenant, limits := range changes.Limits {
-		t.promise(limitsTable.key(fmt.Sprintf("%s %d", tenant, limits.Serial)), codec.Marshal(limits))
+		if changes.Fits(tenant, t.lastSerial(tenant)) {
+			t.promise(limitsTable.key(fmt.Sprintf("%s %d", tenant, limits.Serial)), codec.Marshal(limits))
+		}
 	}
+}
+
+// lastSerial returns that of a tenant's present limits.
+func (t *txn) lastSerial(tenant string) (last uint64) {
+	prefix := limitsTable.key(tenant + " ")
+	note := func(key, _ []byte) error {
+		if digits, ok := bytes.CutPrefix(key, prefix); ok {
+			serial, _ := strconv.ParseUint(string(digits), 10, 64)
+			last = max(last, serial)
+		}
+		return nil
+	}
+	t.fail(t.view.scan(prefix, limitsTable.key(tenant+"!"), note))
+	for key := range t.written {
+		note([]byte(key), nil)
+	}
+	return last
 }
 
 // promise sets a key for good, unless it is set. It reports whether it did.

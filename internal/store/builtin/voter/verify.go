@@ -72,7 +72,11 @@ func inspectStopped(dir string, f func(*contents) error) error {
 }
 
 // inspect reads all of the database in dir, whose log must reach the watermark, and then calls f.
-func inspect(dir string, watermark uint64, f func(*contents) error) (err error) {
+func inspect(dir string, watermark uint64, f func(*contents) error) error {
+	return openToRead(dir, func(db *kv.DB) error { return verify(db, watermark, f) })
+}
+
+func openToRead(dir string, f func(*kv.DB) error) (err error) {
 	defer func() {
 		if r := recover(); r != nil { // how Pebble reports some damage
 			if err, _ = r.(error); err == nil {
@@ -88,6 +92,10 @@ func inspect(dir string, watermark uint64, f func(*contents) error) (err error) 
 	}
 	defer func() { err = cmp.Or(db.Err(), err) }() // or a failed read might be taken for damage, or for the end
 	defer db.Close()
+	return f(db)
+}
+
+func verify(db *kv.DB, watermark uint64, f func(*contents) error) (err error) {
 	if err := db.CheckTables(); err != nil {
 		return err
 	}
@@ -156,13 +164,22 @@ func Promised(data string) (p state.Promised, _ error) {
 	return p, err
 }
 
-// Sealed reports whether a stopped store is seen to have a seal, applied or not.
+// Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to the rest of its state does not hide that.
 func Sealed(data string) (sealed bool) {
-	inspectStopped(stoppedFolder(data), func(c *contents) error {
-		sealed = c.view.Meta.Sealed
-		for _, data := range c.log.After(c.view.Meta.Applied.Index) {
+	openToRead(stoppedFolder(data), func(db *kv.DB) error {
+		view, err := state.NewView(db.DB)
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		sealed = view.Meta.Sealed
+		log, err := consensus.ReadLog(db.DB, view.Meta.Applied)
+		if err != nil {
+			return err
+		}
+		for _, data := range log.After(view.Meta.Applied.Index) {
 			command, _ := state.ParseCommand(data)
-			sealed = sealed || command.Seal != nil && command.Seal.Promises >= c.view.Meta.Promises
+			sealed = sealed || command.Seal != nil && command.Seal.Promises >= view.Meta.Promises
 		}
 		return nil
 	})
