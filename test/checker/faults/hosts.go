@@ -147,7 +147,8 @@ func fillGatewayDisks(s *scene) {
 	s.pause(s.stores...)
 	s.powerOff(s.gateways...)
 	s.start(s.gateways...)
-	s.do("try the token", func() error { s.clients.KnockFor(s.ctx, guest, 4*time.Second); return nil })
+	// A gateway asks the silent stores for some seconds before it answers anyone.
+	s.do("try the token", func() error { s.clients.KnockFor(s.ctx, guest, 12*time.Second); return nil })
 	s.resume(s.stores...)
 }
 
