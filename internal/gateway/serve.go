@@ -84,7 +84,7 @@ func (g *gateway) peerHandler(scheduler http.Handler) http.Handler {
 
 // readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
 func (g *gateway) readTokens(ctx context.Context) {
-	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second+g.stores.Slack())
 	defer cancel()
 	changes, err := g.stores.Tokens(soon, store.Tokens{})
 	if err == nil {

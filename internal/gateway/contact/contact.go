@@ -40,6 +40,14 @@ func New(stores store.Store) *Stores {
 	return s
 }
 
+// Slack returns how much longer than usual a call may take, if the stores know that they are slow.
+func (s *Stores) Slack() time.Duration {
+	if paced, ok := s.Store.(interface{ Pace() time.Duration }); ok {
+		return min(3*paced.Pace(), limit.StoreTime)
+	}
+	return 0
+}
+
 // Heard says that a majority has answered. The gateway must ask them something several times a second.
 func (s *Stores) Heard() {
 	s.heard.Store(new(time.Now()))

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/contact"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -137,6 +138,32 @@ func TestNoGatewayShowsAnOutcomeThatNoStandbyHas(t *testing.T) {
 	calls.Wait()
 	if _, err := bucketOf(config).Get(t.Context(), marker(1)); err == nil {
 		t.Error("the segment was marked")
+	}
+	if status, _ := other.Archived(t.Context(), r.Header.Key); status.Known() {
+		t.Errorf("the archive shows %+v", status)
+	}
+}
+
+func TestAMarkedOutcomeIsReadWithNoStandby(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	decide(t, s, v, 1, 2)
+	must(s.Accept(ctx, storetest.Request(3, v), v))
+	key := func(id int) store.Key { return storetest.Request(id, v).Header.Key }
+	decided := must(s.Read(ctx, key(1)))
+	check(bucketOf(config).Put(ctx, marker(2), make([]byte, 32))) // as if this were a deposed primary, with a rival of that segment
+	pair.StopStandby()
+	var restarted contact.Archives = open(t, config)
+	for id, want := range map[int]store.Status{1: decided, 2: {}, 3: {}, 4: {}} {
+		eventually(t, "the primary answers", func() bool {
+			got, err := restarted.Archived(ctx, key(id))
+			if err == nil && got != want {
+				t.Errorf("request %d is %+v", id, got)
+			}
+			return err == nil
+		})
 	}
 }
 

@@ -88,7 +88,7 @@ func (l *like) attempt(b *bucket.Bucket, t bucket.Transfer) {
 
 // probeBucket writes only if its object can't be read or another write is in doubt, since a bucket may keep every version of an object.
 func (s *Store) probeBucket() error {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTime)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTime+2*s.bucket.WriteTime())
 	defer cancel()
 	if probe, err := s.bucket.Get(ctx, probeName); err == nil && len(probe) == probeSize && !s.bucket.WriteInDoubt() {
 		return nil

@@ -17,6 +17,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -34,15 +35,19 @@ type Store struct {
 	bucket   *bucket.Bucket
 	seen     witness
 	queue    queue
-	search   lossSearch
+	pace     pace
+	search   sharedCheck[losses]
+	writing  sharedCheck[error]
+	reports  *rate.Limiter // of losses
 	reach    reach
 	like     like
 	leaf     func(context.Context, *store.Segment) (store.Digest, error)
 	subtrees func() func(store.Head, store.Digest) map[string][]byte // may be nil
 	waited   *lru.Cache[int64, struct{}]                             // the times of loading of the settings under which a commit was seen to wait
 
-	accepts *coalesce.Coalescer[[]submission, []store.Status]
-	reads   *coalesce.Coalescer[store.Key, store.Status]
+	accepts  *coalesce.Coalescer[[]submission, []store.Status]
+	reads    *coalesce.Coalescer[store.Key, store.Status]
+	archived *coalesce.Coalescer[store.Key, store.Status]
 	// finishing admits one Finish at a time. Of two that began at one head, one would write its segment in vain.
 	finishing chan struct{}
 
@@ -68,13 +73,14 @@ func Open(config *cluster.Config) (*Store, error) {
 	}
 	s := &Store{
 		cluster: config.Cluster, trial: config.External.Trial, pool: pool, turn: turn, bucket: objects,
-		finishing: make(chan struct{}, 1),
+		finishing: make(chan struct{}, 1), reports: rate.NewLimiter(rate.Every(lossesLast), 1),
 	}
 	s.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	s.makeMonitors()
 	s.accepts = &coalesce.Coalescer[[]submission, []store.Status]{
 		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience,
 	}
+	s.archived = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readMarked}
 	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll}
 	return s, nil
 }
@@ -114,7 +120,7 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	defer cancel()
 	read, written := make(chan error, 1), make(chan error, 1)
 	go func() { read <- s.checkBucket(ctx) }()
-	go func() { written <- s.checkWriting(ctx) }()
+	go func() { written <- s.writing.get(ctx, 0, func(error) error { return s.checkWriting() }) }()
 	var last txn
 	var failure error
 	j := newJob(ctx, func(t *txn) { last = *t }, nil, false)
@@ -129,6 +135,13 @@ func (s *Store) Health(ctx context.Context) store.Health {
 		return err
 	})
 
+	var slow bool
+	if errors.Is(failure, errLate) {
+		if earlier, ok := s.onlySlow(); ok {
+			last, failure, slow = earlier, nil, true
+		}
+	}
+
 	database, objects := describe("database", failure), describe(store.BucketName, <-read)
 	if objects.Sound { // so it is reached, and results can be read, whatever else is wrong
 		if err := cmp.Or(<-written, s.checkStuck(last.state)); err != nil {
@@ -137,6 +150,9 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 	for _, h := range []*store.StoreHealth{&database, &objects} {
 		h.Incarnation, h.Segments = last.Incarnation.Counter, last.Head.Number
+	}
+	if slow {
+		database.Detail = fmt.Sprintf("slow: a transaction takes %.1f s", s.Pace().Seconds())
 	}
 	if failure == nil && last.settings.check() != nil {
 		database.Detail = "a trial: " + last.settings.check().Error()
@@ -182,7 +198,9 @@ func (s *Store) checkBucket(ctx context.Context) error {
 const writableName = "writable"
 
 // checkWriting only asks to create an object that exists, unless a write is in doubt, since a bucket may keep every version.
-func (s *Store) checkWriting(ctx context.Context) error {
+func (s *Store) checkWriting() error {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTime)
+	defer cancel()
 	write := s.bucket.Create
 	if s.bucket.WriteInDoubt() {
 		write = s.bucket.Put

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -27,13 +26,6 @@ type losses struct {
 	models []string // the names whose active versions lack a file
 }
 
-type lossSearch struct {
-	mu              sync.Mutex
-	found           losses
-	ended, reported time.Time
-	running         chan struct{} // closed at the end of the one in progress, if any
-}
-
 func isLoss(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged)
 }
@@ -43,13 +35,7 @@ func (s *Store) reportLoss(ctx context.Context, object string, err error) {
 	if !isLoss(err) {
 		return
 	}
-	s.search.mu.Lock()
-	due := time.Since(s.search.reported) > lossesLast
-	if due {
-		s.search.reported = time.Now()
-	}
-	s.search.mu.Unlock()
-	if due {
+	if s.reports.Allow() {
 		ctx, cancel := context.WithTimeout(ctx, firstPatience)
 		defer cancel()
 		s.transact(ctx, func(t *txn) { t.Lost = object }) // the next read reports it again
@@ -58,31 +44,12 @@ func (s *Store) reportLoss(ctx context.Context, object string, err error) {
 
 // losses returns a recent result. If a search takes longer than ctx, it returns the one before.
 func (s *Store) losses(ctx context.Context) losses {
-	l := &s.search
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.running == nil && time.Since(l.ended) > lossesLast {
-		l.running = make(chan struct{})
-		go func() {
-			found, err := s.findLosses()
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			if l.ended = time.Now(); err == nil {
-				l.found = found
-			}
-			close(l.running)
-			l.running = nil
-		}()
-	}
-	if running := l.running; running != nil {
-		l.mu.Unlock()
-		select {
-		case <-running:
-		case <-ctx.Done():
+	return s.search.get(ctx, lossesLast, func(last losses) losses {
+		if found, err := s.findLosses(); err == nil {
+			return found
 		}
-		l.mu.Lock()
-	}
-	return l.found
+		return last
+	})
 }
 
 func (s *Store) findLosses() (found losses, _ error) {

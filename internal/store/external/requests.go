@@ -13,9 +13,10 @@ import (
 )
 
 type submission struct {
-	request store.Request
-	version store.Version
-	record  []byte // the request, encoded
+	request  store.Request
+	version  store.Version
+	record   []byte    // the request, encoded
+	deadline time.Time // the caller's, if any
 }
 
 func (s *Store) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
@@ -30,9 +31,13 @@ func (s *Store) AcceptAll(ctx context.Context, rs []store.Request, v store.Versi
 	if err := store.CheckAccept(rs, v); err != nil {
 		return nil, err
 	}
+	deadline, _ := ctx.Deadline()
+	if s.tooLate(deadline) {
+		return nil, store.ErrBusy
+	}
 	set := make([]submission, len(rs))
 	for i, r := range rs {
-		set[i] = submission{r, v, codec.Marshal(r)}
+		set[i] = submission{r, v, codec.Marshal(r), deadline}
 	}
 	statuses, err := s.accepts.Do(ctx, set)
 	if err == nil && !slices.ContainsFunc(statuses, store.Status.Known) {
@@ -56,6 +61,9 @@ func (s *Store) Read(ctx context.Context, key store.Key) (store.Status, error) {
 func (s *Store) acceptSets(ctx context.Context, sets [][]submission) (*[][]store.Status, error) {
 	var keys []store.Key
 	for _, in := range slices.Concat(sets...) {
+		if s.tooLate(in.deadline) {
+			return nil, store.ErrBusy
+		}
 		keys = append(keys, in.request.Header.Key)
 	}
 	tried := make([]bool, len(sets)) // whether an attempt that seemed to fail may have recorded it

@@ -149,7 +149,7 @@ func (s *Store) takeTurns() {
 // share makes one transaction for some jobs. It gives that up when all their callers have left.
 func (s *Store) share(jobs []*job) {
 	patience := slices.MaxFunc(jobs, func(a, b *job) int { return cmp.Compare(a.patience, b.patience) }).patience
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), max(patience, min(2*s.Pace(), lastPatience)))
 	defer cancel()
 	var gone atomic.Int32
 	var reads []read
@@ -164,7 +164,9 @@ func (s *Store) share(jobs []*job) {
 		}
 	}
 	began, turn := time.Now(), s.turn.Load()
+	var made *txn
 	err := explain(s.attempt(ctx, func(t *txn) error {
+		made = t
 		for _, j := range jobs {
 			j.unlessLeft(func() { j.f(t) })
 		}
@@ -174,6 +176,7 @@ func (s *Store) share(jobs []*job) {
 		return // the callers have left, which says nothing of the database
 	}
 	if s.commits.observe(err); err == nil {
+		s.pace.note(made, time.Since(began))
 		s.commitTime.Observe(time.Since(began).Seconds())
 	}
 	late := err != nil && ctx.Err() != nil

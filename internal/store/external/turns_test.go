@@ -4,15 +4,87 @@ package external_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/contact"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
+
+func slowCommits(t *testing.T, config *cluster.Config, seconds float64) {
+	execute(t, config, fmt.Sprintf(`CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(%v); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER slow AFTER UPDATE OF counter ON sliceproof.state INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()`, seconds))
+}
+
+func TestASlowDatabaseIsBusyAndNotLost(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	slowCommits(t, config, 2.2)
+	must(s.Head(ctx))
+	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := s.Accept(soon, storetest.Request(1, v), v); !errors.Is(err, store.ErrBusy) {
+		t.Errorf("a request that might not be confirmed in time got %v", err)
+	}
+	if contact.New(s).Slack() < 4*time.Second {
+		t.Error("the gateway would give up each reading of the tokens")
+	}
+	eventually(t, "the status says slow", func() bool {
+		must(s.Head(ctx))
+		database := s.Health(ctx).Stores[0]
+		return database.Phase == store.Serving && strings.Contains(database.Detail, "slow")
+	})
+}
+
+// A gateway may answer busy only once it has read that the ID is new.
+func TestAVerySlowDatabaseAnswersAReadInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "T3")
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	must(s.Head(ctx))
+	slowCommits(t, config, 4.5)
+	must(s.Head(ctx))
+	go s.Head(ctx) // as the heartbeat does
+	time.Sleep(100 * time.Millisecond)
+	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := s.Read(soon, store.Key{ID: "new"}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABucketWhoseWritesAreSlowIsReady(t *testing.T) {
+	t.Parallel()
+	s := &candidate{Store: open(t, proxied(t, found(t, shared.Primary), func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == "PUT" {
+			time.Sleep(2200 * time.Millisecond)
+		}
+		return false
+	}))}
+	check(s.PutFile(t.Context(), store.Digest{}, "name", nil))
+	ready := 0
+	eventually(t, "it stays ready", func() bool {
+		s.elect(t, "only")
+		if ready++; !s.Health(t.Context()).Ready {
+			ready = 0
+		}
+		return ready == 4
+	})
+}
 
 // Each commit takes 300 ms, so with a transaction for each call these would take half a minute, and most would time out.
 func TestCallsThatWaitShareASlowCommit(t *testing.T) {
@@ -20,8 +92,7 @@ func TestCallsThatWaitShareASlowCommit(t *testing.T) {
 	config := found(t, shared.Primary)
 	s := open(t, config)
 	must(s.Head(t.Context()))
-	execute(t, config, `CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.3); RETURN NULL; END';
-		CREATE CONSTRAINT TRIGGER slow AFTER UPDATE OF counter ON sliceproof.state INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()`)
+	slowCommits(t, config, 0.3)
 	conn := must(pgx.Connect(t.Context(), config.External.Database))
 	defer conn.Close(t.Context())
 	commits := func() (n int) {

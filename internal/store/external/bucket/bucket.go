@@ -51,6 +51,7 @@ type Bucket struct {
 	Observe func(failure error)
 
 	writeInDoubt atomic.Bool
+	writeTime    atomic.Int64 // of the last that succeeded
 	troubles     troubles
 }
 
@@ -187,6 +188,9 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 	if wasSlow := !slow.Stop(); wasSlow || !errors.Is(err, ErrExists) { // a bucket that is full may say that too
 		b.writeInDoubt.Store(errors.Is(err, ErrNoAnswer))
 	}
+	if !errors.Is(err, ErrNoAnswer) {
+		b.writeTime.Store(int64(time.Since(began)))
+	}
 	b.troubles.note(writing(name, len(data)), err, began, time.Now())
 	return err
 }
@@ -204,6 +208,9 @@ func (b *Bucket) write(ctx context.Context, name string, data []byte, options mi
 	}
 	return b.explain(err)
 }
+
+// WriteTime returns how long the last write took that was answered.
+func (b *Bucket) WriteTime() time.Duration { return time.Duration(b.writeTime.Load()) }
 
 // WriteInDoubt reports whether a Put or a Create has failed, or taken over a second, since one last succeeded.
 func (b *Bucket) WriteInDoubt() bool { return b.writeInDoubt.Load() }

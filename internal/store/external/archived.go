@@ -1,0 +1,76 @@
+package external
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Archived needs no commit, and so no standby. It returns the status Absent unless the key has an outcome in a segment that
+// the bucket has marked. Such a segment is final, whichever server has named it, so nothing rests on the database's word.
+func (s *Store) Archived(ctx context.Context, key store.Key) (store.Status, error) {
+	return s.archived.Do(ctx, key)
+}
+
+func (s *Store) readMarked(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	statuses, heads, err := s.peek(ctx, keys)
+	if err != nil {
+		return nil, store.Unavailable(explain(err))
+	}
+	final := map[uint64]bool{}
+	for _, head := range heads {
+		marked, err := s.readMarker(ctx, head.Number)
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return nil, store.Unavailable(err)
+		}
+		final[head.Number] = marked == head
+	}
+	for i, status := range statuses {
+		if status.State != store.Decided || !final[status.Segment] {
+			statuses[i] = store.Status{}
+		}
+	}
+	return &statuses, nil
+}
+
+// peek reads the keys' statuses, and the heads of their segments, from one snapshot that may not be durable.
+func (s *Store) peek(ctx context.Context, keys []store.Key) (statuses []store.Status, heads []store.Head, _ error) {
+	conn, err := s.pool.Acquire(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer conn.Release()
+	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer rollBack(ctx, conn)
+	var now state
+	var number uint64
+	var hash []byte
+	b := batch{new(pgx.Batch), func(set func()) { set() }}
+	readValue(&now, `SELECT record FROM state`)(b)
+	readStatuses(&statuses, keys)(b)
+	tenants, ids := columns(keys)
+	each(b, `SELECT number, hash FROM segments WHERE number = ANY (ARRAY(
+		SELECT (SELECT segment FROM outcomes WHERE tenant = k.tenant AND id = k.id) FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`,
+		[]any{tenants, ids}, []any{&number, &hash},
+		func() error { heads = append(heads, store.Head{Number: number, Hash: store.Digest(hash)}); return nil })
+	switch err := conn.SendBatch(ctx, b.Batch).Close(); {
+	case err != nil:
+		return nil, nil, err
+	case now.Cluster != s.cluster:
+		return nil, nil, errTaken
+	case now.Old != "":
+		return nil, nil, fmt.Errorf("%w: %s", errOld, now.Old)
+	}
+	// That binds the process to this incarnation, so that it forgets these outcomes if a later one has given them up.
+	return statuses, heads, s.seen.committed(&txn{state: now})
+}
