@@ -123,7 +123,7 @@ func (l *Layout) moveTo(dir string) {
 // Adopt prepares a folder that was moved or copied for running the given nodes. It refuses while the original still
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
-// those stores' founding markers. Any other copy that this user has run counts as an original too.
+// those stores' founding markers. Any other copy from which this user has run a store counts as an original of that store.
 func Adopt(dir string, nodes []Node) error {
 	record, others, err := adopted(nodes)
 	if err != nil {
@@ -139,7 +139,11 @@ func Adopt(dir string, nodes []Node) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
 			return err
 		}
-		markers, err := checkOriginals(dir, slices.Concat(l.CopyOf, others), nodes)
+		originals := slices.Clone(others)
+		for _, original := range l.CopyOf {
+			originals = append(originals, storeFolders(original, nodes)...)
+		}
+		markers, err := checkOriginals(dir, originals, nodes)
 		if err != nil {
 			return err
 		}
@@ -148,8 +152,9 @@ func Adopt(dir string, nodes []Node) error {
 				durable.SyncDir(filepath.Dir(marker))
 			}
 		}
-		if record != "" && !slices.Contains(others, l.Dir) && durable.MakeDir(filepath.Dir(record)) == nil {
-			cluster.WriteJSON(record, append(others, l.Dir)) // a service's user may have no folder to write in
+		fresh := slices.DeleteFunc(storeFolders(l.Dir, nodes), func(folder string) bool { return slices.Contains(others, folder) })
+		if record != "" && len(fresh) > 0 && durable.MakeDir(filepath.Dir(record)) == nil {
+			cluster.WriteJSON(record, append(others, fresh...)) // a service's user may have no folder to write in
 		}
 		unchecked := func(n Node) bool {
 			return n.Role == cluster.Store && !slices.ContainsFunc(nodes, func(given Node) bool { return given.Name == n.Name })
@@ -161,12 +166,21 @@ func Adopt(dir string, nodes []Node) error {
 	})
 }
 
-// checkOriginals refuses if one of them holds a store's data. It returns the founding markers of those that have never run.
+func storeFolders(dir string, nodes []Node) (folders []string) {
+	for _, n := range nodes {
+		if n.Role == cluster.Store {
+			folders = append(folders, filepath.Join(dir, n.Name))
+		}
+	}
+	return folders
+}
+
+// checkOriginals refuses if one of those stores' folders holds its data. It returns the founding markers of those that have never run.
 func checkOriginals(dir string, originals []string, nodes []Node) (markers []string, _ error) {
-	for _, original := range originals {
+	for _, folder := range originals {
+		original := filepath.Dir(folder)
 		for _, n := range nodes {
-			folder := filepath.Join(original, n.Name)
-			if n.Role != cluster.Store || sameFolder(folder, filepath.Dir(n.Config)) {
+			if n.Name != filepath.Base(folder) || sameFolder(folder, filepath.Dir(n.Config)) {
 				continue
 			}
 			held, err := holds(folder, "archive", n)
@@ -187,7 +201,7 @@ func checkOriginals(dir string, originals []string, nodes []Node) (markers []str
 	return markers, nil
 }
 
-// adopted returns the folders of a cluster that this user has run after a move, and the file that lists them, if there can be one.
+// adopted returns the stores' folders that this user has run after a move, and the file that lists them, if there can be one.
 // Two copies of a folder that has gone know of each other in no other way.
 func adopted(nodes []Node) (record string, folders []string, _ error) {
 	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == cluster.Store })

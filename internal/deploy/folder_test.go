@@ -138,3 +138,22 @@ func TestAStaleCopyStaysRefused(t *testing.T) {
 	must(0, os.RemoveAll(first))
 	must(0, adopt(second, cluster.Store))
 }
+
+// The hosts share their disks and the user's home. The second was given a copy after the first store had started.
+func TestACopyCountsOnlyForTheStoresThatHaveRunFromIt(t *testing.T) {
+	ownHome(t)
+	dir := t.TempDir()
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440}))
+	must(0, os.Mkdir(filepath.Join(dir, "store-1", "data", "archive"), 0o700))
+	copied := copyOf(t, dir)
+	must(0, os.MkdirAll(filepath.Join(copied, "store-1", "data", "archive"), 0o700))
+	must(0, Adopt(copied, must(Load(copied)).Nodes[2:3]))
+	must(0, os.Mkdir(filepath.Join(copied, "store-2", "data", "archive"), 0o700))
+	nodes := must(Load(dir)).Nodes
+	if err := Adopt(dir, nodes[1:2]); err != nil {
+		t.Errorf("the first store can't start again where it has always run: %v", err)
+	}
+	if Adopt(dir, nodes[2:3]) == nil {
+		t.Error("the second store may run from both folders")
+	}
+}
