@@ -31,9 +31,14 @@ const publishTime = time.Hour
 // Models lists the published models. Nothing proves the list, so pin a commitment only once you, or someone you
 // trust, have computed it from the ONNX file.
 func (c *Client) Models(ctx context.Context) ([]Model, error) {
-	var reply struct{ Models []Model }
-	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/models"}, &reply)
-	return reply.Models, err
+	type list struct{ Models json.RawMessage }
+	reply, err := callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/models"}, func(l list) bool { return l.Models != nil })
+	if err != nil {
+		return nil, err
+	}
+	var models []Model
+	err = json.Unmarshal(reply.Models, &models)
+	return models, err
 }
 
 // Status asks all gateways once how the cluster is. It returns the first answer that names a scheduler, so
@@ -67,11 +72,10 @@ func (c *Client) Publish(ctx context.Context, name string, manifest, onnx []byte
 		part.Write(file.data)
 	}
 	form.Close()
-	var v api.Version
-	err := c.callJSON(ctx, call{
+	v, err := callJSON(ctx, c, call{
 		method: http.MethodPost, path: "/v1/admin/models/" + url.PathEscape(name) + "/versions",
 		contentType: form.FormDataContentType(), body: body.Bytes(), extraTime: publishTime,
-	}, &v)
+	}, func(v api.Version) bool { return v.Name == name })
 	return v.Commitment, err
 }
 
@@ -82,5 +86,7 @@ func (c *Client) Activate(ctx context.Context, name string, commitment receipt.D
 	if err != nil {
 		return err
 	}
-	return c.callJSON(ctx, call{method: http.MethodPut, path: "/v1/admin/models/" + url.PathEscape(name) + "/active", body: body}, new(api.Version))
+	activate := call{method: http.MethodPut, path: "/v1/admin/models/" + url.PathEscape(name) + "/active", body: body}
+	_, err = callJSON(ctx, c, activate, func(v api.Version) bool { return v.Name == name && v.Commitment == commitment })
+	return err
 }

@@ -133,3 +133,108 @@ func TestAFalseAnswerDoesNotStandWhileTheHonestGatewayIsAwayForAMoment(t *testin
 		t.Errorf("beside a gateway that stays away: %v", err)
 	}
 }
+
+// impatient has the log's key, and would fail a test by waiting for a gateway that is down.
+func impatient(t *testing.T, pinned client.Pins, urls ...string) (*client.Client, context.Context) {
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	t.Cleanup(cancel)
+	return must(client.New(client.Config{Gateways: urls, Tenant: "alice", Pinned: pinned, Unsalted: true, LogKey: logtest.PublicKey, Patience: time.Hour})), ctx
+}
+
+func TestAnIDThatWasSpentOnAnotherVersionWaitsForNoGateway(t *testing.T) {
+	c, ctx := impatient(t, client.Pins{"fraud": {{1}}}, logging(t, decide(logtest.New(), 1), nil), nobody)
+	if _, err := c.Submit(ctx, proved().requests[1]); !errors.Is(err, client.ErrOtherVersion) {
+		t.Error(err)
+	}
+}
+
+func TestARefusalStandsBesideAGatewayThatIsAlwaysBusy(t *testing.T) {
+	c, ctx := impatient(t, pins(), (&gateway{before: answering(400)}).start(t), (&gateway{before: page(429)}).start(t))
+	if _, err := c.Submit(ctx, proved().requests[1]); !errors.Is(err, &client.Error{Status: 400}) {
+		t.Error(err)
+	}
+}
+
+func TestThePageOfAProxyThatPassesOtherCallsOnIsAboutTheCall(t *testing.T) {
+	c, ctx := impatient(t, pins(), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Path == "/v1/models" || r.Method == http.MethodPut && page(413)(w, r) || page(404)(w, r)
+	}}).start(t))
+	if _, err := c.Submit(ctx, proved().requests[1]); !errors.Is(err, &client.Error{Status: 413}) {
+		t.Error(err)
+	}
+	if known, err := c.Known(ctx, "1"); known || err != nil {
+		t.Error(known, err)
+	}
+}
+
+func TestAPageOfJSONIsNoAnswer(t *testing.T) {
+	c := connect((&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
+		io.WriteString(w, `{"status": "maintenance"}`)
+		return true
+	}}).start(t))
+	_, known := c.Known(t.Context(), "1")
+	_, listed := c.Models(t.Context())
+	_, published := c.Publish(t.Context(), "fraud", nil, nil)
+	for i, err := range []error{known, listed, published, c.Activate(t.Context(), "fraud", proved().card.Commitment())} {
+		if !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+}
+
+func TestALiarCannotHoldARequestByFailingTheCallThatChecksItsLie(t *testing.T) {
+	h := decide(logtest.New(), 1)
+	for ending, lie := range map[string]lie{
+		"/1":       func(w http.ResponseWriter, _ *http.Request) bool { io.WriteString(w, "{}"); return true },
+		"/receipt": answering(410),
+	} {
+		var liar, polls atomic.Int32
+		start := func(g int32) string {
+			return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+				switch path := r.URL.Path; {
+				case strings.HasSuffix(path, ending) && (liar.CompareAndSwap(0, g) || liar.Load() == g):
+					return lie(w, r)
+				case liar.Load() == g:
+					return answering(503)(w, r)
+				case strings.HasSuffix(path, "/card") && !strings.Contains(path, proved().card.Commitment().String()):
+					return answering(404)(w, r)
+				case strings.HasSuffix(path, "/receipt") && polls.Add(1) == 1 || strings.HasSuffix(path, "/inclusion") && polls.Load() == 1:
+					return answering(202)(w, r)
+				}
+				return false
+			})
+		}
+		c, ctx := impatient(t, pins(), start(1), start(2))
+		if _, err := c.Score(ctx, proved().requests[1]); err != nil {
+			t.Errorf("a lie at %q: %v", ending, err)
+		}
+	}
+}
+
+func TestAFailureInAnotherHistoryIsAFork(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	forked := decide(logtest.New(), 0).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	var liar atomic.Int32
+	start := func(g int32) string {
+		other := logged(forked, at("/receipt", 410))
+		return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				liar.CompareAndSwap(0, g)
+			}
+			if liar.Load() == g {
+				other.ServeHTTP(w, r)
+				return true
+			}
+			return at("/receipt", 202)(w, r)
+		})
+	}
+	c := must(client.New(client.Config{
+		Gateways: []string{start(1), start(2)}, Tenant: "alice", Pinned: pins(), Unsalted: true,
+		LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 2)),
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := c.Score(ctx, proved().requests[1]); !errors.Is(err, client.ErrFork) {
+		t.Error(err)
+	}
+}

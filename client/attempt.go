@@ -28,7 +28,36 @@ const (
 	maxPause  = 16 * time.Second
 )
 
-var errPage = errors.New("and not as a gateway does")
+// A page is a refusal that is not in a gateway's words, and so a proxy's.
+type page struct {
+	url    string
+	status int
+}
+
+func (p page) Error() string {
+	return fmt.Sprintf("%s answered %d %s, and not as a gateway does", p.url, p.status, http.StatusText(p.status))
+}
+
+// tryPastProxy is try, but finds out what a page means. A proxy that has lost its gateway gives one to every call, and that says
+// nothing of a request. If it passes another call on, and then gives the same page again, the page is about this call.
+func (gs *gateways) tryPastProxy(ctx context.Context, g *gateway, c call) (*answer, error) {
+	a, err := gs.try(ctx, g, c)
+	p, ok := err.(page)
+	if !ok {
+		return a, err
+	}
+	refusal := &Error{Status: p.status, Detail: fmt.Sprintf("a proxy before %s refused the call", g.url)}
+	if c.optional {
+		return nil, refusal
+	}
+	if _, err := gs.try(ctx, g, call{method: http.MethodGet, path: "/v1/models", token: c.token}); err != nil {
+		return nil, p
+	}
+	if a, err = gs.try(ctx, g, c); err == p {
+		return nil, refusal
+	}
+	return a, err
+}
 
 type answer struct {
 	status int
@@ -128,9 +157,9 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 	}
 	var problem api.Problem
 	json.Unmarshal(body, &problem)
-	// A proxy's page has no detail. It may say to come back, but it can say nothing about a request.
+	// A proxy's page has no detail. One that says to come back can be taken at its word.
 	if code := response.StatusCode; problem.Detail == "" && code < 500 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout {
-		return nil, fmt.Errorf("%s answered %d %s, %w", g.url, code, http.StatusText(code), errPage)
+		return nil, page{g.url, code}
 	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	return nil, &Error{

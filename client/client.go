@@ -83,7 +83,13 @@ func (p Pins) Check(name string, version receipt.Digest) error {
 // and verifies a batch's shared proof once, and waits for many in one call.
 type Client struct {
 	tenant, token string
+	nested        bool // as are all its calls
 	*shared
+}
+
+// checking returns the client with which to check an answer.
+func (c *Client) checking() *Client {
+	return &Client{tenant: c.tenant, token: c.token, nested: true, shared: c.shared}
 }
 
 type shared struct {

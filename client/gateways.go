@@ -34,6 +34,8 @@ const (
 	// dials for each call that finds none, and a TLS handshake costs a gateway more than a request does.
 	maxDials = 16
 
+	// maxDelay is the longest pause between two rounds of the gateways.
+	maxDelay = 2 * time.Second
 	// maxPatiences bounds a call that goes on failing while others succeed.
 	maxPatiences = 10
 )
@@ -42,8 +44,10 @@ var (
 	errBacklog = &Error{
 		RetryAfter: time.Second, Detail: "the gateway has yet to answer this client's earlier submissions, so this one was not sent",
 	}
-	errSlow    = errors.New("the call timed out, perhaps because others shared the uplink")
-	errPending = &Error{Status: http.StatusAccepted, Detail: "it is pending, though it was said to have its outcome"}
+	// errUndecided is what a nested call gives in place of waiting for the gateways that are down.
+	errUndecided = errors.New("a gateway's answer could not be checked")
+	errSlow      = errors.New("the call timed out, perhaps because others shared the uplink")
+	errPending   = &Error{Status: http.StatusAccepted, Detail: "it is pending, though it was said to have its outcome"}
 )
 
 // gateways sends each call to whichever gateway answers it.
@@ -164,6 +168,9 @@ type call struct {
 	few bool
 	// optional says that the caller has another way to ask, and so need not wait for a proxy that bars this one.
 	optional bool
+	// nested says that the call is made to check another's answer. If some gateway gainsays that answer, the other call
+	// can go to the next gateway, so this one waits only a few seconds for those that are down. One of them may be the liar.
+	nested bool
 	// check, if not nil, is given each successful answer. If it returns ErrUnverified, another gateway is asked.
 	check func(*answer) error
 }
@@ -187,8 +194,6 @@ func (c call) judge(err error) verdict {
 		return final
 	case ok && c.expected != nil && refusal.Is(c.expected):
 		return adverse
-	case c.optional && errors.Is(err, errPage):
-		return doubted
 	case !ok || refusal.Status >= 500 || refusal.Status == http.StatusRequestTimeout || refusal.Is(ErrBusy) && c.owed:
 		return failed
 	case refusal.Is(ErrBusy) || refusal.Is(ErrTryLater):
@@ -204,7 +209,7 @@ func (c call) judge(err error) verdict {
 // weigh makes one attempt at a call, and checks its answer.
 func (gs *gateways) weigh(ctx context.Context, g *gateway, c call) (*answer, verdict, error) {
 	failedAt := g.failedAt.Load()
-	a, err := gs.try(ctx, g, c)
+	a, err := gs.tryPastProxy(ctx, g, c)
 	// A gateway says busy only once the stores have told it that the ID is new.
 	if err == nil || c.submission && errors.Is(err, ErrBusy) {
 		g.failedAt.CompareAndSwap(failedAt, 0) // unless it has failed again
@@ -212,8 +217,13 @@ func (gs *gateways) weigh(ctx context.Context, g *gateway, c call) (*answer, ver
 	if err != nil || c.check == nil {
 		return a, c.judge(err), err
 	}
-	if err = c.check(a); errors.Is(err, ErrUnverified) {
+	switch err = c.check(a); {
+	case errors.Is(err, ErrOtherVersion):
+		return nil, adverse, err
+	case errors.Is(err, ErrUnverified):
 		return nil, unproved, fmt.Errorf("%s: %w", g.url, err)
+	case errors.Is(err, errUndecided):
+		return nil, failed, err
 	}
 	return a, final, err
 }
@@ -235,7 +245,7 @@ func (g *gateway) fail() {
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	mayBeRecorded, timedOut := false, false
-	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
+	for delay := 100 * time.Millisecond; ; delay = min(2*delay, maxDelay) {
 		var last [failed + 1]error // by verdict
 		var suspects []*gateway    // gave an unproved answer
 		probed, probedAt := gs.probe(c)
@@ -285,14 +295,18 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			}
 		}
 		switch {
-		case last[busy] != nil && (mayBeRecorded || last[adverse] != nil):
+		case last[busy] != nil && last[adverse] != nil && delay < maxDelay && process.Sleep(ctx, jitter(delay)):
+			continue // for a few seconds, in which the one that is busy may give its opinion
+		case last[busy] != nil && last[adverse] == nil && mayBeRecorded:
 			return nil, tryLater(last[busy])
-		case last[busy] != nil:
+		case last[busy] != nil && last[adverse] == nil:
 			return nil, last[busy]
 		case last[adverse] != nil || last[unproved] != nil && last[failed] == nil:
 			return nil, cmp.Or(last[adverse], last[unproved])
 		case last[failed] == nil:
 			return nil, last[doubted]
+		case c.nested && delay == maxDelay && (last[doubted] != nil || last[unproved] != nil || errors.Is(last[failed], errUndecided)):
+			return nil, fmt.Errorf("%w: %v", errUndecided, errors.Join(last[unproved], last[doubted], last[failed]))
 		case c.sharing && timedOut:
 			return nil, errSlow
 		case giveUp.IsZero():

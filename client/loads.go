@@ -9,7 +9,10 @@ import (
 )
 
 // An asker is whoever makes the call for a card or a proof. A proof is asked for under the ID of one of its requests.
-type asker struct{ token, id string }
+type asker struct {
+	token, id string
+	nested    bool
+}
 
 type failedLoad struct {
 	error

@@ -110,18 +110,20 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 		}
 		head := a.body
 		a.body = nil // a batch brings thousands at once
-		r, err = c.verify(ctx, s, head, proof)
+		r, err = c.checking().verify(ctx, s, head, proof)
 		return err
 	}
 	for ; ; poll.turn++ {
 		asked := time.Now()
 		a, err := c.call(ctx, poll)
-		if err != nil || r != nil {
-			return r, err
+		if err == nil && a.overruled != nil {
+			err = c.weighFailure(ctx, s, a.overruled, r != nil)
 		}
-		// One gateway says "pending" and another "failed". Only the log can tell which is true.
-		if a.overruled != nil && (c.log == nil || c.includeFailure(ctx, s) == nil) {
-			return nil, a.overruled
+		if err != nil {
+			return nil, err
+		}
+		if r != nil {
+			return r, nil
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
 		if !process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) {
@@ -130,13 +132,32 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 	}
 }
 
+// weighFailure returns nil if one gateway's word that a request has failed can be set aside for another's, who says
+// that it is pending or has given its result.
+func (c *Client) weighFailure(ctx context.Context, s Submission, failure error, hasResult bool) error {
+	if c.log != nil {
+		switch err := c.checking().includeFailure(ctx, s); {
+		case errors.Is(err, ErrFork) || errors.Is(err, ErrNewIncarnation):
+			return err
+		case err != nil:
+			return nil
+		case hasResult:
+			return fmt.Errorf("%w: it has both a result and a failure for request %s", ErrFork, s.ID)
+		}
+	}
+	if hasResult {
+		return nil
+	}
+	return failure
+}
+
 // verify completes a receipt with its seal, and checks it. It returns no refusal but that of the token.
 func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest) (*Result, error) {
 	own, err := s.version.own(head)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := load(ctx, c.proofs, hash, asker{c.token, s.ID}, func(ctx context.Context) ([]byte, int, error) {
+	proof, err := load(ctx, c.proofs, hash, asker{c.token, s.ID, c.nested}, func(ctx context.Context) ([]byte, int, error) {
 		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof", owed: true, decided: true, few: true, check: func(a *answer) error {
 			if sha256.Sum256(a.body) != hash {
 				return fmt.Errorf("%w: the gateway sent another proof than was named", ErrUnverified)

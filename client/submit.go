@@ -118,7 +118,7 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 func (c *Client) put(ctx context.Context, r *receipt.Request, sending call) (s Submission, _ error) {
 	sending.method, sending.path, sending.submission = http.MethodPut, "/v1/requests/"+r.ID, true
 	sending.check = func(a *answer) (err error) {
-		s, err = c.confirm(ctx, r, a)
+		s, err = c.checking().confirm(ctx, r, a)
 		return err
 	}
 	_, err := c.call(ctx, sending)
@@ -198,7 +198,7 @@ func (c *Client) Known(ctx context.Context, id string) (bool, error) {
 	if err := receipt.CheckID(id); err != nil {
 		return false, err
 	}
-	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound}, new(struct{}))
+	_, err := callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound}, func(o struct{ ID string }) bool { return o.ID == id })
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
@@ -271,7 +271,7 @@ func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.
 }
 
 func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
-	return load(ctx, c.cards, commitment, asker{token: c.token}, func(ctx context.Context) (*version, int, error) {
+	return load(ctx, c.cards, commitment, asker{c.token, "", c.nested}, func(ctx context.Context) (*version, int, error) {
 		var card *receipt.Card
 		check := func(a *answer) (err error) {
 			if card, err = receipt.ParseCard(a.body); err != nil || card.Commitment() != commitment {
@@ -289,14 +289,25 @@ func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*versi
 }
 
 func (c *Client) call(ctx context.Context, call call) (*answer, error) {
-	call.token = c.token
+	call.token, call.nested = c.token, c.nested
 	return c.gateways.do(ctx, call)
 }
 
-func (c *Client) callJSON(ctx context.Context, call call, reply any) error {
-	call.check = func(a *answer) error { return a.decode(reply) }
+// callJSON returns an answer that fits the call. A proxy's page may be JSON too.
+func callJSON[T any](ctx context.Context, c *Client, call call, fits func(T) bool) (reply T, _ error) {
+	call.check = func(a *answer) error {
+		var got T
+		if err := a.decode(&got); err != nil {
+			return err
+		}
+		if !fits(got) {
+			return fmt.Errorf("%w: the answer is not to what was asked", ErrUnverified)
+		}
+		reply = got
+		return nil
+	}
 	_, err := c.call(ctx, call)
-	return err
+	return reply, err
 }
 
 func (a *answer) decode(reply any) error {

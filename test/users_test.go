@@ -186,8 +186,10 @@ func (u *users) submitTable(t *testing.T) {
 	var narrow struct{ Commitment receipt.Digest }
 	u.run(t, 0, nil, "model generate narrow.onnx --layers 1 --width 4 --inputs", values-1)
 	u.run(t, 0, &narrow, "model publish narrow.onnx --name narrow --slices 1 --dir cluster")
-	u.run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2, "--model", narrow.Commitment)
-	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2, "--model", receipt.Digest{1})
+	u.run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
+	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", receipt.Digest{1})
+	// A job that has begun is resumed, whatever has been published since.
+	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
 	u.run(t, 0, nil, "extract table from-a-table --out table.receipt")
 	row := `{"name": "claim", "shape": [1, 43], "datatype": "FP32", "data": [0.25` + strings.Repeat(",0.25", values-1) + `]}`
 	u.write(t, "row.json", []byte(`{"inputs": [`+row+`]}`))

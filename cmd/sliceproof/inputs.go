@@ -50,11 +50,11 @@ func fetchInputs(ctx context.Context, config client.Config, versions []receipt.D
 	if err != nil {
 		return nil, clientError(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, otherCardTime)
-	defer cancel()
 	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
 	for _, version := range versions[1:] {
-		other, err := network.Card(ctx, version)
+		soon, cancel := context.WithTimeout(ctx, otherCardTime)
+		other, err := network.Card(soon, version)
+		cancel()
 		if err == nil && !slices.Equal(sorted(card), sorted(other)) {
 			return nil, fmt.Errorf("the versions %v and %v take different inputs, so one table can't be sent to both: pin one at a time", versions[0], version)
 		}

@@ -114,7 +114,12 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		if len(config.Pinned[c.Name]) == 0 {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
-		inputs, err := fetchInputs(ctx, config, config.Pinned[c.Name])
+		// A job that has begun can't change its pins, from which its IDs may be derived.
+		versions := config.Pinned[c.Name]
+		if _, err := os.Stat(filepath.Join(c.Out, receiptdir.ListFile)); err == nil {
+			versions = versions[:1]
+		}
+		inputs, err := fetchInputs(ctx, config, versions)
 		if ctx.Err() != nil {
 			return errSubmitInterrupted
 		}

@@ -9,23 +9,55 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// doubts reports whether err is the network's word that a request has no result, and this run holds the operator to what it said before.
+// holds reports whether this run holds the operator to what it said before.
+func (r *run) holds() bool { return r.logKey != nil && !r.AcceptNewLog }
+
+// doubts reports whether err is the network's refusal of a request, or word of its failure, and the run holds it to its past.
 func (r *run) doubts(err error) bool {
 	_, refused := errors.AsType[*client.Error](err)
-	return refused && ending(err) != "" && r.logKey != nil && !r.AcceptNewLog
+	return refused && ending(err) != "" && r.holds()
 }
 
 func disowned(where string, err error) error {
 	return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, where, err)
 }
 
+// oldLine returns the same request's line in the file of results, if it had a result there.
+func (r *run) oldLine(line Line) (Line, bool) {
+	old, scored := r.scored[line.ID]
+	return old, scored && (old.Fingerprint == nil || *old.Fingerprint == *line.Fingerprint && old.ModelName == line.ModelName)
+}
+
 // keepResult keeps a refusal or a failure from taking the place of the same request's line in the file of results.
 func (r *run) keepResult(line Line, err error) error {
-	old, scored := r.scored[line.ID]
-	if r.doubts(err) && scored && (old.Fingerprint == nil || *old.Fingerprint == *line.Fingerprint && old.ModelName == line.ModelName) {
+	if _, scored := r.oldLine(line); scored && r.doubts(err) {
 		return disowned(r.Results, err)
 	}
 	return err
+}
+
+// keepVersion returns an error if the answer to a submission gives the ID to another version than the one whose result the folder
+// or the file of results has. An ID has one version for ever.
+func (r *run) keepVersion(line Line, kept *receipt.Result, s client.Submission, err error) error {
+	var where string
+	var version receipt.Digest
+	switch old, scored := r.oldLine(line); {
+	case !r.holds():
+		return nil
+	case kept != nil:
+		where, version = r.Out, kept.Model
+	case scored && old.Model != nil:
+		where, version = r.Results, *old.Model
+	default:
+		return nil
+	}
+	switch {
+	case err == nil && s.Model != version:
+		return disowned(where, fmt.Errorf("the ID was accepted for the version %v", s.Model))
+	case errors.Is(err, client.ErrOtherVersion) && errors.Is(err, client.ErrUnverified) && r.Config.Pinned.Check(line.ModelName, version) == nil:
+		return disowned(where, err)
+	}
+	return nil
 }
 
 // disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,

@@ -247,6 +247,20 @@ func TestNoSignedFailureTakesBackAResult(t *testing.T) {
 	}
 }
 
+// The file of results has a score of one version, and the network now gives the ID to the one that these tests prove with.
+func TestNoOtherVersionTakesThePlaceOfAResult(t *testing.T) {
+	earlier, now := receipt.Digest{1}, proved().card.Commitment()
+	for _, pinned := range [][]receipt.Digest{{earlier, now}, {earlier}} {
+		j := job(t, operator(t, history(0), signers, nil), key, t.TempDir(), 0)
+		j.Config.Pinned["fraud"] = pinned
+		results := must(json.Marshal(submit.Line{ID: "0", Tenant: "alice", Model: &earlier, ModelName: "fraud", Fingerprint: new(proved().requests[0].Fingerprint())}))
+		must(0, os.WriteFile(j.Results, results, 0o600))
+		if _, err := j.Run(t.Context()); !errors.Is(err, submit.ErrEvidence) || !bytes.Equal(results, must(os.ReadFile(j.Results))) {
+			t.Errorf("with %d pins: %v, and the results are %s", len(pinned), err, must(os.ReadFile(j.Results)))
+		}
+	}
+}
+
 // The network refuses the other name as a conflict, but the version that scored the request is pinned for it too.
 func TestAnotherNameIsNoFalseAlarmBesideAReceiptWithNoInclusion(t *testing.T) {
 	for _, sameResults := range []bool{true, false} {

@@ -115,7 +115,7 @@ func (r *run) checkOldResults(ids map[string]bool) error {
 		if line.Tenant != r.Config.Tenant || !ids[line.ID] {
 			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
 		}
-		r.scored[line.ID] = Line{ModelName: line.ModelName, Fingerprint: line.Fingerprint}
+		r.scored[line.ID] = Line{Model: line.Model, ModelName: line.ModelName, Fingerprint: line.Fingerprint}
 	}
 	return nil
 }

@@ -183,6 +183,9 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 				return r.record(line, kept, logged, err)
 			}
 			submission, err := r.client.Submit(ctx, request)
+			if err := r.keepVersion(line, kept, submission, err); err != nil {
+				return r.record(line, nil, false, err)
+			}
 			if kept != nil && r.doubts(err) {
 				return r.record(line, kept, true, r.findInLog(ctx, line, kept, err))
 			}

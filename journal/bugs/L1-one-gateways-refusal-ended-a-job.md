@@ -12,4 +12,4 @@ An independent tester found this bug.
 
 **Test.** `TestNoAnswerOfOneGatewayEndsARequestBesideAnHonestOne`, `TestAProxysPageSaysNothingOfARequest`, `TestARefusalStandsBesideAGatewayThatIsDown` and `TestOnlyTheLogDecidesBetweenPendingAndFailed`. The gateways that the older tests fake now refuse with a body, as real ones do.
 
-**Cost.** A true refusal takes one call at each gateway. If every gateway is behind a proxy that refuses, the client tries for its whole patience, and then says that the cluster could not be reached. Without the log's key, one gateway's word that a request has failed is still believed while the others say that it is pending.
+**Cost.** A true refusal takes one call at each gateway. L20 to L27 were found in this fix. If every gateway is behind a proxy that refuses everything, the client tries for its whole patience, and then says that the cluster could not be reached. Without the log's key, one gateway's word that a request has failed is still believed while the others say that it is pending.
