@@ -238,3 +238,18 @@ func TestAFailureInAnotherHistoryIsAFork(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoForkIsReportedWhileTheHonestGatewayIsAwayForAMoment(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	var calls atomic.Int32
+	honest := logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Path == "/v1/consistency" && calls.Add(1) == 1 && answering(503)(w, r)
+	})
+	c := must(client.New(client.Config{
+		Gateways: []string{logging(t, h, at("/consistency", 400)), honest}, Tenant: "alice", Pinned: pins(), Unsalted: true,
+		LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 1)),
+	}))
+	if _, err := c.Score(t.Context(), proved().requests[1]); err != nil {
+		t.Error(err)
+	}
+}

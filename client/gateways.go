@@ -162,6 +162,8 @@ type call struct {
 	// owed says that the call asks for something that the network owes. No refusal is final then, unless it is expected.
 	owed     bool
 	expected *Error
+	// alarming says that the expected refusal accuses the operator, so it waits for the gateways that are down, as a false answer does.
+	alarming bool
 	// decided says that the request is known to have its outcome, so that "pending" is a refusal too.
 	decided bool
 	// few says that only a few such calls are ever in progress, so their answers need no budget.
@@ -192,6 +194,8 @@ func (c call) judge(err error) verdict {
 	switch {
 	case err == nil:
 		return final
+	case ok && c.alarming && refusal.Is(c.expected):
+		return unproved
 	case ok && c.expected != nil && refusal.Is(c.expected):
 		return adverse
 	case !ok || refusal.Status >= 500 || refusal.Status == http.StatusRequestTimeout || refusal.Is(ErrBusy) && c.owed:

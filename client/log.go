@@ -172,7 +172,7 @@ func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Chec
 	tooLarge := &Error{Status: http.StatusBadRequest}
 	var mismatch error
 	// The call is never nested, since the checkpoint is signed, and no other gateway's answer may take its place.
-	_, err := c.gateways.do(ctx, call{method: http.MethodGet, path: path, token: c.token, owed: true, expected: tooLarge, few: true, check: func(a *answer) error {
+	_, err := c.gateways.do(ctx, call{method: http.MethodGet, path: path, token: c.token, owed: true, expected: tooLarge, alarming: true, few: true, check: func(a *answer) error {
 		if err := newer.Extends(older, a.body); err != nil {
 			mismatch = err
 			return ErrUnverified
