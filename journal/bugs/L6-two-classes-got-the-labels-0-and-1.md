@@ -10,4 +10,4 @@ An independent tester found this bug.
 
 **Test.** `TestTwoClassesThatWouldGetOtherLabelsAreRefused`.
 
-**Cost.** Those models must be trained on 0 and 1, or on strings.
+**Cost.** Those models must be trained on 0 and 1, or on strings. One that was published earlier is no longer served (L28): its requests are busy, and `status` lists it as refused, with this reason.
