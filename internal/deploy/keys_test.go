@@ -80,6 +80,26 @@ func TestNoCertificateIsIssuedByAWrongClock(t *testing.T) {
 	must(ReplaceKey(t.Context(), dir, Certificates, nil))
 }
 
+// The operator may be working on the host of the gateway whose clock is wrong.
+func TestOneGatewayOfTwoDoesNotVouchForAClock(t *testing.T) {
+	dir, plan := t.TempDir(), smallPlan
+	plan.BasePort, plan.Gateways = must(FreeBlock()), 2
+	must(Init(dir, plan))
+	serveKeys(t, dir, "gateway-1", nil)
+	serveKeys(t, dir, "gateway-2", func() time.Time { return time.Now().Add(-48 * time.Hour) })
+	if _, err := ReplaceKey(t.Context(), dir, Authority, nil); err == nil || !strings.Contains(err.Error(), "clock") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAGatewayThatTellsNoTimeIsNotTakenToHaveAWrongOne(t *testing.T) {
+	dir, _ := stoppedCluster(t)
+	serveKeys(t, dir, "gateway-1", func() time.Time { return time.Time{} })
+	if _, err := ReplaceKey(t.Context(), dir, Certificates, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // serveKeys runs as much of a node as answers the calls about its keys.
 func serveKeys(t *testing.T, dir, name string, clock func() time.Time) *cluster.Config {
 	config := must(cluster.LoadConfig(filepath.Join(dir, name, cluster.ConfigFile)))
@@ -125,8 +145,10 @@ func TestRunningAReplacementAgainShutsNoTenantOut(t *testing.T) {
 			k.secrets.Replacing = []KeyKind{Authority}
 			must(0, k.saveSecrets())
 		}
-		if _, err := ReplaceKey(t.Context(), dir, Authority, nil); (err != nil) != (run == 3 || run == 5) {
-			t.Errorf("run %d: %v", run, err)
+		before := must(os.ReadFile(filepath.Join(dir, "ca.key")))
+		_, err := ReplaceKey(t.Context(), dir, Authority, nil)
+		if same := bytes.Equal(before, must(os.ReadFile(filepath.Join(dir, "ca.key")))); (err != nil) != (run >= 3) || same != (run >= 3) {
+			t.Errorf("run %d: %v; the key is the same: %v", run, err, same)
 		}
 	}
 	must(RetireKey(t.Context(), dir, Authority, true))

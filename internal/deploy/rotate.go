@@ -138,7 +138,7 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 }
 
 // replace has the new key in all of the operator's files before any node is given it. Until then Replacing keeps
-// RetireKey from taking the old key for the new.
+// RetireKey from taking the old key for the new. It succeeds only if this very call has made a key.
 func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if kind == Certificates {
 		survey := k.survey(ctx)
@@ -164,8 +164,7 @@ func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if kind == Authority && survey.clock != nil {
 		refusal = survey.clock
 	} else if unfinished && !interrupted {
-		refusal = errors.New("the last replacement of the authority is not finished, and a further one would shut out the oldest copies of ca.pem " +
-			"that still work: finish it with 'keys retire authority'")
+		refusal = errUnfinished
 	}
 	if refusal != nil {
 		if !interrupted {
@@ -184,8 +183,14 @@ func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 		return err
 	}
 	k.secrets.Replacing = others
+	if unfinished { // The files agree again. The interrupted run may not have made this key, or it may have been stolen since.
+		return errors.Join(errUnfinished, k.saveSecrets())
+	}
 	return k.saveSecrets()
 }
+
+var errUnfinished = errors.New("no new authority was made, since the last replacement is not finished, and a further one would shut out " +
+	"the oldest copies of ca.pem that still work: finish it with 'keys retire authority', and then, if ca.key may have been stolen, run this again")
 
 func (k *keyring) add(kind KeyKind) (err error) {
 	switch l := k.layout; kind {

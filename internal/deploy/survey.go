@@ -76,8 +76,8 @@ func (k *keyring) survey(ctx context.Context) (s survey) {
 // maxClockError is half of the time by which a certificate is dated back.
 const maxClockError = 12 * time.Hour
 
-// checkClock fails if most of the gateways that answer have a very different time. The nodes would take certificates that
-// are not yet valid, or no longer, and could then not call each other.
+// checkClock fails if half or more of the gateways that answer have a very different time. The nodes would take certificates that
+// are not yet valid, or no longer, and could then not call each other. A tie fails, since one of the gateways may share this host.
 func (k *keyring) checkClock(ctx context.Context, gateways []cluster.Peer) error {
 	var against, ahead atomic.Int64
 	var calls sync.WaitGroup
@@ -92,7 +92,7 @@ func (k *keyring) checkClock(ctx context.Context, gateways []cluster.Peer) error
 			}
 		})
 	}
-	if calls.Wait(); against.Load() > 0 {
+	if calls.Wait(); ahead.Load() != 0 && against.Load() >= 0 {
 		return fmt.Errorf("this host's clock differs from the gateways' by %v, so its certificates might not be valid for them: set the clock that is wrong",
 			time.Duration(ahead.Load()).Abs().Round(time.Minute))
 	}

@@ -40,9 +40,10 @@ type Authority struct {
 // and it stays trusted until Retire.
 func NewAuthority(dir string, old *Authority) (*Authority, error) {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "sliceproof cluster " + rand.Text()[:8]},
-		NotAfter: time.Now().Add(authorityLife),
-		IsCA:     true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		Subject: pkix.Name{CommonName: "sliceproof cluster " + rand.Text()[:8]},
+		// Later chains pass through this authority, so a clock that is ahead must not decide when it begins.
+		NotBefore: time.Unix(0, 0), NotAfter: time.Now().Add(authorityLife),
+		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	key, a := NewKey(), &Authority{}
 	var cross [][]byte

@@ -41,7 +41,9 @@ func NewKey() crypto.Signer {
 
 // sign returns a chain that begins with a certificate for key, and goes on with the given ones.
 func (p *Pair) sign(template *x509.Certificate, key crypto.PublicKey, rest [][]byte) ([][]byte, error) {
-	template.NotBefore = time.Now().Add(-24 * time.Hour) // hosts' clocks differ
+	if template.NotBefore.IsZero() {
+		template.NotBefore = time.Now().Add(-24 * time.Hour) // hosts' clocks differ
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, p.Leaf, key, p.PrivateKey)
 	return slices.Concat([][]byte{der}, rest), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -57,6 +58,9 @@ func AskTime(ctx context.Context, trusted pki.Roots, gateway cluster.Peer) (time
 	h, err := historyCall.Call(ctx, timeless{trusted}, gateway, &[]string{})
 	if err != nil {
 		return time.Time{}, err
+	}
+	if h.Time.IsZero() {
+		return h.Time, errors.New("the gateway is of a release that does not tell its time")
 	}
 	return h.Time, nil
 }

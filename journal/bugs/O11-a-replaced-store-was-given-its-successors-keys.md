@@ -7,7 +7,7 @@
 **Cause.** The successor's keys are written over the store's folder, and nothing asked whether a process was running from it.
 
 **Fix.** The command refuses while that folder's data is locked. A supervisor may still start the old store from there afterwards. So before it joins, a store calls its own address, and stays out if another process answers.
-That did not help while the successor was silent, and the old one could then copy the results. So a store that was replaced joins only once it has heard its own answer at that address.
+That did not help while the successor was silent, and the old one could then copy the results (O44). So a store that was replaced joins only once it has heard its own answer at that address.
 
 **Test.** `TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys`, `TestAReplacedMachineCopiesNothingWhileItsSuccessorIsSilent` and `TestASecondProcessWithAStoresKeysDoesNotJoin` in `internal/store/builtin/server`.
 

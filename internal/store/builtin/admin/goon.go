@@ -52,7 +52,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 		case s.Quorum:
 			return fmt.Errorf("%s has a quorum: the cluster is not waiting for anyone", s.Name)
 		case named && s.Phase != store.Unreachable:
-			return fmt.Errorf("%s answers, so there is no need to go on without it", s.Name)
+			return fmt.Errorf("%s answers, so there is no need to go on without it; if its disk has failed, stop it first", s.Name)
 		case !named && s.Phase == store.Unreachable:
 			return fmt.Errorf("%w: %s does not answer: start it, or name it too", store.ErrUnavailable, s.Name)
 		}

@@ -130,15 +130,15 @@ func (d *Disk) Exists() bool { return exists(d.dir) }
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
 // than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
-	if err := d.undoHalfInstall(); err != nil && exists(d.dir+".old") {
-		return last, term, err
-	}
 	carried := false
-	err := d.inspect(func(c *contents) error {
-		last, term = c.log.Last(), c.log.Vote.Term
-		carried = c.owner.Incarnations[0] != d.incarnation
-		return d.noteRevoked(c.view, c.log)
-	})
+	err := classify(d.undoHalfInstall())
+	if err == nil {
+		err = d.inspect(func(c *contents) error {
+			last, term = c.log.Last(), c.log.Vote.Term
+			carried = c.owner.Incarnations[0] != d.incarnation
+			return d.noteRevoked(c.view, c.log)
+		})
+	}
 	d.carried.Store(carried)
 	d.unusable, d.shown = errors.Is(err, ErrNoLog), last
 	return last, term, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -51,6 +52,11 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 	if err := d.Retry(); err != nil {
 		return nil, err
 	}
+	defer func() {
+		if errors.Is(classify(err), ErrNoLog) && MayPass(err) && d.Fault() == nil { // so that the next round chooses another store
+			d.noteFault(fmt.Errorf("%w: %w", kv.ErrDisk, err))
+		}
+	}()
 	v := &Voter{disk: d}
 	v.life, v.end = context.WithCancelCause(context.Background())
 	if v.watermark, err = os.OpenFile(filepath.Join(d.dir, watermarkFile), os.O_WRONLY, 0); err != nil {

@@ -135,3 +135,24 @@ func TestALogIsNotStartedShorterThanItWasShown(t *testing.T) {
 		t.Error("it has started")
 	}
 }
+
+// A round must go on without a store on whose disk nothing can even be looked up.
+func TestADeadDiskShowsNoLog(t *testing.T) {
+	t.Parallel()
+	d := openDisk(written(t), 1)
+	check(errors.Join(os.RemoveAll(d.dir), os.Symlink(d.dir, d.dir), os.Symlink(d.dir, d.dir+".old")))
+	if _, _, err := d.Position(); !errors.Is(err, ErrNoLog) || !MayPass(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Or every round would choose this store again.
+func TestAnErrorOfTheDiskAtTheStartIsAFault(t *testing.T) {
+	t.Parallel()
+	d := openDisk(written(t), 1)
+	watermark := filepath.Join(d.dir, watermarkFile)
+	check(errors.Join(os.Remove(watermark), os.Mkdir(watermark, 0o700)))
+	if _, err := d.Start(0, nil); err == nil || d.Fault() == nil {
+		t.Errorf("the start says %v, and the fault is %v", err, d.Fault())
+	}
+}
