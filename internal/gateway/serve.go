@@ -92,6 +92,9 @@ func (g *gateway) readTokens(ctx context.Context) {
 	}
 	changed := err == nil && g.tokens.Merge(*changes)
 	if err != nil {
+		if revoked, answered := g.stores.Revoked(ctx); answered {
+			g.tokens.HearFromOne(revoked)
+		}
 		g.tokens.AskOthers(ctx, g.credentials, slices.Concat(g.others, g.credentials.Stores()))
 	}
 	g.tokens.NoteRetired()

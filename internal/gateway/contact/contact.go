@@ -48,6 +48,20 @@ func (s *Stores) Slack() time.Duration {
 	return 0
 }
 
+// Revoked asks a database that can't commit for its revocations, since it may still serve outcomes. It reports whether one answered.
+func (s *Stores) Revoked(ctx context.Context) (revoked map[string]bool, answered bool) {
+	database, ok := s.Store.(interface {
+		Revoked(context.Context) (map[string]bool, error)
+	})
+	if !ok {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	revoked, err := database.Revoked(ctx)
+	return revoked, err == nil
+}
+
 // Heard says that a majority has answered. The gateway must ask them something several times a second.
 func (s *Stores) Heard() {
 	s.heard.Store(new(time.Now()))

@@ -31,6 +31,12 @@ type answer struct {
 	*rpc.Revocations
 }
 
+// HearFromOne takes in the revocations of a database that serves outcomes with no quorum, as AskOthers does a single store's.
+func (t *Table) HearFromOne(revoked map[string]bool) {
+	t.revoke(revoked)
+	t.answered = true
+}
+
 // AskOthers takes in the revocations that other gateways and single stores know of, for Save to put into force. It is for
 // when no quorum answers: this gateway may be cut off from it, or may have started from an old disk. A call that is
 // slow is left open, and a later AskOthers takes in its answer.

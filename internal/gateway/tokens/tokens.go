@@ -42,7 +42,7 @@ const (
 //  3. Until then, so is any token that the file doesn't have.
 //  4. A new token is Unsure until the file has it, or else has been removed. With no file to begin with, rule 2 covers the stores' first answer.
 //
-// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish, Tenants and Has are for one goroutine. The other methods are safe for concurrent use.
+// Merge, HearFromOne, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish, Tenants and Has are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	// WriteFile is durable.WriteFile, except in a test of a disk that hangs.
 	WriteFile func(path string, parts ...[]byte) error

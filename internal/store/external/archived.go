@@ -39,38 +39,59 @@ func (s *Store) readMarked(ctx context.Context, keys []store.Key) (*[]store.Stat
 	return &statuses, nil
 }
 
-// peek reads the keys' statuses, and the heads of their segments, from one snapshot that may not be durable.
+// Revoked needs no commit either. Whoever serves what Archived returns must keep asking it while Tokens fails.
+func (s *Store) Revoked(ctx context.Context) (map[string]bool, error) {
+	var saved []store.Tokens
+	if err := s.snapshot(ctx, readTokens(&saved)); err != nil {
+		return nil, store.Unavailable(explain(err))
+	}
+	var all store.Tokens
+	for _, record := range saved {
+		all.Merge(record)
+	}
+	return all.Revoked, nil
+}
+
+// peek reads the keys' statuses, and the heads of their segments.
 func (s *Store) peek(ctx context.Context, keys []store.Key) (statuses []store.Status, heads []store.Head, _ error) {
+	var number uint64
+	var hash []byte
+	tenants, ids := columns(keys)
+	err := s.snapshot(ctx, func(b batch) {
+		readStatuses(&statuses, keys)(b)
+		each(b, `SELECT number, hash FROM segments WHERE number = ANY (ARRAY(
+			SELECT (SELECT segment FROM outcomes WHERE tenant = k.tenant AND id = k.id) FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`,
+			[]any{tenants, ids}, []any{&number, &hash},
+			func() error { heads = append(heads, store.Head{Number: number, Hash: store.Digest(hash)}); return nil })
+	})
+	return statuses, heads, err
+}
+
+// snapshot reads from one snapshot that may not be durable.
+func (s *Store) snapshot(ctx context.Context, read read) error {
 	conn, err := s.pool.Acquire(ctx)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer conn.Release()
 	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
 		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer rollBack(ctx, conn)
 	var now state
-	var number uint64
-	var hash []byte
 	b := batch{new(pgx.Batch), func(set func()) { set() }}
 	readValue(&now, `SELECT record FROM state`)(b)
-	readStatuses(&statuses, keys)(b)
-	tenants, ids := columns(keys)
-	each(b, `SELECT number, hash FROM segments WHERE number = ANY (ARRAY(
-		SELECT (SELECT segment FROM outcomes WHERE tenant = k.tenant AND id = k.id) FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`,
-		[]any{tenants, ids}, []any{&number, &hash},
-		func() error { heads = append(heads, store.Head{Number: number, Hash: store.Digest(hash)}); return nil })
+	read(b)
 	switch err := conn.SendBatch(ctx, b.Batch).Close(); {
 	case err != nil:
-		return nil, nil, err
+		return err
 	case now.Cluster != s.cluster:
-		return nil, nil, errTaken
+		return errTaken
 	case now.Old != "":
-		return nil, nil, fmt.Errorf("%w: %s", errOld, now.Old)
+		return fmt.Errorf("%w: %s", errOld, now.Old)
 	}
 	// That binds the process to this incarnation, so that it forgets these outcomes if a later one has given them up.
-	return statuses, heads, s.seen.committed(&txn{state: now})
+	return s.seen.committed(&txn{state: now})
 }

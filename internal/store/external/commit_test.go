@@ -167,6 +167,18 @@ func TestAMarkedOutcomeIsReadWithNoStandby(t *testing.T) {
 	}
 }
 
+func TestARevocationIsReadWithNoStandby(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	must(open(t, config).Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{"stolen": true}}))
+	pair.StopStandby()
+	stores := contact.New(open(t, config))
+	eventually(t, "a gateway that has missed the revocation hears of it", func() bool {
+		revoked, answered := stores.Revoked(t.Context())
+		return answered && revoked["stolen"]
+	})
+}
+
 // Patroni does this when the standbys vanish, unless it is strict. The commit that waits is released with no warning.
 func TestReplicationThatIsTurnedOffIsRefused(t *testing.T) {
 	pair := ownPair(t)
