@@ -10,4 +10,4 @@ An independent tester found this bug in the fix for T5.
 
 **Test.** `TestARevocationIsReadWithNoStandby`.
 
-**Cost.** One more query for each poll of the tokens during an outage. U14 now applies to a deposed primary too.
+**Cost.** One more query for each poll of the tokens during an outage. U14 now applies to a deposed primary too. A gateway that wakes in such an outage still takes the token for the two seconds until its poll fails.
