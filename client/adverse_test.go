@@ -253,3 +253,31 @@ func TestNoForkIsReportedWhileTheHonestGatewayIsAwayForAMoment(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The first gateway to be asked shows the failure, and the other the result, under the same checkpoint.
+func TestALogThatHasBothAResultAndAFailureIsAFork(t *testing.T) {
+	h := decide(logtest.New(), 0, 1).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	var first atomic.Int32
+	start := func(g int32) string {
+		return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				first.CompareAndSwap(0, g)
+			}
+			segment := uint64(2)
+			if first.Load() == g {
+				segment = 3
+			}
+			if strings.HasSuffix(r.URL.Path, "/inclusion") {
+				w.Write(must(h.Log().Inclusion(r.Context(), segment, header(1).Key)))
+				return true
+			}
+			return first.Load() == g && at("/receipt", 410)(w, r)
+		})
+	}
+	c := must(client.New(client.Config{
+		Gateways: []string{start(1), start(2)}, Tenant: "alice", Pinned: pins(), Unsalted: true, LogKey: logtest.PublicKey,
+	}))
+	if _, err := c.Score(t.Context(), proved().requests[1]); !errors.Is(err, client.ErrFork) {
+		t.Error(err)
+	}
+}

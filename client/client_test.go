@@ -267,6 +267,12 @@ func TestTheSchedulersGatewayIsNotSparedIfNoOtherTakesAnything(t *testing.T) {
 	if n := refused.Load(); n > 2*(1+int32(time.Since(start)/client.ExcludeTime)) {
 		t.Errorf("%d submissions waited for a refusal first", n)
 	}
+	// Once their refusals are old, the others come first again. What they refuse must still be passed on.
+	for start = time.Now(); time.Since(start) < client.ExcludeTime+time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestAGatewayThatHasJustRefusedComesAfterOneThatAccepts(t *testing.T) {
@@ -287,6 +293,12 @@ func TestAGatewayThatHasJustRefusedComesAfterOneThatAccepts(t *testing.T) {
 	}
 	if n := refused.Load(); n > 1+int32(time.Since(start)/client.ExcludeTime) {
 		t.Errorf("%d submissions waited for a refusal first", n)
+	}
+	// Once their refusals are old, the others come first again. What they refuse must still be passed on.
+	for start = time.Now(); time.Since(start) < client.ExcludeTime+time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -8,6 +8,6 @@ An independent tester found this bug in the fixes for L1 and L2.
 
 **Fix.** A fork or a new incarnation is reported. A failure is also checked when another gateway has the result, and a log that holds both is a fork.
 
-**Test.** `TestAFailureInAnotherHistoryIsAFork`.
+**Test.** `TestAFailureInAnotherHistoryIsAFork` and `TestALogThatHasBothAResultAndAFailureIsAFork`.
 
 **Cost.** None.
