@@ -151,22 +151,25 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 	calls.Wait()
 }
 
-// The largest upload takes most of the tenants' memory to import. Either it must wait, or the tenants must.
+// A large upload takes most of the tenants' memory to import. Either it must wait, or the tenants must.
 func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
-	g.handlers.models.HeapBytes = limit.HeapBytes
+	g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return 0 }
 	g.exhaust(alice, quota.Brief)
 	g.exhaust(bob, quota.Brief)
 	const form = "--b\r\nContent-Disposition: form-data; name=\"manifest\"\r\n\r\n"
-	upload := strings.NewReader(form)
-	r, w := httptest.NewRequest("POST", "/v1/admin/models/fraud/versions", upload), httptest.NewRecorder()
-	r.ContentLength = limit.ImportBytes/limit.ImportedPerByte - 1<<20
-	r.Header.Set("Authorization", "Bearer "+h.AdminToken)
-	r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
-	if g.handler().ServeHTTP(w, r); w.Code != 503 {
-		t.Errorf("with %d MiB of %d in use, it began to read a model that takes %d to import: %d %s",
-			g.resources.Budget.Used()>>20, limit.HeapBytes>>20, r.ContentLength*limit.ImportedPerByte>>20, w.Code, w.Body)
+	// The first fits in what the tenants lend, and the second borrows from the open requests too. The last never fits.
+	for need, want := range map[int64]int{limit.ImportBytes: 503, limit.ImportBytes + limit.IdleBytes/2: 503, limit.HeapBytes: 413} {
+		upload := strings.NewReader(form)
+		r, w := httptest.NewRequest("POST", "/v1/admin/models/fraud/versions", upload), httptest.NewRecorder()
+		r.ContentLength = need/limit.ImportedPerByte - 1<<20
+		r.Header.Set("Authorization", "Bearer "+h.AdminToken)
+		r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+		if g.handler().ServeHTTP(w, r); w.Code != want {
+			t.Errorf("with %d MiB of %d in use, it began to read a model that takes %d to import: %d %s",
+				g.resources.Budget.Used()>>20, limit.HeapBytes>>20, r.ContentLength*limit.ImportedPerByte>>20, w.Code, w.Body)
+		}
 	}
 }
 
