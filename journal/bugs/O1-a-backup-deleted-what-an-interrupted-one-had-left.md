@@ -12,4 +12,4 @@ An independent tester got past the first fix with an update that was killed when
 
 **Test.** `TestABackupKeepsWhatAnInterruptedUpdateLeft`, in `internal/store/builtin/server`.
 
-**Cost.** After a restore from such a folder, backups need a new one. The checker used to write over it, and now sets it aside as an operator would. The segments can be audited, but are not restored.
+**Cost.** After a restore from such a folder, backups need a new one. The checker used to write over it, and now sets it aside, as an operator would, once `backup` has refused it. The segments can be audited, but are not restored.

@@ -35,7 +35,6 @@ func restoreBackup(s *scene) {
 	s.kill(s.all()...)
 	s.clients.Lose(from)
 	s.restore()
-	s.keepInterruptedBackup()
 	if s.rng.IntN(2) == 0 { // their hosts were down, and missed the restore
 		for _, name := range returning {
 			s.putBack(name, len(s.nodes[name].copies)-1)
@@ -61,8 +60,33 @@ func restoreLastBackup(s *scene) {
 // backupFolder is the same for a whole run, so that a backup updates one of an abandoned history too.
 func (s *scene) backupFolder() string { return filepath.Join(s.clients.Dir, "backup") }
 
+// takeBackup may be refused only if a killed update has left a whole state in the folder, which may be the last copy of
+// what a restore has undone. The folder must still be sound then, and is set aside.
 func (s *scene) takeBackup() {
-	s.demandCommand("a backup is taken", "backup", "--dir", s.clients.Dir, "--out", s.backupFolder())
+	folder := s.backupFolder()
+	backup := []string{"backup", "--dir", s.clients.Dir, "--out", folder}
+	count := func(pattern string) int {
+		paths, _ := filepath.Glob(filepath.Join(folder, pattern))
+		return len(paths)
+	}
+	if count("state-*") > 1 {
+		var refused bool
+		s.do("update the interrupted backup", func() error {
+			return s.clients.Demand(s.ctx, history.Recovery, "an interrupted backup is updated or kept", func(ctx context.Context) error {
+				err := s.clients.Run(ctx, nil, backup...)
+				// By now a state that was whole has its name.
+				if refused = err != nil && strings.Contains(err.Error(), "keep it") && count("state-[0-9a-f]*") > 1; refused {
+					return nil
+				}
+				return err
+			})
+		})
+		if refused {
+			s.demandCommand("a backup that was refused passes fsck", "fsck", folder)
+			s.do("keep the interrupted backup", func() error { return os.Rename(folder, fmt.Sprint(folder, "-", time.Now().UnixNano())) })
+		}
+	}
+	s.demandCommand("a backup is taken", backup...)
 }
 
 // interruptBackup kills an update, which must leave a whole backup, the old or the new.
@@ -75,16 +99,6 @@ func (s *scene) interruptBackup() {
 		s.clients.Run(ctx, nil, "backup", "--dir", s.clients.Dir, "--out", s.backupFolder())
 		return nil
 	})
-}
-
-// keepInterruptedBackup sets the folder aside if a killed update has left its state there. That may be the last copy
-// of what the restore has undone, and no later backup may write over it.
-func (s *scene) keepInterruptedBackup() {
-	if states, _ := filepath.Glob(filepath.Join(s.backupFolder(), "state-[0-9a-f]*")); len(states) > 1 {
-		s.do("keep the interrupted backup", func() error {
-			return os.Rename(s.backupFolder(), fmt.Sprint(s.backupFolder(), "-", time.Now().UnixNano()))
-		})
-	}
 }
 
 // restore cuts the power as soon as the command has returned.
