@@ -26,11 +26,14 @@ func runLogged(command *kong.Context) error {
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return command.Run() // which reports a wrong folder itself
 	}
-	file, err := os.OpenFile(filepath.Join(dir, "admin.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, "admin.log"), os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
 	if err != nil {
 		return fmt.Errorf("the command can't be logged: %w", err)
 	}
 	defer file.Close()
+	if err := endTornLine(file); err != nil {
+		return fmt.Errorf("the command can't be logged, so it was not run: %w", err)
+	}
 	who := fmt.Sprint(os.Getuid())
 	if u, err := user.Current(); err == nil {
 		who = u.Username
@@ -45,6 +48,19 @@ func runLogged(command *kong.Context) error {
 		log.Warn("failed", "error", err)
 	} else {
 		log.Info("succeeded")
+	}
+	return err
+}
+
+// endTornLine ends a last line that a full disk or a crash has cut short, so that the next can be parsed.
+func endTornLine(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	last := make([]byte, 1)
+	if _, err = file.ReadAt(last, info.Size()-1); err == nil && last[0] != '\n' {
+		_, err = file.WriteString("\n")
 	}
 	return err
 }

@@ -81,6 +81,8 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
 		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
+	deploy.CountRun(nodes)
+	defer deploy.CountRun(nodes)
 	deploy.Launcher{
 		Log: slog.New(slog.NewTextHandler(con.neverBlock(), nil)),
 		Prepare: func(n deploy.Node, cmd *exec.Cmd) {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func (l *Layout) moveTo(dir string) {
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
 // those stores' founding markers. Any other copy from which this user has run a store counts as an original of that store.
+// It also refuses data that is older than a run which CountRun has counted.
 func Adopt(dir string, nodes []Node) error {
 	record, others, err := adopted(nodes)
 	if err != nil {
@@ -133,7 +135,7 @@ func Adopt(dir string, nodes []Node) error {
 		return err
 	} else if len(l.CopyOf) == 0 { // it may be an old copy that has been put back where it was made
 		_, err := checkOriginals(dir, others, nodes)
-		return err
+		return cmp.Or(err, checkRuns(dir, nodes))
 	}
 	return EditInSteps(dir, func(l *Layout, save func() error) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
@@ -144,7 +146,7 @@ func Adopt(dir string, nodes []Node) error {
 			originals = append(originals, storeFolders(original, nodes)...)
 		}
 		markers, err := checkOriginals(dir, originals, nodes)
-		if err != nil {
+		if err := cmp.Or(err, checkRuns(dir, nodes)); err != nil {
 			return err
 		}
 		for _, marker := range markers {

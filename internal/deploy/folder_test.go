@@ -157,3 +157,64 @@ func TestACopyCountsOnlyForTheStoresThatHaveRunFromIt(t *testing.T) {
 		t.Error("the second store may run from both folders")
 	}
 }
+
+// run stands for `up`, under which the stores leave their founding markers and make their archives.
+func run(dir string) error {
+	nodes := must(Load(dir)).Nodes
+	if err := Adopt(dir, nodes); err != nil {
+		return err
+	}
+	CountRun(nodes)
+	defer CountRun(nodes)
+	for _, n := range nodes {
+		if n.Role == cluster.Store {
+			must(0, os.RemoveAll(filepath.Join(n.Data, cluster.FoundingMarker)))
+			must(0, os.MkdirAll(filepath.Join(n.Data, "archive"), 0o700))
+		}
+	}
+	return nil
+}
+
+func TestAnOldCopyIsRefusedWhereverTheNewerFolderHasGone(t *testing.T) {
+	ownHome(t)
+	dir, newer := t.TempDir(), filepath.Join(t.TempDir(), "newer")
+	must(Init(dir, smallPlan))
+	unused := copyOf(t, dir)
+	must(0, run(dir))
+	old := copyOf(t, dir)
+	must(0, run(dir))
+	must(0, os.Rename(dir, newer))
+	for _, copied := range []string{unused, old} {
+		if run(copied) == nil {
+			t.Fatal("an old copy runs at a new path")
+		}
+		must(0, os.Rename(copied, dir))
+		if run(dir) == nil {
+			t.Fatal("an old copy runs at the first path")
+		}
+		must(0, os.RemoveAll(dir))
+	}
+	must(0, run(newer))
+}
+
+func TestOldDisksRunBesideANewOneAndSoDoRestoredOnes(t *testing.T) {
+	ownHome(t)
+	dir, plan := t.TempDir(), smallPlan
+	plan.Stores = 3
+	stores := must(Init(dir, plan)).Nodes[1:4]
+	must(0, run(dir))
+	putBack := func(stores []Node) {
+		for _, n := range stores {
+			must(0, cluster.WriteJSON(filepath.Join(n.Data, runsFile), 0))
+		}
+	}
+	putBack(stores[:2])
+	must(0, run(dir))
+	putBack(stores)
+	must(0, Adopt(dir, stores[:1])) // the others may be new, on their own hosts
+	if run(dir) == nil {
+		t.Fatal("three old disks run")
+	}
+	must(0, os.Remove(filepath.Join(stores[0].Data, runsFile))) // as a restore does
+	must(0, run(dir))
+}

@@ -1,0 +1,74 @@
+package deploy
+
+// A copy of a cluster's folder can't tell that it is old, and the newer folder may have been moved anywhere. So each start
+// and stop of a cluster is counted twice: in the stores' data, which a copy takes along, and in the user's configuration
+// folder, which it does not. The data is written first, so a crash never makes the newest folder look old.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+const runsFile = "runs"
+
+// runs returns the stores among the nodes, the user's count for their cluster, and its file. It returns no stores unless they
+// are all that the cluster has, since an old store catches up from the others.
+func runs(nodes []Node) (stores []Node, count uint64, record string, _ error) {
+	stores = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role != cluster.Store })
+	list, _, err := adopted(stores)
+	if list == "" || err != nil {
+		return nil, 0, "", err
+	}
+	config, err := cluster.LoadConfig(stores[0].Config)
+	if err != nil || len(stores) < len(config.Stores) {
+		return nil, 0, "", err
+	}
+	record = strings.TrimSuffix(list, ".json") + ".runs"
+	if found, _ := exists(record); found {
+		err = cluster.ReadJSON(record, &count)
+	}
+	return stores, count, record, err
+}
+
+// CountRun must be called before the nodes start, and after they have stopped. Adopt then refuses any earlier copy of their data.
+// It does what it can, since a service's user may have no folder to write in, and a full disk must not keep a store from starting.
+func CountRun(nodes []Node) {
+	stores, count, record, err := runs(nodes)
+	if err != nil {
+		return
+	}
+	counted := false
+	for _, n := range stores {
+		if hasRun, _ := exists(filepath.Join(n.Data, "archive")); hasRun && cluster.WriteJSON(filepath.Join(n.Data, runsFile), count+1) == nil {
+			counted = true
+		}
+	}
+	if counted {
+		cluster.WriteJSON(record, count+1)
+	}
+}
+
+// checkRuns refuses if every store's data is known to be older than what this user has run. Data that was emptied or
+// restored has no count, and is not judged.
+func checkRuns(dir string, nodes []Node) error {
+	stores, count, record, err := runs(nodes)
+	if err != nil || len(stores) == 0 {
+		return err
+	}
+	for _, n := range stores {
+		var own uint64
+		err := cluster.ReadJSON(filepath.Join(n.Data, runsFile), &own)
+		unused, _ := exists(filepath.Join(n.Data, cluster.FoundingMarker))
+		if own >= count || err != nil && !(unused && errors.Is(err, fs.ErrNotExist)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is an old copy: the cluster has run on this machine since it was made, so it may lack results. Run the "+
+		"newer folder. If that is gone for good, restore its latest backup here, or accept the loss by deleting %s", dir, record)
+}
