@@ -93,6 +93,8 @@ func (f *Findings) FindLacking(dir string, named Inventory) {
 	}
 	if _, err := os.Stat(folder(dir).join("model-files")); err != nil && len(named.Files) > 0 {
 		f.Lacks = append(f.Lacks, "the list of the models' files is not in its archive, so it could serve no card without a quorum")
+	} else if !folder(dir).lists(named.Files) {
+		f.Lacks = append(f.Lacks, "its archive's list of the models' files lacks some that its state names: start the store, which writes it again")
 	}
 	for _, hash := range named.Blobs() {
 		if _, err := os.Stat(folder(dir).blob(hash)); err != nil && len(f.Lacks) < maxProblems {

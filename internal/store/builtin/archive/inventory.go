@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"slices"
+
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
@@ -35,4 +37,16 @@ func (f folder) modelFiles() (files []builtin.FileBlobs) {
 		return nil
 	}
 	return files
+}
+
+// lists reports whether the saved list has all of some files, with just their blobs.
+func (f folder) lists(files []builtin.FileBlobs) bool {
+	saved := map[store.ModelKey][]store.Digest{}
+	for _, file := range f.modelFiles() {
+		saved[file.File] = file.Blobs
+	}
+	return !slices.ContainsFunc(files, func(file builtin.FileBlobs) bool {
+		blobs, listed := saved[file.File]
+		return !listed || !slices.Equal(blobs, file.Blobs)
+	})
 }

@@ -46,6 +46,9 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 		})
 		if err != nil {
 			h.Sound, h.Detail = false, err.Error()
+			if obstacle := s.syncer.Obstacle(); ctx.Err() != nil && !h.CaughtUp && obstacle != "" { // the wait for the archive took all the time
+				h.Detail = "its archive is incomplete: " + obstacle
+			}
 		}
 	}
 	if fault := s.member.Disk.Fault(); fault != nil {

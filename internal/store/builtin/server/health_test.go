@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"os"
 	"strings"
 	"testing"
 
@@ -35,4 +36,19 @@ func TestHealthNamesAnActiveModelThatLacksAFile(t *testing.T) {
 	expect(false)
 	check(modelfile.Put(d.ctx, withoutPieces{d.client}, d.version.Model, []byte("other weights")))
 	expect(true)
+}
+
+func TestHealthSaysWhyOnlyTheArchiveIsBehind(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	failing := (d.leader() + 1) % 3
+	d.decide("a", "proof")
+	d.awaitRedundant()
+	segments := d.files(failing, "archive/segments")[0]
+	check(os.Rename(segments, segments+".aside"))
+	check(os.WriteFile(segments, nil, 0o600))
+	d.decide("b", "proof")
+	d.await("it names the file", func(h store.Health) bool {
+		return h.Stores[failing].Quorum && !h.Stores[failing].CaughtUp && strings.Contains(h.Stores[failing].Detail, segments)
+	})
 }

@@ -3,6 +3,8 @@ package server_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -186,5 +188,28 @@ func TestDamageToASealedStoreDoesNotLetItBeRestored(t *testing.T) {
 	flip(d.files(0, "state/watermark")[0], 3)
 	if err := d.restore(dir, true, 0); !errors.Is(err, backup.ErrMoved) {
 		t.Errorf("a restore says %v", err)
+	}
+}
+
+func TestAStoreWhoseStateIsLostOrOldStaysSealed(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	dir, state, old := d.newBackup(), d.files(0, "state")[0], filepath.Join(t.TempDir(), "state")
+	d.stop(0)
+	check(os.CopyFS(old, os.DirFS(state)))
+	d.start(0)
+	d.awaitRedundant()
+	check(d.move(dir, copied))
+	d.kill(0)
+	check(os.RemoveAll(state))
+	if err := d.restore(dir, true, 0); !errors.Is(err, backup.ErrMoved) {
+		t.Fatalf("a restore says %v", err)
+	}
+	check(os.Rename(old, state))
+	d.start(0)
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := d.client.Accept(ctx, request("late", d.version), d.version); err == nil {
+		t.Error("the store has accepted a request")
 	}
 }

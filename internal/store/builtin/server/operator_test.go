@@ -288,6 +288,24 @@ func waitForGoOn(h store.Health) bool {
 	})
 }
 
+func TestFsckFindsAnOldListOfTheModelsFiles(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	list := filepath.Join(d.nodes[0].Data, "archive", "model-files")
+	var old []byte
+	eventually(t, "the list is saved", func() bool { old, _ = os.ReadFile(list); return len(old) > 0 })
+	check(d.client.PutFile(d.ctx, d.version.Model, "later", []byte("later")))
+	eventually(t, "it is saved again", func() bool { return !slices.Equal(must(os.ReadFile(list)), old) })
+	d.stop(0)
+	if f := d.fsck(0, archive.Inventory{}); len(f.Problems)+len(f.Lacks) > 0 {
+		t.Fatalf("the present list is taken for damage: %+v", f)
+	}
+	check(os.WriteFile(list, old, 0o600))
+	if f := d.fsck(0, archive.Inventory{}); len(f.Lacks) == 0 {
+		t.Error("the old list passes")
+	}
+}
+
 func TestFsckFindsThatAStoreHasLostItsResults(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 1).begin()

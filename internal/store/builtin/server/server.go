@@ -45,15 +45,17 @@ const (
 
 // A server has no state of its own but the limits on its calls.
 type server struct {
-	name    string
-	log     *slog.Logger
-	metrics *metrics
+	name, data string
+	log        *slog.Logger
+	metrics    *metrics
 
 	space   *diskspace.Watch
 	peers   *peers.Set
 	archive *archive.Archive
 	syncer  *copies.Syncer
 	member  *member.Member
+
+	sealNoted atomic.Bool // whether the data folder has voter.NoteSeal's record
 
 	// accepting bounds the bytes of requests that this store has proposed, and finishing its segments.
 	accepting, finishing *semaphore.Weighted
@@ -169,9 +171,10 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 		return nil, err
 	}
 	s := &server{
-		name: config.Name, log: log, space: diskspace.NewWatch(config.Data),
+		name: config.Name, data: config.Data, log: log, space: diskspace.NewWatch(config.Data),
 		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
 	}
+	s.sealNoted.Store(voter.SealNoted(config.Data))
 	if s.peers, err = peers.Open(config, credentials); err != nil {
 		return nil, err
 	}
@@ -211,6 +214,7 @@ func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
 		if now, err := os.Stat(lock.Path()); !durable.Faulty(err) && (err != nil || !os.SameFile(*locked, now)) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Path()))
 		}
+		s.noteSeal()
 		s.space.Measure()
 		if full := s.full(); full != wasFull {
 			wasFull = full

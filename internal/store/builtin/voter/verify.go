@@ -164,8 +164,11 @@ func Promised(data string) (p state.Promised, _ error) {
 	return p, err
 }
 
-// Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to the rest of its state does not hide that.
+// Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to its state does not hide that.
 func Sealed(data string) (sealed bool) {
+	if SealNoted(data) {
+		return true
+	}
 	openToRead(stoppedFolder(data), func(db *kv.DB) error {
 		view, err := state.NewView(db.DB)
 		if err != nil {
