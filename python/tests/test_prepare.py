@@ -245,6 +245,18 @@ class PrepareTest(unittest.TestCase):
             [t for t in graph.initializer if t.data_type == onnx.TensorProto.FLOAT and np.prod(t.dims) > 1]
         )
 
+    def test_a_softmax_of_very_wide_scores_is_refused_for_that(self):
+        text = "(float[N, 6] x) => (float[N, 2] y) { s = MatMul(x, w) p = Softmax(s) y = MatMul(p, v) }"
+        w, v = (np.cos(np.arange(a * b, dtype=np.float32)).reshape(a, b) for a, b in ((6, 4), (4, 2)))
+        samples = {"x": np.random.default_rng(0).normal(0, 30_000, (200, 6))}
+        with self.assertRaisesRegex(sliceproof.Refused, "scores of a softmax span"):
+            sliceproof.prepare(self.model(text, w=w, v=v), samples, self.out)
+
+    @known_bug  # known bug S88: the file watches a value that comes after the last one that is proved
+    def test_the_place_of_the_greatest_input_can_be_rounded(self):
+        text = "(float[N, 6] x) => (float[N, 1] y) { a = ArgMax<axis = 1>(x) f = Cast<to = 1>(a) y = Round(f) }"
+        self.accurate(self.model(text), {"x": np.random.default_rng(0).normal(size=(500, 6))})
+
     def test_every_blocking_node_is_named(self):
         text = "(float[N, 4] x) => (float[N, 4] y) { a = %s(x) b = Relu(a) y = Hardmax(b) }"
         for first in ("com.microsoft.Nothing", "Asinh"):  # of which ONNX Runtime can't run the former either

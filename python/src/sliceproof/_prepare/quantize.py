@@ -510,7 +510,8 @@ class Quantizer:
         codes = self.codes(scores, min(max(self.most, 1 << 12), max(256, (hi - lo) * 2**11)), exact=False)
         if codes.scale > 2:
             raise g.Unsupported(
-                "a softmax is masked in a way that prepare doesn't recognize: add the mask to the scores, or use Where"
+                f"the scores of a softmax span {hi - lo:.3g}, which is too wide to quantize. Scale them or the inputs down. If that "
+                "comes from a mask, prepare doesn't recognize it: add the mask to the scores, or use Where"
             )
         if len(t.args) == 1:
             return self.given(t, scores, codes)
