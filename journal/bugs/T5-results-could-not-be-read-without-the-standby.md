@@ -10,4 +10,4 @@ An independent tester found this bug.
 
 **Test.** `TestAMarkedOutcomeIsReadWithNoStandby`, and the end of `TestNoGatewayShowsAnOutcomeThatNoStandbyHas`, in `internal/store/external`.
 
-**Cost.** During such an outage each read of an ID makes a query, and reads a marker. With no primary at all, results still can't be read, since only the database knows an ID's segment.
+**Cost.** During such an outage each read of an ID makes a query, and reads a marker. With no primary at all, results still can't be read, since only the database knows an ID's segment ([S85](S85-results-cannot-be-read-with-no-primary.md)).

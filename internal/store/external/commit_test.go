@@ -24,6 +24,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // ownPair is for a test that breaks its database.
@@ -177,6 +178,24 @@ func TestARevocationIsReadWithNoStandby(t *testing.T) {
 		revoked, answered := stores.Revoked(t.Context())
 		return answered && revoked["stolen"]
 	})
+}
+
+func TestAMarkedOutcomeIsReadWithNoPrimary(t *testing.T) {
+	knownbug.Expect(t, "S85")
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	config.External.Database = strings.Replace(config.External.Database, fmt.Sprintf(":%d", pair.Primary.Port),
+		fmt.Sprintf(":%d,%s:%d", pair.Primary.Port, pair.Standby.Host, pair.Standby.Port), 1)
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	decide(t, s, v, 1)
+	key := storetest.Request(1, v).Header.Key
+	decided := must(s.Read(ctx, key))
+	check(pair.Standby.Await(ctx, `SELECT pg_last_wal_replay_lsn() = pg_last_wal_receive_lsn()`))
+	pair.StopPrimary()
+	if got, err := open(t, config).Archived(ctx, key); err != nil || got != decided {
+		t.Errorf("the standby and the bucket have the outcome, and it is read as %+v, %v", got, err)
+	}
 }
 
 // Patroni does this when the standbys vanish, unless it is strict. The commit that waits is released with no warning.

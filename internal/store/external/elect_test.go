@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A candidate is a gateway whose way to the bucket can be cut. It then has the calls of some method refused, or else lost.
@@ -66,6 +67,25 @@ func TestARivalTakesOverFromASchedulerThatHasLostTheBucket(t *testing.T) {
 				t.Error("the first took the lead back")
 			}
 		})
+	}
+}
+
+// A scheduler that is killed is replaced in about two seconds.
+func TestASchedulerThatHasLostTheBucketIsReplacedAsSoonAsADeadOne(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S86")
+	config := found(t, shared.Primary)
+	first, rival := newCandidate(t, config, ""), newCandidate(t, config, "")
+	elect := func() string { first.elect(t, "first"); return rival.elect(t, "rival") }
+	for range 60 { // so that the rival's probes have a record
+		elect()
+		time.Sleep(100 * time.Millisecond)
+	}
+	first.cut.Store(true)
+	for began := time.Now(); elect() != "rival"; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 3*time.Second {
+			t.Fatal("the scheduler has stayed for 3 s")
+		}
 	}
 }
 
