@@ -28,6 +28,9 @@ That is too few failures to tell the two apart. `make check-worlds` now runs 31,
 
 Of the worlds 31,000 to 31,249 with a second added to each seal, two fail. World 31218 refuses 0.4% of a light tenant's requests in a very uneven fleet, and 31240 is late after the loss of four fifths of its capacity ([C10](C10-no-slack-for-the-fastest-prover.md)).
 
+After the fixes of P17, P18, T1 and C42, 4 of about 2,000 new worlds from 42,000 up failed. In 44340 a request waits past the target beside an idle prover, and in 44852 one request of nine is late with no fault. Both did so before.
+Worlds 42049 and 43569 refuse 1.3% and 0.2% of a light tenant's requests in the flood. They pass without the fix of C42, and we have not traced why. Worlds 40821 and 40973 refuse 7% and 0.1%, before and after.
+
 **What is still open.** Those refusals, and worlds 1018, 1955 and 2165, in which a request waits past the target beside an idle prover. Their tests are marked as expected to fail.
 
 **Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.

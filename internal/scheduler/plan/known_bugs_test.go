@@ -10,11 +10,11 @@ import (
 
 // Each test in this file shows a bug that is still open. When one is fixed, its test moves to its subject's file.
 
-// In the last two a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
+// In the last four a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
 // calm. They pass now, but any change to the planner gives a seed other events.
 func TestWorldsAcceptALightLoad(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243, 32341} {
+	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243, 32341, 40821, 42049} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
 	t.Run("31218, with slow seals", func(t *testing.T) { playWithSlowSeals(t, 31218) })
@@ -26,6 +26,12 @@ func TestWorldsMeetTheTargetBesideAnIdleProver(t *testing.T) {
 	for _, seed := range []uint64{1018, 1955, 2165} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
+}
+
+// In this world one request of a very dear version is late, though no prover is lost or slowed.
+func TestAWorldOfDearVersionsIsOnTime(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	t.Run("44852", func(t *testing.T) { playWorld(t, 44852) })
 }
 
 // One tenant floods a cluster that has just started. Another asks for a small part of its share, and must not be refused.
