@@ -86,7 +86,8 @@ func addTenant(
 		if known, err = tell(ctx, dir, changes); err != nil {
 			return err
 		}
-		if serial != 0 && known.Limits[tenant].Serial != serial {
+		// A rival may have the same serial number, if the last one is ahead of both clocks.
+		if got, want := known.Limits[tenant], changes.Limits[tenant]; serial != 0 && (got.Serial != serial || got.Rate != want.Rate || !slices.Equal(got.Models, want.Models)) {
 			return fmt.Errorf("the stores have kept other limits for %s, which were set from elsewhere: run this again", tenant)
 		}
 		l.Tenants[tenant] = token

@@ -128,6 +128,22 @@ func TestOfTwoChangesAtOnceNeitherDropsTheOthersLimit(t *testing.T) {
 	}
 }
 
+func TestARivalsLimitsWithTheSameSerialAreNotTakenForOnesOwn(t *testing.T) {
+	c := start(t)
+	set := func(ctx context.Context, limits store.Limits) {
+		must(tellStores(ctx, c.Dir, store.Tokens{Limits: map[string]store.Limits{"insurer-01": limits}}))
+	}
+	const ahead = 1 << 62
+	set(t.Context(), store.Limits{Serial: ahead})
+	_, _, err := addTenant(t.Context(), c.Dir, "insurer-01", Change{Models: &[]string{"fraud"}}, func(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
+		set(ctx, store.Limits{Serial: ahead + 1, Rate: 5})
+		return tellStores(ctx, dir, changes)
+	})
+	if limits := must(tellStores(t.Context(), c.Dir, store.Tokens{})).Limits["insurer-01"]; err == nil && len(limits.Models) == 0 {
+		t.Errorf("it succeeded, and the limits are %+v", limits)
+	}
+}
+
 func TestAnOldCopyGivesNoProverAnothersName(t *testing.T) {
 	c := start(t)
 	old, names := copyOf(t, c.Dir), map[string]bool{}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A Status is what a member knows of the cluster.
@@ -25,6 +25,13 @@ type Status struct {
 func (n *Node[R]) Status() (s Status) {
 	n.drive(func() { s = Status{Led: n.leader != raft.None, Leader: int(n.leader) - 1, Behind: n.behind} })
 	return s
+}
+
+// Synced returns the end of what the node has synced to disk, which covers all that it has acknowledged.
+func (n *Node[R]) Synced() recovery.Position {
+	index, _ := n.storage.LastIndex() // neither call fails for the last entry
+	term, _ := n.storage.Term(index)
+	return recovery.Position{Term: term, Index: index}
 }
 
 // Campaign stands for election now, instead of after a time-out.

@@ -152,6 +152,9 @@ func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 		Full: m.Full() || m.Disk.Retry() != nil, // so that others are chosen, if they can be
 	}
 	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
+	if reply.Pledge.Log == (recovery.Position{}) {
+		reply.Pledge.Hidden = m.Disk.Known()
+	}
 	reply.Pledge.Generations, reply.Pledge.Beginning = m.Peers.Generations(), m.Disk.Carried()
 	return reply, err
 }

@@ -252,6 +252,7 @@ func TestRoundsThatMustNotStart(t *testing.T) {
 		return Pledge{Incarnation: i, Log: Position{1, 1}, Segments: segments}
 	}
 	live, mark, accepted := Incarnation{Counter: 2, Value: 7}, Incarnation{Counter: 2}, Incarnation{Counter: 1, MayUndo: true}
+	hiding := func(log Position) Pledge { return Pledge{Incarnation: live, Hidden: log} }
 	told := in(live, 1)
 	told.Generations[1] = 1
 	goOn, _ := ForcedRound(3, nil, Incarnation{Counter: 3, Value: 9})
@@ -260,6 +261,9 @@ func TestRoundsThatMustNotStart(t *testing.T) {
 		pledges []Pledge
 		want    error
 	}{
+		"a failing disk hides a later log":         {NewRound(3, 9), []Pledge{hiding(Position{1, 2}), in(live, 1), in(live, 1)}, ErrHiddenLog},
+		"it hides one that was never read":         {NewRound(3, 9), []Pledge{in(live, 1), in(live, 1), hiding(Unknown)}, ErrHiddenLog},
+		"it hides no more than the others have":    {NewRound(3, 9), []Pledge{hiding(Position{1, 1}), in(live, 1), in(live, 1)}, nil},
 		"one store has missed a replacement":       {NewRound(3, 9), []Pledge{told, told, in(live, 1)}, ErrUntold},
 		"loss was accepted before the incarnation": {NewRound(3, 9), []Pledge{in(accepted, 1), in(accepted, 1), in(live, 2)}, ErrTooFewLogs},
 		"a longer archive has lost its record":     {NewRound(3, 9), []Pledge{in(mark, 1), in(mark, 1), {Segments: 2}}, ErrPartlyRestored},

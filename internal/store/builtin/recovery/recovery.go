@@ -18,6 +18,8 @@
 // model_test.go checks it. The package does no I/O and imports nothing of the project.
 package recovery
 
+import "math"
+
 // MaxStores is the size of the largest cluster.
 const MaxStores = 5
 
@@ -26,6 +28,9 @@ func Majority(n int) int { return n/2 + 1 }
 
 // A Position is the last entry of a Raft log. The zero Position means no log.
 type Position struct{ Term, Index uint64 }
+
+// Unknown stands for a log that may end anywhere.
+var Unknown = Position{math.MaxUint64, math.MaxUint64}
 
 // Before is Raft's order of logs.
 func (p Position) Before(q Position) bool {

@@ -13,9 +13,12 @@ type Pledge struct {
 	Incarnation Incarnation
 	Generations Generations
 	Log         Position
-	Term        uint64 // the highest that it has seen
-	Segments    uint64 // the length of its archive
-	Full        bool
+	// Hidden takes the place of Log while the disk returns errors, and says how far the log may go. Such a disk has lost
+	// nothing, so it is not among the minority that may be impaired, and its log may be the only one with some entry.
+	Hidden   Position
+	Term     uint64 // the highest that it has seen
+	Segments uint64 // the length of its archive
+	Full     bool
 	// Beginning says that a round has moved this log into its incarnation, and has not started it. That store is
 	// started last, so the incarnation has committed nothing, and the operator's act has yet to be completed.
 	Beginning bool
@@ -63,6 +66,7 @@ var (
 	ErrTooFewStores = errors.New("a majority of the stores must take part: start empty ones in place of those that are lost")
 	ErrTooFewLogs   = errors.New("most of the stores have lost their logs")
 	ErrNoLog        = errors.New("no store has a log")
+	ErrHiddenLog    = errors.New("a store whose disk returns errors may hold the newest log: mend its disk, or start it with an empty one")
 	ErrSplit        = errors.New("the stores hold two histories that were begun apart: stop those that hold the wrong one, " +
 		"and move their data aside")
 	ErrUntold         = errors.New("some stores have yet to hear that one has been replaced")
@@ -217,7 +221,7 @@ func (r *Round) discount() Census {
 	census := TakeCensus(incarnations[:r.stores])
 	for i := range r.stores {
 		if p := &r.pledges[i]; !census.Counts(p.Incarnation) {
-			p.Log, p.Segments = Position{}, 0
+			p.Log, p.Hidden, p.Segments = Position{}, Position{}, 0
 		}
 	}
 	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {
@@ -247,6 +251,8 @@ func (r *Round) choose() error {
 		return ErrNoLog
 	case lost(stores[r.count-1]) == 1 && !r.forced:
 		return ErrTooFewLogs
+	case !r.forced && slices.ContainsFunc(r.pledges[:], func(p Pledge) bool { return r.pledges[stores[0]].Log.Before(p.Hidden) }):
+		return ErrHiddenLog
 	}
 	slices.Reverse(stores[:r.count])
 	return nil

@@ -4,8 +4,10 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -100,5 +102,32 @@ func TestAStoreThatStartsOnAFailingDiskWaitsForIt(t *testing.T) {
 	d.expect("kept", "proof")
 	if _, err := os.Stat(d.nodes[0].Data + "/archive/index.damaged"); err == nil {
 		t.Error("the index was set aside for an error that passed")
+	}
+}
+
+// Only the disk that is rolled back loses anything, so nothing may be lost.
+func TestAFailingDiskDoesNotLetTwoStaleLogsStart(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	rollBack := d.backUp(1)
+	d.awaitRedundant()
+	d.stop(2)
+	d.expectAcceptance("kept", time.Minute)
+	d.kill(1)
+	// A link to itself makes every look at the state fail, and harms none of its files.
+	state := filepath.Join(d.nodes[0].Data, "state")
+	aside := filepath.Join(d.nodes[0].Data, "aside")
+	d.pause(0)
+	check(errors.Join(os.Rename(state, aside), os.Symlink(state, state)))
+	d.resume(0)
+	rollBack()
+	d.start(1, 2)
+	d.awaitReason("whose disk returns errors may hold")
+	d.pause(0)
+	check(errors.Join(os.Remove(state), os.Rename(aside, state)))
+	d.resume(0)
+	d.awaitRedundant()
+	if open := d.listing(); len(open) != 1 {
+		t.Errorf("%d requests are open", len(open))
 	}
 }

@@ -43,6 +43,7 @@ type Disk struct {
 	incarnation uint64            // the current one's ID; a log of any other counts as empty
 	unusable    bool              // Position found the log damaged, or the log belongs to an older incarnation
 	shown       recovery.Position // what Position last returned for the present files
+	known       recovery.Position // the log's end when it was last read or written
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
 	revoked     atomic.Pointer[map[string]bool]
@@ -55,7 +56,7 @@ type Disk struct {
 func OpenDisk(config *cluster.Config, incarnation uint64, diskSize int64, log *slog.Logger) (*Disk, error) {
 	d := &Disk{
 		dir: filepath.Join(config.Data, stateFolder), self: config.StoreIndex(config.Name), count: len(config.Stores),
-		name: config.Name, incarnation: incarnation, log: log,
+		name: config.Name, incarnation: incarnation, known: recovery.Unknown, log: log,
 		// Pebble keeps a few write-ahead logs of this size. Larger ones mean fewer compactions.
 		memTable: uint64(min(max(diskSize/128, 4<<20), 64<<20)),
 	}
@@ -141,8 +142,14 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	}
 	d.carried.Store(carried)
 	d.unusable, d.shown = errors.Is(err, ErrNoLog), last
+	if !MayPass(err) {
+		d.known = last
+	}
 	return last, term, err
 }
+
+// Known returns how far the log went before the disk's errors hid it. That is recovery.Unknown if it has not been read since the store started.
+func (d *Disk) Known() recovery.Position { return d.known }
 
 // Carried reports whether Position found a log that Carry brought into this incarnation, and that has not been started
 // or replaced since.

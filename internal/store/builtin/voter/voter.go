@@ -138,6 +138,7 @@ func (v *Voter) Err() error { return cmp.Or(context.Cause(v.life), v.node.Err())
 func (v *Voter) Stop() {
 	v.end(ErrOff)
 	v.node.Stop()
+	v.disk.known = v.node.Synced()
 	v.users.Lock()
 	defer v.users.Unlock()
 	if err := errors.Join(v.db.Close(), v.watermark.Close()); err != nil {
