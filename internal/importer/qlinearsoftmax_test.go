@@ -62,7 +62,11 @@ func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int)
 		t.Fatalf("ONNX Runtime said %.400s", answer)
 	}
 	for k, ours := range mustImport(t, file).Run(requests) {
-		for i, v := range ours[:rows*n] { // A flag may follow.
+		// A flag may follow, and only an exact tie may set it.
+		if flag := ours[rows*n:]; len(flag) > 1 || len(flag) == 1 && flag[0] != 0 && !hasExactTie(requests[k], n, scale) {
+			t.Fatalf("request %d has no exact tie, and its values are followed by %v", k, flag)
+		}
+		for i, v := range ours[:rows*n] {
 			step := int(v) - theirs.Outputs[y][k][i]
 			if step < -1 || step > 1 {
 				t.Fatalf("a value is %d steps off", step)
@@ -71,6 +75,20 @@ func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int)
 		}
 	}
 	return count
+}
+
+// hasExactTie reports whether 512 equal scores share all the probability of some row of n, so that each has half of 1/256.
+func hasExactTie(scores []byte, n int, scale float64) bool {
+	for row := range slices.Chunk(scores, n) {
+		top, sum := slices.Max(row), 0.0
+		for _, v := range row {
+			sum += math.Exp(-scale * float64(top-v))
+		}
+		if math.Abs(sum-512) < 512*0x1p-17 {
+			return true
+		}
+	}
+	return false
 }
 
 // What is left comes of float32's rounding, where a value is all but a tie.
