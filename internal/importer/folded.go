@@ -65,3 +65,25 @@ func findFolds(g *onnx.Graph) folds {
 func floatName(name string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(name, "_quantized"), "_QuantizeLinear_Input")
 }
+
+// findRectified finds the values that nothing reads but a Relu, or a Clip at 0 or above, perhaps after a DequantizeLinear.
+// It makes no difference how far below 0 those are. quantize_static can keep a Relu, and still end the range before it at 0.
+func findRectified(g *onnx.Graph) map[string]bool {
+	rectified, notNegative := map[string]bool{}, map[string]bool{}
+	for _, t := range g.Initializers {
+		notNegative[t.Name] = t.Type == onnx.Float && t.Len() == 1 && t.At(0) >= 0
+	}
+	for _, v := range g.Outputs {
+		rectified[v.Name] = false
+	}
+	for _, n := range slices.Backward(g.Nodes) {
+		least, hasLeast := n.Attributes["min"].(float32)
+		clips := n.Op == "Clip" && (hasLeast && least >= 0 || len(n.In) > 1 && notNegative[n.In[1]])
+		cuts := n.Op == "Relu" || clips || n.Op == "DequantizeLinear" && rectified[n.Out[0]]
+		for i, name := range n.In {
+			soFar, read := rectified[name]
+			rectified[name] = cuts && i == 0 && (soFar || !read)
+		}
+	}
+	return rectified
+}

@@ -75,16 +75,18 @@ type importer struct {
 	counted       map[*onnx.Tensor]bool           // among the parameters
 	parameters    int
 
-	folds   folds           // where a range that ends at 0 may stand for a Relu
-	watched int             // how many of the graph's watched values have been computed
-	flag    *model.TensorID // 1 if any of those has saturated; nil if none can
+	folds     folds           // where a range that ends at 0 may stand for a Relu
+	rectified map[string]bool // the values whose negative part is cut off before anything reads it
+	node      *onnx.Node      // that is being applied
+	watched   int             // how many of the graph's watched values have been computed
+	flag      *model.TensorID // 1 if any of those has saturated; nil if none can
 }
 
 func newImporter(g *onnx.Graph, batch, fileBytes int) *importer {
 	return &importer{
 		graph: g, batch: batch, budget: newBudget(g, fileBytes), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
 		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
-		distributions: map[model.TensorID]distribution{}, folds: findFolds(g),
+		distributions: map[model.TensorID]distribution{}, folds: findFolds(g), rectified: findRectified(g),
 	}
 }
 
@@ -102,7 +104,7 @@ func (im *importer) run() (_ *model.Model, err error) {
 		return nil, &UnsupportedError{unsupported}
 	}
 	for _, n := range im.graph.Nodes {
-		im.b.Name = nameOf(n)
+		im.node, im.b.Name = n, nameOf(n)
 		err := im.apply(n)
 		if err != nil {
 			unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, err.Error()})

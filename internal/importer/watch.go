@@ -62,7 +62,11 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 		return im.quantize(x, q)
 	}
 	var ends []int32
-	for _, side := range [][2]int64{{codes.Lo, wide.codes().Lo}, {codes.Hi, wide.codes().Hi}} {
+	sides := [][2]int64{{codes.Lo, wide.codes().Lo}, {codes.Hi, wide.codes().Hi}}
+	if im.rectified[im.node.Out[0]] {
+		sides = sides[1:]
+	}
+	for _, side := range sides {
 		if side[0] != 0 || !im.folds.may(x.dims) {
 			ends = append(ends, int32(side[1])+q.zero)
 		}
