@@ -11,7 +11,7 @@ Integers of 32 and 64 bits go the same way, which fixes [A110](A110-wide-integer
 
 A value of several inputs is rounded, and watched near a jump, as before. The proof's tables are in float32, so `prepare` also computes each one that jumps in doubles, and refuses the model if the two differ.
 
-The card's `Exp`, `Log` and `Pow` of doubles can be a few parts in 10^12 from another library's. At first that gave 1 for `Floor(Pow(4, 0.5))`, so a jump of such a value is now left to the proof, and watched (`test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump`).
+The card's `Exp`, `Log` and `Pow` of doubles can be a few parts in 10^12 from another library's. At first that gave 1 for `Floor(Pow(4, 0.5))`, so a jump of such a value is now watched ([A135](A135-a-jump-after-a-logarithm-marked-half-the-results.md) says how, and the test is `test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump`).
 The random models also found that the importer raised a double to a power before rounding it, where the graph had cast it to float32. It now rounds first, which changes the card of any file with a `Pow` of an input.
 
 **Test.** `test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported`, `test_doubles_are_compared_with_constants_exactly`, `test_a_double_just_below_a_whole_number_is_floored_rightly_or_reported`, `test_an_input_of_doubles_is_computed_on_exactly` and the importer's `TestAnInputIsComputedOnInDoubles`.

@@ -20,6 +20,9 @@ import onnxruntime
 import pandas
 from onnx import parser
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantType, quantize_dynamic, quantize_static
+from skl2onnx import to_onnx
+from sklearn.datasets import load_digits
+from sklearn.naive_bayes import BernoulliNB
 
 import random_models
 import sliceproof
@@ -52,7 +55,7 @@ class PrepareTest(unittest.TestCase):
         self.out = self.folder / "prepared.onnx"
 
     def model(self, text, opset=21, **constants):
-        model = parser.parse_model(f'<ir_version: 10, opset_import: ["": {opset}, "com.microsoft": 1]> test {text}')
+        model = parser.parse_model(f'<ir_version: 10, opset_import: ["": {opset}, "com.microsoft": 1, "ai.onnx.ml": 4]> test {text}')
         model.graph.initializer.extend(
             onnx.numpy_helper.from_array(np.asarray(c), name) for name, c in constants.items()
         )
@@ -1035,6 +1038,100 @@ class PrepareTest(unittest.TestCase):
                 self.marked_unless_right(model, {"x": np.float64(ties[:, None])}, atol=0.1)
                 self.assertLess(self.marked_unless_right(model, x, atol=0.1), 0.1)
 
+    def test_a_jump_of_doubles_on_which_libraries_agree_is_not_marked(self):
+        x = np.exp(random.uniform(0, 10, (400, 1))) * (random.random((400, 1)) < 0.7)
+        edges = np.array([[np.nextafter(1, 0)], [1], [np.nextafter(1, 2)], [1e-17], [3e-16], [100], [709], [710]])
+        for nodes in [
+            "l = Log(x) c = IsInf(l) y = Where(c, zero, l)",
+            "e = Exp(x) c = IsInf(e) y = Cast<to = 11>(c)",
+            "s = Add(x, one) l = Log(s) c = Greater(l, zero) y = Cast<to = 11>(c)",
+            "l = Log(x) c = LessOrEqual(l, zero) y = Cast<to = 11>(c)",
+            "l = Log(x) c = Greater(l, one) y = Cast<to = 11>(c)",
+            "l = Log(x) f = Floor(l) c = Greater(x, zero) y = Where(c, f, zero)",
+            "s = Add(x, one) l = Log(s) f = Floor(l) i = Cast<to = 7>(f) y = Gather(table, i)",
+            "n = Neg(x) e = Exp(n) c = Less(e, one) y = Cast<to = 11>(c)",
+        ]:
+            with self.subTest(nodes):
+                model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s }" % nodes, zero=np.float64(0), one=np.float64(1), table=np.arange(12.0) % 3)
+                self.accurate(model, {"x": x})
+                self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=0.1), 0)
+                self.marked_unless_right(model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
+
+    @known_bug  # known bug A135: the proof makes this comparison, and no code stands for the logarithm of 0
+    def test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked(self):
+        text = "(double[N, 2] x) => (double[N, 2] y) { l = Log(x) t = Gather<axis = 1>(l, swap) c = Greater(t, one) y = Cast<to = 11>(c) }"
+        model, x = self.model(text, swap=[1, 0], one=np.float64(1)), {"x": random.uniform(0, 100, (400, 2)) * (random.random((400, 2)) < 0.7)}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, x, self.out, quiet=True)
+        self.assertLess(self.marked_unless_right(model, x, atol=0.1), 0.2)
+
+    def test_integers_beyond_float32_are_rounded_where_the_model_rounds_them(self):
+        text = "(int64[N, 1] x) => (float[N, 1] y) { %s }"
+        scaler = "s = ai.onnx.ml.Scaler<offset = [1700000000.0], scale = [0.01]>(x) "
+        x = {"x": 1_700_000_000 + random.integers(-500, 500, (400, 1))}
+        for nodes in [
+            scaler + "y = ai.onnx.ml.Binarizer(s)",
+            scaler + "y = MatMul(s, w)",
+            "f = Cast<to = 1>(x) s = Sub(f, near) y = MatMul(s, w)",
+            "d = Sub(x, epoch) s = Cast<to = 1>(d) y = MatMul(s, w)",
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.float32([[0.37]]), near=np.float32(1.7e9), epoch=1_700_000_001)
+                self.accurate(model, x)
+                self.agrees(model, x, atol=0.01 * np.ptp(self.run_all(model, x)))
+
+    def test_imputed_integers_are_divided_as_integers(self):
+        text = "(int64[N, 1] x) => (float[N, 1] y) { i = ai.onnx.ml.Imputer<imputed_value_int64s = [5]>(x) d = Div(i, k) y = Cast<to = 1>(d) }"
+        model, x = self.model(text, k=7), {"x": random.integers(0, 500, (200, 1))}
+        self.accurate(model, x)
+        self.agrees(model, x, atol=0.1)
+
+    def test_a_category_of_floats_is_found_as_onnx_runtime_finds_it(self):
+        one_hot = "h = ai.onnx.ml.OneHotEncoder<cats_int64s = [-1, 0, 1, 2]>(x) f = Flatten(h) y = MatMul(f, w)"
+        labels = "i = ai.onnx.ml.LabelEncoder<keys_tensor = double[3] {0, 1, 2}, values_int64s = [10, 20, 30], default_int64 = 40>(x) y = Cast<to = 1>(i)"
+        for kind, dtype, nodes in [("float", np.float32, one_hot), ("double", np.float64, one_hot), ("double", np.float64, labels)]:
+            with self.subTest(nodes, kind=kind):
+                model = self.model("(%s[N, 1] x) => (float[N, 1] y) { %s }" % (kind, nodes), w=np.float32([[10], [20], [30], [40]]))
+                self.accurate(model, {"x": dtype(random.integers(-1, 4, (200, 1)))})
+                x = dtype(np.add.outer(np.arange(-2, 4), [0, -1e-12, 1e-12, 0.5]).reshape(-1, 1))
+                self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=1), 0)
+
+    def test_a_power_of_a_constant_integer_is_exact(self):
+        for base in (2, 3, -2, -1):
+            with self.subTest(base):
+                model = self.model("(int64[N, 1] x) => (int64[N, 1] y) { y = Pow(k, x) }", k=base)
+                x = {"x": random.integers(-2, 8, (200, 1))}
+                self.accurate(model, x)
+                self.agrees(model, x, rtol=0)
+
+    def test_the_sum_in_naive_bayes_marks_few_results(self):
+        pixels, digits = (rows[:1000] for rows in load_digits(return_X_y=True))
+        x = np.float32(pixels)
+        model = to_onnx(BernoulliNB().fit(x, digits), x[:1], options={"zipmap": False}, target_opset={"": 17, "ai.onnx.ml": 3})
+        onnx.save(model, self.folder / "float.onnx")
+        report = self.accurate(self.folder / "float.onnx", {"X": x})
+        self.assertLess(report.saturated, 0.05 * report.held_out)
+
+    def test_a_sure_class_is_not_held_to_the_size_of_its_log_probability(self):
+        model = self.model("(float[N, 8] x) => (float[N, 2] y) { s = MatMul(x, w) y = LogSoftmax(s) }", w=3 * normal(8, 2))
+        self.accurate(model, x := {"x": normal(1000, 8)})
+        self.assertLess(self.marked_unless_right(model, x, atol=0.05), 0.05)
+
+    def capped_ratio(self):
+        """Prepares a model whose amounts differ widely, and returns it with its samples."""
+        model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { r = Div(a, b) y = Min(r, one) }", one=np.float32(1))
+        x = {name: np.float32(random.lognormal(8, 1.3, (600, 1))) for name in "ab"}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, x, self.out, quiet=True)
+        return model, x
+
+    def test_a_capped_ratio_of_small_amounts_is_right_or_marked(self):
+        self.marked_unless_right(self.capped_ratio()[0], {name: np.float32(random.uniform(1, 200, (400, 1))) for name in "ab"}, atol=0.1)
+
+    @known_bug  # known bug A132: the margin is that of the smallest divisor, whatever the request's is
+    def test_a_capped_ratio_of_ordinary_amounts_is_seldom_marked(self):
+        self.assertLess(self.marked_unless_right(*self.capped_ratio(), atol=0.1), 0.2)
+
     def test_an_input_of_integers_beyond_float32_is_shifted_exactly(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (int64[N, 1] y) { d = Sub(a, epoch) %s }"
         for nodes in ("y = Identity(d)", "e = Abs(d) c = Less(e, b) y = Cast<to = 7>(c)"):
@@ -1145,13 +1242,14 @@ class PrepareTest(unittest.TestCase):
         quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}))
         self.agrees_or_warns(model, {"x": np.float32([[0, 1]])}, atol=0.1)
 
-    def positive_in_the_samples(self, nodes, form):
+    def positive_in_the_samples(self, nodes, form, **options):
         """Quantizes a model whose first value is positive in every sample, and returns it with a request in which that is negative."""
         logging.disable(logging.WARNING)
         text = "(float[N, 2] x) => (float[N, 1] y) { h = MatMul(x, w) %s }"
-        model = self.model(text % nodes, w=np.float32([[1], [-1]]), v=np.float32([[1, -1, 1]]), u=np.float32([[1], [-1], [1]]))
+        model = self.model(text % nodes, w=np.float32([[1], [-1]]), v=np.float32([[1, -1, 1]]), u=np.float32([[1], [-1], [1]]),
+                           zero=np.float32(0), low=np.float32(-2), high=np.float32(100))
         x = np.abs(normal(400, 2))
-        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}), form, activation_type=QuantType.QUInt8)
+        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}), form, activation_type=QuantType.QUInt8, extra_options=options)
         return model, {"x": np.float32([[0, 1]])}
 
     def test_a_clamp_at_zero_is_told_from_a_folded_relu(self):
@@ -1163,6 +1261,17 @@ class PrepareTest(unittest.TestCase):
             for form in QuantFormat:
                 with self.subTest(nodes, form=form):
                     self.assertEqual(self.marked_unless_right(*self.positive_in_the_samples(nodes, form), atol=0.1), marked)
+
+    def test_a_clamp_at_zero_is_not_marked_if_a_relu_that_was_kept_does_the_same(self):
+        for nodes, marked in [
+            ("r = Relu(h) a = MatMul(r, v) y = MatMul(a, u)", 0),
+            ("r = Clip(h, zero, high) a = MatMul(r, v) y = MatMul(a, u)", 0),
+            ("r = Clip(h, low, high) a = MatMul(r, v) y = MatMul(a, u)", 1),
+            ("r = Relu(h) s = Add(r, h) a = MatMul(s, v) y = MatMul(a, u)", 1),
+        ]:
+            with self.subTest(nodes):
+                model, request = self.positive_in_the_samples(nodes, QuantFormat.QDQ, QDQKeepRemovableActivations=True)
+                self.assertEqual(self.marked_unless_right(model, request, atol=0.1), marked)
 
     @known_bug  # known bug A44: with no declarations, the file is the same as if the model had a Relu there
     def test_a_file_with_no_declared_shapes_reports_a_clamp_at_zero(self):

@@ -28,7 +28,7 @@ from . import batch, doubts, guards, ports, quantized
 from .calibrate import Statistics, calibrate
 from .convert import Scope, convert
 from .extremes import find_extremes
-from .graph import Array, Tensor, Unsupported, ancestors
+from .graph import JUMPS, Array, Tensor, Unsupported, ancestors
 from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_SATURATED, Accuracy, Report, compare
 from .writer import WATCH, Program, session
@@ -84,6 +84,8 @@ class Preparation:
             if any((check != 1).any() for check in checks):
                 raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, or is over 2^20 times the divisor of a Mod")
         used = ancestors(self.numeric)
+        jumps = [t for t in ancestors(self.numeric + self.guards) if t.raw and t.op in JUMPS]
+        self.guards += [guard for t in jumps for guard in guards.last_digits(t)]
         floats = [x.tensor for x in self.inputs if x.samples.dtype.kind == "f"]
         self.guards += [guards.whole(t) for t in floats if t.integer and t in used]
 

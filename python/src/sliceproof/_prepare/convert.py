@@ -27,8 +27,9 @@ _ADVICE = (
 
 _BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN", "IsInf"}
 _FLOAT = (
-    set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
+    set(ml.OPERATORS) - {"ArrayFeatureExtractor", "Imputer"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
 )
+_LOOK_UP = {"OneHotEncoder", "LabelEncoder", "CategoryMapper"}
 _ARITHMETIC = {"Add", "Sub", "Mul", "Div", "Neg", "Abs", "Cast"}
 _FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # evaluated while converting, so they leave no node
 _ON_PIXELS = {"Resize", "Upsample", "MaxPool"}  # their bytes are taken for floats, which is under a unit off
@@ -134,7 +135,7 @@ class Converter:
             return self._function(node)
         first = Tensor("Unknown", [], ()).number
         results = OPERATORS[node.op](node)
-        _note_type(results, first, node.types[node.op == "Where"] if node.types else np.dtype(bool))
+        _note_type(results, first, _working_type(node))
         self.guards += guards.exact(node) + guards.quotient(node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
@@ -191,6 +192,15 @@ class Converter:
         scope.update(zip(function.input, zip(node.inputs, node.types)))
         wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
         return self._nodes(function.node, wanted, scope)
+
+
+def _working_type(node: Node) -> np.dtype[Any]:
+    """Returns the type in which ONNX Runtime computes a node. Most operators that give float32 convert their operand first."""
+    if not node.types:
+        return np.dtype(bool)
+    dtype = node.types[node.op == "Where"]
+    converts = node.op in _FLOAT - _LOOK_UP and not (node.op == "Scaler" and dtype == np.float64)
+    return np.dtype(np.float32) if converts else dtype
 
 
 def _note_type(results: Any, first: int, dtype: np.dtype[Any]) -> None:

@@ -7,6 +7,7 @@ A value is a Tensor if it depends on the request, and otherwise an array.
 The functions here build nodes. They fold constants, and fold gains and biases into the weights that follow them.
 """
 
+import copy
 import itertools
 import math
 from collections.abc import Iterable, Sequence
@@ -38,6 +39,7 @@ CARD_FUNCTIONS = COMPARISONS | {
     "Pow",
     "Single",  # rounds to float32
 }
+_LARGEST = 3.4e38, float(np.finfo(np.float64).max)  # what is beyond these is infinite, as a float32 and as a double
 
 
 class Unsupported(Exception):
@@ -103,10 +105,26 @@ def is_wide(t: Tensor) -> bool:
     return t.raw and bool(t.double) and t.op not in COMPARISONS and t.op != "Lookup"
 
 
+def approximations(t: Tensor) -> list[Tensor]:
+    """Lists the exponentials, logarithms and powers from which the card computes t in doubles. Libraries differ on those.
+
+    They don't reach t through an integer, which is exact or marked."""
+    steps = ancestors([t], [x for x in ancestors([t]) if x.integer]) if t.raw else []
+    return [x for x in steps if x.double and (x.op in ("Exp", "Log") or x.op == "Pow" and x.args[1] not in (2, 3))]
+
+
 def is_approximate(t: Tensor) -> bool:
-    """Whether the card computes t in doubles from an exponential, a logarithm or a power, on which libraries differ."""
-    steps = [x for x in ancestors([t]) if x.double and not x.integer] if t.raw and not t.integer else []
-    return any(x.op in ("Exp", "Log") or x.op == "Pow" and x.args[1] not in (2, 3) for x in steps)
+    return bool(approximations(t))
+
+
+def replaced(t: Tensor, old: Tensor, new: Tensor) -> Tensor:
+    """Copies a function of one base, with one of its nodes replaced by another function of that base."""
+    copies = {old: new}
+    for x in ancestors([t], [t.base]):
+        if x is not old and not copies.keys().isdisjoint(x.tensors):
+            y = copies[x] = copy.copy(x)
+            y.args, y.number = [copies.get(v, v) if isinstance(v, Tensor) else v for v in x.args], next(Tensor._count)
+    return copies[t]
 
 
 def jumps(t: Tensor) -> list[Tensor]:
@@ -288,7 +306,8 @@ def elementwise(op: str, *operands: Value | float, divisor: Array | None = None,
     if op in ("Add", "Mul", "Max", "Min") and not isinstance(args[0], Tensor):
         args.reverse()
     if op == "Equal" and not isinstance(args[1], Tensor) and np.isinf(args[1]).all():  # which a card's JSON can't hold
-        return expand(elementwise("Less", 3.4e38, mul(args[0], np.sign(args[1]))), shape)
+        wide = double and isinstance(args[0], Tensor) and args[0].raw
+        return expand(elementwise("Less", _LARGEST[bool(wide)], mul(args[0], np.sign(args[1]))), shape)
     if op in ("Max", "Min") and isinstance(args[0], Tensor) and not isinstance(args[1], Tensor) and args[1].ndim == 0:
         if is_integer(args[1]) and (bounded := _bounded_first(op, args[0], args[1])) is not None:
             return expand(bounded, shape)
@@ -307,9 +326,10 @@ def elementwise(op: str, *operands: Value | float, divisor: Array | None = None,
     base, t.divisor, t.double = t.source.base, divisor, double
     same_base = all(x.base is base for x in t.tensors) and t.shape == base.shape
     in_card = op in CARD_FUNCTIONS and (op != "Pow" or not isinstance(args[1], Tensor) and args[1].ndim == 0)
-    tests_for_nan = op == "Equal" and args[0] is args[1]
-    # The card's last digits of an approximate value are its own, so a jump of it is left to the proof, which watches it.
-    in_card = in_card and not (op in JUMPS and not tests_for_nan and any(map(is_approximate, t.tensors)))
+    # The card's last digits of an approximate value are its own. guards.last_digits watches a jump of it, but can't look
+    # behind the base. Such a jump is left to the proof, unless it is a test for NaN or for infinity.
+    is_special = op == "Equal" and args[0] is args[1] or op == "Less" and t.source is args[1] and len(t.tensors) == 1 and np.isin(np.asarray(args[0]), _LARGEST).all()
+    in_card = in_card and not (op in JUMPS and not is_special and is_approximate(base))
     t.raw = same_base and in_card and all(x.raw for x in t.tensors)
     if (
         t.raw
@@ -389,8 +409,10 @@ def _unexpanded(x: Value) -> Value:
     return compact(x) if not isinstance(x, Tensor) else x.source if x.op == "Expand" else x
 
 
-def matmul(a: Value, b: Value) -> Value:
-    """Multiplies as NumPy's matmul does. In the node, only the right operand may be a constant."""
+def matmul(a: Value, b: Value, double: bool | None = None) -> Value:
+    """Multiplies as NumPy's matmul does. In the node, only the right operand may be a constant.
+
+    If the weights take in some gains and biases, the node reads its operand in the type of the first of those."""
     if b.ndim == 1:
         y = matmul(a, reshape(b, (-1, 1)))
         return reshape(y, y.shape[:-1])
@@ -407,15 +429,16 @@ def matmul(a: Value, b: Value) -> Value:
     if not isinstance(b, Tensor) and b.ndim == 2:
         leaf, gain, bias = affine(a)
         if leaf is not a and leaf.shape == a.shape and gain.shape[-1:] in ((), (gain.size,)) and not _ends_a_layer(a):
-            return add(matmul(leaf, gain.reshape(-1, 1) * b), (bias + np.zeros(b.shape[0])) @ b)
+            first = ancestors([a], [leaf])[0]
+            return add(matmul(leaf, gain.reshape(-1, 1) * b, first.double), (bias + np.zeros(b.shape[0])) @ b)
         if a.op == "Concat" and a.attributes["axis"] == a.ndim - 1:  # each part then keeps a scale of its own
             rows = np.split(b, np.cumsum([part.shape[-1] for part in a.args]))
             total: Value = np.zeros(())
             for part, weights in zip(a.args, rows):
-                total = add(total, matmul(part, weights))
+                total = add(total, matmul(part, weights, double))
             return total
     t = Tensor("MatMul", [with_rank(a, len(shape)), with_rank(b, len(shape)) if isinstance(b, Tensor) else b], shape)
-    t.integer = is_integer(a) and is_integer(b)
+    t.integer, t.double = is_integer(a) and is_integer(b), double
     return t
 
 

@@ -16,6 +16,7 @@ from .writer import Program
 
 EXACT = 1 << 24  # float32 has every integer below this
 QUOTIENT = 1 << 20  # the card finds a float's remainder exactly if the quotient is below this
+_LIBRARIES = 2.0**-30  # their results in doubles, and the card's, differ by far less than this share
 INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before sending the request"
 
 # These operators tell an integer from its neighbour.
@@ -38,6 +39,23 @@ def _unless_zero(ok: g.Value) -> Tensor:
 def whole(x: Tensor) -> Tensor:
     """Guards an input of floats that is taken for integers. It may still be missing."""
     return _unless_zero(g.sub(1, apply("Less", apply("Floor", x, double=x.double), x, double=x.double)))
+
+
+def last_digits(jump: Tensor) -> list[Tensor]:
+    """Marks a result if the card computes a jump that would go the other way with another library's Exp, Log or Pow."""
+    found = []
+    for step in dict.fromkeys(step for x in jump.tensors for step in g.approximations(x) if step.base is jump.base):
+        is_exact = apply("Equal", step.source, float(step.op != "Exp"), double=True)  # as Exp(0) is, and Log(1) and Pow(1, c)
+        outcomes = []
+        for factor in (1 - _LIBRARIES, 1 + _LIBRARIES):
+            moved = apply("Where", is_exact, step, apply("Mul", step, factor, double=True), double=True)
+            assert isinstance(moved, Tensor)
+            outcomes.append(g.replaced(jump, step, moved))
+        differ = g.add(apply("Less", *outcomes, double=True), apply("Less", *outcomes[::-1], double=True))
+        guard = apply("Sign", g.sub(1, differ))  # No card has a Sign, so the proof computes this guard.
+        assert isinstance(guard, Tensor) and not guard.raw
+        found.append(guard)
+    return found
 
 
 def check_table(t: Tensor, grid: g.Array, exact: bool) -> None:

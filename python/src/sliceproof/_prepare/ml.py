@@ -6,11 +6,11 @@ from typing import Any
 import numpy as np
 
 from . import graph as g
-from . import patterns
+from . import guards, patterns
 from .graph import Array, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
-from .operators import is_nan, reduction, unit_length
+from .operators import is_nan, reduction, truncate, unit_length
 
 
 def _listed(n: Node, *names: str) -> Array:
@@ -115,7 +115,22 @@ def _one_hot_encoder(n: Node) -> Value:
     keys = _listed(n, "cats_int64s", "cats_strings")
     # Without the last row, which is all zeros, a request with an unknown category is refused.
     table = np.eye(len(keys) + n.get("zeros", 1), len(keys))
-    return g.gather(table, g.lookup(n.x, keys, np.arange(len(keys)), len(keys)))
+    x = n.x
+    if n.types[0].kind == "f":
+        if np.abs(keys).max() >= guards.EXACT:
+            raise Unsupported(guards.INEXACT)
+        x = truncate(x)
+    return g.gather(table, g.lookup(x, keys, np.arange(len(keys)), len(keys)))
+
+
+def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
+    """A card's tables have keys of float32, so a double is compared with each key in turn."""
+    if n.types[0] != np.float64 or not g.is_wide(n.x):
+        return g.lookup(n.x, keys, values, default)
+    place: Value = np.array(len(keys))
+    for i, key in enumerate(keys):
+        place = g.where(is_nan(n.x) if np.isnan(key) else apply("Equal", n.x, key, double=True), np.array(i), place)
+    return g.lookup(place, np.arange(len(keys)), values, default)
 
 
 def _label_encoder(n: Node) -> Value:
@@ -130,10 +145,10 @@ def _label_encoder(n: Node) -> Value:
         )
     if values.dtype == object:
         return g.gather(
-            np.append(values, n.get("default_string", "_Unused")), g.lookup(n.x, keys, np.arange(len(keys)), len(keys))
+            np.append(values, n.get("default_string", "_Unused")), _mapped(n, keys, np.arange(len(keys)), len(keys))
         )
     default = n.get("default_float", 0) if values.dtype.kind == "f" else n.get("default_int64", -1)
-    return g.lookup(n.x, keys, values, np.ravel(n.get("default_tensor", default))[0])
+    return _mapped(n, keys, values, np.ravel(n.get("default_tensor", default))[0])
 
 
 def _array_feature_extractor(n: Node) -> Value:

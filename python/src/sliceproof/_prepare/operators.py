@@ -176,7 +176,7 @@ def _concat_from_sequence(n: Node) -> Value:
 # Arithmetic.
 
 
-def _truncate(x: Value) -> Value:
+def truncate(x: Value) -> Value:
     return x if g.is_integer(x) else g.mul(apply("Floor", apply("Abs", x)), _sign(x))
 
 
@@ -197,7 +197,7 @@ def _cast(n: Node) -> Value:
         return g.sub(1, apply("Equal", n.x, 0))
     # A cast to float32 leaves no node, which would keep a gain from the weights. So one is needed on the way back.
     x = apply("Single", n.x) if g.is_wide(n.x) and not g.needs_double(n.types[0]) and n.types[0].kind == "f" and to != n.types[0] else n.x
-    return _truncate(x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(x, x.shape)
+    return truncate(x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(x, x.shape)
 
 
 def _divide(n: Node) -> Value:
@@ -212,6 +212,14 @@ def _whole_times(a: Value, b: Value) -> Value:
     return apply("Floor", apply("Div", g.add(_magnitude(a), 0 if in_card else 0.5), _magnitude(b)))
 
 
+def _power(n: Node) -> Value:
+    a, b = n.inputs
+    y = apply("Pow", a, b)
+    # An integer's power is whole unless the exponent is negative, and ONNX Runtime then drops the fraction.
+    is_table = not isinstance(a, Tensor) and a.size == 1 and a.all() and g.is_integer(b)
+    return truncate(y) if n.types[0].kind in "iu" and is_table else y
+
+
 def _modulo(n: Node) -> Value:
     a, b = n.inputs
     if guards.is_exact_remainder(n):
@@ -220,7 +228,7 @@ def _modulo(n: Node) -> Value:
         # The quotient is rounded, which does no harm only if it is watched. The card's is not, nor is one of exact integers.
         quotient = apply("Div", a, b)
         if not isinstance(quotient, Tensor) or not quotient.raw and not quotient.base.integer:
-            return g.sub(a, g.mul(_truncate(quotient), b))
+            return g.sub(a, g.mul(truncate(quotient), b))
         if isinstance(b, Tensor) or not np.isfinite(b).all() or not b.all():
             raise Unsupported("its divisor must be a constant, and neither 0 nor infinite")
         return _remainder(a, np.abs(b))
@@ -249,7 +257,7 @@ def _at_most(a: Value, b: Value, dtype: np.dtype[Any]) -> Value:
 
 def _equal(n: Node) -> Value:
     if n.types[0] != object:
-        return apply("Equal", *n.inputs)
+        return apply("Equal", *n.inputs, double=g.needs_double(n.types[0]))
     x, words = n.inputs if isinstance(n.x, Tensor) else n.inputs[::-1]
     keys, numbers = np.unique(words, return_inverse=True)
     return apply("Equal", g.lookup(x, keys, np.arange(len(keys)), -1), numbers.reshape(words.shape))
@@ -261,7 +269,7 @@ def is_nan(x: Value) -> Value:
 
 def _is_inf(n: Node) -> Value:
     signs = [sign for sign, flag in ((1, "detect_positive"), (-1, "detect_negative")) if n.get(flag, 1) and n.x.raw]
-    return functools.reduce(g.add, [apply("Equal", n.x, sign * math.inf) for sign in signs], g.mul(n.x, 0))
+    return functools.reduce(g.add, [apply("Equal", n.x, sign * math.inf, double=n.types[0] == np.float64) for sign in signs], g.mul(n.x, 0))
 
 
 def _clip(n: Node) -> Value:
@@ -340,7 +348,10 @@ def reduction(kind: str, x: Value, axes: Sequence[int]) -> Value:
         case "LogSum":
             return apply("Log", reduction("Sum", x, axes))
         case "LogSumExp":
-            return g.add(reduction("Max", x, axes), reduction("LogSum", apply("Exp", _below_max(x, axes)), axes))
+            # The sum is at least 1, or somewhat less if the maximum was rounded up, which the logarithm then makes up for.
+            # A bound says so, or the logarithm would be watched for being steep near 0.
+            total = apply("Max", reduction("Sum", apply("Exp", _below_max(x, axes)), axes), 1 / 8)
+            return g.add(reduction("Max", x, axes), apply("Log", total))
     for axis in axes:
         x = functools.reduce(g.mul, [g.take(x, [i], axis) for i in range(x.shape[axis])])
     return x
@@ -508,7 +519,8 @@ OPERATORS: dict[str, Operator] = {
     **_each("Add Sum", lambda n: functools.reduce(g.add, n.inputs)),
     **_each("Mul And", lambda n: g.mul(*n.inputs)),
     **_each("Max Min", lambda n: functools.reduce(functools.partial(apply, n.op), n.inputs)),
-    **_each("Pow Less", lambda n: apply(n.op, *n.inputs)),
+    "Pow": _power,
+    "Less": lambda n: apply("Less", *n.inputs),
     "Mean": lambda n: g.mul(functools.reduce(g.add, n.inputs), 1 / len(n.inputs)),
     "Sub": lambda n: g.sub(*n.inputs),
     "Div": _divide,

@@ -727,7 +727,9 @@ class Quantizer:
         center = np.where((lo > 0) | (hi < 0), np.rint(2 * (lo + hi) / gain) * gain / 4, 0)
         if lo.size > MAX_STANDARDIZED or gain.max() <= 2 * gain.min() and not center.any():
             return x, np.ones(()), np.zeros(())
-        standard = g.mul(g.elementwise("Add", x, -center, double=g.is_wide(x)), 1 / gain)
+        # If the model rounds x to float32 before it computes on it, then so must the card.
+        wide = g.is_wide(x) and any(t.double and x in t.tensors and t.op not in g.MOVES | {"Concat"} for t in self.tensors)
+        standard = g.mul(g.elementwise("Add", x, -center, double=wide), 1 / gain)
         assert isinstance(standard, Tensor)
         self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2, s.count)
         self.readers[standard] += 1

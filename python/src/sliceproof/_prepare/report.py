@@ -115,16 +115,22 @@ def compare(expected: Array, proved: Array, labels: Array | None, groups: Array)
     """Compares two arrays that have a row for each request. Each column of groups picks rows to be measured apart too."""
     if expected.dtype.kind != "f":
         return Accuracy(agreement=float(np.mean(expected.astype(str) == proved.astype(expected.dtype).astype(str))))
+    # An error in a probability's logarithm is a share of the probability already, however near 0 the logarithm is.
+    least = float(any(_are_log_probabilities(expected, axis) for axis in range(1, expected.ndim)))
     expected, proved = (x.reshape(len(x), -1).astype(np.float64) for x in (expected, proved))
     error, size, spread = (
         float(np.sqrt(np.mean(x**2))) for x in (proved - expected, expected, expected - expected.mean(0))
     )
     aucs = [None, None] if labels is None else [_auc(scores, labels) for scores in (expected, proved)]
-    return Accuracy(error / (size or 1), error / (spread or size or 1), None, aucs[0], aucs[1], *_worst(expected, proved, groups))
+    return Accuracy(error / (size or 1), error / (spread or size or 1), None, aucs[0], aucs[1], *_worst(expected, proved, groups, least))
 
 
-def _worst(expected: Array, proved: Array, groups: Array) -> tuple[float, float]:
-    """Returns an Accuracy's worst and small."""
+def _are_log_probabilities(x: Array, axis: int) -> bool:
+    return x.shape[axis] > 1 and bool((np.abs(np.exp(np.minimum(x, 1)).sum(axis) - 1) < 1e-3).all())
+
+
+def _worst(expected: Array, proved: Array, groups: Array, least: float) -> tuple[float, float]:
+    """Returns an Accuracy's worst and small. In the latter no score's size counts as less than least."""
 
     def ratio(errors: Array, spreads: Array, sizes: Array) -> float:
         scales = np.maximum(spreads, sizes / 1000)  # a column that is nearly constant is held to its size
@@ -139,7 +145,7 @@ def _worst(expected: Array, proved: Array, groups: Array) -> tuple[float, float]
     for column in np.flatnonzero((others.sum(0) >= MIN_GROUP) & (others.mean(0) <= 0.5)):
         found.append(ratio(*(np.sqrt(np.median(x[others[:, column], column], keepdims=True)) for x in parts)))
     # A group's scores may hardly differ, so they are held to their size.
-    errors, _, sizes = (np.sqrt(groups[:, groups.sum(0) >= MIN_GROUP].T @ x) for x in parts)
+    errors, sizes = (np.sqrt(groups[:, groups.sum(0) >= MIN_GROUP].T @ x) for x in (parts[0], np.maximum(parts[2], least**2)))
     return max(found), ratio(errors, sizes, sizes)
 
 
