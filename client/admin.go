@@ -28,11 +28,14 @@ type (
 // publishTime bounds one attempt to upload a model and prove its trial batch.
 const publishTime = time.Hour
 
+type modelList struct{ Models json.RawMessage }
+
+func (l modelList) isOne() bool { return l.Models != nil }
+
 // Models lists the published models. Nothing proves the list, so pin a commitment only once you, or someone you
 // trust, have computed it from the ONNX file.
 func (c *Client) Models(ctx context.Context) ([]Model, error) {
-	type list struct{ Models json.RawMessage }
-	reply, err := callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/models"}, func(l list) bool { return l.Models != nil })
+	reply, err := callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/models"}, modelList.isOne)
 	if err != nil {
 		return nil, err
 	}

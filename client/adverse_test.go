@@ -157,7 +157,7 @@ func TestARefusalStandsBesideAGatewayThatIsAlwaysBusy(t *testing.T) {
 
 func TestThePageOfAProxyThatPassesOtherCallsOnIsAboutTheCall(t *testing.T) {
 	c, ctx := impatient(t, pins(), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-		return r.URL.Path == "/v1/models" || r.Method == http.MethodPut && page(413)(w, r) || page(404)(w, r)
+		return listsModels(w, r) || r.Method == http.MethodPut && page(413)(w, r) || page(404)(w, r)
 	}}).start(t))
 	if _, err := c.Submit(ctx, proved().requests[1]); !errors.Is(err, &client.Error{Status: 413}) {
 		t.Error(err)
@@ -279,5 +279,32 @@ func TestALogThatHasBothAResultAndAFailureIsAFork(t *testing.T) {
 	}))
 	if _, err := c.Score(t.Context(), proved().requests[1]); !errors.Is(err, client.ErrFork) {
 		t.Error(err)
+	}
+}
+
+func listsModels(w http.ResponseWriter, r *http.Request) bool {
+	if r.URL.Path == "/v1/models" {
+		io.WriteString(w, `{"models": []}`)
+	}
+	return r.URL.Path == "/v1/models"
+}
+
+func TestAStaticPageIsWaitedOutAndNoPageIsAFork(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	for name, proxy := range map[string]lie{
+		"a static page": func(w http.ResponseWriter, r *http.Request) bool {
+			return r.Method == http.MethodGet && page(200)(w, r) || page(405)(w, r)
+		},
+		"a page for the consistency": func(w http.ResponseWriter, r *http.Request) bool {
+			return listsModels(w, r) || r.URL.Path == "/v1/consistency" && page(400)(w, r)
+		},
+	} {
+		c := must(client.New(client.Config{
+			Gateways: []string{logging(t, h, proxy)}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: time.Millisecond,
+			LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 1)),
+		}))
+		if _, err := c.Score(t.Context(), proved().requests[1]); !errors.Is(err, client.ErrUnreachable) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

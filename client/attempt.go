@@ -40,17 +40,19 @@ func (p page) Error() string {
 
 // tryPastProxy is try, but finds out what a page means. A proxy that has lost its gateway gives one to every call, and that says
 // nothing of a request. If it passes another call on, and then gives the same page again, the page is about this call.
+// Even then it can't accuse the operator.
 func (gs *gateways) tryPastProxy(ctx context.Context, g *gateway, c call) (*answer, error) {
 	a, err := gs.try(ctx, g, c)
 	p, ok := err.(page)
-	if !ok {
+	if !ok || c.alarming {
 		return a, err
 	}
 	refusal := &Error{Status: p.status, Detail: fmt.Sprintf("a proxy before %s refused the call", g.url)}
 	if c.optional {
 		return nil, refusal
 	}
-	if _, err := gs.try(ctx, g, call{method: http.MethodGet, path: "/v1/models", token: c.token}); err != nil {
+	var list modelList
+	if a, err = gs.try(ctx, g, call{method: http.MethodGet, path: "/v1/models", token: c.token}); err != nil || a.decode(&list) != nil || !list.isOne() {
 		return nil, p
 	}
 	if a, err = gs.try(ctx, g, c); err == p {

@@ -34,7 +34,8 @@ func load[V any](ctx context.Context, values *cache.Cache[receipt.Digest, V], ha
 		if !ok {
 			return value, err
 		}
-		anyID := errors.Is(failed.error, ErrUnreachable) || errors.Is(failed.error, errToken)
+		anyID := errors.Is(failed.error, ErrUnreachable) || errors.Is(failed.error, errToken) ||
+			by.nested && errors.Is(failed.error, errUndecided) // which only sends the caller to another gateway
 		if failed.by == by || anyID && failed.by.token == by.token {
 			return value, failed.error
 		}

@@ -77,9 +77,9 @@ func (c *Client) wait(ctx context.Context, s Submission) (*Result, error) {
 			return nil, n.err
 		}
 		if d := n.decision; d != nil && (d.Proof != nil || d.Error != "") {
-			r, err := c.decided(ctx, s, d)
+			r, err := c.checking().decided(ctx, s, d)
 			// That is one gateway's word, and another may have a better answer.
-			if adverse := errors.Is(err, ErrUnverified) || errors.Is(err, ErrFailed); !adverse || len(c.gateways.all) == 1 {
+			if adverse := errors.Is(err, ErrUnverified) || errors.Is(err, ErrFailed) || errors.Is(err, errUndecided); !adverse || len(c.gateways.all) == 1 {
 				return r, err
 			}
 		}

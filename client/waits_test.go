@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -17,9 +19,9 @@ import (
 
 // crowded returns a client that has so many waits open that any more will share a
 // call, which answer is given.
-func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client.Client {
+func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted), others ...string) *client.Client {
 	var held sync.WaitGroup
-	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+	c := connect(append(others, (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set(api.HeaderAfter, "7")
 		switch {
 		case strings.Contains(r.URL.Path, "held"):
@@ -36,7 +38,7 @@ func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client
 			return false
 		}
 		return true
-	}}).start(t))
+	}}).start(t))...)
 	for range 32 {
 		held.Add(1)
 		go c.Wait(t.Context(), client.Submission{ID: "held", ModelName: "fraud", Model: proved().card.Commitment()})
@@ -108,6 +110,19 @@ func TestAWithheldResultIsAskedForAlone(t *testing.T) {
 		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After, Withheld: wanted.IDs})
 	})
 	if err := score(t, c, proved().requests[0]); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFalseProofInASharedPollWaitsForNoGatewayThatIsDown(t *testing.T) {
+	c := crowded(t, func(w http.ResponseWriter, wanted api.Wanted) {
+		d := decision(wanted.IDs[0], 0)
+		d.Proof[0] ^= 1
+		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After + 1, Outcomes: []api.Decision{d}})
+	}, nobody)
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second) // which is less than its patience
+	defer cancel()
+	if _, err := c.Wait(ctx, client.StillNew(must(c.Submit(ctx, proved().requests[0])))); err != nil {
 		t.Error(err)
 	}
 }
