@@ -1080,6 +1080,15 @@ class PrepareTest(unittest.TestCase):
                 self.accurate(model, x)
                 self.agrees(model, x, atol=0.01 * np.ptp(self.run_all(model, x)))
 
+    def test_a_computed_double_is_not_taken_for_its_own_rounding(self):
+        text = "(double[N, 2] x) => (float[N, 1] y) { m = %s f = Cast<to = 1>(m) %s c = Less(d, m) y = Cast<to = 1>(c) }"
+        for total in ("ReduceMax(x, axis)", "MatMul(x, w)"):
+            for back in ("d = Cast<to = 11>(f)", "e = Cast<to = 11>(f) d = Abs(e)", "e = Abs(f) d = Cast<to = 11>(e)"):
+                with self.subTest(total, back=back), warnings.catch_warnings(action="ignore"):
+                    model, x = self.model(text % (total, back), axis=[1], w=[[0.3], [0.7]]), {"x": random.uniform(1, 100, (200, 2))}
+                    sliceproof.prepare(model, x, self.out, quiet=True)
+                    self.marked_unless_right(model, x, atol=0.1)
+
     def test_imputed_integers_are_divided_as_integers(self):
         text = "(int64[N, 1] x) => (float[N, 1] y) { i = ai.onnx.ml.Imputer<imputed_value_int64s = [5]>(x) d = Div(i, k) y = Cast<to = 1>(d) }"
         model, x = self.model(text, k=7), {"x": random.integers(0, 500, (200, 1))}

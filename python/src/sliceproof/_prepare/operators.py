@@ -197,7 +197,14 @@ def _cast(n: Node) -> Value:
         return g.sub(1, apply("Equal", n.x, 0))
     # A cast to float32 leaves no node, which would keep a gain from the weights. So one is needed on the way back.
     x = apply("Single", n.x) if g.is_wide(n.x) and not g.needs_double(n.types[0]) and n.types[0].kind == "f" and to != n.types[0] else n.x
+    if to == np.float64 and n.types[0] == np.float32 and _was_rounded(x):
+        return Tensor("Reshape", [x], x.shape)  # a base of its own, so that a tie with the unrounded value is watched
     return truncate(x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(x, x.shape)
+
+
+def _was_rounded(x: Value) -> bool:
+    """Whether the proof computes a float32 that the model has rounded from doubles."""
+    return isinstance(x, Tensor) and not x.raw and not x.integer and any(t.double and not t.integer for t in [x.base, *g.ancestors([x], [x.base])])
 
 
 def _divide(n: Node) -> Value:
