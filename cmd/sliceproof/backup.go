@@ -90,6 +90,12 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
+	for _, s := range stores {
+		if len(c.Stores) == 0 && deploy.InDoubt(c.Dir, s) {
+			return usageError(fmt.Errorf("%s has no data in %s, and its address, %s, is not this host's. Restore each store on its own "+
+				"host, or name those that do run here with --stores", s.Name, c.Dir, s.Addr))
+		}
+	}
 	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss, c.Without...)
 	if errors.Is(err, backup.ErrNewer) {
 		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)

@@ -55,6 +55,7 @@ func (c *restoreCmd) move(
 		return fmt.Errorf("an earlier move has put %s on other external storage: %s", slices.Min(slices.Collect(maps.Keys(gateways))), finishThatMove)
 	}
 	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
+	here = slices.DeleteFunc(here, func(s *cluster.Config) bool { return len(c.Stores) == 0 && deploy.InDoubt(c.Dir, s) })
 	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
 	d := &destination{contents: contents, con: con, operator: operator, earlier: gateways, acceptLoss: c.AcceptLoss}
 	err = withExternal(on(operator, to), func(s *external.Store) error {

@@ -48,6 +48,15 @@ func isHere(dir string, c *cluster.Config) bool {
 	return !standsIn || isThisHost(hostOf(c.Addr))
 }
 
+// InDoubt reports whether nothing shows that one of StoresHere is on this host: neither its address, nor an archive in its data.
+// In the operator's folder that may be a wiped store behind a translated address, or all that is left of one that was shipped.
+func InDoubt(dir string, c *cluster.Config) bool {
+	whole, _ := exists(filepath.Join(dir, LayoutFile))
+	operators, _ := exists(filepath.Join(dir, string(cluster.Admin)))
+	hasRun, _ := exists(filepath.Join(c.Data, "archive"))
+	return (whole || operators) && !hasRun && !isThisHost(hostOf(c.Addr))
+}
+
 func isThisHost(host string) bool {
 	l, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 	if err == nil {
