@@ -134,18 +134,18 @@ func Adopt(dir string, nodes []Node) error {
 	if l, err := Load(dir); err != nil {
 		return err
 	} else if len(l.CopyOf) == 0 { // it may be an old copy that has been put back where it was made
-		_, err := checkOriginals(dir, others, nodes)
+		_, err := checkOriginals(dir, nil, withoutSpares(others, nodes), nodes)
 		return cmp.Or(err, checkRuns(dir, nodes))
 	}
 	return EditInSteps(dir, func(l *Layout, save func() error) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
 			return err
 		}
-		originals := slices.Clone(others)
+		originals := withoutSpares(others, nodes)
 		for _, original := range l.CopyOf {
 			originals = append(originals, storeFolders(original, nodes)...)
 		}
-		markers, err := checkOriginals(dir, originals, nodes)
+		markers, err := checkOriginals(dir, l.CopyOf, originals, nodes)
 		if err := cmp.Or(err, checkRuns(dir, nodes)); err != nil {
 			return err
 		}
@@ -178,7 +178,7 @@ func storeFolders(dir string, nodes []Node) (folders []string) {
 }
 
 // checkOriginals refuses if one of those stores' folders holds its data. It returns the founding markers of those that have never run.
-func checkOriginals(dir string, originals []string, nodes []Node) (markers []string, _ error) {
+func checkOriginals(dir string, copyOf, originals []string, nodes []Node) (markers []string, _ error) {
 	for _, folder := range originals {
 		original := filepath.Dir(folder)
 		for _, n := range nodes {
@@ -193,6 +193,10 @@ func checkOriginals(dir string, originals []string, nodes []Node) (markers []str
 			}
 			if unused, _ := holds(folder, cluster.FoundingMarker, n); unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
 				markers = append(markers, filepath.Join(folder, "data", cluster.FoundingMarker))
+			}
+			if held && !slices.Contains(copyOf, original) {
+				return nil, fmt.Errorf("%s has data both in %s and in %s, from where it has run too. One is a copy of the other, and may "+
+					"lack results. Run the one that ran last. Rename or delete the other first, and never run it again", n.Name, dir, original)
 			}
 			if held {
 				return nil, fmt.Errorf("%s is a copy of %s, where %s still has its data. If the copy was made after that cluster "+
@@ -219,8 +223,17 @@ func adopted(nodes []Node) (record string, folders []string, _ error) {
 	if found, _ := exists(record); !found {
 		return record, nil, nil
 	}
-	err = cluster.ReadJSON(record, &folders)
+	err = readRecord(record, &folders)
 	return record, folders, err
+}
+
+// readRecord reads one of the user's files about a cluster's folders. One that is damaged may have been all that knew of a newer folder.
+func readRecord(path string, v any) error {
+	if err := cluster.ReadJSON(path, v); err != nil {
+		return fmt.Errorf("%w. That file only serves to tell an old copy of the cluster's folder from the newest. If you are sure "+
+			"that this folder is the one that ran last, delete the file, and try again", err)
+	}
+	return nil
 }
 
 // holds reports whether folder is that of the store n, and not another cluster's of that name, and has a file in its data.

@@ -218,3 +218,43 @@ func TestOldDisksRunBesideANewOneAndSoDoRestoredOnes(t *testing.T) {
 	must(0, os.Remove(filepath.Join(stores[0].Data, runsFile))) // as a restore does
 	must(0, run(dir))
 }
+
+func TestASpareCopyWhereTheClusterOnceRanDoesNotStopTheLiveFolder(t *testing.T) {
+	ownHome(t)
+	first, second, live := t.TempDir(), filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "live")
+	must(Init(first, smallPlan))
+	for _, move := range [][2]string{{first, second}, {second, live}} {
+		must(0, os.Rename(move[0], move[1]))
+		must(0, run(move[1]))
+	}
+	spare := copyOf(t, live)
+	must(0, run(live))
+	must(0, os.Rename(spare, second))
+	if err := run(live); err != nil {
+		t.Errorf("the live folder is refused: %v", err)
+	}
+	if run(second) == nil {
+		t.Error("the spare copy runs")
+	}
+	// Of two with one count, either may have been copied while the other ran on.
+	must(0, errors.Join(os.RemoveAll(second), os.Rename(copyOf(t, live), second)))
+	if err := run(live); err == nil || !strings.Contains(err.Error(), "Run the one that ran last") {
+		t.Errorf("beside a copy that is not known to be older: %v", err)
+	}
+}
+
+func TestADamagedRecordOfTheFoldersIsNamedWithAWayOut(t *testing.T) {
+	ownHome(t)
+	dir := t.TempDir()
+	nodes := must(Init(dir, smallPlan)).Nodes
+	must(0, run(dir))
+	list, _, err := adopted(nodes)
+	for _, record := range []string{must(list, err), strings.TrimSuffix(list, ".json") + ".runs"} {
+		must(0, os.WriteFile(record, nil, 0o600))
+		if err := run(dir); err == nil || !strings.Contains(err.Error(), record) || !strings.Contains(err.Error(), "delete the file") {
+			t.Errorf("with an empty %s: %v", record, err)
+		}
+		must(0, os.Remove(record))
+		must(0, run(dir))
+	}
+}

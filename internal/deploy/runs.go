@@ -31,7 +31,7 @@ func runs(nodes []Node) (stores []Node, count uint64, record string, _ error) {
 	}
 	record = strings.TrimSuffix(list, ".json") + ".runs"
 	if found, _ := exists(record); found {
-		err = cluster.ReadJSON(record, &count)
+		err = readRecord(record, &count)
 	}
 	return stores, count, record, err
 }
@@ -52,6 +52,19 @@ func CountRun(nodes []Node) {
 	if counted {
 		cluster.WriteJSON(record, count+1)
 	}
+}
+
+// withoutSpares leaves out the stores' folders that are known to be older than the nodes' own. A spare copy may have been
+// put where the cluster once ran, and checkRuns keeps that from running.
+func withoutSpares(folders []string, nodes []Node) []string {
+	stores, count, _, _ := runs(nodes)
+	return slices.DeleteFunc(slices.Clone(folders), func(folder string) bool {
+		return slices.ContainsFunc(stores, func(n Node) bool {
+			var own, other uint64
+			err := errors.Join(cluster.ReadJSON(filepath.Join(n.Data, runsFile), &own), cluster.ReadJSON(filepath.Join(folder, "data", runsFile), &other))
+			return err == nil && n.Name == filepath.Base(folder) && other < count && count <= own
+		})
+	})
 }
 
 // checkRuns refuses if every store's data is known to be older than what this user has run. Data that was emptied or
