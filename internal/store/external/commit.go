@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -202,7 +203,7 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 	if err := f(t); err != nil {
 		return err
 	}
-	if t.state != before {
+	if !reflect.DeepEqual(t.state, before) {
 		t.queue(`UPDATE state SET record = $1 WHERE one`, t.state)
 	}
 	notices := conn.Conn().PgConn().CustomData()

@@ -43,6 +43,10 @@ func (e Examiner) Segment(ctx context.Context, number uint64) (segment *store.Se
 
 func (e Examiner) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	object := fileName(model, name)
-	err := examine(ctx, object, func() (err error) { data, err = e.readFile(ctx, object); return err })
+	err := examine(ctx, object, func() (err error) {
+		data, err = e.bucket.Get(ctx, object)
+		e.reportLoss(ctx, object, err)
+		return err
+	})
 	return data, err
 }

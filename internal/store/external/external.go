@@ -38,7 +38,8 @@ type Store struct {
 	pace     pace
 	search   sharedCheck[losses]
 	writing  sharedCheck[error]
-	reports  *rate.Limiter // of losses
+	reported *lru.Cache[string, time.Time] // when each loss last was
+	absences *rate.Limiter                 // of the reports of files that a caller has asked for, and that may never have existed
 	reach    reach
 	like     like
 	leaf     func(context.Context, *store.Segment) (store.Digest, error)
@@ -73,9 +74,10 @@ func Open(config *cluster.Config) (*Store, error) {
 	}
 	s := &Store{
 		cluster: config.Cluster, trial: config.External.Trial, pool: pool, turn: turn, bucket: objects,
-		finishing: make(chan struct{}, 1), reports: rate.NewLimiter(rate.Every(lossesLast), 1),
+		finishing: make(chan struct{}, 1), absences: rate.NewLimiter(rate.Every(lossesLast), 1),
 	}
 	s.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
+	s.reported, _ = lru.New[string, time.Time](4 * maxLosses)
 	s.makeMonitors()
 	s.accepts = &coalesce.Coalescer[[]submission, []store.Status]{
 		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience,

@@ -35,6 +35,10 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	if err != nil {
 		return nil, err
 	}
+	var unnamed int64
+	if err := patiently(ctx, func(ctx context.Context) error { return s.look(ctx, func(t *txn) { unnamed = t.Unnamed }) }); err != nil {
+		return nil, err
+	}
 	f := &Findings{Segments: head.Number}
 	// From the head down, so that each segment is checked against the hash that its child has.
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
@@ -57,7 +61,10 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 		}
 		if err != nil {
 			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, err))
-			break
+			if want, err = s.before(ctx, want); err != nil {
+				return f.StopEarly(err)
+			}
+			continue
 		}
 		f.Outcomes += len(segment.Outcomes)
 		err = patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
@@ -69,7 +76,36 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 		}
 		want = store.Head{Number: want.Number - 1, Hash: segment.Parent}
 	}
+	if unnamed != 0 && len(f.Problems) == 0 { // a check of the models' files comes next, and names any that are lost
+		patiently(ctx, func(ctx context.Context) error {
+			return s.transact(ctx, func(t *txn) {
+				if t.Unnamed == unnamed {
+					t.Unnamed = 0
+				}
+			})
+		})
+	}
 	return f, nil
+}
+
+// before returns the parent of a segment that can't be read, as the database has it, or else the bucket's marker.
+func (s *Store) before(ctx context.Context, child store.Head) (parent store.Head, _ error) {
+	number := child.Number - 1
+	if number == 0 {
+		return parent, nil
+	}
+	err := patiently(ctx, func(ctx context.Context) error {
+		summaries, err := s.Summaries(ctx, number, number)
+		parent = store.Head{Number: number, Hash: summaries[number].Hash}
+		if err == nil && len(summaries) == 0 { // the segment is older than the table
+			parent, err = s.readMarker(ctx, number)
+		}
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("the hash of segment %d: %w", number, err)
+	}
+	return parent, err
 }
 
 // checkMarker makes a head's marker again if it is lost.

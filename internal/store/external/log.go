@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 // headPause comes between two looks at the head.
@@ -161,7 +162,7 @@ func (s *Store) readSegment(ctx context.Context, head store.Head) (*store.Segmen
 		return nil, err
 	}
 	if sha256.Sum256(data) != head.Hash {
-		return nil, fmt.Errorf("the bucket's segment %d does not match its marker", head.Number)
+		return nil, fmt.Errorf("the bucket's segment %d does not match its marker, so it is %w", head.Number, bucket.ErrDamaged)
 	}
 	return store.ParseSegment(data)
 }

@@ -6,6 +6,7 @@ package external
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,29 +18,54 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
-// lossesLast is how long the result of a search is used, and how long a process waits before it reports another loss.
+// lossesLast is how long the result of a search is used, and how long a process waits before it reports a loss again.
 const lossesLast = 3 * time.Second
+
+// maxLosses bounds the names in the state, which every transaction reads.
+const maxLosses = 16
 
 // losses are the result of a search.
 type losses struct {
-	object string   // the one that the state names, if it is still lost
-	models []string // the names whose active versions lack a file
+	objects []string // those that the state names, and that are still lost
+	unnamed bool     // whether it has had no room for others
+	models  []string // the names whose active versions lack a file
 }
 
 func isLoss(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged)
 }
 
-// reportLoss names an object in the state, if the error of its read shows that it is lost. It must be one that should exist.
+// reportLoss names an object in the state, if the error of its read shows that it is lost. A segment must be one that should exist.
 func (s *Store) reportLoss(ctx context.Context, object string, err error) {
-	if !isLoss(err) {
+	if last, _ := s.reported.Get(object); !isLoss(err) || time.Since(last) < lossesLast {
 		return
 	}
-	if s.reports.Allow() {
-		ctx, cancel := context.WithTimeout(ctx, firstPatience)
-		defer cancel()
-		s.transact(ctx, func(t *txn) { t.Lost = object }) // the next read reports it again
+	s.reported.Add(object, time.Now())
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	var published map[string][]store.Digest
+	absent := errors.Is(err, store.ErrNotFound) && !strings.HasPrefix(object, segmentFolder)
+	s.transact(ctx, func(t *txn) { // if that fails, a later read reports it again
+		switch _, needed := versionOf(object, published); {
+		case absent && !needed, slices.Contains(t.Losses, object):
+		case len(t.Losses) < maxLosses:
+			t.Losses = append(slices.Clone(t.Losses), object)
+		default:
+			t.Unnamed = t.counter
+		}
+	}, readPublished(&published))
+}
+
+// versionOf returns the published version that an object is a file of, if there is one.
+func versionOf(object string, published map[string][]store.Digest) (store.Digest, bool) {
+	for _, versions := range published {
+		for _, model := range versions {
+			if strings.HasPrefix(object, fileName(model, "")) {
+				return model, true
+			}
+		}
 	}
+	return store.Digest{}, false
 }
 
 // losses returns a recent result. If a search takes longer than ctx, it returns the one before.
@@ -56,18 +82,20 @@ func (s *Store) findLosses() (found losses, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTime)
 	defer cancel()
 	var active map[string]store.Version
-	if err := s.look(ctx, func(t *txn) { found.object = t.Lost }, readActive(&active)); err != nil {
+	var published map[string][]store.Digest
+	var now state
+	if err := s.look(ctx, func(t *txn) { now = t.state }, readActive(&active), readPublished(&published)); err != nil {
 		return found, err
 	}
-	if object := found.object; object != "" {
-		if _, err := s.bucket.Get(ctx, object); err == nil {
-			found.object = ""
-			s.transact(ctx, func(t *txn) {
-				if t.Lost == object {
-					t.Lost = ""
-				}
-			})
+	found.unnamed = now.Unnamed != 0
+	for _, object := range now.Losses {
+		if !s.isMended(ctx, object, now.Head, published) {
+			found.objects = append(found.objects, object)
+			continue
 		}
+		s.transact(ctx, func(t *txn) {
+			t.Losses = slices.DeleteFunc(slices.Clone(t.Losses), func(lost string) bool { return lost == object })
+		})
 	}
 	for name, version := range active {
 		if complete, err := s.hasFiles(ctx, version.Model); err != nil && !isLoss(err) {
@@ -78,6 +106,29 @@ func (s *Store) findLosses() (found losses, _ error) {
 	}
 	slices.Sort(found.models)
 	return found, nil
+}
+
+// isMended reports whether an object that was lost is known to be back, or to be needed no more. A repair may have given a
+// segment up, and a version's pieces change if another file is published for it.
+func (s *Store) isMended(ctx context.Context, object string, head store.Head, published map[string][]store.Digest) bool {
+	data, err := s.bucket.Get(ctx, object)
+	var number uint64
+	if _, other := fmt.Sscanf(object, segmentFolder+"%d", &number); other == nil {
+		if number > head.Number || err == nil && object == segmentName(store.Head{Number: number, Hash: sha256.Sum256(data)}) {
+			return true
+		}
+		marked, err := s.readMarker(ctx, number)
+		return err == nil && segmentName(marked) != object
+	}
+	if !errors.Is(err, store.ErrNotFound) {
+		return err == nil
+	}
+	model, needed := versionOf(object, published)
+	if !needed {
+		return true
+	}
+	complete, _ := s.hasFiles(ctx, model)
+	return complete
 }
 
 func (s *Store) hasFiles(ctx context.Context, model store.Digest) (bool, error) {
@@ -99,9 +150,15 @@ func (l losses) show(h *store.StoreHealth) {
 	if h.LostModel = len(l.models) > 0; h.LostModel {
 		lines = append(lines, fmt.Sprintf("files of the active version of %s are lost: publish the same file again", strings.Join(l.models, ", ")))
 	}
-	if l.object != "" {
-		h.Sound = false
-		lines = append(lines, l.object+" is missing or damaged: run sliceproof fsck, and put back what it names")
+	switch named := strings.Join(l.objects, ", "); {
+	case len(l.objects) == 1:
+		lines = append(lines, named+" is missing or damaged: run sliceproof fsck, and put back what it names")
+	case len(l.objects) > 1:
+		lines = append(lines, named+" are missing or damaged: run sliceproof fsck, and put back what it names")
 	}
+	if l.unnamed {
+		lines = append(lines, "more objects were lost than could be named: run sliceproof fsck until it finds none")
+	}
+	h.Sound = h.Sound && len(l.objects) == 0 && !l.unnamed
 	h.Detail = strings.Join(lines, "; ")
 }

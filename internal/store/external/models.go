@@ -24,8 +24,10 @@ func (s *Store) File(ctx context.Context, model store.Digest, name string) (data
 
 func (s *Store) readFile(ctx context.Context, object string) ([]byte, error) {
 	data, err := s.bucket.Get(ctx, object)
-	if !errors.Is(err, store.ErrNotFound) { // a caller may ask for any version
+	if !errors.Is(err, store.ErrNotFound) {
 		s.reportLoss(ctx, object, err)
+	} else if s.absences.Allow() { // a caller may ask for any version, and needs no database to hear that there is none
+		go s.reportLoss(context.WithoutCancel(ctx), object, err)
 	}
 	return data, err
 }

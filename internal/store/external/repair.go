@@ -104,7 +104,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	var open int
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
-		t.Had, t.Lost = 0, "" // the new incarnation may have given that object up
+		t.Had = 0
 		return nil
 	}, readValue(&open, `SELECT count(*) FROM open_requests`))
 }

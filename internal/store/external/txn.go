@@ -36,7 +36,9 @@ type state struct {
 	Changes  int64       // how many transactions have made one; see changes.go
 	Open     int
 
-	Lost string // an object that was found missing or damaged; see losses.go
+	Losses []string // the objects that were found missing or damaged; see losses.go
+	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.
+	Unnamed int64
 
 	Leader       store.LeaderRecord
 	LeaderCutOff bool            // whether it has said that it can't reach the bucket
