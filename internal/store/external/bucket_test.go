@@ -271,3 +271,25 @@ func TestTheStatusIsNotReadyWhileTheBucketRefusesWrites(t *testing.T) {
 		})
 	}
 }
+
+// A gateway that follows the log marks its head, and allows that only a few seconds.
+func TestAWriteIsNotStuckBecauseItsCallerAllowsLessThanWritesTake(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	b := bucketOf(proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == "PUT" {
+			time.Sleep(2 * time.Second)
+		}
+		return false
+	}))
+	check(b.Put(t.Context(), "slow", nil))
+	for range 10 {
+		b.Get(t.Context(), "slow")
+		soon, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		b.Create(soon, marker(1), nil)
+		cancel()
+	}
+	if stuck := b.Stuck(); stuck != (bucket.Transfer{}) {
+		t.Errorf("it keeps failing to %v", stuck)
+	}
+}

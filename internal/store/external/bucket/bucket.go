@@ -191,7 +191,10 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 	if !errors.Is(err, ErrNoAnswer) {
 		b.writeTime.Store(int64(time.Since(began)))
 	}
-	b.troubles.note(writing(name, len(data)), err, began, time.Now())
+	// A caller that allows a write less time than writes are known to need learns nothing of the bucket.
+	if hasty := errors.Is(err, ErrNoAnswer) && ctx.Err() != nil && time.Since(began) < 2*b.WriteTime(); !hasty {
+		b.troubles.note(writing(name, len(data)), err, began, time.Now())
+	}
 	return err
 }
 
