@@ -31,6 +31,8 @@ type Stores struct {
 	majority, all loss
 	// records is lost with all, and also when only the bucket is left, which knows of no request and no active version.
 	records loss
+	// outcomes is lost with records, unless a database that can't commit still answers reads.
+	outcomes loss
 }
 
 // New returns stores that have just been heard from.
@@ -68,6 +70,7 @@ func (s *Stores) Heard() {
 	s.majority.set(false)
 	s.all.set(false)
 	s.records.set(false)
+	s.outcomes.set(false)
 }
 
 // Watch notices the loss of the stores, until ctx ends.
@@ -103,8 +106,19 @@ func (s *Stores) askHealth(ctx context.Context) {
 		// A bucket says that it has a quorum whenever it answers, so the database must be reached too.
 		s.majority.set(2*len(reached) <= len(health) || !slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Quorum }))
 		s.all.set(len(reached) == 0)
-		s.records.set(!slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Name != store.BucketName }))
+		noRecords := !slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Name != store.BucketName })
+		s.records.set(noRecords)
+		if lost := noRecords && !(len(reached) > 0 && s.answersReads(ctx)); s.heard.Load() == heard {
+			s.outcomes.set(lost)
+		}
 	}
+}
+
+func (s *Stores) answersReads(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	_, answered := s.Revoked(ctx)
+	return answered
 }
 
 // A loss is a state that comes and goes. It must be set before it is used.
@@ -168,7 +182,7 @@ func (s *Stores) about(ctx context.Context, key store.Key, call func(context.Con
 			}
 		}
 	})()
-	status, err := unless(ctx, &s.records, call)
+	status, err := unless(ctx, &s.outcomes, call)
 	if err != nil && len(outcome) > 0 {
 		return <-outcome, nil
 	}

@@ -169,3 +169,25 @@ func TestWithNoQuorumACallAboutARequestFindsItsOutcomeOrFailsSoon(t *testing.T) 
 		}
 	}
 }
+
+// withNoStandby is a database that answers reads, though its health calls it unreachable. Its bucket is slow.
+type withNoStandby struct{ cutOff }
+
+func (*withNoStandby) Revoked(context.Context) (map[string]bool, error) { return nil, nil }
+
+func (*withNoStandby) Archived(ctx context.Context, _ store.Key) (store.Status, error) {
+	return store.Status{State: store.Decided}, answer(ctx, 3*grace)
+}
+
+func TestAnOutcomeIsAwaitedFromADatabaseThatStillAnswersReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := &withNoStandby{cutOff{health: bucketAlone}}
+		fake.Pointer.Store(&state{never, never})
+		s := New(fake)
+		go s.Watch(t.Context())
+		time.Sleep(5 * time.Second)
+		if status, err := s.Read(t.Context(), store.Key{}); err != nil || status.State != store.Decided {
+			t.Errorf("the read gave %v and %v", status.State, err)
+		}
+	})
+}

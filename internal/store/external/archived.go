@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -23,13 +27,9 @@ func (s *Store) readMarked(ctx context.Context, keys []store.Key) (*[]store.Stat
 	if err != nil {
 		return nil, store.Unavailable(explain(err))
 	}
-	final := map[uint64]bool{}
-	for _, head := range heads {
-		marked, err := s.readMarker(ctx, head.Number)
-		if err != nil && !errors.Is(err, store.ErrNotFound) {
-			return nil, store.Unavailable(err)
-		}
-		final[head.Number] = marked == head
+	final, err := s.marked(ctx, heads)
+	if err != nil {
+		return nil, store.Unavailable(err)
 	}
 	for i, status := range statuses {
 		if status.State != store.Decided || !final[status.Segment] {
@@ -37,6 +37,53 @@ func (s *Store) readMarked(ctx context.Context, keys []store.Key) (*[]store.Stat
 		}
 	}
 	return &statuses, nil
+}
+
+// markersAtOnce bounds the reads that marked makes together.
+const markersAtOnce = 32
+
+// marked says, by number, which of the heads the bucket has marked.
+func (s *Store) marked(ctx context.Context, heads []store.Head) (map[uint64]bool, error) {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(markersAtOnce)
+	markers := make([]store.Head, len(heads))
+	for i, head := range heads {
+		reads.Go(func() (err error) {
+			if markers[i], err = s.readMarker(ctx, head.Number); errors.Is(err, store.ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	err, final := reads.Wait(), map[uint64]bool{}
+	for i, head := range heads {
+		final[head.Number] = markers[i] == head
+	}
+	return final, err
+}
+
+// peekTime is how long a read with no commit may hold up the usual one.
+const peekTime = time.Second
+
+// markedSummaries needs no commit. A marked segment fixes those before it, and only the last one may still lack its marker.
+// So it returns the summaries up to a marked one of the last two, and false if there is none.
+func (s *Store) markedSummaries(ctx context.Context, first, last uint64) (found map[uint64]store.Summary, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, peekTime)
+	defer cancel()
+	if s.snapshot(ctx, readSummaries(&found, first, last)) != nil {
+		return nil, false
+	}
+	for tries := 0; tries < 2 && len(found) > 0; tries++ {
+		number := slices.Max(slices.Collect(maps.Keys(found)))
+		switch marked, err := s.readMarker(ctx, number); {
+		case err == nil:
+			return found, marked.Hash == found[number].Hash
+		case !errors.Is(err, store.ErrNotFound):
+			return nil, false
+		}
+		delete(found, number)
+	}
+	return nil, false
 }
 
 // Revoked needs no commit either. Whoever serves what Archived returns must keep asking it while Tokens fails.

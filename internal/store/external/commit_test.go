@@ -4,6 +4,7 @@ package external_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -18,11 +19,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/contact"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
@@ -165,6 +168,40 @@ func TestAMarkedOutcomeIsReadWithNoStandby(t *testing.T) {
 			}
 			return err == nil
 		})
+	}
+}
+
+func TestTheLogIsHashedWithNoStandby(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	for id := 1; id <= 35; id++ { // so that a hash is cached
+		decide(t, s, v, id)
+	}
+	private, _, err := note.GenerateKey(rand.Reader, "test")
+	signer := must(note.NewSigner(must(private, err)))
+	checkpoint := func(ctx context.Context, s *external.Store) ([]byte, error) {
+		log := translog.New(s, nil, func() []note.Signer { return []note.Signer{signer} })
+		log.Consult(s)
+		return log.Checkpoint(ctx, 34) // with which the inclusion files of that segment end
+	}
+	want := must(checkpoint(ctx, s))
+	lose(t, config, segment(2), segment(33), marker(35)) // so that only the database has their leaves
+	pair.StopStandby()
+	restarted := open(t, config)
+	eventually(t, "the primary answers", func() bool { _, err := restarted.Revoked(ctx); return err == nil })
+	soon, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	if got, err := checkpoint(soon, restarted); err != nil || string(got) != string(want) {
+		t.Errorf("the checkpoint is %q, %v", got, err)
+	}
+
+	check(bucketOf(config).Put(ctx, marker(35), make([]byte, 32))) // as if this were a deposed primary, with a rival of that segment
+	soon, cancel = context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if found, _ := restarted.Summaries(soon, 33, 64); len(found) > 0 {
+		t.Errorf("a deposed primary's summaries are believed: %v", found)
 	}
 }
 

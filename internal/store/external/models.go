@@ -46,11 +46,18 @@ func (t *txn) putCached(name store.ModelKey, data []byte) {
 
 func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	var found bool
-	err := s.look(ctx, onlyRead, func(b batch) {
+	value := func(b batch) {
 		found = false
 		each(b, `SELECT data FROM cached_values WHERE model = $1 AND name = $2`,
 			[]any{model[:], []byte(name)}, []any{&data}, func() error { found = true; return nil })
-	})
+	}
+	soon, cancel := context.WithTimeout(ctx, peekTime)
+	defer cancel()
+	var err error
+	// The values of no model are the log's hashes. Each is fixed by its name, so it needs no commit.
+	if model != (store.Digest{}) || s.snapshot(soon, value) != nil {
+		err = s.look(ctx, onlyRead, value)
+	}
 	if err == nil && !found {
 		err = store.ErrNotFound
 	}
