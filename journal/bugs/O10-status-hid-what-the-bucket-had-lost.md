@@ -6,7 +6,7 @@ An independent tester found this bug.
 
 **Cause.** The check of health read one object of its own, and learned nothing from the reads that failed.
 
-**Fix.** It lists the active versions' files, and names a model that lacks one, as on the built-in stores. A gateway, `fsck` or `audit` that finds a segment lost, or a file damaged, names that object in the database. Every gateway's `status` then shows it, and does not say `redundant`, until the object can be read again. A lost segment that nobody reads is found only by `fsck`, since gateways don't read a bucket through.
+**Fix.** It lists the active versions' files, and names a model that lacks one, as on the built-in stores. A gateway, `fsck` or `audit` that finds a segment lost, or a file damaged, names that object in the database. Every gateway's `status` then shows it, and does not say `redundant`, until the object can be read again. A lost segment that nobody reads is found only by `fsck`, since gateways don't read a bucket through. See also [O61](O61-status-forgot-losses-that-were-not-mended.md).
 
 **Test.** `losses_test.go`, in `internal/store/external`.
 
