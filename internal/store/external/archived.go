@@ -65,20 +65,22 @@ func (s *Store) marked(ctx context.Context, heads []store.Head) (map[uint64]bool
 // peekTime is how long a read with no commit may hold up the usual one.
 const peekTime = time.Second
 
-// markedSummaries needs no commit. A marked segment fixes those before it, and only the last one may still lack its marker.
-// So it returns the summaries up to a marked one of the last two, and false if there is none.
+// markedSummaries needs no commit. A marked segment fixes those before it, and only the head may have yet to be marked.
+// So it leaves out such a head, and returns false unless the last of the others is marked.
 func (s *Store) markedSummaries(ctx context.Context, first, last uint64) (found map[uint64]store.Summary, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, peekTime)
 	defer cancel()
-	if s.snapshot(ctx, readSummaries(&found, first, last)) != nil {
-		return nil, false
-	}
-	for tries := 0; tries < 2 && len(found) > 0; tries++ {
+	var now state
+	err := s.snapshot(ctx, func(b batch) {
+		readValue(&now, `SELECT record FROM state`)(b)
+		readSummaries(&found, first, last)(b)
+	})
+	for err == nil && len(found) > 0 {
 		number := slices.Max(slices.Collect(maps.Keys(found)))
 		switch marked, err := s.readMarker(ctx, number); {
 		case err == nil:
 			return found, marked.Hash == found[number].Hash
-		case !errors.Is(err, store.ErrNotFound):
+		case !errors.Is(err, store.ErrNotFound) || number != now.Head.Number:
 			return nil, false
 		}
 		delete(found, number)

@@ -62,6 +62,7 @@ func loseSegments(t *testing.T, config *cluster.Config, numbers ...int) (names [
 // firstHealth is what a gateway says that has just started, and so has no earlier search to show.
 func firstHealth(t *testing.T, config *cluster.Config) (h store.Health) {
 	s := open(t, config)
+	defer s.Close()
 	eventually(t, "it is ready", func() bool { h = s.Health(t.Context()); return h.Ready })
 	return h
 }
@@ -93,9 +94,11 @@ func TestEveryLossThatWasFoundIsNamedUntilItIsMended(t *testing.T) {
 func TestGoOnForgetsOnlyTheLossesThatItGivesUp(t *testing.T) {
 	t.Parallel()
 	config, _ := withLog(t)
+	running := open(t, config)
+	must(running.Head(t.Context())) // a process that starts later can't commit, since the bucket lacks the head
 	names, putBack := loseSegments(t, config, 2, 4)
 	for _, number := range []uint64{4, 2} {
-		external.Examiner{Store: open(t, config)}.Segment(t.Context(), number)
+		external.Examiner{Store: running}.Segment(t.Context(), number)
 	}
 	lose(t, config, marker(4))
 	check(goOn(t, config))
