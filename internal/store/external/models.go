@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -54,8 +55,8 @@ func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (da
 	soon, cancel := context.WithTimeout(ctx, peekTime)
 	defer cancel()
 	var err error
-	// The values of no model are the log's hashes. Each is fixed by its name, so it needs no commit.
-	if model != (store.Digest{}) || s.snapshot(soon, value) != nil {
+	// A hash of the transparency log is fixed by its name, and is only computed again if it is missed. So it needs no commit.
+	if ofLog := model == (store.Digest{}) && strings.HasPrefix(name, "log-"); !ofLog || s.snapshot(soon, value) != nil {
 		err = s.look(ctx, onlyRead, value)
 	}
 	if err == nil && !found {
