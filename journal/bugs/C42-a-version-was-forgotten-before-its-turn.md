@@ -10,4 +10,4 @@ An independent review found this bug in the fix for K8, by reading.
 
 **Test.** `TestAVersionThatIsAskedForOnceInADeadlineGetsItsTurn`.
 
-**Cost.** The scheduler keeps unused manifests for longer. A version that is asked for more seldom than that gets no turn, but would miss it anyway. Two simulated worlds of 2,000, with 30 and 45 versions, now refuse a few of a light tenant's requests (K9).
+**Cost.** The scheduler keeps unused manifests for longer. A version that is asked for more seldom than that gets no turn, but would miss it anyway. Two simulated worlds of 2,000 now refuse a few of a light tenant's requests, but only because they draw other events (K9).

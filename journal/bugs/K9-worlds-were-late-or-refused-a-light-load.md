@@ -28,8 +28,18 @@ That is too few failures to tell the two apart. `make check-worlds` now runs 31,
 
 Of the worlds 31,000 to 31,249 with a second added to each seal, two fail. World 31218 refuses 0.4% of a light tenant's requests in a very uneven fleet, and 31240 is late after the loss of four fifths of its capacity ([C10](C10-no-slack-for-the-fastest-prover.md)).
 
-After the fixes of P17, P18, T1 and C42, 4 of about 2,000 new worlds from 42,000 up failed. In 44340 a request waits past the target beside an idle prover, and in 44852 one request of nine is late with no fault. Both did so before.
-Worlds 42049 and 43569 refuse 1.3% and 0.2% of a light tenant's requests in the flood. They pass without the fix of C42, and we have not traced why. Worlds 40821 and 40973 refuse 7% and 0.1%, before and after.
+After the fixes of P17, P18, T1 and C42, 4 of about 2,000 new worlds from 42,000 up failed. In 44340 a request waits past the target beside an idle prover, and in 44852 one request of nine is late with no fault. Both did so before. The second is fixed ([C50](C50-trials-made-accepted-requests-late.md)).
+Worlds 42049 and 43569 refuse 1.3% and 0.2% of a light tenant's requests in the flood. Worlds 40821 and 40973 refuse 7% and 0.1%, before and after.
+
+**Why 42049 and 43569 pass without the fix of C42.** It is chance. That fix changes which version is tried first, and so every later draw. If it is undone only from the calm onwards, they refuse exactly as many, 37 and 5.
+Without it, 42049 keeps a prover that is otherwise killed, and so floods another fleet. And 43569 fails 9 of 15 other floods without it, and 11 of 15 with it.
+
+In both fleets one prover has most of the capacity. The slack for its loss (C10) holds the flooder to a backlog of about 11 s. The light tenant's requests wait as long, so at times it
+holds over half as much as the flooder. It then counts as a second heavy tenant, and the reserve shrinks from 56 s to 3 in 42049, and from 20 s to 3 in 43569. Without that shrinking 43569 passes, and 42049 refuses 7.
+We left it, since it keeps accepted requests on time if that prover is lost, and busy is the lesser harm. It is not the cause in 32341, 40821 or 40973.
+
+After the fix of C50, 42049 draws other events again, and passes. Of 860 new worlds from 50,000 up, four fail, with and without that fix. None is late with no fault.
+Worlds 50221 and 50514 refuse 2% and 1.3% of a light tenant's requests in the flood, and 50747 is late long after the loss of two of its three provers. We have not traced those. World 50081 is [C52](C52-a-dying-fleet-cuts-the-queue-into-tiny-batches.md).
 
 **What is still open.** Those refusals, and worlds 1018, 1955 and 2165, in which a request waits past the target beside an idle prover. Their tests are marked as expected to fail.
 

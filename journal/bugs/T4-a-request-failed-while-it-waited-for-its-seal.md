@@ -12,4 +12,5 @@ With a twentieth of a core for the scheduler's gateway and a deadline of 30 s, 2
 **Test.** `TestARequestDoesNotFailWhileItWaitsForSeals`.
 
 **Cost.** If a late batch's seal fails, its requests fail two deadlines later. A scheduler that is merely slow still keeps its office, unless a seal takes over a minute, since a successor may be no faster.
-What it had accepted is then late, and new requests are answered busy.
+What it had accepted is then late, and new requests are answered busy. That is open, and `TestASchedulerResignsIfEverySealOutlastsTheDeadline` is marked as expected to fail.
+A fix must also change the case of `TestASchedulerResignsOverASealThatTakesTooLong` that lets a seal take 59 s under a deadline of 20.

@@ -10,11 +10,11 @@ import (
 
 // Each test in this file shows a bug that is still open. When one is fixed, its test moves to its subject's file.
 
-// In the last four a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
+// In the last five a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
 // calm. They pass now, but any change to the planner gives a seed other events.
 func TestWorldsAcceptALightLoad(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243, 32341, 40821, 42049} {
+	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243, 42049, 32341, 40821, 43569, 50221} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
 	t.Run("31218, with slow seals", func(t *testing.T) { playWithSlowSeals(t, 31218) })
@@ -26,12 +26,6 @@ func TestWorldsMeetTheTargetBesideAnIdleProver(t *testing.T) {
 	for _, seed := range []uint64{1018, 1955, 2165} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
-}
-
-// In this world one request of a very dear version is late, though no prover is lost or slowed.
-func TestAWorldOfDearVersionsIsOnTime(t *testing.T) {
-	knownbug.Expect(t, "K9")
-	t.Run("44852", func(t *testing.T) { playWorld(t, 44852) })
 }
 
 // One tenant floods a cluster that has just started. Another asks for a small part of its share, and must not be refused.
@@ -61,4 +55,50 @@ func TestAFloodUnderAShortDeadlineRefusesNoLightTenant(t *testing.T) {
 func TestTheLossOfNearlyAllTheCapacityMakesNothingLate(t *testing.T) {
 	knownbug.Expect(t, "C10")
 	loseTheFastest(t, 16, 1, 114*time.Second).expectOnTime()
+}
+
+// The provers are honest and at work, but so slow that no task ends within two deadlines. That may cost time, but no answer.
+func TestProversThatFinishNoTaskInTwoDeadlinesFailNoRequest(t *testing.T) {
+	knownbug.Expect(t, "T1b")
+	s := newCluster(t, 1, prompt, separate(2, 4))
+	s.mustPublish(scorer(1))
+	s.submit(0, s.models[0])
+	for _, p := range s.provers {
+		p.host.speed /= 5000
+	}
+	s.run(0, 5*deadline)
+	for _, p := range s.provers {
+		p.host.speed *= 5000
+	}
+	s.drain()
+	if s.failed > 0 || len(s.latencies) != 1 {
+		t.Error(s)
+	}
+}
+
+// One task of this trial takes the only core for most of a deadline, and is not interrupted.
+func TestATrialsLongTaskMakesNoRequestLate(t *testing.T) {
+	knownbug.Expect(t, "C51")
+	publishDear(t, separate(1, 1), 2, inCuts(99, 37.5, 0.01, 2), 8)
+}
+
+// All the provers are away for ten seconds under a full queue. The slowest is the last that is found to be silent.
+func TestAShortLossOfAllTheProversIsSoonMadeUp(t *testing.T) {
+	knownbug.Expect(t, "C52")
+	provers := append(separate(3, 8), separate(1, 1)...)
+	provers[3].host.speed = 0.05
+	s := newCluster(t, 1, brisk, provers[3:])
+	s.commitTime = 500 * time.Millisecond
+	s.mustPublish(inCuts(1, 2, 0.02, 2))
+	s.join(provers[:3]...)
+	s.steadily(time.Minute, 2000)
+	s.kill(provers[:3]...)
+	s.run(0, time.Second)
+	s.kill(provers[3])
+	s.run(0, 9*time.Second)
+	s.join(provers...)
+	s.run(0, 2*brisk.Deadline)
+	if len(s.open) > 0 {
+		t.Errorf("%d requests are still open, in %d batches: %v", len(s.open), len(s.recorded), s)
+	}
 }

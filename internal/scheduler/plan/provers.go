@@ -67,8 +67,10 @@ func (p *Planner) lose(prover *fleet.Prover, why string) {
 // spares any that a batch's ledger may name.
 func (p *Planner) forgetReplicas() {
 	before := p.clock.Now.Add(-fleet.ForgetAfter)
-	if len(p.work.Batches) > 0 && p.work.Batches[0].Oldest.Before(before) {
-		before = p.work.Batches[0].Oldest
+	for _, b := range p.work.Batches {
+		if b.Began().Before(before) {
+			before = b.Began()
+		}
 	}
 	for _, name := range p.fleet.ForgetReplicas(before.Add(-fleet.Silence)) {
 		p.meter.Forget(name)

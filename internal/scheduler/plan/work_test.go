@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // These are the cases in which counting provers and requests, and not work, went wrong on real clusters.
@@ -212,6 +213,46 @@ func TestATrialDoesNotOvertakeAFullQueue(t *testing.T) {
 	s.steadily(2*time.Minute, rates...)
 	s.expectOnTime()
 	if !s.models[len(rates)].published {
+		t.Error("the trial never had its turn")
+	}
+}
+
+// Requests are admitted behind a trial by its predicted cost, and only the trial shows how wrong that is.
+func TestATrialThatIsDearerThanPredictedMakesNoRequestLate(t *testing.T) {
+	t.Parallel()
+	publishDear(t, separate(3, 4), 5, inCuts(2, 75, 0.01, 32), 16)
+}
+
+// publishDear publishes a model that costs so many times its prediction, beside a steady load of which none may be late.
+func publishDear(t *testing.T, provers []*simProver, rate float64, dear *simModel, bias float64) {
+	s := newCluster(t, 1, prompt, provers)
+	s.mustPublish(scorer(1))
+	s.steadily(30*time.Second, rate)
+	dear.bias = bias
+	s.startPublishing(dear)
+	s.steadily(8*time.Minute, rate)
+	if s.failed > 0 || s.quantile(1) > deadline.Seconds() || !dear.published {
+		t.Errorf("published: %v; %v", dear.published, s)
+	}
+}
+
+// Each of these batches is at risk in its turn, since its provers answer nothing.
+func TestRequestsThatCannotBeProvedStopNoTrial(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(3, 4))
+	s.mustPublish(scorer(1))
+	for _, p := range s.provers {
+		p.delay = func(a *workload.Attempt) time.Time {
+			if a.Order.Kind == shape.Root && !a.Order.Batch.Trial() {
+				return never(a)
+			}
+			return s.now
+		}
+	}
+	s.steadily(deadline, 0.05)
+	s.startPublishing(inCuts(2, 5, 0.01, 32))
+	s.steadily(4*deadline, 0.05)
+	if !s.models[1].published {
 		t.Error("the trial never had its turn")
 	}
 }

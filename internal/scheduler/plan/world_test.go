@@ -41,6 +41,9 @@ func TestTrialsOfManyVersionsDoNotFillTheCluster(t *testing.T) { playWorld(t, 11
 // In this world a dear version is tried again while the queue is full, on the only prover.
 func TestAWorldWithNoFaultIsOnTime(t *testing.T) { playWorld(t, 2998) }
 
+// In this world requests are admitted behind a trial whose cost is underestimated, and two more trials start before they are done.
+func TestAWorldOfDearVersionsIsOnTime(t *testing.T) { playWorld(t, 44852) }
+
 func playWorld(t *testing.T, seed uint64) {
 	t.Parallel()
 	drawWorld(t, seed).play()

@@ -85,6 +85,7 @@ func (c *Batcher) CloseBatches() {
 	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
 	list := c.pendingBatches()
 	c.Outstanding = c.closedBacklog()
+	c.work.ExpectClosed()
 	// list[:overdue] are the batches that are overdue, or that delay one which is. list[:frozen] are those of them
 	// that have grown enough to be worth their fixed costs, and so are closed now.
 	overdue, frozen, grown := 0, 0, 0.0
@@ -97,6 +98,7 @@ func (c *Batcher) CloseBatches() {
 		padding := max(0, menu.Closed(next.length)-share)
 		c.Outstanding, grown = c.Outstanding+share+min(padding, mostPadding), grown+own
 		mostPadding = max(mostPadding, padding)
+		c.work.Expect(next.accepted, c.Outstanding+menu.Cover(next.length).Tail)
 		if c.clock.Since(next.accepted).Seconds()+c.Outstanding+menu.Cover(next.length).Tail <= c.clock.Mark(clock.CloseMark) {
 			continue
 		}

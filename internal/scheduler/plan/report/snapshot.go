@@ -93,7 +93,7 @@ func (r *Reporter) Snapshot() Snapshot {
 		})
 	}
 	for _, b := range r.work.UnderWay() {
-		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), r.clock.Since(b.Oldest).Seconds(), nil}
+		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), r.clock.Since(b.Began()).Seconds(), nil}
 		for _, t := range b.Tasks {
 			view.Tasks = append(view.Tasks, taskView(t))
 		}

@@ -26,7 +26,7 @@ type Batch struct {
 	Tasks       []*Task // the runs and then the nodes
 	Runs, Nodes []*Task
 
-	// Oldest is when its first request was accepted.
+	// Oldest is when its first request was accepted, or when a trial last joined the end of the line.
 	Oldest time.Time
 	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
 	Recovered, Ended bool
@@ -49,6 +49,14 @@ func (b *Batch) Task(t shape.Task) *Task {
 		return b.Runs[t.Index]
 	}
 	return b.Nodes[t.Index]
+}
+
+// Began is when the batch's first request was accepted, or when a trial was opened.
+func (b *Batch) Began() time.Time {
+	if b.Trial() {
+		return b.closed
+	}
+	return b.Oldest
 }
 
 // Open starts on a version's oldest queued requests, as many as fit in the forecast's class.
@@ -120,8 +128,12 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group)
 	b.revise()
 	b.Work, _ = w.workLeft(b)
 	w.Batches = append(w.Batches, b)
-	slices.SortStableFunc(w.Batches, func(a, b *Batch) int { return a.Oldest.Compare(b.Oldest) })
+	w.sort()
 	return b
+}
+
+func (w *Workload) sort() {
+	slices.SortStableFunc(w.Batches, func(a, b *Batch) int { return a.Oldest.Compare(b.Oldest) })
 }
 
 // Restart forgets all earlier attempts at the batch's nodes, once its forward pass has been replaced.

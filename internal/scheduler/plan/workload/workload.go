@@ -1,5 +1,5 @@
 // Package workload holds the batches from their closing until they are stored, with their tasks and the attempts at
-// those. It knows how much is left to do, and decides nothing.
+// those. It knows how much is left to do, and decides nothing but the batches' order.
 //
 // It promises that the attempts and the provers' jobs agree: an attempt takes room on its prover exactly while it is
 // in that prover's orders, and the prover is woken whenever those change. It may import catalog and the packages below that.
@@ -78,14 +78,6 @@ func (w *Workload) UnderWay() []*Batch {
 		proofs += len(b.Nodes)
 	}
 	return w.Batches
-}
-
-// Defers reports whether a batch is a trial that must leave the provers to older requests, which are past the target
-// and in no batch yet. Admission made no room for it, and those are batched only as the provers come to need them.
-func (w *Workload) Defers(b *Batch) bool {
-	return b.Trial() && slices.ContainsFunc(w.catalog.Versions, func(v *catalog.Version) bool {
-		return v.Menu != nil && v.Queue.Len() > 0 && v.Queue.Accepted(0).Before(b.Oldest) && w.clock.Since(v.Queue.Accepted(0)) >= w.clock.Target
-	})
 }
 
 // revise takes the latest forecast of the batch's class. If no prover is left for it, the last one stands.
