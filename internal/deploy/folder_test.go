@@ -175,6 +175,36 @@ func run(dir string) error {
 	return nil
 }
 
+func TestAFolderThatHasRunOnAnotherMachineIsNoOldCopy(t *testing.T) {
+	ownHome(t)
+	dir := t.TempDir()
+	must(Init(dir, smallPlan))
+	must(0, errors.Join(run(dir), run(dir)))
+	t.Run("elsewhere", func(t *testing.T) {
+		ownHome(t)
+		must(0, run(dir))
+	})
+	if err := run(dir); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACopyFromAKilledFirstRunIsOldThoughOneOfItsStoresIsEmpty(t *testing.T) {
+	ownHome(t)
+	dir := t.TempDir()
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440}))
+	nodes := must(Load(dir)).Nodes
+	CountRun(nodes)
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		must(0, errors.Join(os.Remove(filepath.Join(dir, name, "data", cluster.FoundingMarker)), os.Mkdir(filepath.Join(dir, name, "data", "archive"), 0o700)))
+	}
+	old := copyOf(t, dir)
+	must(0, errors.Join(run(dir), os.RemoveAll(dir), os.Rename(old, dir), os.RemoveAll(filepath.Join(dir, "store-1", "data"))))
+	if run(dir) == nil {
+		t.Error("the old copy runs")
+	}
+}
+
 func TestAnOldCopyIsRefusedWhereverTheNewerFolderHasGone(t *testing.T) {
 	ownHome(t)
 	dir, newer := t.TempDir(), filepath.Join(t.TempDir(), "newer")

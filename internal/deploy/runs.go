@@ -43,15 +43,30 @@ func CountRun(nodes []Node) {
 	if err != nil {
 		return
 	}
+	for _, n := range stores { // which may have run for another user, or on another machine
+		own, _ := ownRuns(n)
+		count = max(count, own)
+	}
 	counted := false
 	for _, n := range stores {
-		if hasRun, _ := exists(filepath.Join(n.Data, "archive")); hasRun && cluster.WriteJSON(filepath.Join(n.Data, runsFile), count+1) == nil {
+		if hasRun, _ := exists(filepath.Join(n.Data, "archive")); (hasRun || isUnused(n)) && cluster.WriteJSON(filepath.Join(n.Data, runsFile), count+1) == nil {
 			counted = true
 		}
 	}
 	if counted {
 		cluster.WriteJSON(record, count+1)
 	}
+}
+
+func isUnused(n Node) bool {
+	unused, _ := exists(filepath.Join(n.Data, cluster.FoundingMarker))
+	return unused
+}
+
+// ownRuns returns a store's count. Data that was emptied or restored has none.
+func ownRuns(n Node) (count uint64, has bool) {
+	err := cluster.ReadJSON(filepath.Join(n.Data, runsFile), &count)
+	return count, err == nil || errors.Is(err, fs.ErrNotExist) && isUnused(n)
 }
 
 // withoutSpares leaves out the stores' folders that are known to be older than the nodes' own. A spare copy may have been
@@ -67,20 +82,23 @@ func withoutSpares(folders []string, nodes []Node) []string {
 	})
 }
 
-// checkRuns refuses if every store's data is known to be older than what this user has run. Data that was emptied or
-// restored has no count, and is not judged.
+// checkRuns refuses if the stores that have a count are all older than what this user has run. A store that has data and no count
+// has been restored, and the folder then runs. An empty one shows nothing.
 func checkRuns(dir string, nodes []Node) error {
 	stores, count, record, err := runs(nodes)
 	if err != nil || len(stores) == 0 {
 		return err
 	}
+	old := false
 	for _, n := range stores {
-		var own uint64
-		err := cluster.ReadJSON(filepath.Join(n.Data, runsFile), &own)
-		unused, _ := exists(filepath.Join(n.Data, cluster.FoundingMarker))
-		if own >= count || err != nil && !(unused && errors.Is(err, fs.ErrNotExist)) {
+		own, has := ownRuns(n)
+		if hasData, _ := exists(filepath.Join(n.Data, "archive")); has && own >= count || !has && hasData {
 			return nil
 		}
+		old = old || has
+	}
+	if !old {
+		return nil
 	}
 	return fmt.Errorf("%s is an old copy: the cluster has run on this machine since it was made, so it may lack results. Run the "+
 		"newer folder. If that is gone for good, restore its latest backup here, or accept the loss by deleting %s", dir, record)

@@ -6,7 +6,7 @@ An independent tester found this bug while attacking the fix for O42, which had 
 
 **Cause.** A log that could not be read was pledged as no log, like one that is lost. A round allows for a minority of lost or old disks, and this made two.
 
-**Fix.** Such a store pledges how far its log went when it last read or wrote it, and a round starts only from a log that is as new. If the store has not read its log since it started, the round waits. `store go-on` can still give that log up.
+**Fix.** Such a store pledges how far its log went when it last read or wrote it, and a round starts only from a log that is as new. If the store has not read its log since it started, the round waits. O102 and O103 were found in this fix.
 
 **Test.** `TestAFailingDiskDoesNotLetTwoStaleLogsStart` with real stores, and `TestRoundsThatMustNotStart`.
 

@@ -67,8 +67,9 @@ type Member struct {
 	hasLog, copying  atomic.Bool
 	operatorCalled   atomic.Pointer[time.Time] // when a go-on last did
 	convening        atomic.Bool
-	detail           atomic.Value // a string: why the store is not answering
-	noLog            atomic.Value // a string: why readLog last found no log
+	detail           atomic.Value          // a string: why the store is not answering
+	noLog            atomic.Value          // a string: why readLog last found no log
+	unreadable       atomic.Pointer[error] // why the log could not be read, if that may pass
 }
 
 // New reads the disk, and returns a member whose voter is off.
@@ -88,6 +89,9 @@ func (m *Member) claim() recovery.Nonce {
 // readLog returns the position of the log while the voter is off: none if it is damaged.
 func (m *Member) readLog() (recovery.Position, uint64, error) {
 	last, term, err := m.Disk.Position()
+	if m.unreadable.Store(nil); voter.MayPass(err) {
+		m.unreadable.Store(&err)
+	}
 	if errors.Is(err, voter.ErrNoLog) {
 		m.lose(err)
 		return last, term, nil
@@ -127,6 +131,7 @@ func (m *Member) turnOn(how string, term uint64, floor floor) error {
 	m.floor = floor
 	m.operatorCalled.Store(nil)
 	m.hasLog.Store(true)
+	m.unreadable.Store(nil)
 	m.running.Store(v)
 	m.detail.Store("")
 	m.noLog.Store("")
@@ -187,6 +192,9 @@ func (m *Member) Phase() (phase, detail string) {
 		return store.Voting, detail
 	case m.copying.Load():
 		return store.Joining, detail
+	}
+	if err := m.unreadable.Load(); err != nil && m.Disk.Fault() == nil {
+		detail = fmt.Sprintf("the disk returns errors, so this store can't read its log: %v; %s", *err, detail)
 	}
 	return store.Waiting, detail
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -106,7 +107,9 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 				return err
 			}
 		}
-		if err := round.Succeeded(reply.Pledge); err != nil {
+		if err := round.Succeeded(reply.Pledge); errors.Is(err, recovery.ErrHiddenLog) {
+			return fmt.Errorf("%s %w", stores[round.Hider()].Name, err)
+		} else if err != nil {
 			return err
 		}
 	}

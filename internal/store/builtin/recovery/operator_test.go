@@ -264,6 +264,7 @@ func TestRoundsThatMustNotStart(t *testing.T) {
 		"a failing disk hides a later log":         {NewRound(3, 9), []Pledge{hiding(Position{1, 2}), in(live, 1), in(live, 1)}, ErrHiddenLog},
 		"it hides one that was never read":         {NewRound(3, 9), []Pledge{in(live, 1), in(live, 1), hiding(Unknown)}, ErrHiddenLog},
 		"it hides no more than the others have":    {NewRound(3, 9), []Pledge{hiding(Position{1, 1}), in(live, 1), in(live, 1)}, nil},
+		"a go-on would give up a hidden log":       {goOn, []Pledge{hiding(Position{1, 2}), in(live, 1), {}}, ErrHiddenLog},
 		"one store has missed a replacement":       {NewRound(3, 9), []Pledge{told, told, in(live, 1)}, ErrUntold},
 		"loss was accepted before the incarnation": {NewRound(3, 9), []Pledge{in(accepted, 1), in(accepted, 1), in(live, 2)}, ErrTooFewLogs},
 		"a longer archive has lost its record":     {NewRound(3, 9), []Pledge{in(mark, 1), in(mark, 1), {Segments: 2}}, ErrPartlyRestored},

@@ -66,7 +66,7 @@ var (
 	ErrTooFewStores = errors.New("a majority of the stores must take part: start empty ones in place of those that are lost")
 	ErrTooFewLogs   = errors.New("most of the stores have lost their logs")
 	ErrNoLog        = errors.New("no store has a log")
-	ErrHiddenLog    = errors.New("a store whose disk returns errors may hold the newest log: mend its disk, or start it with an empty one")
+	ErrHiddenLog    = errors.New("may hold the newest log, on a disk that returns errors: mend that store's disk, or start that store with an empty one")
 	ErrSplit        = errors.New("the stores hold two histories that were begun apart: stop those that hold the wrong one, " +
 		"and move their data aside")
 	ErrUntold         = errors.New("some stores have yet to hear that one has been replaced")
@@ -251,11 +251,19 @@ func (r *Round) choose() error {
 		return ErrNoLog
 	case lost(stores[r.count-1]) == 1 && !r.forced:
 		return ErrTooFewLogs
-	case !r.forced && slices.ContainsFunc(r.pledges[:], func(p Pledge) bool { return r.pledges[stores[0]].Log.Before(p.Hidden) }):
+	case r.Hider() >= 0:
 		return ErrHiddenLog
 	}
 	slices.Reverse(stores[:r.count])
 	return nil
+}
+
+// Hider returns a store whose disk may hide a later log than any that was pledged, or -1. Not even an operator's round
+// gives that up, unless it leaves the store out.
+func (r *Round) Hider() int {
+	return slices.IndexFunc(r.pledges[:], func(hider Pledge) bool {
+		return !slices.ContainsFunc(r.pledges[:], func(p Pledge) bool { return !p.Log.Before(hider.Hidden) })
+	})
 }
 
 func rank(b bool) int {
