@@ -12,6 +12,6 @@ An independent tester found this bug.
 
 **Test.** `TestAnOutageDoesNotUseUpTheTimeThatProgressHasGiven` and `TestNorDoesAnElectionWhileItIsWorkedOff`. On real processes none of 253 pending requests failed after the loss of quorum, and none of 108 after the pause.
 
-**Cost.** A request fails two deadlines after the last progress, and not one. Provers that finish no task at all in two deadlines still fail it: nothing tells them from provers that stall.
+**Cost.** A request fails two deadlines after the last progress on a late batch, and not one. Earlier progress does not count ([T23](T23-tasks-done-before-the-deadline-did-not-count-as-progress.md)). Provers that finish no task at all in two deadlines still fail it: nothing tells them from provers that stall.
 That is open as T1b, and `TestProversThatFinishNoTaskInTwoDeadlinesFailNoRequest` is marked as expected to fail.
 A request whose seal ends every term is now failed at forty deadlines.

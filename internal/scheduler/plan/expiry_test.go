@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
@@ -303,4 +304,32 @@ func TestNorDoesAnElectionWhileItIsWorkedOff(t *testing.T) {
 	if s.failed > 0 || left == 0 {
 		t.Error(left, "requests were left, and none should fail:", s)
 	}
+}
+
+// The request's one deadline with a quorum passes while its prover is away. It never has both until the stores return.
+func TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn(t *testing.T) {
+	knownbug.Expect(t, "T21")
+	s := newStory(t, "a")
+	s.accept(1)
+	s.beating = nil
+	s.planner.Leave(s.now, "a", 0)
+	s.wait(deadline + deadline/3)
+	key := queue.Key{Tenant: "insurer", ID: "1"}
+	had := s.planner.Times()[key]
+	accepted := s.now.Add(-had.Age)
+	s.now = s.now.Add(40 * deadline) // with no quorum there is no scheduler
+	s.beating = []string{"a"}
+	s.elect()
+	s.planner.Accept(s.now, queue.Request{Key: key, Model: theModel, Accepted: accepted, Had: had})
+	s.wait(deadline / 2)
+	s.expect(len(commands[command.Expire](s)) == 0, "it should be given time to be proved")
+}
+
+func TestATaskThatIsDoneBeforeTheDeadlineCountsAsProgress(t *testing.T) {
+	knownbug.Expect(t, "T23")
+	s := newStory(t, "a")
+	s.accept(1)
+	s.wait(deadline - time.Second)
+	s.do("")
+	s.expectFailureIn(2*deadline, false)
 }
