@@ -4,8 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -35,6 +37,42 @@ func TestAManifestThatCannotBeReadStopsNoOtherVersion(t *testing.T) {
 	}
 	r.startProver("prover-1", "")
 	r.results(r.accept(1))
+}
+
+// A gappedStore has no files while absent is set.
+type gappedStore struct {
+	store.Store
+	absent *atomic.Bool
+}
+
+func (s gappedStore) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	if s.absent.Load() {
+		return nil, store.ErrNotFound
+	}
+	return s.Store.File(ctx, model, name)
+}
+
+// The new term reads the manifest at most twice: for the open requests, and to preload it. No new request comes.
+func TestOpenRequestsAreServedOnceTheirManifestIsBack(t *testing.T) {
+	knownbug.Expect(t, "T20")
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.stop("gateway-1")
+	requests := r.accept(3)
+	var absent atomic.Bool
+	absent.Store(true)
+	r.wrap = func(s store.Store) store.Store { return gappedStore{s, &absent} }
+	r.startCandidate("gateway-2")
+	failedReads := func() int { return r.log.count("can't read a version", "node=gateway-2") }
+	r.eventually("the manifest is found missing", func() bool { return failedReads() > 0 })
+	for until := time.Now().Add(10 * time.Second); failedReads() < 3; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(until) {
+			t.Fatal("the scheduler has stopped asking for the manifest")
+		}
+	}
+	absent.Store(false)
+	r.startProver("prover-1", "")
+	r.results(requests)
 }
 
 func failures(requests []store.Request) (outcomes []store.Outcome) {

@@ -1,0 +1,9 @@
+# A manifest that was absent for a moment was never read again
+
+**How it showed.** An independent tester took a version's manifest out of the bucket for 8 s, in which the gateway restarted, and put it back. The version was no longer active, and had three open requests. They waited beside idle provers, and failed after forty deadlines.
+
+**Cause.** The scheduler forgot a version whose manifest it could not read. A new request, a grant or a trial had it read again, but a request that was already open did not.
+
+**Fix.** None yet.
+
+**Test.** `TestOpenRequestsAreServedOnceTheirManifestIsBack`, in `internal/scheduler`, is marked as expected to fail.
