@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -54,7 +53,6 @@ func (s gappedStore) File(ctx context.Context, model store.Digest, name string) 
 
 // The new term reads the manifest at most twice: for the open requests, and to preload it. No new request comes.
 func TestOpenRequestsAreServedOnceTheirManifestIsBack(t *testing.T) {
-	knownbug.Expect(t, "T20")
 	t.Parallel()
 	r := newRig(t, roomy)
 	r.stop("gateway-1")

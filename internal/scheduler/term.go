@@ -59,6 +59,8 @@ type term struct {
 	batches  map[*command.Batch]*batch
 	limiters map[string]*proverLimiter // by prover
 	gateways map[string]time.Time      // when each last asked for grants
+	// unread is set if a manifest could not be read since readAgain last looked.
+	unread bool
 	// soughtElsewhere is when another gateway last said that provers were calling it.
 	soughtElsewhere time.Time
 	speedsSaved     time.Time
@@ -285,6 +287,7 @@ func (t *term) tick() {
 				snapshot := p.Snapshot()
 				t.metrics.observe(snapshot, len(t.requests), t.Node.Deadline.Duration)
 				t.forgetLimiters(now)
+				t.readAgain()
 				for _, v := range t.versions {
 					v.dropIdleWeights(now)
 				}

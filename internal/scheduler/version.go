@@ -87,10 +87,21 @@ func (t *term) describe(p *plan.Planner, now time.Time, v *version) {
 			t.Log.Error("can't read a version", "model", receipt.Digest(v.commitment), "error", v.err)
 		}
 		delete(t.versions, v.commitment)
+		t.unread = true
 		return
 	}
 	t.versions[v.commitment] = v
 	p.Describe(now, v.commitment, shapeOf(v.manifest, maxCommitted), v.costs)
+}
+
+// readAgain asks once more for the manifests that could not be read, if open requests need them. The caller holds the term's lock.
+func (t *term) readAgain() {
+	if t.unread {
+		t.unread = false
+		for _, r := range t.requests {
+			t.version(r.Header.Model)
+		}
+	}
 }
 
 func (v *version) wait(ctx context.Context) error {

@@ -4,6 +4,8 @@
 
 **Cause.** The scheduler forgot a version whose manifest it could not read. A new request, a grant or a trial had it read again, but a request that was already open did not.
 
-**Fix.** None yet.
+**Fix.** A manifest that could not be read is asked for again each second, while its version has open requests.
 
-**Test.** `TestOpenRequestsAreServedOnceTheirManifestIsBack`, in `internal/scheduler`, is marked as expected to fail.
+**Test.** `TestOpenRequestsAreServedOnceTheirManifestIsBack`, in `internal/scheduler`. It fails without the fix.
+
+**Cost.** While a manifest is missing or wrong, the scheduler reads it, logs an error and looks through the open requests once a second.
