@@ -55,3 +55,36 @@ The same benchmark as above ran three times for each commit, alternately. Every 
 | The gateways' peak, in MiB | 1,105, 1,062, 1,337 | 1,059, 1,047, 1,038 |
 
 That model has no flag for clamps. A file from `quantize_static` now has one, and costs up to 46% more (A44).
+
+## The third set of fixes
+
+An independent tester checked 55c9ff5, with three random runs of 164 faults and 20,328 accepted requests. Another repeated that between 82ba4b2f and 513b6e1a, with four runs of 208 faults and 27,709.
+Both used both kinds of storage, and played nearly every scene. In those runs no accepted request was lost or failed, no ID had two outcomes, and no score was wrong. One run on PostgreSQL had 193 late results amid faults, which were not traced.
+
+| Promises | |
+|---|---|
+| Broken at 55c9ff5, and since mended | 14 and 24 (T1, T4, T20), 44 and 56 (T2, T5), 59 to 62 (L1 to L5) |
+| Broken | 14 and 24 (T21, T23), 37 and 42 (T22), 36 and 48 (T3), and whatever the other known issues break |
+| Not checked on the later code | 13, 36, 71, 72. Promise 72 held at 55c9ff5, and the benchmark below serves the load of 13 |
+
+The scenes `cold` and `rollout` each refused some of a light tenant's requests once, on shared cores. Both passed on idle ones.
+Other testers lost confirmed data by set faults and commands (O1, O20, O27, O80, O102, O103), which were mended, and gave an ID two results from an old copy of a folder, of which O120 is left.
+
+| Long check | Commit | Result |
+|---|---|---|
+| `check-bugs` | about 55c9ff5 | 38 of 43 at first, three at a time on six cores. Three more were caught with more cores. Two were no longer caught, and are again (K56) |
+| `check-importer`, `check-damage` | 55c9ff5 | passed, before that set's changes to the importer |
+| `check-prepare`, `check-large` | before A130 to A141 | passed |
+| `check-worlds` | 55c9ff5 and 513b6e1a | passed |
+| `check-drills` and `check-external` | 94f6d72a | `stores`, `clients`, `false-boundaries`, `unequal-memory`, `retired-versions`, `burst` and `slow-storage` passed. The rest were not run |
+| `check-race` | 513b6e1a | three packages of four passed. The run was stopped in `external` |
+| `check-floods` | 513b6e1a | the first half passed. The run was stopped in `test/floods` |
+| `check-faults`, `check-kubernetes` | | not run |
+
+The same benchmark as above ran three times for each commit, alternately. Every run verified all 47,551 requests, and none was refused or late.
+
+| | 55c9ff5 | b501d289 |
+|---|---|---|
+| Core-seconds a result | 0.0489, 0.0495, 0.0490 | 0.0486, 0.0479, 0.0482 |
+| p99 of all requests, in seconds | 9.3, 7.3, 7.1 | 6.7, 6.7, 7.7 |
+| The gateways' peak, in MiB | 1,076, 1,107, 1,047 | 1,067, 1,072, 1,207 |

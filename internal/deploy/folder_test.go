@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var smallPlan = Plan{Stores: 1, Gateways: 1, Provers: 1, Deadline: time.Minute, BasePort: 8440}
@@ -200,6 +201,19 @@ func TestACopyFromAKilledFirstRunIsOldThoughOneOfItsStoresIsEmpty(t *testing.T) 
 	}
 	old := copyOf(t, dir)
 	must(0, errors.Join(run(dir), os.RemoveAll(dir), os.Rename(old, dir), os.RemoveAll(filepath.Join(dir, "store-1", "data"))))
+	if run(dir) == nil {
+		t.Error("the old copy runs")
+	}
+}
+
+func TestACopyThatWasMadeJustAfterARestoreGrowsOld(t *testing.T) {
+	knownbug.Expect(t, "O120")
+	ownHome(t)
+	dir := t.TempDir()
+	must(Init(dir, smallPlan))
+	must(0, errors.Join(run(dir), os.Remove(filepath.Join(dir, "store-1", "data", runsFile)))) // as a restore does
+	old := copyOf(t, dir)
+	must(0, errors.Join(run(dir), os.RemoveAll(dir), os.Rename(old, dir)))
 	if run(dir) == nil {
 		t.Error("the old copy runs")
 	}

@@ -11,6 +11,8 @@ with no prover in it. This rule takes no notice of progress either.
 **Fix.** None has been tried. The rule could ask for a deadline of quorum since the last outage, or wait while late work makes progress. Either gives up the bound of [P3](P3-an-outage-failed-the-requests-that-it-held-up.md),
 by which every request ends. A quorum that comes and goes would keep a request open for ever, so a further bound would be needed, and the count would have to outlast elections ([C41](C41-each-new-scheduler-began-the-counts-again.md)).
 
+The same rule also fires in a term that lasts through the outage, so a fix must cover that too.
+
 **Test.** `TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn` is marked as expected to fail.
 
 **Cost.** The requests must be sent again under new IDs. No result is wrong or lost.
