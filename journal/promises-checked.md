@@ -68,7 +68,7 @@ Both used both kinds of storage, and played nearly every scene. In those runs no
 | Not checked on the later code | 13, 36, 71, 72. Promise 72 held at 55c9ff5, and the benchmark below serves the load of 13 |
 
 The scenes `cold` and `rollout` each refused some of a light tenant's requests once, on shared cores. Both passed on idle ones.
-Other testers lost confirmed data by set faults and commands (O1, O20, O27, O80, O102, O103), which were mended, and gave an ID two results from an old copy of a folder, of which O120 is left.
+Other testers lost confirmed data by set faults and commands (O1, O20, O27, O80, O102, O103), which were mended, and gave an ID two results from an old copy of a folder, of which O120 was mended last.
 
 | Long check | Commit | Result |
 |---|---|---|

@@ -110,6 +110,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			con.note("The old data of %s is in %s.", s.Name, aside)
 		}
 	}
+	if err := deploy.CountRestore(c.Dir, names, done.Aside); err != nil {
+		con.note("warning: `up` may refuse this folder as an old copy: %v", err)
+	}
 	con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free, and tokens revoked since then work again unless a gateway has kept its data.",
 		done.Time.Format(time.RFC3339))
 	noteBeyond(con, done.Manifest)

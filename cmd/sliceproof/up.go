@@ -81,11 +81,15 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
 		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
-	deploy.CountRun(nodes)
+	count, err := deploy.CountRun(nodes)
+	if err != nil {
+		con.note("warning: this run could not be counted, so an earlier copy of the folder would not be known to be old: %v", err)
+	}
 	defer deploy.CountRun(nodes)
 	deploy.Launcher{
 		Log: slog.New(slog.NewTextHandler(con.neverBlock(), nil)),
 		Prepare: func(n deploy.Node, cmd *exec.Cmd) {
+			deploy.CountStore(n, count)
 			cmd.Path, cmd.Err = self, nil // the binary may have moved since init
 			// Each prover would otherwise take every core for its own, and overstate the capacity.
 			if n.Role == cluster.Prover && os.Getenv("GOMAXPROCS") == "" {

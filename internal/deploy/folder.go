@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
@@ -87,10 +88,15 @@ func (u unfinished) finish(dir string, l *Layout) error {
 // exists returns an error unless the answer is definite.
 func exists(path string) (bool, error) {
 	_, err := os.Lstat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if isAbsent(err) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// isAbsent reports whether err says for certain that there is no such file. A service's home may be /dev/null.
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
 func sameFolder(a, b string) bool {
@@ -185,13 +191,14 @@ func checkOriginals(dir string, copyOf, originals []string, nodes []Node) (marke
 			if n.Name != filepath.Base(folder) || sameFolder(folder, filepath.Dir(n.Config)) {
 				continue
 			}
-			held, err := holds(folder, "archive", n)
-			if err != nil {
+			held, badHeld := holds(folder, "archive", n)
+			unused, badUnused := holds(folder, cluster.FoundingMarker, n)
+			if err := cmp.Or(badHeld, badUnused); err != nil {
 				return nil, fmt.Errorf("%s is a copy of %s, which may still hold the data of %s: %w. If you are sure that it "+
 					`does not, or will never run again, remove it from "copy_of" in %s, and from the list in your configuration's sliceproof/folders`,
 					dir, original, n.Name, err, LayoutFile)
 			}
-			if unused, _ := holds(folder, cluster.FoundingMarker, n); unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
+			if unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
 				markers = append(markers, filepath.Join(folder, "data", cluster.FoundingMarker))
 			}
 			if held && !slices.Contains(copyOf, original) {
@@ -220,15 +227,19 @@ func adopted(nodes []Node) (record string, folders []string, _ error) {
 		return "", nil, err
 	}
 	record = filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+".json")
-	if found, _ := exists(record); !found {
-		return record, nil, nil
-	}
 	err = readRecord(record, &folders)
 	return record, folders, err
 }
 
-// readRecord reads one of the user's files about a cluster's folders. One that is damaged may have been all that knew of a newer folder.
+// readRecord reads one of the user's files about a cluster's folders, if it exists. One that is damaged, or out of reach, may
+// be all that knows of a newer folder.
 func readRecord(path string, v any) error {
+	if found, err := exists(path); err != nil {
+		return fmt.Errorf("%w. That file would tell an old copy of the cluster's folder from the newest. If this user can never "+
+			"read there, set HOME or XDG_CONFIG_HOME to a folder of its own", err)
+	} else if !found {
+		return nil
+	}
 	if err := cluster.ReadJSON(path, v); err != nil {
 		return fmt.Errorf("%w. That file only serves to tell an old copy of the cluster's folder from the newest. If you are sure "+
 			"that this folder is the one that ran last, delete the file, and try again", err)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var smallPlan = Plan{Stores: 1, Gateways: 1, Provers: 1, Deadline: time.Minute, BasePort: 8440}
@@ -176,6 +175,17 @@ func run(dir string) error {
 	return nil
 }
 
+// restore stands for that command, which moves the stores' data aside.
+func restore(dir string, names ...string) error {
+	aside := map[string]string{}
+	for _, name := range names {
+		data := filepath.Join(dir, name, "data")
+		aside[name] = filepath.Join(must(os.MkdirTemp(dir, "aside")), "data")
+		must(0, errors.Join(os.MkdirAll(data, 0o700), os.Rename(data, aside[name]), os.MkdirAll(filepath.Join(data, "archive"), 0o700)))
+	}
+	return CountRestore(dir, names, aside)
+}
+
 func TestAFolderThatHasRunOnAnotherMachineIsNoOldCopy(t *testing.T) {
 	ownHome(t)
 	dir := t.TempDir()
@@ -207,11 +217,10 @@ func TestACopyFromAKilledFirstRunIsOldThoughOneOfItsStoresIsEmpty(t *testing.T) 
 }
 
 func TestACopyThatWasMadeJustAfterARestoreGrowsOld(t *testing.T) {
-	knownbug.Expect(t, "O120")
 	ownHome(t)
 	dir := t.TempDir()
 	must(Init(dir, smallPlan))
-	must(0, errors.Join(run(dir), os.Remove(filepath.Join(dir, "store-1", "data", runsFile)))) // as a restore does
+	must(0, errors.Join(run(dir), restore(dir, "store-1")))
 	old := copyOf(t, dir)
 	must(0, errors.Join(run(dir), os.RemoveAll(dir), os.Rename(old, dir)))
 	if run(dir) == nil {
@@ -259,8 +268,11 @@ func TestOldDisksRunBesideANewOneAndSoDoRestoredOnes(t *testing.T) {
 	if run(dir) == nil {
 		t.Fatal("three old disks run")
 	}
-	must(0, os.Remove(filepath.Join(stores[0].Data, runsFile))) // as a restore does
-	must(0, run(dir))
+	if restore(dir, "store-1") == nil || run(dir) == nil {
+		t.Fatal("two old disks run, and outvote the one that was restored")
+	}
+	restore(dir, "store-2")
+	must(0, errors.Join(restore(dir, "store-3"), run(dir)))
 }
 
 func TestASpareCopyWhereTheClusterOnceRanDoesNotStopTheLiveFolder(t *testing.T) {

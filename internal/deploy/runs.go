@@ -2,9 +2,16 @@ package deploy
 
 // A copy of a cluster's folder can't tell that it is old, and the newer folder may have been moved anywhere. So each start
 // and stop of a cluster is counted twice: in the stores' data, which a copy takes along, and in the user's configuration
-// folder, which it does not. The data is written first, so a crash never makes the newest folder look old.
+// folder, which it does not. The invariants:
+//
+//  1. A folder is current if one of its stores has at least the user's count. A count that is missing or can't be read is
+//     zero. No other folder runs, unless its stores are all empty and so can answer nothing.
+//  2. Only a current folder raises the user's count. Its data is written first, so a crash never makes it look old.
+//  3. Only a restore that leaves no older store beside it makes another folder current. It does not raise the user's
+//     count, so the live folder stays current, and the restored one grows old like any copy.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,43 +37,94 @@ func runs(nodes []Node) (stores []Node, count uint64, record string, _ error) {
 		return nil, 0, "", err
 	}
 	record = strings.TrimSuffix(list, ".json") + ".runs"
-	if found, _ := exists(record); found {
-		err = readRecord(record, &count)
-	}
+	err = readRecord(record, &count)
 	return stores, count, record, err
 }
 
-// CountRun must be called before the nodes start, and after they have stopped. Adopt then refuses any earlier copy of their data.
-// It does what it can, since a service's user may have no folder to write in, and a full disk must not keep a store from starting.
-func CountRun(nodes []Node) {
-	stores, count, record, err := runs(nodes)
-	if err != nil {
-		return
-	}
-	for _, n := range stores { // which may have run for another user, or on another machine
-		own, _ := ownRuns(n)
-		count = max(count, own)
-	}
-	counted := false
+// highestRuns returns the highest count in the stores' data, and the errors of those that can't be read.
+func highestRuns(stores []Node) (highest uint64, unread error) {
 	for _, n := range stores {
-		if hasRun, _ := exists(filepath.Join(n.Data, "archive")); (hasRun || isUnused(n)) && cluster.WriteJSON(filepath.Join(n.Data, runsFile), count+1) == nil {
-			counted = true
+		var own uint64
+		if err := cluster.ReadJSON(filepath.Join(n.Data, runsFile), &own); err == nil {
+			highest = max(highest, own)
+		} else if !isAbsent(err) {
+			unread = errors.Join(unread, err)
 		}
 	}
-	if counted {
-		cluster.WriteJSON(record, count+1)
+	return highest, unread
+}
+
+// mayHold reports whether a store's data is not known to lack all of those files.
+func mayHold(n Node, files ...string) bool {
+	return slices.ContainsFunc(files, func(file string) bool {
+		found, err := exists(filepath.Join(n.Data, file))
+		return found || err != nil
+	})
+}
+
+// CountRun must be called before the nodes start, and after they have stopped. Adopt then refuses any earlier copy of their data.
+// It returns the count that it gave the stores, or zero. The nodes may run after an error, since a service's user may have
+// no folder to write in, and a full disk must not keep a store from starting.
+func CountRun(nodes []Node) (count uint64, failure error) {
+	stores, users, record, err := runs(nodes)
+	own, unread := highestRuns(stores) // which may have run for another user, or on another machine
+	if err != nil || own < users {
+		return 0, cmp.Or(err, unread)
+	}
+	for _, n := range stores {
+		if err := cluster.WriteJSON(filepath.Join(n.Data, runsFile), own+1); err != nil {
+			failure = err
+		} else {
+			count = own + 1
+		}
+	}
+	if count == 0 {
+		return 0, failure
+	}
+	return count, cluster.WriteJSON(record, count)
+}
+
+// CountStore must be called before each start of a node, with the count from CountRun. A store whose disk has been replaced
+// meanwhile gets that count, since it may be the only one left when the folder next runs.
+func CountStore(n Node, count uint64) {
+	if n.Role == cluster.Store && count > 0 && !mayHold(n, runsFile) {
+		cluster.WriteJSON(filepath.Join(n.Data, runsFile), count) // if that fails, another store's count must do
 	}
 }
 
-func isUnused(n Node) bool {
-	unused, _ := exists(filepath.Join(n.Data, cluster.FoundingMarker))
-	return unused
-}
-
-// ownRuns returns a store's count. Data that was emptied or restored has none.
-func ownRuns(n Node) (count uint64, has bool) {
-	err := cluster.ReadJSON(filepath.Join(n.Data, runsFile), &count)
-	return count, err == nil || errors.Is(err, fs.ErrNotExist) && isUnused(n)
+// CountRestore must be called once the named stores in dir have been restored. aside has the folders of their former data.
+// After an error, Adopt may refuse the folder.
+func CountRestore(dir string, names []string, aside map[string]string) error {
+	l, err := Load(dir)
+	if errors.Is(err, fs.ErrNotExist) { // a store's host, on which nothing is counted
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stores, count, _, err := runs(l.Nodes)
+	if err != nil {
+		return err
+	}
+	var restored, former []Node
+	var old []string
+	for _, n := range stores {
+		if own, _ := highestRuns([]Node{n}); slices.Contains(names, n.Name) {
+			restored = append(restored, n)
+		} else if own < count && mayHold(n, runsFile, cluster.FoundingMarker) {
+			old = append(old, n.Name)
+		}
+	}
+	if len(old) > 0 {
+		return fmt.Errorf("the data of %s is old, and could outvote the backup: restore that too", strings.Join(old, " and "))
+	}
+	for _, folder := range aside { // the user who runs the cluster may be another
+		former = append(former, Node{Data: folder})
+	}
+	own, _ := highestRuns(former)
+	for _, n := range restored {
+		err = errors.Join(err, cluster.WriteJSON(filepath.Join(n.Data, runsFile), max(count, own)))
+	}
+	return err
 }
 
 // withoutSpares leaves out the stores' folders that are known to be older than the nodes' own. A spare copy may have been
@@ -82,24 +140,20 @@ func withoutSpares(folders []string, nodes []Node) []string {
 	})
 }
 
-// checkRuns refuses if the stores that have a count are all older than what this user has run. A store that has data and no count
-// has been restored, and the folder then runs. An empty one shows nothing.
+// checkRuns refuses a folder that is not current, unless its stores are all empty.
 func checkRuns(dir string, nodes []Node) error {
 	stores, count, record, err := runs(nodes)
-	if err != nil || len(stores) == 0 {
+	if err != nil {
 		return err
 	}
-	old := false
-	for _, n := range stores {
-		own, has := ownRuns(n)
-		if hasData, _ := exists(filepath.Join(n.Data, "archive")); has && own >= count || !has && hasData {
-			return nil
-		}
-		old = old || has
-	}
-	if !old {
+	own, unread := highestRuns(stores)
+	if own >= count || !slices.ContainsFunc(stores, func(n Node) bool { return mayHold(n, runsFile, "archive", cluster.FoundingMarker) }) {
 		return nil
 	}
+	if unread != nil {
+		return fmt.Errorf("%s may be an old copy, which would lack results: %w. If that lasts, and you are sure that this folder "+
+			"is the one that ran last, delete %s", dir, unread, record)
+	}
 	return fmt.Errorf("%s is an old copy: the cluster has run on this machine since it was made, so it may lack results. Run the "+
-		"newer folder. If that is gone for good, restore its latest backup here, or accept the loss by deleting %s", dir, record)
+		"newer folder. If that is gone for good, restore its latest backup to every store here, or accept the loss by deleting %s", dir, record)
 }

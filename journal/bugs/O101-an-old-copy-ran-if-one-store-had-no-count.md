@@ -6,7 +6,7 @@ An independent tester found this way around the fix for S80.
 
 **Cause.** The first start was not counted, and one store with no count cleared the whole folder.
 
-**Fix.** The first start is counted, and a folder is refused if the stores that have a count are all behind, unless one has been restored.
+**Fix.** The first start is counted, and a folder is refused if the stores that have a count are all behind, unless one has been restored. [O120](O120-a-copy-with-no-count-never-grows-old.md) has since replaced that exception.
 
 **Test.** `TestACopyFromAKilledFirstRunIsOldThoughOneOfItsStoresIsEmpty`.
 

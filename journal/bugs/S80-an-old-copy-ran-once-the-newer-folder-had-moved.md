@@ -6,7 +6,7 @@ The author of the fix for [O7](O7-a-stale-copy-was-cleared-to-run.md) noticed th
 
 **Cause.** `up` knew an old copy only by finding the newer data, and nothing knew where that had gone.
 
-**Fix.** `up` counts each start and stop in every store's `data/runs`, and in `sliceproof/folders` in the user's configuration folder. It refuses if all the stores are behind that count. One that is not lets the others catch up. Data that was emptied or restored has no count, and runs.
+**Fix.** `up` counts each start and stop in every store's `data/runs`, and in `sliceproof/folders` in the user's configuration folder. It refuses if all the stores are behind that count. One that is not lets the others catch up. Since O120, a restore gives the data the present count.
 
 **What is not seen.** This is the limit that the promises give for a majority that is rolled back together. Nothing is counted for stores on several hosts, for nodes that `up` does not run, or for another user or machine. A copy that was made while the cluster ran is not known to be old until `up` has stopped cleanly or started again.
 
