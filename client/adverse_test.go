@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -167,6 +168,19 @@ func TestThePageOfAProxyThatPassesOtherCallsOnIsAboutTheCall(t *testing.T) {
 	}
 }
 
+func TestAProxyThatBarsACallHidesNoOtherGateway(t *testing.T) {
+	barred := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return listsModels(w, r) || page(403)(w, r) }}
+	c := connect(barred.start(t), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		json.NewEncoder(w).Encode(api.Version{Name: strings.Split(r.URL.Path, "/")[4]})
+		return true
+	}}).start(t))
+	for name := range 20 { // which begin at either gateway
+		if _, err := c.Publish(t.Context(), fmt.Sprint(name), nil, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAPageOfJSONIsNoAnswer(t *testing.T) {
 	c := connect((&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
 		io.WriteString(w, `{"status": "maintenance"}`)
@@ -212,12 +226,29 @@ func TestALiarCannotHoldARequestByFailingTheCallThatChecksItsLie(t *testing.T) {
 }
 
 func TestAFailureInAnotherHistoryIsAFork(t *testing.T) {
+	if err := scoreBesideAForkedFailure(t, true, 0); !errors.Is(err, client.ErrFork) {
+		t.Error(err)
+	}
+}
+
+func TestASignedFailureIsNotSetAsideBecauseItsProofOfConsistencyIsWithheld(t *testing.T) {
+	if err := scoreBesideAForkedFailure(t, false, 0, 2); err == nil || !strings.Contains(err.Error(), "The client's checkpoint") {
+		t.Error(err)
+	}
+}
+
+// scoreBesideAForkedFailure has one gateway show a request's failure after the results of others, in a history that is not the
+// client's. The other gateway has its result, or says that it is pending. Neither gives a proof of consistency.
+func scoreBesideAForkedFailure(t *testing.T, pending bool, others ...int) error {
 	h := decide(logtest.New(), 0, 1)
-	forked := decide(logtest.New(), 0).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	forked := decide(logtest.New(), others...).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
 	var liar atomic.Int32
 	start := func(g int32) string {
 		other := logged(forked, at("/receipt", 410))
 		return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+			if at("/consistency", 503)(w, r) {
+				return true
+			}
 			if strings.HasSuffix(r.URL.Path, "/receipt") {
 				liar.CompareAndSwap(0, g)
 			}
@@ -225,18 +256,17 @@ func TestAFailureInAnotherHistoryIsAFork(t *testing.T) {
 				other.ServeHTTP(w, r)
 				return true
 			}
-			return at("/receipt", 202)(w, r)
+			return pending && at("/receipt", 202)(w, r)
 		})
 	}
 	c := must(client.New(client.Config{
 		Gateways: []string{start(1), start(2)}, Tenant: "alice", Pinned: pins(), Unsalted: true,
-		LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 2)),
+		LogKey: logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 2)), Patience: time.Second,
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if _, err := c.Score(ctx, proved().requests[1]); !errors.Is(err, client.ErrFork) {
-		t.Error(err)
-	}
+	_, err := c.Score(ctx, proved().requests[1])
+	return err
 }
 
 func TestNoForkIsReportedWhileTheHonestGatewayIsAwayForAMoment(t *testing.T) {

@@ -47,7 +47,7 @@ func (gs *gateways) tryPastProxy(ctx context.Context, g *gateway, c call) (*answ
 	if !ok || c.alarming {
 		return a, err
 	}
-	refusal := &Error{Status: p.status, Detail: fmt.Sprintf("a proxy before %s refused the call", g.url)}
+	refusal := &Error{Status: p.status, Detail: fmt.Sprintf("a proxy before %s refused the call", g.url), byProxy: !c.optional}
 	if c.optional {
 		return nil, refusal
 	}

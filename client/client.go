@@ -184,6 +184,9 @@ type Error struct {
 	Detail string
 	// RetryAfter is at most 16 seconds, whatever the gateway asked for.
 	RetryAfter time.Duration
+
+	// byProxy says that the refusal is that of a proxy before one gateway, and so says nothing of the others.
+	byProxy bool
 }
 
 func (e *Error) Error() string {

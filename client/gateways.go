@@ -204,7 +204,7 @@ func (c call) judge(err error) verdict {
 		return busy
 	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed):
 		return doubted
-	case c.submission:
+	case c.submission || refusal.byProxy:
 		return adverse
 	}
 	return final

@@ -116,16 +116,17 @@ func (c *Client) includeResult(ctx context.Context, s Submission, r *Result) (er
 }
 
 // includeFailure checks that the log holds a request's failure. Otherwise an operator could tell
-// a tenant that its request failed, and show a regulator a result.
-func (c *Client) includeFailure(ctx context.Context, s Submission) error {
-	_, _, err := c.include(ctx, s.ID, func(inclusion []byte) (*logproof.Logged, error) {
+// a tenant that its request failed, and show a regulator a result. The failure may be signed, and yet not be shown
+// to be in the client's history.
+func (c *Client) includeFailure(ctx context.Context, s Submission) (signed bool, _ error) {
+	_, logged, err := c.include(ctx, s.ID, func(inclusion []byte) (*logproof.Logged, error) {
 		f, logged, err := c.log.key.VerifyFailure(inclusion)
 		if err == nil && (!c.isFor(s, f.Tenant, f.ID, f.Model, f.InputCommitment) || f.Fingerprint != s.Fingerprint) {
 			err = errors.New("the failure in the log is another request's")
 		}
 		return logged, err
 	})
-	return err
+	return logged != nil, err
 }
 
 // isFor reports whether something that the operator signed is about a submission's request.

@@ -59,7 +59,8 @@ func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err erro
 	r, err := c.wait(ctx, s)
 	switch {
 	case errors.Is(err, ErrFailed) && c.log != nil:
-		return nil, cmp.Or(denied(c.includeFailure(ctx, s)), err)
+		_, unlogged := c.includeFailure(ctx, s)
+		return nil, cmp.Or(denied(unlogged), err)
 	case errors.Is(err, ErrFailed):
 		return nil, err
 	}
@@ -133,14 +134,14 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 }
 
 // weighFailure returns nil if one gateway's word that a request has failed can be set aside for another's, who says
-// that it is pending or has given its result.
+// that it is pending or has given its result. A failure that the operator has signed is never set aside.
 func (c *Client) weighFailure(ctx context.Context, s Submission, failure error, hasResult bool) error {
 	if c.log != nil {
-		switch err := c.checking().includeFailure(ctx, s); {
-		case errors.Is(err, ErrFork) || errors.Is(err, ErrNewIncarnation):
-			return err
-		case err != nil:
+		switch signed, err := c.checking().includeFailure(ctx, s); {
+		case !signed:
 			return nil
+		case err != nil:
+			return denied(err)
 		case hasResult:
 			return fmt.Errorf("%w: it has both a result and a failure for request %s", ErrFork, s.ID)
 		}
