@@ -6,6 +6,6 @@ This bug is open. An independent tester found it while attacking the fix for L3.
 
 **Cause.** By the errors and the code, the client's time-outs follow progress, but its transport's do not. It drops a connection that has been silent for six seconds, and gives a dial three. On a full queue TCP's back-off starves a connection for that long.
 
-**Fix.** None has been tried. Those limits are what tells a frozen gateway from a quiet one, so they should grow only while the gateway's other connections are bringing bytes.
+**A fix that failed.** We allowed a connection forty seconds of silence, a dial fifteen and a handshake thirty, and ran three of the tester's cases. One still exited 3, now because an answer had stalled, and another had 16 of 60 results after three minutes. So those limits are not the whole cause. They are also what tells a frozen gateway from a quiet one, and the longer ones would make that ordinary fault cost up to forty seconds in place of six. We undid the change.
 
 **Test.** `TestAnAnswerMayComeInBurstsSevenSecondsApart` is expected to fail.
