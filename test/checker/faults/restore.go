@@ -53,7 +53,8 @@ func restoreLastBackup(s *scene) {
 	s.takeBackup()
 	s.kill(without(s.all(), s.gateways...)...)
 	s.wipe(s.stores...)
-	s.restore()
+	// The stores' addresses are in networks of their own, so with their data gone nothing else shows that they run here.
+	s.restore("--stores", strings.Join(s.stores, ","))
 	s.start(s.shuffled(s.all())...)
 }
 
@@ -102,9 +103,9 @@ func (s *scene) interruptBackup() {
 }
 
 // restore cuts the power as soon as the command has returned.
-func (s *scene) restore() {
+func (s *scene) restore(flags ...string) {
 	s.demandCommand("a backup passes fsck", "fsck", s.backupFolder())
-	s.demandCommand("a backup is restored", "restore", s.backupFolder(), "--dir", s.clients.Dir, "--accept-loss")
+	s.demandCommand("a backup is restored", append([]string{"restore", s.backupFolder(), "--dir", s.clients.Dir, "--accept-loss"}, flags...)...)
 	s.powerOff(s.stores...)
 }
 
