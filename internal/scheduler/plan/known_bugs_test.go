@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -101,38 +100,5 @@ func TestAShortLossOfAllTheProversIsSoonMadeUp(t *testing.T) {
 	s.run(0, 2*brisk.Deadline)
 	if len(s.open) > 0 {
 		t.Errorf("%d requests are still open, in %d batches: %v", len(s.open), len(s.recorded), s)
-	}
-}
-
-// The provers that are left can hold either version but not both, and have the memory for only the small one's tasks.
-func TestAVersionThatNoProverCanProveShutsNoOtherOut(t *testing.T) {
-	knownbug.Expect(t, "T22")
-	classes := chain(2, 9, large, allSizes...)
-	for _, class := range classes {
-		for i := range class.Nodes {
-			class.Nodes[i].Memory += 400 << 20
-		}
-	}
-	small, big := inCuts(1, 0.1, 0.001, 2), newSimModel(2, classes)
-	small.Resident, big.Resident = 500<<20, 500<<20
-	s := newCluster(t, 1, prompt, separate(3, 4))
-	for _, p := range s.provers[1:] {
-		p.memory = 300 << 20
-		p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
-	}
-	s.mustPublish(small)
-	s.mustPublish(big)
-	s.steadily(time.Minute, 0, 1)
-	s.drain()
-	for len(s.open) == 0 {
-		s.steadily(step, 0, 1)
-	}
-	s.kill(s.provers[0])
-	s.steadily(prompt.Deadline)
-	s.steadily(2*prompt.Deadline, 1, 0)
-	s.reset()
-	s.steadily(5*prompt.Deadline, 1, 0)
-	if 2*s.refused[0] > s.offered[0] {
-		t.Errorf("%v of the small version's %v requests were refused beside idle provers", s.refused[0], s.offered[0])
 	}
 }

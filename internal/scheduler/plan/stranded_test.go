@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
@@ -243,4 +244,85 @@ func TestASecondVersionDoesNotWaitForAProverThatNeverLoadsIt(t *testing.T) {
 	s.provers[0].forge = func(o *fleet.Offer) { o.Loaded = o.Loaded[:min(1, len(o.Loaded))] }
 	s.steadily(5 * time.Second)
 	s.expectTurns()
+}
+
+// withALargeRequestOpen is a cluster in which only the first prover has the memory for the second version's tasks. The
+// others can hold either version, but not both.
+func withALargeRequestOpen(t *testing.T) *sim {
+	classes := chain(2, 9, large, allSizes...)
+	for _, class := range classes {
+		for i := range class.Nodes {
+			class.Nodes[i].Memory += 400 << 20
+		}
+	}
+	small, big := inCuts(1, 0.1, 0.001, 2), newSimModel(2, classes)
+	small.Resident, big.Resident = 500<<20, 500<<20
+	s := newCluster(t, 1, prompt, separate(3, 4))
+	for _, p := range s.provers[1:] {
+		p.memory = 300 << 20
+		p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
+	}
+	s.mustPublish(small)
+	s.mustPublish(big)
+	s.steadily(time.Minute, 0, 1)
+	s.drain()
+	for len(s.open) == 0 {
+		s.steadily(step, 0, 1)
+	}
+	return s
+}
+
+// Clients may or may not go on asking for the large version. Its request is proved once its prover is back.
+func TestAVersionThatNoProverCanProveShutsNoOtherOut(t *testing.T) {
+	for _, rate := range []float64{0, 1} {
+		s := withALargeRequestOpen(t)
+		s.kill(s.provers[0])
+		s.steadily(prompt.Deadline)
+		if refusals := s.planner.Summary().Refusals; len(refusals) != 1 || refusals[0].Model != s.models[1].digest {
+			t.Error("the status does not say what the request waits for:", refusals)
+		}
+		s.reset()
+		s.steadily(7*prompt.Deadline, 1, rate)
+		if s.refused[0] > 0 {
+			t.Errorf("%v of the small version's %v requests were refused beside idle provers", s.refused[0], s.offered[0])
+		}
+		s.join(s.provers[0])
+		s.steadily(prompt.Deadline/2, 1, 0)
+		if n := s.planner.catalog.Version(s.models[1].digest).Queue.Open(); n > 0 {
+			t.Errorf("%d requests of the large version are still open", n)
+		}
+		s.expectNoneFailed()
+	}
+}
+
+// The only prover with the memory for the large version is there, but is of no use for it, and holds one version too.
+func TestAVersionThatItsProverFailsMakesWay(t *testing.T) {
+	for name, harm := range map[string]func(*sim, *fleet.Offer){
+		"it can't load the version": func(s *sim, o *fleet.Offer) {
+			if i := slices.Index(o.Loaded, s.models[1].digest); i >= 0 {
+				o.Loaded, o.Broken = slices.Delete(slices.Clone(o.Loaded), i, i+1), map[duty.Digest]string{s.models[1].digest: "no file"}
+			}
+		},
+		"it cheats": func(s *sim, _ *fleet.Offer) { s.provers[0].faults.corrupt = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := withALargeRequestOpen(t)
+			s.provers[0].forge = func(o *fleet.Offer) {
+				o.VersionMemory, o.PairMemory = 340<<20, 768<<20
+				harm(s, o)
+			}
+			s.kill(s.provers[0])
+			s.steadily(3 * time.Second)
+			s.join(s.provers[0])
+			s.reset()
+			s.steadily(20*prompt.Deadline, 1, 0)
+			if t.Log(s); 4*s.refused[0] > 3*s.offered[0] {
+				t.Errorf("%v of the small version's %v requests were refused", s.refused[0], s.offered[0])
+			}
+			s.provers[0].forge, s.provers[0].faults = nil, faults{}
+			s.steadily(12*prompt.Deadline, 1, 0)
+			s.expectNoneFailed()
+		})
+	}
 }

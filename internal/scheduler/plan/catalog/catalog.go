@@ -41,7 +41,7 @@ type Version struct {
 	Rates         capacity.Rates
 	Forecasts     []capacity.Forecast // of each class that they have the memory for
 	Menu          *capacity.Menu      // nil if there is none
-	Refusal       string              // why no prover can take it, if clients ask for it and none can
+	Refusal       string              // why no prover can take it, if clients ask or wait for it and none can
 
 	pinned bool
 	listed time.Time // when the provers were told to load it; zero if they aren't
@@ -50,6 +50,10 @@ type Version struct {
 	// until turnEnds, asked for or not. yielded is since when it has been making way itself, or zero.
 	shutOut, turnEnds, yielded time.Time
 	isNext                     bool
+	// noClaim says that no prover could prove it, so that it gets only the memory that is left over. It holds at
+	// least until asideUntil.
+	noClaim    bool
+	asideUntil time.Time
 	// needs is the memory of this version and of those listed before it.
 	needs int64
 	// pairNeeds takes the place of needs for the second version of the list.

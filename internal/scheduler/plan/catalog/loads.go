@@ -51,10 +51,15 @@ const (
 	admitting // gateways may still be spending a grant for it, or its turn has just begun
 	upNext    // it is the one that others make way for
 	unused
+	unprovable // loading it would do its requests no good
 )
 
+func (v *Version) busy() bool { return v.Queue.Open() > 0 || v.pinned }
+
 func (v *Version) claim(now time.Time) int {
-	switch listed, busy := !v.listed.IsZero(), v.Queue.Open() > 0 || v.pinned; {
+	switch listed, busy := !v.listed.IsZero(), v.busy(); {
+	case v.noClaim:
+		return unprovable
 	case busy && listed:
 		return workingInMemory
 	case busy:
@@ -99,7 +104,7 @@ func chooseLoads(now time.Time, versions []*Version, r room) (loads []*Version) 
 		if v.listed.IsZero() {
 			v.listed = now
 		}
-		if v.claim(now) == unused {
+		if v.claim(now) >= unused {
 			v.inUse = time.Time{}
 		} else if v.inUse.IsZero() {
 			v.inUse = now
@@ -109,8 +114,8 @@ func chooseLoads(now time.Time, versions []*Version, r room) (loads []*Version) 
 	// which was last asked for is the likeliest to be needed.
 	never := now.Add(time.Hour)
 	slices.SortFunc(loads, func(a, b *Version) int {
-		if a.inUse.IsZero() && b.inUse.IsZero() && !a.Wanted.Equal(b.Wanted) {
-			return b.Wanted.Compare(a.Wanted)
+		if a.inUse.IsZero() && b.inUse.IsZero() && (a.noClaim != b.noClaim || !a.Wanted.Equal(b.Wanted)) {
+			return cmp.Or(a.claim(now)-b.claim(now), b.Wanted.Compare(a.Wanted))
 		}
 		return cmp.Or(cmp.Or(a.inUse, never).Compare(cmp.Or(b.inUse, never)), a.listed.Compare(b.listed), bytes.Compare(a.Model[:], b.Model[:]))
 	})
@@ -150,6 +155,9 @@ func (c *Catalog) room() (most room) {
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
 func (c *Catalog) reviseLoads() {
+	for _, v := range c.Versions {
+		c.reviseClaim(v)
+	}
 	c.takeTurns()
 	if loads := chooseLoads(c.clock.Now, c.Versions, c.room()); !slices.Equal(loads, c.loads) {
 		c.loads = loads
@@ -157,9 +165,9 @@ func (c *Catalog) reviseLoads() {
 			c.out.Wake(prover.Name)
 		}
 	}
-	c.Crowded = slices.ContainsFunc(c.Versions, func(v *Version) bool { return v.Shape != nil && v.Queue.Open() > 0 && v.listed.IsZero() })
+	c.Crowded = slices.ContainsFunc(c.Versions, func(v *Version) bool { return v.Shape != nil && v.claim(c.clock.Now) == working && v.Queue.Open() > 0 })
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
-		if v.claim(c.clock.Now) < upNext || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= max(forgetAfter, forgetMark*c.clock.Deadline) {
+		if v.busy() || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= max(forgetAfter, forgetMark*c.clock.Deadline) {
 			return false
 		}
 		c.requests.Forget(v.Model)

@@ -12,7 +12,8 @@ import (
 // reviseRefusal reports a version's refusal once, and again only if the reason changes.
 func (c *Catalog) reviseRefusal(v *Version) {
 	why := ""
-	if c.clock.Warm() && len(c.fleet.Live()) > 0 && c.clock.Since(v.Wanted) < admission.Lifetime {
+	wanted := c.clock.Since(v.Wanted) < admission.Lifetime || v.noClaim && v.Queue.Open() > 0
+	if c.clock.Warm() && len(c.fleet.Live()) > 0 && wanted {
 		if why = c.WhyTooLarge(v); why == "" && !slices.ContainsFunc(c.fleet.Live(), v.LoadableBy) {
 			why = c.WhyUnloadable(v)
 		}
@@ -45,6 +46,9 @@ func (c *Catalog) WhyUnloadable(v *Version) string {
 	}
 	if len(c.fleet.Live()) == 0 {
 		return "there are no provers"
+	}
+	if v.listed.IsZero() && c.clock.Now.Before(v.asideUntil) {
+		return "the provers with the memory for it could not load it, or are suspended; it has made way for other versions, and will be tried again"
 	}
 	if v.listed.IsZero() && len(c.loads) == duty.MaxLoads {
 		return fmt.Sprintf("the provers keep at most %d versions loaded, and that many are in use", duty.MaxLoads)

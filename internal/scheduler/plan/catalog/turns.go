@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 // If the provers can't hold all the versions that clients ask for, those take turns. Otherwise a trickle of requests
@@ -10,6 +12,29 @@ import (
 
 // Yields reports whether the version must admit no requests, so that it runs out of work and makes way for another.
 func (v *Version) Yields() bool { return !v.yielded.IsZero() }
+
+// asideMark is the deadlines for which a version that could not use its turn is set aside.
+const asideMark = 2
+
+// reviseClaim takes away the claim on the provers' memory of a version that would never run out of work. That is one
+// whose tasks are too large for every prover. It is also, for a while, one that should make way, if its requests have had no
+// prover for a deadline and none is loading it: those with the memory have failed to, or are suspended.
+func (c *Catalog) reviseClaim(v *Version) {
+	if v.Shape == nil {
+		return
+	}
+	now := c.clock.Now
+	able := func(p *fleet.Prover) bool {
+		return p.Memory >= v.Shape.LeastMemory() && v.LoadableBy(p) && !p.Suspended(now)
+	}
+	switch live := c.fleet.Live(); {
+	case v.Menu != nil || len(live) == 0:
+		v.asideUntil = time.Time{}
+	case v.Yields() && !v.noClaim && !v.unserved.IsZero() && c.clock.Since(v.unserved) >= c.clock.Deadline && !slices.ContainsFunc(live, able):
+		v.asideUntil = now.Add(asideMark * c.clock.Deadline)
+	}
+	v.noClaim = c.WhyTooLarge(v) != "" || now.Before(v.asideUntil)
+}
 
 // takeTurns has the versions that have been in use the longest make way for the one that is next.
 func (c *Catalog) takeTurns() {
@@ -37,7 +62,7 @@ func (c *Catalog) chooseNext() (next *Version) {
 		switch {
 		case !v.listed.IsZero() && v.isNext:
 			v.shutOut, v.turnEnds = time.Time{}, c.clock.Now.Add(c.clock.Deadline)
-		case !v.listed.IsZero() || v.Shape == nil || c.WhyTooLarge(v) != "":
+		case !v.listed.IsZero() || v.Shape == nil || v.noClaim:
 			v.shutOut = time.Time{}
 		case v.shutOut.IsZero():
 			v.shutOut = c.clock.Now
