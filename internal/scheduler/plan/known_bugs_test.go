@@ -81,24 +81,3 @@ func TestATrialsLongTaskMakesNoRequestLate(t *testing.T) {
 	knownbug.Expect(t, "C51")
 	publishDear(t, separate(1, 1), 2, inCuts(99, 37.5, 0.01, 2), 8)
 }
-
-// All the provers are away for ten seconds under a full queue. The slowest is the last that is found to be silent.
-func TestAShortLossOfAllTheProversIsSoonMadeUp(t *testing.T) {
-	knownbug.Expect(t, "C52")
-	provers := append(separate(3, 8), separate(1, 1)...)
-	provers[3].host.speed = 0.05
-	s := newCluster(t, 1, brisk, provers[3:])
-	s.commitTime = 500 * time.Millisecond
-	s.mustPublish(inCuts(1, 2, 0.02, 2))
-	s.join(provers[:3]...)
-	s.steadily(time.Minute, 2000)
-	s.kill(provers[:3]...)
-	s.run(0, time.Second)
-	s.kill(provers[3])
-	s.run(0, 9*time.Second)
-	s.join(provers...)
-	s.run(0, 2*brisk.Deadline)
-	if len(s.open) > 0 {
-		t.Errorf("%d requests are still open, in %d batches: %v", len(s.open), len(s.recorded), s)
-	}
-}

@@ -1,6 +1,6 @@
 // Package batcher decides when each version's queue becomes a batch, and in which class.
 //
-// It promises to close an open batch that is worth its fixed cost, once that batch or one behind it would otherwise be
+// It promises to close an open batch that is worth its fixed cost, once its growth would make it or one behind it
 // overdue. It also keeps the backlog, which admission goes by. It may import dispatch, workload and the packages below those.
 package batcher
 
@@ -25,6 +25,8 @@ import (
 //  2. Its oldest request is past the target already, and a prover has nothing to do.
 //  3. If it grew any more, it or a batch behind it would be overdue. This keeps the deadline, which
 //     admission alone can't: a request that joins an old batch goes ahead of all younger ones.
+//     Behind a backlog of over a deadline nothing is admitted, so nothing grows. Batches then close only as the
+//     provers need them, since the classes that suit a fleet which has mostly gone would outlast its return.
 
 const (
 	// gather is how long a first request waits to see whether it is alone. While the provers have other
@@ -112,7 +114,7 @@ func (c *Batcher) CloseBatches() {
 	c.dispatcher.SetBacklog(c.Outstanding)
 	switch {
 	case !c.clock.Warm():
-	case frozen > 0:
+	case frozen > 0 && c.Outstanding <= c.clock.Mark(1):
 		for _, next := range list[:frozen] {
 			// A padded batch may have taken this one's requests too.
 			if v := next.version; v.Queue.Len() > 0 {
