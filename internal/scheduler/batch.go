@@ -5,6 +5,7 @@ import (
 	mathrand "math/rand/v2"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
@@ -21,6 +22,8 @@ type batch struct {
 	// boundaries are the tensors that a run must keep.
 	boundaries []model.TensorID
 	members    func() []*store.Request
+	// sealTime is how long its seal took, without the wait for other seals. It belongs to finish.
+	sealTime time.Duration
 
 	mu     sync.Mutex
 	filled *filledBatch

@@ -51,6 +51,8 @@ type Candidate struct {
 	sought atomic.Bool
 	// yielded says that it has resigned for want of provers, and has had none since.
 	yielded atomic.Bool
+	// starved is when it last resigned over a slow seal, or nil.
+	starved atomic.Pointer[time.Time]
 	// counted passes from one of its terms to the next, and belongs to the current one. countedTerm is the term that left it.
 	counted     counts
 	countedTerm int64

@@ -24,6 +24,7 @@ func (t *term) finish(b *batch, c command.Finish) {
 	stored := 0
 	defer t.step(func(p *plan.Planner, now time.Time) { p.Stored(now, c.Batch, stored) })
 	payload, err := t.seal(b, c)
+	defer t.resignIfStarved(b.sealTime)
 	if err != nil {
 		if t.ctx.Err() == nil {
 			t.Log.Error("a batch can't be sealed; its requests will fail", "batch", b.ID, "error", err)
@@ -52,6 +53,7 @@ func (t *term) seal(b *batch, c command.Finish) ([]byte, error) {
 	defer func() { <-t.sealing }()
 	// A successor may seal no faster, and would begin again. So a long deadline allows a slow seal.
 	defer t.watch("sealing", max(storeLimit, t.Node.Deadline.Duration/2))()
+	defer func(began time.Time) { b.sealTime = time.Since(began) }(time.Now())
 	card, r := b.version.manifest.Card(), b.withOutputs(c.Pass)
 	results := r.Batch
 	var err error
