@@ -11,6 +11,16 @@ With a twentieth of a core for the scheduler's gateway and a deadline of 30 s, 2
 
 **Test.** `TestARequestDoesNotFailWhileItWaitsForSeals`.
 
-**Cost.** If a late batch's seal fails, its requests fail two deadlines later. A scheduler that is merely slow still keeps its office, unless a seal takes over a minute, since a successor may be no faster.
-What it had accepted is then late, and new requests are answered busy. That is open, and `TestASchedulerResignsIfEverySealOutlastsTheDeadline` is marked as expected to fail.
-A fix must also change the case of `TestASchedulerResignsOverASealThatTakesTooLong` that lets a seal take 59 s under a deadline of 20.
+**Cost.** If a late batch's seal fails, its requests fail two deadlines later.
+
+## The starved scheduler kept its office
+
+**How it showed.** In the same runs a seal took 30 to 40 s. What the scheduler had accepted was late, and nine new requests in ten were answered busy, beside a healthy gateway.
+
+**Cause.** It resigned only if a seal took over a minute, since a successor may be no faster.
+
+**Fix.** If there is another gateway, it also resigns after a seal that took over 15 s and over a third of the deadline. It stores that batch first, and does this at most once in ten minutes. So if all the gateways are slow, every term still makes progress, and the office soon stays put.
+
+**Tests.** `TestASchedulerResignsIfEverySealOutlastsTheDeadline` and `TestASlowGatewayFinishesItsSealAndSeldomResigns` fail without the fix. On real processes the other gateway took over after the first slow seal, and 369 of 477 requests were accepted, none of them late.
+
+**Cost.** The first slow seal is waited for, so the requests in and behind it can be late. If the other gateways are as slow, or are down, each pays for one needless election in ten minutes.
