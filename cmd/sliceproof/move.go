@@ -54,7 +54,11 @@ func (c *restoreCmd) move(
 	if len(gateways) > 0 && !c.AcceptLoss {
 		return fmt.Errorf("an earlier move has put %s on other external storage: %s", slices.Min(slices.Collect(maps.Keys(gateways))), finishThatMove)
 	}
-	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
+	// There may be no store here. But with --accept-loss, one that is overlooked could be started again.
+	here, err := deploy.StoresHere(c.Dir, c.Stores)
+	if c.AcceptLoss && err != nil && (len(c.Stores) > 0 || !errors.Is(err, deploy.ErrNoStores)) {
+		return err
+	}
 	here = slices.DeleteFunc(here, func(s *cluster.Config) bool { return len(c.Stores) == 0 && deploy.InDoubt(c.Dir, s) })
 	move := admin.Move{Admin: operator, Backup: m, Without: c.Without, AcceptLoss: c.AcceptLoss, Here: here}
 	d := &destination{contents: contents, con: con, operator: operator, earlier: gateways, acceptLoss: c.AcceptLoss}
@@ -146,8 +150,9 @@ func on(config *cluster.Config, storage *cluster.External) *cluster.Config {
 // checkNotMoved refuses to start the stores afresh beside a gateway that a move has taken from them. That matters if the
 // stores which the command relies on have missed the seal, or have lost their disks.
 func checkNotMoved(dir string) error {
-	if name := deploy.GatewayOnExternal(dir); name != "" {
+	name, err := deploy.GatewayOnExternal(dir)
+	if name != "" {
 		return fmt.Errorf("%s has left the stores: %w", name, backup.ErrMoved)
 	}
-	return nil
+	return err
 }

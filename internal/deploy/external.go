@@ -29,17 +29,24 @@ func MovedGateways(dir string) (map[string]*cluster.External, error) {
 	return moved, nil
 }
 
-// GatewayOnExternal names a gateway in a folder that is on external storage, if one can be seen. The folder may be
+// GatewayOnExternal names a gateway in a folder that is on external storage, if there is one. The folder may be
 // a host's, with only some of the nodes.
-func GatewayOnExternal(dir string) string {
-	folders, _ := os.ReadDir(dir)
+func GatewayOnExternal(dir string) (name string, unread error) {
+	folders, err := os.ReadDir(dir)
+	if err != nil && !isAbsent(err) {
+		return "", err
+	}
 	for _, folder := range folders {
 		var c cluster.Config
-		if cluster.ReadJSON(filepath.Join(dir, folder.Name(), cluster.ConfigFile), &c) == nil && c.Role == cluster.Gateway && c.External != nil {
-			return c.Name
+		switch err := cluster.ReadJSON(filepath.Join(dir, folder.Name(), cluster.ConfigFile), &c); {
+		case isUnread(folder.Name(), cluster.Gateway, err):
+			unread = fmt.Errorf("%w. That file would show whether the cluster has moved to external storage: put it back, or if "+
+				"you are sure that no move has begun, rename %s for now", err, folder.Name())
+		case err == nil && c.Role == cluster.Gateway && c.External != nil:
+			return c.Name, nil
 		}
 	}
-	return ""
+	return "", unread
 }
 
 func (l *Layout) gatewayNames() (names []string) {

@@ -99,6 +99,14 @@ func isAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
+// mayHold reports whether dir has one of those files, or can't be seen to lack it.
+func mayHold(dir string, files ...string) bool {
+	return slices.ContainsFunc(files, func(file string) bool {
+		found, err := exists(filepath.Join(dir, file))
+		return found || err != nil
+	})
+}
+
 func sameFolder(a, b string) bool {
 	first, badFirst := os.Stat(a)
 	second, badSecond := os.Stat(b)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -68,7 +67,11 @@ func AddProver(ctx context.Context, dir, host string, port int, taken func(name 
 		if err := cmp.Or(survey.forKeys(), survey.forNode()); err != nil {
 			return err
 		}
-		c := &cluster.Config{Name: l.nextProver(dir, taken), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
+		name, err := l.nextProver(dir, taken)
+		if err != nil {
+			return err
+		}
+		c := &cluster.Config{Name: name, Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
 		port = cmp.Or(port, l.nextPort(admin, host))
 		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
 		c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
@@ -80,12 +83,12 @@ func AddProver(ctx context.Context, dir, host string, port int, taken func(name 
 	return n, err
 }
 
-func (l *Layout) nextProver(dir string, taken func(string) bool) string {
+func (l *Layout) nextProver(dir string, taken func(string) bool) (string, error) {
 	for i := 1; ; i++ {
 		name := fmt.Sprintf("%s-%d", cluster.Prover, i)
-		_, err := os.Stat(filepath.Join(dir, name))
-		if err != nil && !taken(name) && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
-			return name
+		found, err := exists(filepath.Join(dir, name))
+		if !found && !taken(name) && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
+			return name, err
 		}
 	}
 }

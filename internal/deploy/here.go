@@ -8,9 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
+
+// ErrNoStores means that a folder is known to have none of the stores that were asked for.
+var ErrNoStores = errors.New("has no such stores on this host")
 
 // StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
 func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) {
@@ -20,41 +24,63 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 	}
 	for _, folder := range folders {
 		c, err := cluster.LoadConfig(filepath.Join(dir, folder.Name(), cluster.ConfigFile))
+		if len(names) == 0 && isUnread(folder.Name(), cluster.Store, err) {
+			return nil, fmt.Errorf("%w: put that file back, or name the stores that are here with --stores", err)
+		}
 		if err != nil || c.Role != cluster.Store {
 			continue
 		}
-		if slices.Contains(names, c.Name) || len(names) == 0 && isHere(dir, c) {
+		here := slices.Contains(names, c.Name)
+		if len(names) == 0 {
+			if here, err = isHere(dir, c); err != nil {
+				return nil, fmt.Errorf("%w: name the stores that are here with --stores", err)
+			}
+		}
+		if here {
 			stores = append(stores, c)
 		}
 	}
 	if len(stores) < max(1, len(names)) {
-		return nil, fmt.Errorf("%s has no such stores on this host", dir)
+		return nil, fmt.Errorf("%s %w", dir, ErrNoStores)
 	}
 	return stores, nil
+}
+
+// isUnread reports whether err leaves it open what the configuration in a folder says, which is named for a node of that role.
+func isUnread(folder string, role cluster.Role, err error) bool {
+	return err != nil && !isAbsent(err) && nodeFolder.MatchString(folder) && strings.HasPrefix(folder, string(role))
 }
 
 // isHere takes a store's folder for the store itself, whatever its address, unless that folder may only stand for one that
 // runs elsewhere. Then the address decides. Such a folder is one that is as Init left it; or, where all the nodes' folders are
 // together, one that Adopt has emptied, one that Replace has written, or any in a copy whose stores have not all been adopted.
-func isHere(dir string, c *cluster.Config) bool {
-	standsIn, _ := exists(filepath.Join(c.Data, cluster.FoundingMarker))
-	if l, err := Load(dir); err == nil {
-		entries, err := os.ReadDir(c.Data)
-		standsIn = standsIn || err == nil && len(entries) == 0 || len(l.CopyOf) > 0
+func isHere(dir string, c *cluster.Config) (bool, error) {
+	if isThisHost(hostOf(c.Addr)) {
+		return true, nil
 	}
-	if operators, _ := exists(filepath.Join(dir, string(cluster.Admin))); operators {
+	standsIn, badMarker := exists(filepath.Join(c.Data, cluster.FoundingMarker))
+	operators, badOperators := exists(filepath.Join(dir, string(cluster.Admin)))
+	entries, badData := os.ReadDir(c.Data)
+	l, badLayout := Load(dir)
+	for _, err := range []error{badMarker, badOperators, badData, badLayout} {
+		if err != nil && !isAbsent(err) {
+			return false, err
+		}
+	}
+	if badLayout == nil {
+		standsIn = standsIn || badData == nil && len(entries) == 0 || len(l.CopyOf) > 0
+	}
+	if operators {
 		standsIn = standsIn || slices.ContainsFunc(c.Stores, func(p cluster.Peer) bool { return p.Name == c.Name && p.Generation > 0 })
 	}
-	return !standsIn || isThisHost(hostOf(c.Addr))
+	return !standsIn, nil
 }
 
 // InDoubt reports whether nothing shows that one of StoresHere is on this host: neither its address, nor an archive in its data.
 // In the operator's folder that may be a wiped store behind a translated address, or all that is left of one that was shipped.
 func InDoubt(dir string, c *cluster.Config) bool {
-	whole, _ := exists(filepath.Join(dir, LayoutFile))
-	operators, _ := exists(filepath.Join(dir, string(cluster.Admin)))
-	hasRun, _ := exists(filepath.Join(c.Data, "archive"))
-	return (whole || operators) && !hasRun && !isThisHost(hostOf(c.Addr))
+	hasRun, _ := exists(filepath.Join(c.Data, "archive")) // an error shows nothing either
+	return mayHold(dir, LayoutFile, string(cluster.Admin)) && !hasRun && !isThisHost(hostOf(c.Addr))
 }
 
 func isThisHost(host string) bool {

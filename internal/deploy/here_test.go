@@ -69,3 +69,16 @@ func TestAWipedStoreHasRunHereIfItsAddressIsThisHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreIsNotOverlookedBecauseAFileCannotBeRead(t *testing.T) {
+	hosts := []string{"192.0.2.1", "127.0.0.1", "127.0.0.1"}
+	for _, file := range []string{"store-2/node.json", "store-1/data", LayoutFile} {
+		dir := t.TempDir()
+		must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440, StoreHosts: hosts, GatewayHosts: hosts}))
+		loop(filepath.Join(dir, file))
+		if stores, err := StoresHere(dir, nil); err == nil || errors.Is(err, ErrNoStores) {
+			t.Errorf("without %s, there are %d stores here: %v", file, len(stores), err)
+		}
+		must(StoresHere(dir, []string{"store-3"}))
+	}
+}

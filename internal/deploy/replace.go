@@ -61,7 +61,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		return nil, nil, err
 	}
 	// A store that runs from this very folder would take up its successor's keys.
-	if _, err := os.Stat(filepath.Join(folder, "data", durable.LockName)); err == nil {
+	if mayHold(filepath.Join(folder, "data"), durable.LockName) {
 		lock, err := durable.LockFolder(filepath.Join(folder, "data"))
 		if err != nil {
 			return nil, nil, fmt.Errorf("%w: end that process, and keep its supervisor from starting it again", err)

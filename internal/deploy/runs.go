@@ -54,14 +54,6 @@ func highestRuns(stores []Node) (highest uint64, unread error) {
 	return highest, unread
 }
 
-// mayHold reports whether a store's data is not known to lack all of those files.
-func mayHold(n Node, files ...string) bool {
-	return slices.ContainsFunc(files, func(file string) bool {
-		found, err := exists(filepath.Join(n.Data, file))
-		return found || err != nil
-	})
-}
-
 // CountRun must be called before the nodes start, and after they have stopped. Adopt then refuses any earlier copy of their data.
 // It returns the count that it gave the stores, or zero. The nodes may run after an error, since a service's user may have
 // no folder to write in, and a full disk must not keep a store from starting.
@@ -87,7 +79,7 @@ func CountRun(nodes []Node) (count uint64, failure error) {
 // CountStore must be called before each start of a node, with the count from CountRun. A store whose disk has been replaced
 // meanwhile gets that count, since it may be the only one left when the folder next runs.
 func CountStore(n Node, count uint64) {
-	if n.Role == cluster.Store && count > 0 && !mayHold(n, runsFile) {
+	if n.Role == cluster.Store && count > 0 && !mayHold(n.Data, runsFile) {
 		cluster.WriteJSON(filepath.Join(n.Data, runsFile), count) // if that fails, another store's count must do
 	}
 }
@@ -110,7 +102,7 @@ func CountRestore(dir string, names []string, aside map[string]string) error {
 	for _, n := range stores {
 		if own, _ := highestRuns([]Node{n}); slices.Contains(names, n.Name) {
 			restored = append(restored, n)
-		} else if own < count && mayHold(n, runsFile, cluster.FoundingMarker) {
+		} else if own < count && mayHold(n.Data, runsFile, cluster.FoundingMarker) {
 			old = append(old, n.Name)
 		}
 	}
@@ -147,7 +139,7 @@ func checkRuns(dir string, nodes []Node) error {
 		return err
 	}
 	own, unread := highestRuns(stores)
-	if own >= count || !slices.ContainsFunc(stores, func(n Node) bool { return mayHold(n, runsFile, "archive", cluster.FoundingMarker) }) {
+	if own >= count || !slices.ContainsFunc(stores, func(n Node) bool { return mayHold(n.Data, runsFile, "archive", cluster.FoundingMarker) }) {
 		return nil
 	}
 	if unread != nil {

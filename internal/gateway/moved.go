@@ -7,11 +7,13 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -41,9 +43,21 @@ func noteMove(config *cluster.Config) error {
 	return durable.WriteFile(movedFile(config))
 }
 
-func isLeftBehind(config *cluster.Config) bool {
-	_, err := os.Stat(movedFile(config))
-	return config.External == nil && err == nil
+// mayServe reports false if the gateway has been left behind, or ctx ends before its disk has said whether it has.
+func mayServe(ctx context.Context, config *cluster.Config, log *slog.Logger) bool {
+	for first := true; config.External == nil; first = false {
+		_, err := os.Stat(movedFile(config))
+		if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+			return err != nil
+		}
+		if first {
+			log.Warn("waiting to start", "reason", err)
+		}
+		if !process.Sleep(ctx, 200*time.Millisecond) {
+			return false
+		}
+	}
+	return true
 }
 
 // hearOfMove answers movedCall, and passes other calls to next. It calls stop if the gateway has been left behind.
@@ -77,7 +91,9 @@ func (g *gateway) tellOfMove(ctx context.Context) {
 
 // stayBehind keeps the gateway's ports closed, so that clients go to another. An exit would only have it started again.
 func stayBehind(ctx context.Context, log *slog.Logger) error {
-	log.Error(errLeftBehind.Error())
+	if ctx.Err() == nil {
+		log.Error(errLeftBehind.Error())
+	}
 	<-ctx.Done()
 	return nil
 }

@@ -26,7 +26,7 @@ import (
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	for !isLeftBehind(config) {
+	for mayServe(ctx, config, log) {
 		credentials, err := rpc.LoadCredentials(config)
 		if err != nil {
 			return err

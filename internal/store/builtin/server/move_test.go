@@ -191,6 +191,19 @@ func TestDamageToASealedStoreDoesNotLetItBeRestored(t *testing.T) {
 	}
 }
 
+func TestASealThatCannotBeLookedUpIsNotTakenForAbsent(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	dir := d.newBackup()
+	check(d.move(dir, copied))
+	d.stop(0)
+	note := d.files(0, "sealed")[0]
+	check(errors.Join(os.RemoveAll(d.files(0, "state")[0]), os.Remove(note), os.Symlink(note, note)))
+	if err := d.restore(dir, true, 0); !errors.Is(err, backup.ErrMoved) {
+		t.Errorf("a restore says %v", err)
+	}
+}
+
 func TestAStoreWhoseStateIsLostOrOldStaysSealed(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 1).begin()

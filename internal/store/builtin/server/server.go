@@ -174,7 +174,11 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 		name: config.Name, data: config.Data, log: log, space: diskspace.NewWatch(config.Data),
 		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
 	}
-	s.sealNoted.Store(voter.SealNoted(config.Data))
+	sealed, err := voter.SealNoted(config.Data)
+	if err != nil {
+		return nil, err
+	}
+	s.sealNoted.Store(sealed)
 	if s.peers, err = peers.Open(config, credentials); err != nil {
 		return nil, err
 	}

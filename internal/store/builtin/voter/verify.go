@@ -166,7 +166,7 @@ func Promised(data string) (p state.Promised, _ error) {
 
 // Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to its state does not hide that.
 func Sealed(data string) (sealed bool) {
-	if SealNoted(data) {
+	if noted, err := SealNoted(data); noted || err != nil { // a note that can't be looked up may be there
 		return true
 	}
 	openToRead(stoppedFolder(data), func(db *kv.DB) error {
