@@ -83,3 +83,43 @@ func MoveToExternal(dir string, external *cluster.External) error {
 	}
 	return nil
 }
+
+// movedSuffix ends the name of the user's file which says that the cluster has run on external storage.
+const movedSuffix = ".moved"
+
+// noteMoved writes that file if a gateway among the nodes is on external storage. The move itself does not, since it may be
+// a drill in a copy that never serves.
+func noteMoved(nodes []Node) error {
+	for _, n := range nodes {
+		if n.Role != cluster.Gateway {
+			continue
+		}
+		config, err := cluster.LoadConfig(n.Config)
+		if err != nil {
+			return err
+		}
+		if record := userRecord(config, movedSuffix); config.External != nil && record != "" {
+			return cluster.WriteJSON(record, true)
+		}
+	}
+	return nil
+}
+
+// checkNotMoved refuses to run a store once this user has run its cluster on external storage. The folder is then from before
+// the move, and neither its stores nor its gateways need know of that.
+func checkNotMoved(dir string, nodes []Node) error {
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == cluster.Store })
+	if i < 0 {
+		return nil
+	}
+	config, err := cluster.LoadConfig(nodes[i].Config)
+	if err != nil {
+		return err
+	}
+	record, moved := userRecord(config, movedSuffix), false
+	if err := readRecord(record, &moved); err != nil || !moved {
+		return err
+	}
+	return fmt.Errorf("%s is an old copy: the cluster has since run on external storage, so its stores may lack results. Run the "+
+		"folder that was moved there. If that was a drill, and all that it did is to be lost, delete %s", dir, record)
+}

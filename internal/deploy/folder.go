@@ -139,10 +139,10 @@ func (l *Layout) moveTo(dir string) {
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
 // those stores' founding markers. Any other copy from which this user has run a store counts as an original of that store.
-// It also refuses data that is older than a run which CountRun has counted.
+// It also refuses data that is older than a run which CountRun has counted, and any store once it has seen the cluster on external storage.
 func Adopt(dir string, nodes []Node) error {
 	record, others, err := adopted(nodes)
-	if err != nil {
+	if err := cmp.Or(err, checkNotMoved(dir, nodes)); err != nil {
 		return err
 	}
 	if l, err := Load(dir); err != nil {
@@ -226,17 +226,26 @@ func checkOriginals(dir string, copyOf, originals []string, nodes []Node) (marke
 // Two copies of a folder that has gone know of each other in no other way.
 func adopted(nodes []Node) (record string, folders []string, _ error) {
 	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == cluster.Store })
-	home, err := os.UserConfigDir()
-	if i < 0 || err != nil {
+	if i < 0 {
 		return "", nil, nil
 	}
 	config, err := cluster.LoadConfig(nodes[i].Config)
 	if err != nil {
 		return "", nil, err
 	}
-	record = filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+".json")
-	err = readRecord(record, &folders)
+	if record = userRecord(config, ".json"); record != "" {
+		err = readRecord(record, &folders)
+	}
 	return record, folders, err
+}
+
+// userRecord returns the path of one of the user's files about a cluster, or nothing if the user has no configuration folder.
+func userRecord(config *cluster.Config, suffix string) string {
+	home, err := os.UserConfigDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+suffix)
 }
 
 // readRecord reads one of the user's files about a cluster's folders, if it exists. One that is damaged, or out of reach, may

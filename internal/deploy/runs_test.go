@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 var threeStores = []string{"store-1", "store-2", "store-3"}
@@ -93,6 +95,24 @@ func TestARestoreInACopyLeavesTheLiveFolderCurrent(t *testing.T) {
 		t.Error("the copy runs, though the cluster has run since it was restored")
 	}
 	must(0, errors.Join(restore(drill, threeStores...), run(drill)))
+}
+
+func TestNoStoreRunsOnceTheClusterHasRunOnExternalStorage(t *testing.T) {
+	dir := ranOnce(t)
+	drill := copyOf(t, dir)
+	must(0, MoveToExternal(drill, &cluster.External{}))
+	if err := run(dir); err != nil {
+		t.Fatalf("after a move in a copy that has not run: %v", err)
+	}
+	old := copyOf(t, dir)
+	must(0, errors.Join(MoveToExternal(dir, &cluster.External{}), run(dir), run(dir), os.RemoveAll(dir)))
+	if run(old) == nil {
+		t.Error("a copy from just before the move runs")
+	}
+	must(0, restore(old, threeStores...))
+	if err := run(old); err == nil || !strings.Contains(err.Error(), "external storage") {
+		t.Errorf("that copy, after a restore: %v", err)
+	}
 }
 
 func TestAFolderThatAnotherUserHasRestoredRuns(t *testing.T) {

@@ -21,3 +21,14 @@ func TestAGatewayWaitsUntilItsDiskSaysWhetherItWasLeftBehind(t *testing.T) {
 		t.Errorf("it went on to load its keys, of which it has none: %v", err)
 	}
 }
+
+func TestAGatewayThatHasMovedDoesNotServeWithItsOldConfiguration(t *testing.T) {
+	config := &cluster.Config{Cluster: "c", Data: t.TempDir(), External: &cluster.External{}}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	Run(ctx, config, slog.New(slog.DiscardHandler))
+	config.External = nil
+	if err := Run(ctx, config, slog.New(slog.DiscardHandler)); err != nil {
+		t.Errorf("it went on to load its keys, of which it has none: %v", err)
+	}
+}

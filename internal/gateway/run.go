@@ -26,6 +26,9 @@ import (
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	if config.External != nil {
+		noteMove(config) // in case an old configuration is put back. If this fails, the other gateways must tell it
+	}
 	for mayServe(ctx, config, log) {
 		credentials, err := rpc.LoadCredentials(config)
 		if err != nil {
