@@ -73,3 +73,14 @@ func (a *Archive) Rewind(keep uint64, aside string) (moved int, _ error) {
 	}
 	return moved, nil
 }
+
+// FindAside returns a segment that has been set aside, or nil. A store sets aside all that lies beyond a file which it can't
+// read just then, and the other stores' copies may be lost before it has fetched them again.
+func (a *Archive) FindAside(segment Item) []byte {
+	for _, path := range durable.Glob(a.dir.join("..", AsideFolder), fmt.Sprintf("*/%09d*.seg", segment.Number)) {
+		if data, err := readExactly(path, segment.Hash); err == nil {
+			return data
+		}
+	}
+	return nil
+}

@@ -131,7 +131,8 @@ func (s *Syncer) restore(ctx context.Context, item archive.Item) error {
 }
 
 // fromPeers asks the other stores in turn for an item, not waiting long for one
-// that is silent. With no hash, it asks for the committed segment of that number.
+// that is silent. With no hash, it asks for the committed segment of that number. A hash must be known to be
+// committed, since its segment is last looked for among those that this store has set aside.
 func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
@@ -160,6 +161,11 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, erro
 			}
 			failed++
 		case <-time.After(time.Second):
+		}
+	}
+	if item.Number > 0 && item.Hash != (store.Digest{}) {
+		if data := s.archive.FindAside(item); data != nil {
+			return data, nil
 		}
 	}
 	return nil, errNotAtHand(item)

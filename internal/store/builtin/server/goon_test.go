@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -57,6 +59,24 @@ func TestGoingOnKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
 			d.expect("5", "proof")
 		})
 	}
+}
+
+// A store that enters an incarnation sets aside all that lies beyond a segment which it can't read just then.
+func TestSegmentsThatWereSetAsideAreTakenBackIfNoOtherStoreHasThem(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	for _, id := range []string{"1", "2", "3"} {
+		d.decide(id, "proof")
+	}
+	d.awaitRedundant()
+	d.stop(0)
+	a := must(archive.Open(filepath.Join(d.nodes[0].Data, archive.Folder), slog.New(slog.DiscardHandler)))
+	must(a.Rewind(1, filepath.Join(d.nodes[0].Data, archive.AsideFolder, "earlier")))
+	check(a.Close())
+	d.start(0)
+	d.awaitRedundant()
+	d.expect("2", "proof")
+	d.expect("3", "proof")
 }
 
 func TestGoingOnWaitsForADamagedSegmentThatNobodyElseHas(t *testing.T) {
