@@ -10,4 +10,6 @@ An independent tester found this bug.
 
 **Test.** `TestAWriteIsNotStuckBecauseItsCallerAllowsLessThanWritesTake`, in `internal/store/external`.
 
-**Cost.** The tester also saw that `status` says ready for about 8 s after writes begin to hang. That is the price of calling a slow bucket ready, and it stays: until a write has been silent for 10 s, nothing tells it from a slow one.
+**Cost.** A write that hangs is noticed only after 10 s.
+
+**Why that delay is no bug.** The tester also saw that `status` says ready for about 8 s after writes begin to hang. Take two buckets that answer reads, and have each left a write unanswered for 8 s. The first answers it a second later, and the cluster goes on giving results. The second never does. Until then a gateway has seen the same of both, so `status` says the same of both. Calling the first not ready is this page's bug. Some limit must be chosen, and `status` uses the one at which the gateway itself gives the write up. Nothing is confirmed on the strength of it: an outcome is shown only once its writes have been answered. The guide to external storage gives the limit.
