@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -57,4 +59,28 @@ func TestEveryGatewayGivesTheSameLog(t *testing.T) {
 	for _, query := range []string{"from=2&to=1", "from=1&to=3", "from=-1&to=1", "to=1"} {
 		g.call(alice, "GET /v1/consistency?"+query, "").is(400)
 	}
+}
+
+// headlessStores serve what has been committed, but can't say where the log ends, as when there is no quorum.
+type headlessStores struct{ store.Store }
+
+func (headlessStores) Head(context.Context) (uint64, error) { return 0, store.ErrUnavailable }
+
+func (headlessStores) WaitHead(context.Context, uint64) (uint64, error) {
+	return 0, store.ErrUnavailable
+}
+
+func TestARestartedGatewayProvesConsistencyWithNoQuorum(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	for _, id := range []string{"a", "b"} {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1")).is(202)
+		h.finish(card, nil, id)
+	}
+	const line = "GET /v1/consistency?from=1&to=2"
+	want := g.call(alice, line, "").is(200).body
+	h.wrapStores = func(s store.Store) store.Store { return headlessStores{s} }
+	g = h.start()
+	g.call(alice, line, "").is(200, want)
+	g.call(alice, "GET /v1/consistency?from=1&to=3", "").is(503) // a 400 would tell a client of a fork
 }

@@ -92,6 +92,15 @@ func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {
 // Cached says whether a segment's inclusion files are likely to need no call to the stores.
 func (l *Log) Cached(segment uint64) bool { return l.blocks.Has(segment) }
 
+// Has reports whether a segment can be read, which shows that it was committed. It alone may be given any number.
+func (l *Log) Has(ctx context.Context, segment uint64) bool {
+	if l.blocks.Touch(segment) > 0 {
+		return true
+	}
+	_, err := l.stores.Segment(ctx, segment) // not through the cache, whose reads outlast their callers
+	return err == nil
+}
+
 // Checkpoint returns the signed checkpoint of the first so many segments.
 func (l *Log) Checkpoint(ctx context.Context, size uint64) ([]byte, error) {
 	origin, err := l.origin(ctx)

@@ -10,4 +10,6 @@ An independent tester found these gaps in the fix for T5.
 
 **Test.** `TestTheLogIsHashedWithNoStandby` in `internal/store/external`, and `TestAnOutcomeIsAwaitedFromADatabaseThatStillAnswersReads` in `internal/gateway/contact`.
 
-**Cost.** Reading 32 leaves takes a marker's read in place of a commit, and up to 1 s more if the bucket or the database hangs. A gateway whose primary hangs begins to refuse reads early 500 ms later than before. `/v1/checkpoint` still needs a standby, since it promises to cover every committed segment.
+**Cost.** Reading 32 leaves takes a marker's read in place of a commit, and up to 1 s more if the bucket or the database hangs. A gateway whose primary hangs begins to refuse reads early 500 ms later than before.
+
+**Why `/v1/checkpoint` still needs a standby.** That is no bug. It gives the latest checkpoint, so it must cover every outcome that anyone has been shown. A primary whose standby is silent can't tell whether that is down, or has been promoted and has committed more. So its head may be old, and 503 is the only true answer, as it is from built-in stores with no quorum. No promise asks for a checkpoint then, and none of our clients calls it: each inclusion file brings its own. They do call `/v1/consistency`, which had the same need for no good reason. That was [X61](X61-consistency-proofs-needed-a-quorum.md).

@@ -48,15 +48,27 @@ func (h *Handler) Consistency(c *call.Call) error {
 	if badFrom != nil || badTo != nil || from > to {
 		return problem.New(http.StatusBadRequest, "from, to: must be two sizes of the log, the smaller first")
 	}
+	var noHead error
 	if to > h.Results.Head() {
-		if err := h.Results.AskHead(c.R.Context()); err != nil {
-			return err
-		}
+		noHead = h.Results.AskHead(c.R.Context())
 	}
-	if size := h.Results.Head(); to > size {
+	if size := h.Results.Head(); to > size && noHead == nil {
 		return problem.New(http.StatusBadRequest, "to: the log has only %d entries", size)
 	}
-	return h.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) { return h.Log.Consistency(ctx, from, to) })
+	return h.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) {
+		// Only a quorum knows where the log ends. But a client needs this proof to believe a result, which is served without one.
+		if noHead != nil && !h.hasSegment(ctx, to) {
+			return nil, noHead
+		}
+		return h.Log.Consistency(ctx, from, to)
+	})
+}
+
+// hasSegment waits only briefly, so that the caller can ask another gateway.
+func (h *Handler) hasSegment(ctx context.Context, number uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return h.Log.Has(ctx, number)
 }
 
 // Inclusion sends the proof that the log holds a decided request.
