@@ -142,6 +142,43 @@ func TestANewGatewayGoesOnFromTheSavedCounts(t *testing.T) {
 	}
 }
 
+// takeOverFrom has a new gateway find a request's counts, which were saved so long ago and under that deadline.
+// It returns the counts that it goes on from.
+func (r *rig) takeOverFrom(saved queue.Time, ago, deadline time.Duration) (had queue.Time) {
+	r.stop("gateway-1")
+	q := r.acceptAt(1, time.Now().Add(-saved.Age-ago))[0]
+	r.check(scheduler.SaveHandover(r.Context(), r.store, &q, saved, time.Now().Add(-ago), deadline))
+	r.startCandidate("gateway-2")
+	r.eventually("the new scheduler has the request", func() bool {
+		had = r.candidates["gateway-2"].Had(q.Header.Key)
+		return had.Age > 0 || must(r.store.Read(r.Context(), q.Header.Key)).State == store.Decided
+	})
+	return had
+}
+
+func TestAnOutageAfterTheHandoverStartsOnlyTheLastDeadlineAfresh(t *testing.T) {
+	t.Parallel()
+	const deadline = time.Hour
+	saved := queue.Time{Quorum: 3 * deadline, Unbroken: 2 * deadline, Age: 41 * deadline}
+	for _, outage := range []time.Duration{deadline / 2, 40 * deadline} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			if had := newRig(t, deadline).takeOverFrom(saved, outage, deadline); had.Quorum < saved.Quorum || had.Unbroken >= deadline {
+				t.Errorf("it goes on from %+v, where %+v was saved", had, saved)
+			}
+		})
+	}
+}
+
+func TestCountsThatWereSavedUnderALongerDeadlineFailNoRequest(t *testing.T) {
+	t.Parallel()
+	const deadline = time.Hour
+	saved := queue.Time{Quorum: 60 * deadline, Age: 60 * deadline}
+	if had := newRig(t, deadline).takeOverFrom(saved, 2*deadline, 10*deadline); had.Age == 0 || had.Quorum >= deadline {
+		t.Errorf("the request has failed, or is on its way to: %+v", had)
+	}
+}
+
 type unreadableCache struct{ store.Store }
 
 func (unreadableCache) Cached(context.Context, store.Digest, string) ([]byte, error) {

@@ -45,6 +45,12 @@ func SavedHandover(ctx context.Context, s store.Store) (h handover) {
 	return h
 }
 
+// SaveHandover leaves the stores as if a scheduler had saved one request's counts at the given time.
+func SaveHandover(ctx context.Context, s store.Store, r *store.Request, had queue.Time, at time.Time, deadline time.Duration) error {
+	data, _ := json.Marshal(handover{Counts: counts{countKey(r): had}, At: at, Deadline: deadline})
+	return s.PutCached(ctx, fleetKey, handoverName, data)
+}
+
 // Classes lists the classes that a scheduler uses if its referee has so many bytes, and says why it refuses the version, if it does.
 func Classes(m *proof.Manifest, bytes int64) ([]*shape.Class, error) {
 	return shapeOf(m, bytes).Classes, whyUncheckable(m, bytes)

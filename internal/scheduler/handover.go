@@ -25,8 +25,6 @@ const (
 	// store.MaxCached.
 	maxSavedCounts = 2048
 	maxSavedRoster = 2048
-	// The counts are saved savesPerDeadline times in a deadline, while any request is late.
-	savesPerDeadline = 8
 )
 
 // A handover is kept in the stores' cached values, as JSON.
@@ -35,6 +33,8 @@ type handover struct {
 	Counts counts      `json:"counts,omitempty"`
 	// At is the agreed time of the counts.
 	At time.Time `json:"at"`
+	// Deadline is the one under which they were counted. Under a shorter one they could fail a request at once.
+	Deadline time.Duration `json:"deadline"`
 }
 
 // unknownRoster stands for provers whose names can't be had. None has its name, so it is awaited to the end.
@@ -80,18 +80,25 @@ func (t *term) readHandover() plan.Roster {
 		t.Log.Warn("can't read which provers the last scheduler had", "error", err)
 		return unknownRoster
 	}
-	// After a longer time with no scheduler, as before a restore, the provers may need a while to return. The requests
-	// then get another deadline.
-	if agreed, ok := t.agreedTime(); ok && agreed.Sub(h.At).Abs() <= t.Node.Deadline.Duration {
-		if t.counted == nil {
-			t.counted = counts{}
+	deadline := t.Node.Deadline.Duration
+	agreed, ok := t.agreedTime()
+	if !ok || h.Deadline != deadline {
+		return h.Roster
+	}
+	if t.counted == nil {
+		t.counted = counts{}
+	}
+	since := agreed.Sub(h.At).Abs()
+	for key, saved := range h.Counts {
+		// Progress may have come after the save, so a request is left a deadline in which to show some more.
+		saved.Served, saved.Counted = min(saved.Served, (clock.FailMark-1)*deadline), time.Now().Add(-since)
+		// After a longer time with no scheduler, as before a restore, the provers may need a while to return. Only the
+		// count towards clock.FarMark goes on then.
+		if since > deadline {
+			saved = queue.Time{Quorum: saved.Quorum, Age: saved.Quorum}
 		}
-		for key, saved := range h.Counts {
-			// Progress may have come after the save, so a request is left a deadline in which to show some more.
-			saved.Served = min(saved.Served, (clock.FailMark-1)*t.Node.Deadline.Duration)
-			if saved.Quorum > t.counted[key].Quorum {
-				t.counted[key] = saved
-			}
+		if saved.Quorum > t.counted[key].Quorum {
+			t.counted[key] = saved
 		}
 	}
 	return h.Roster
@@ -102,10 +109,15 @@ func (t *term) saveHandovers() {
 	var last handover
 	var lastSaved time.Time
 	deadline := t.Node.Deadline.Duration
-	for process.Sleep(t.ctx, min(deadline/savesPerDeadline, 500*time.Millisecond)) {
-		due := time.Since(lastSaved) >= deadline/savesPerDeadline
-		var h handover
-		t.step(func(p *plan.Planner, _ time.Time) {
+	for process.Sleep(t.ctx, min(deadline/plan.SavesPerDeadline, 500*time.Millisecond)) {
+		due := time.Since(lastSaved) >= deadline/plan.SavesPerDeadline
+		agreed, ok := t.agreedTime()
+		if !ok {
+			return
+		}
+		h := handover{Deadline: deadline}
+		t.step(func(p *plan.Planner, now time.Time) {
+			h.At = agreed.Add(p.Counted().Sub(now))
 			if h.Roster = p.Roster(); len(h.Roster) > maxSavedRoster {
 				h.Roster = unknownRoster
 			}
@@ -116,7 +128,6 @@ func (t *term) saveHandovers() {
 		if len(h.Counts) == 0 && maps.Equal(h.Roster, last.Roster) {
 			continue
 		}
-		h.At, _ = t.agreedTime()
 		if t.saveMeasured(t.ctx, fleetKey, handoverName, h) == nil {
 			last, lastSaved = h, time.Now()
 		}

@@ -34,6 +34,7 @@ func (p *Planner) Accept(now time.Time, requests ...queue.Request) {
 	p.clock.Advance(now)
 	for _, r := range requests {
 		p.catalog.Version(r.Model)
+		r.Had = p.resume(r.Had)
 		p.requests.Add(now, r)
 	}
 }

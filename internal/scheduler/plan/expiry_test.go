@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
@@ -40,30 +40,50 @@ func (s *story) expectFailureIn(d time.Duration, unserved bool) {
 	s.expect(len(expired) == 1 && expired[0].Unserved == unserved && len(s.planner.work.Attempts) == 0, "it should have failed, once")
 }
 
+// withoutQuorum has the scheduler's term last through an outage of the stores.
+func (s *story) withoutQuorum(d time.Duration) {
+	s.planner.SetQuorum(false)
+	s.wait(d)
+	s.planner.SetQuorum(true)
+}
+
+// withoutScheduler ends the term, and starts the next after so long from what was counted.
+func (s *story) withoutScheduler(d time.Duration) {
+	times, ended := s.planner.Times(), s.now
+	s.now = s.now.Add(d)
+	s.elect()
+	for key, had := range times {
+		s.planner.Accept(s.now, queue.Request{Key: key, Model: theModel, Accepted: ended.Add(-had.Age), Had: had})
+	}
+}
+
+// withoutProver has the only prover stop, and return after so long.
+func (s *story) withoutProver(d time.Duration) {
+	s.beating = nil
+	s.planner.Leave(s.now, "a", 0)
+	s.wait(d)
+	s.beating = []string{"a"}
+}
+
+// outages add nothing to a request's served time, and take nothing from it.
+var outages = map[string]func(*story){
+	"no quorum":   func(s *story) { s.withoutQuorum(3 * deadline) },
+	"no prover":   func(s *story) { s.withoutProver(3 * deadline) },
+	"an election": func(s *story) { s.withoutScheduler(0) },
+	"a prover with too little memory": func(s *story) {
+		s.beating = nil
+		for range 3 * deadline / catalog.RefreshEvery {
+			offer := s.offer("a", 0)
+			offer.Memory = 1
+			s.planner.Hear(s.now, "a", offer)
+			s.wait(catalog.RefreshEvery)
+		}
+		s.beating = []string{"a"}
+	},
+}
+
 func TestOnlyTimeWithAQuorumAndAProverCountsTowardsFailure(t *testing.T) {
-	for name, outage := range map[string]func(*story){
-		"no quorum": func(s *story) {
-			s.planner.SetQuorum(false)
-			s.wait(3 * deadline)
-			s.planner.SetQuorum(true)
-		},
-		"no prover": func(s *story) {
-			s.beating = nil
-			s.planner.Leave(s.now, "a", 0)
-			s.wait(3 * deadline)
-			s.beating = []string{"a"}
-		},
-		"a prover with too little memory": func(s *story) {
-			s.beating = nil
-			for range 3 * deadline / catalog.RefreshEvery {
-				offer := s.offer("a", 0)
-				offer.Memory = 1
-				s.planner.Hear(s.now, "a", offer)
-				s.wait(catalog.RefreshEvery)
-			}
-			s.beating = []string{"a"}
-		},
-	} {
+	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, "a")
 			s.accept(1)
@@ -193,25 +213,7 @@ func TestARequestDoesNotFailWhileItWaitsForSeals(t *testing.T) {
 
 // The request has waited for over two deadlines, while its tasks were done one by one.
 func TestAnOutageDoesNotUseUpTheTimeThatProgressHasGiven(t *testing.T) {
-	for name, outage := range map[string]func(*story){
-		"no quorum": func(s *story) {
-			s.planner.SetQuorum(false)
-			s.wait(3 * deadline)
-			s.planner.SetQuorum(true)
-		},
-		"no prover": func(s *story) {
-			s.beating = nil
-			s.planner.Leave(s.now, "a", 0)
-			s.wait(3 * deadline)
-			s.beating = []string{"a"}
-		},
-		"an election": func(s *story) {
-			key := queue.Key{Tenant: "insurer", ID: "1"}
-			had := s.planner.Times()[key]
-			s.elect()
-			s.planner.Accept(s.now, queue.Request{Key: key, Model: theModel, Accepted: s.now.Add(-had.Age), Had: had})
-		},
-	} {
+	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, "a")
 			s.accept(1)
@@ -308,7 +310,6 @@ func TestNorDoesAnElectionWhileItIsWorkedOff(t *testing.T) {
 
 // The request's one deadline with a quorum passes while its prover is away. It never has both until the stores return.
 func TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn(t *testing.T) {
-	knownbug.Expect(t, "T21")
 	s := newStory(t, "a")
 	s.accept(1)
 	s.beating = nil
@@ -325,11 +326,117 @@ func TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn(t *testing.T) {
 	s.expect(len(commands[command.Expire](s)) == 0, "it should be given time to be proved")
 }
 
+// In each of these the scheduler can't have stored a result for so long.
+var breaks = map[string]func(*story, time.Duration){
+	"the term lasts":          (*story).withoutQuorum,
+	"the term ends":           (*story).withoutScheduler,
+	"the scheduler is paused": func(s *story, d time.Duration) { s.now = s.now.Add(d) },
+	"the term ends in a pause": func(s *story, d time.Duration) {
+		s.now = s.now.Add(d)
+		s.planner.Want(s.now, theModel)
+		s.withoutScheduler(0)
+	},
+}
+
+func TestTheLastDeadlineIsAnUnbrokenOneAfterTheOutage(t *testing.T) {
+	for name, outage := range breaks {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.accept(1)
+			s.wait(2 * deadline)
+			outage(s, 39*deadline)
+			for range 3 {
+				s.wait(deadline - 2*time.Second)
+				outage(s, deadline/4)
+			}
+			s.expectFailureIn(deadline, true)
+		})
+	}
+}
+
+func TestARequestThatWasAboutToFailGetsADeadlineAfterAnOutageToo(t *testing.T) {
+	for name, outage := range breaks {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, "a")
+			s.accept(1)
+			s.wait(2*deadline - 2*time.Second)
+			outage(s, deadline/4)
+			s.expectFailureIn(deadline, false)
+		})
+	}
+}
+
+func TestElectionsDoNotPutOffTheFailureAtFortyDeadlines(t *testing.T) {
+	s := newStory(t)
+	s.accept(1)
+	s.withoutScheduler(40 * deadline)
+	for range 3 {
+		s.wait(deadline / 4)
+		s.withoutScheduler(maxElection + deadline/SavesPerDeadline)
+	}
+	s.expectFailureIn(deadline/4, true)
+}
+
+func TestARequestEndsThoughTheQuorumNeverLastsForADeadline(t *testing.T) {
+	for _, name := range []string{"the term lasts", "the term ends"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.accept(1)
+			s.wait(deadline / 4)
+			for range 2*clock.FarMark - 1 {
+				breaks[name](s, deadline/4)
+				s.wait(deadline / 2)
+			}
+			breaks[name](s, deadline/4)
+			s.expectFailureIn(deadline/4, true)
+		})
+	}
+}
+
 func TestATaskThatIsDoneBeforeTheDeadlineCountsAsProgress(t *testing.T) {
-	knownbug.Expect(t, "T23")
 	s := newStory(t, "a")
 	s.accept(1)
 	s.wait(deadline - time.Second)
 	s.do("")
 	s.expectFailureIn(2*deadline, false)
+}
+
+func TestProgressCountsForTheRequestsBehindIt(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	s.planner.Accept(s.now, queue.Request{Key: queue.Key{ID: "behind"}, Model: theModel, Accepted: s.now})
+	s.wait(deadline - time.Second)
+	s.expect(s.latest("").Order.Batch.Requests == 1, "the younger request should not be in that batch")
+	s.do("")
+	s.expectFailureIn(2*deadline, false)
+	s.expect(len(commands[command.Expire](s)[0].Keys) == 2, "they should fail together")
+}
+
+func TestProgressOutlastsAnElectionThatFollowsItAtOnce(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	s.wait(deadline - time.Second)
+	s.do("")
+	s.withoutScheduler(0)
+	s.expectFailureIn(2*deadline, false)
+}
+
+// No prover can prove the first request's slices, while all the later requests are proved on time.
+func TestYoungerTrafficKeepsNoRequestOpen(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(2, 4))
+	s.mustPublish(scorer(1))
+	stuck := s.submit(0, s.models[0]).Key
+	for _, p := range s.provers {
+		p.delay = func(a *workload.Attempt) time.Time {
+			if a.Order.Kind == shape.Slice && slices.Contains(a.Task.Batch.Members, stuck) {
+				return never(a)
+			}
+			return s.now
+		}
+	}
+	s.run(0, time.Second)
+	s.run(1, 2*deadline+5*time.Second)
+	if s.failed != 1 || len(s.latencies) < 100 {
+		t.Error("only the first should have failed:", s)
+	}
 }

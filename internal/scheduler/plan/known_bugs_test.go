@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -74,6 +75,20 @@ func TestProversThatFinishNoTaskInTwoDeadlinesFailNoRequest(t *testing.T) {
 	if s.failed > 0 || len(s.latencies) != 1 {
 		t.Error(s)
 	}
+}
+
+// The prover is healthy, and does a task every quarter of a deadline from when the stores return.
+func TestABacklogOutlastsALongOutageOfTheStores(t *testing.T) {
+	knownbug.Expect(t, "T21")
+	s := newStory(t, "a")
+	s.accept(1)
+	s.withoutScheduler(40 * deadline)
+	for range 5 {
+		s.wait(deadline / 4)
+		s.expect(len(commands[command.Expire](s)) == 0, "it is being proved, and should not fail")
+		s.do("")
+	}
+	s.finish()
 }
 
 // One task of this trial takes the only core for most of a deadline, and is not interrupted.

@@ -219,7 +219,7 @@ var Bugs = []Bug{{
 	Story: "Requests age by the scheduler's wall clock.",
 	Edits: []Edit{{"internal/scheduler/term.go", "Accepted: now.Add(-age)", "Accepted: now.Add(-age).Round(0)"},
 		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"},
-		{"internal/scheduler/plan/expiry.go", "return had.Served >= clock.FailMark*deadline", "return true"}},
+		{"internal/scheduler/plan/expiry.go", "return had.Unbroken >= deadline && had.Served >= clock.FailMark*deadline", "return true"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",

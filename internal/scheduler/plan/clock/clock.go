@@ -23,9 +23,11 @@ const (
 	SteadyMark = 0.7
 	LateMark   = 0.86
 	// A request fails explicitly once it has had FailMark with a quorum and a prover that could take it. So that
-	// every request ends, it also fails at the age of LastMark, once it has had one deadline with a quorum.
+	// every request ends, it also fails at the age of LastMark. Either waits until the quorum has lasted for a deadline
+	// with no break. If it never does, the request fails once it has had FarMark with a quorum in all.
 	FailMark = 2
 	LastMark = 40
+	FarMark  = 50
 )
 
 // Warmup is how long a new scheduler waits for the provers to find it, before it

@@ -14,7 +14,7 @@ type Queue struct {
 	open    int
 	groups  int  // that are being proved
 	time    Time // since the queue was made
-	resets  int  // of time.Served
+	breaks  int  // of time.Unbroken
 
 	heard time.Time // when a request last joined
 	rate  float64   // Rate at that time

@@ -25,7 +25,7 @@ type request struct {
 	Request
 	queue  *Queue
 	added  Time   // the queue's time when it was added
-	resets int    // and its resets then
+	breaks int    // and its breaks then
 	group  *Group // nil while it is queued
 	gone   bool   // decided, or on its way to failing
 }
@@ -60,7 +60,7 @@ func (t *Table) Add(now time.Time, accepted Request) {
 	if t.open[accepted.Key] != nil {
 		return
 	}
-	r := &request{Request: accepted, queue: q, added: q.time, resets: q.resets}
+	r := &request{Request: accepted, queue: q, added: q.time, breaks: q.breaks}
 	if r.Accepted.After(now) {
 		r.Accepted = now
 	}

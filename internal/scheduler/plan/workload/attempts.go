@@ -126,9 +126,7 @@ func (w *Workload) CancelAll(t *Task) {
 func (w *Workload) Complete(t *Task) {
 	w.CancelAll(t)
 	t.ResumeOn, t.Begun = nil, time.Time{}
-	if w.clock.Since(t.Batch.Oldest) > w.clock.Deadline && !t.Batch.Trial() {
-		w.lateProgress = w.clock.Now
-	}
+	w.progress(t.Batch)
 }
 
 // Ordered lists the attempts that a prover has been given and has not answered, oldest first.

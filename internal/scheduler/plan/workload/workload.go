@@ -37,8 +37,9 @@ type Workload struct {
 	storingSince time.Time
 	// storingOldest is the Oldest of each of Storing that is no trial.
 	storingOldest map[*command.Batch]time.Time
-	// lateProgress is when a task was last done for a batch that had missed its deadline.
-	lateProgress time.Time
+	// advanced says that there has been progress since TakeProgress, for the requests that were accepted from advancedFrom on.
+	advanced     bool
+	advancedFrom time.Time
 }
 
 // New returns a workload with no batches.
@@ -49,15 +50,29 @@ func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, meter *cap
 	}
 }
 
-// CatchingUp reports whether a batch that has missed its deadline is proved and waits to be sealed and stored, or has had
-// a task done since the given time.
-func (w *Workload) CatchingUp(since time.Time) bool {
+// progress notes that a batch has had a task done. That brings its own requests nearer to their results, and the younger
+// ones, which wait behind it. It says nothing of an older request, unless the batch is late: provers that are working
+// through late batches, as after the loss of a larger one, will come to every request.
+func (w *Workload) progress(b *Batch) {
+	from := b.Oldest
+	if w.clock.Since(b.Oldest) > w.clock.Deadline && !b.Trial() {
+		from = time.Time{}
+	}
+	if !w.advanced || from.Before(w.advancedFrom) {
+		w.advanced, w.advancedFrom = true, from
+	}
+}
+
+// TakeProgress reports whether any requests have come nearer to their results since the last call. They are those that
+// were accepted at the returned time or later. All have, while a late batch is proved and waits to be sealed and stored.
+func (w *Workload) TakeProgress() (from time.Time, advanced bool) {
+	advanced, w.advanced = w.advanced, false
 	for _, oldest := range w.storingOldest {
 		if w.clock.Since(oldest) > w.clock.Deadline {
-			return true
+			return time.Time{}, true
 		}
 	}
-	return !w.lateProgress.Before(since)
+	return w.advancedFrom, advanced
 }
 
 // Refresh has the catalog make its forecasts again, and applies them to the batches.
