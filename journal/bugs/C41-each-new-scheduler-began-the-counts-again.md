@@ -8,7 +8,7 @@ An independent review found this bug in the fix for P3.
 
 **Fix.** The handover has the counts and the ages of the oldest late requests, and the next scheduler goes on from them.
 
-We left three delays, since each guards a request that could be proved. Counts that are over a deadline old are ignored: after a restore or a long outage the provers need time to return. A saved count leaves
+We left three delays, since each guards a request that could be proved. Counts that are over a deadline old are ignored, but for the far bound of T21: after a restore or a long outage the provers need time to return. A saved count leaves
 a deadline of served time (T1). And the time between the last save and the new term is not counted. Requests beyond the 2,048 oldest are saved only once those have ended.
 
 **Test.** `TestANewGatewayGoesOnFromTheSavedCounts`, and the scene `forty`.

@@ -1,18 +1,23 @@
 # T21: a long outage failed requests as the stores returned
 
-An independent tester found this bug. It is open.
+An independent tester found this bug. A part of it is open.
 
 **How it showed.** The provers were paused for 1.3 deadlines, and then two stores of three for forty. The new scheduler failed all three requests 50 ms after its election, beside two healthy provers.
 With a full backlog the outage of the stores was enough: all 352 open requests failed within a deadline of the return, while their batches were being proved again. After an outage of three deadlines none did.
 
-**Cause.** A request fails at the age of forty deadlines once it has had one whole deadline with a quorum (`Planner.expire`). Its age counts outages, and that one deadline may lie partly or wholly before the outage,
-with no prover in it. This rule takes no notice of progress either.
+**Cause.** A request failed at the age of forty deadlines once it had had one whole deadline with a quorum (`Planner.expire`). Its age counts outages, and that one deadline could lie partly or wholly before the outage,
+with no prover in it. So the rule also fired in the midst of an outage, if the term lasted. The failure at twice the deadline had the same flaw: a request that had used nearly all its time before an outage failed just after it.
 
-**Fix.** None has been tried. The rule could ask for a deadline of quorum since the last outage, or wait while late work makes progress. Either gives up the bound of [P3](P3-an-outage-failed-the-requests-that-it-held-up.md),
-by which every request ends. A quorum that comes and goes would keep a request open for ever, so a further bound would be needed, and the count would have to outlast elections ([C41](C41-each-new-scheduler-began-the-counts-again.md)).
+**Fix.** No request fails while there is no quorum, and both failures wait for a deadline of quorum with no break. A pause of the scheduler is a break too. An election is not, or [C41](C41-each-new-scheduler-began-the-counts-again.md)
+would be back. A new scheduler can't know what the stores did since the last count, so it takes a gap of over 5 s and an eighth of a deadline for a break. A handover is dated by its counts, and not by its saving, which may follow a pause.
 
-The same rule also fires in a term that lasts through the outage, so a fix must cover that too.
+A quorum that keeps coming and going would then keep a request open for ever. So one also fails once it has had fifty deadlines with a quorum in all, of which at least ten came after the age of forty.
+That count is taken from a handover of any age, unless the deadline has been changed.
 
-**Test.** `TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn` is marked as expected to fail.
+**Test.** `TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn`, `TestTheLastDeadlineIsAnUnbrokenOneAfterTheOutage`, `TestARequestThatWasAboutToFailGetsADeadlineAfterAnOutageToo`,
+`TestARequestEndsThoughTheQuorumNeverLastsForADeadline` and `TestAnOutageAfterTheHandoverStartsOnlyTheLastDeadlineAfresh`. On real processes the three requests of the first case now have their results about 5 s after the return.
 
-**Cost.** The requests must be sent again under new IDs. No result is wrong or lost.
+**Cost.** Each break can put off a failure by a deadline. Beside stores that often take over 2 s to answer, a request that can't be proved may stay open for fifty deadlines with a quorum. The handover has two more fields.
+
+**What is open.** A backlog that needs more than that one deadline after an outage of forty still fails, by the bound of [P3](P3-an-outage-failed-the-requests-that-it-held-up.md), which takes no notice of progress.
+Those requests must be sent again under new IDs. `TestABacklogOutlastsALongOutageOfTheStores` is marked as expected to fail.
