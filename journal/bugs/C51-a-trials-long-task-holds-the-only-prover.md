@@ -6,6 +6,13 @@ This bug is open. We found it in the simulator, by attacking the fix for [C50](C
 
 **Cause.** Their batch was still filling, within the target, so the trial found the prover idle. A task that has begun is not interrupted.
 
-**What might fix it.** The task could be cancelled when a request is at risk. But a cancelled task measures nothing, so requests would be admitted behind the same wrong guess, and the trial might never end. We have not tried that.
+**Fixes that failed.** We judged each on 48 simulated publications of models that cost 4 to 16 times their predictions, on one or two provers. With no fix, ten of those make 484 requests late in all, and none fails.
+
+| When a request is at risk, a trial's task that has had a quarter of the deadline | Late | Publications that had none late before | Failed |
+|---|---|---|---|
+| is cancelled, and the time that it has had is taken as a measurement | 78, in 11 publications | 4 | 0 |
+| counts as late, so that the request's tasks run beside it | 597, in 9 | 5 | 8 |
+
+Both pass this bug's test, but move the lateness to other cases. Three variants that cancel sooner, and give the measurement more weight, made over 1,300 late, and under one of them nine trials never ended. All were undone.
 
 **Test.** `TestATrialsLongTaskMakesNoRequestLate` is marked as expected to fail.

@@ -13,5 +13,7 @@
 **What is still open.** Over 30 seeds the light tenant now has 2.7% refused, in place of 19.7%. `TestAFloodUnderAShortDeadlineRefusesNoLightTenant` allows 1%, and is still marked as expected to fail. In its first ten seconds the cold provers seem three times as slow as they are, so the planner believes that it can finish 20 requests a second, and that the light tenant's next batch would be late.
 
 **Fixes that failed.** A second trial, a wider choice of steady classes, and keeping a batch open until the next had room, did not help. An extra up to the deadline itself, or for tenants with half as much as the heaviest, left about 1% refused and made some floods late.
+The light tenant often holds as much as the flooder, once the flooder's batch is done. So we also had the gateways tell a light tenant by what it asks for, and give it the reserve and the extra. Over 30 other seeds that left 1.1% refused in place of 2.7%,
+but 13 seeds were still over 1%, the test still failed, and the cluster accepted 4% less. It was undone.
 
 **Cost.** Such a tenant's requests have less slack than others.
