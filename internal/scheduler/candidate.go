@@ -48,9 +48,8 @@ type Candidate struct {
 	serving atomic.Pointer[term]
 
 	// sought says that a prover has looked for the scheduler here, since the last request for grants.
-	sought atomic.Bool
-	// yielded says that it has resigned for want of provers, and has had none since.
-	yielded atomic.Bool
+	// called says the same, since appeal last looked.
+	sought, called atomic.Bool
 	// starved is when it last resigned over a slow seal, or nil.
 	starved atomic.Pointer[time.Time]
 	// counted passes from one of its terms to the next, and belongs to the current one. countedTerm is the term that left it.
@@ -84,6 +83,7 @@ func (c *Candidate) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { c.renewGrants(ctx) })
+	wg.Go(func() { c.appeal(ctx) })
 	for ok := true; ok; ok = process.Sleep(ctx, 100*time.Millisecond) {
 		if _, err := c.Clock.Now(ctx); err != nil {
 			continue
@@ -121,6 +121,7 @@ func (c *Candidate) Handler() http.Handler {
 		}
 		if rpc.Caller(r).Role == cluster.Prover {
 			c.sought.Store(true)
+			c.called.Store(true)
 		}
 		http.Error(w, "this gateway is not the scheduler", http.StatusMisdirectedRequest)
 	})

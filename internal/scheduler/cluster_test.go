@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
@@ -78,6 +79,8 @@ type rig struct {
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
+	// misdirect, if not nil, changes the configuration of each gateway that is started.
+	misdirect func(*cluster.Config)
 }
 
 type stallable struct {
@@ -188,6 +191,9 @@ func (r *rig) stop(name string) {
 func (r *rig) startCandidate(name string) {
 	config, registry, offset := r.Config(name), prometheus.NewRegistry(), new(atomic.Int64)
 	r.clockOffsets[name] = offset
+	if r.misdirect != nil {
+		r.misdirect(config)
+	}
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)

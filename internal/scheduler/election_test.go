@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -65,6 +66,24 @@ func TestASchedulerYieldsOnlyToAGatewayThatHearsProvers(t *testing.T) {
 		_, err := proverapi.TermCall.Call(t.Context(), prover, standby, &proverapi.None{})
 		return err == nil
 	})
+}
+
+func TestASchedulerThatOnlyTheStoresHearYieldsThoughNoClientWaits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.misdirect = func(c *cluster.Config) { c.Gateways[0].Addr = "127.0.0.1:1" }
+	prover, standby := r.Credentials("prover-1"), r.Config("gateway-2").Self()
+	for range 2 { // and again, though it has heard no prover since
+		r.startCandidate("gateway-2")
+		r.eventually("the gateway that a prover can reach takes over", func() bool {
+			_, err := proverapi.TermCall.Call(t.Context(), prover, standby, &proverapi.None{})
+			return err == nil
+		})
+		r.stop("gateway-2")
+		r.eventually("the other is elected again", func() bool {
+			return must(r.store.Elect(t.Context(), store.ElectRequest{})).Term.Holder == "gateway-1"
+		})
+	}
 }
 
 // A new scheduler can't tell how much of a request's age was an outage.

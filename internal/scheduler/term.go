@@ -100,14 +100,6 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 // errIsolated ends the term of a scheduler that the stores can hear and no prover can.
 var errIsolated = errors.New("no prover has been heard from, and another gateway may do better")
 
-// rivalMayDoBetter reports whether another gateway may hear provers that this one can't. A cluster
-// that simply has none holds no elections. A gateway that is silent may be cut off from this one,
-// along with the provers, so it gets one chance. It needs the term's lock.
-func (t *term) rivalMayDoBetter(now time.Time) bool {
-	silent := len(t.gateways) < len(t.Node.Gateways)
-	return now.Sub(t.soughtElsewhere) < 2*time.Second || silent && !t.yielded.Load()
-}
-
 // agreedTime ends the term if the wall clock is wrong. The caller must then do nothing.
 func (t *term) agreedTime() (_ time.Time, ok bool) {
 	agreed, err := t.Clock.Now(t.ctx)
@@ -136,6 +128,7 @@ func (t *term) run() error {
 					t.serving.Store(t)
 					ticking.Go(t.tick)
 					go t.saveHandovers()
+					go t.heedAppeals()
 					tookOver()
 				}
 				return
@@ -291,10 +284,7 @@ func (t *term) tick() {
 				for _, v := range t.versions {
 					v.dropIdleWeights(now)
 				}
-				if len(snapshot.Provers) > 0 {
-					t.yielded.Store(false)
-				} else if p.Isolated() && t.rivalMayDoBetter(now) {
-					t.yielded.Store(true)
+				if len(snapshot.Provers) == 0 && p.Isolated() && now.Sub(t.soughtElsewhere) < 2*time.Second {
 					t.resign(errIsolated)
 				}
 			}

@@ -137,14 +137,18 @@ func (p *Planner) Summary() report.Summary { return p.reporter.Summary() }
 // Snapshot describes the planner in full, as of its last event.
 func (p *Planner) Snapshot() report.Snapshot { return p.reporter.Snapshot() }
 
-// Isolated reports whether clients are waiting and no prover has called for so long
-// that the fault may be this scheduler's. One that has never had a prover waits
-// longer, or a cluster without any would do nothing but hold elections.
-func (p *Planner) Isolated() bool {
+// Deserted reports whether no prover has called for so long that the fault may be this scheduler's. One that has never
+// had a prover waits longer, since they may still be starting.
+func (p *Planner) Deserted() bool {
 	since, limit := p.fleet.LastHeard(), 2*fleet.Silence
 	if since.IsZero() {
 		since, limit = p.clock.Started, trial.ProverTimeout+2*fleet.Silence
 	}
+	return p.clock.Since(since) > limit
+}
+
+// Isolated reports whether it is deserted while clients are waiting.
+func (p *Planner) Isolated() bool {
 	asked := slices.ContainsFunc(p.catalog.Versions, func(v *catalog.Version) bool { return p.clock.Since(v.Wanted) < fleet.Silence })
-	return p.clock.Since(since) > limit && (asked || p.requests.Len() > 0)
+	return p.Deserted() && (asked || p.requests.Len() > 0)
 }
