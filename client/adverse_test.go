@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 type lie = func(http.ResponseWriter, *http.Request) bool
@@ -178,6 +179,33 @@ func TestAProxyThatBarsACallHidesNoOtherGateway(t *testing.T) {
 		if _, err := c.Publish(t.Context(), fmt.Sprint(name), nil, nil); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestASubmissionNamesTheTenantOfItsSalt(t *testing.T) {
+	address := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Header.Get(api.HeaderTenant) == "not+alice" && answering(403)(w, r)
+	}}).start(t)
+	c := must(client.New(client.Config{Gateways: []string{address}, Tenant: "not alice", Pinned: pins(), Unsalted: true}))
+	if _, err := c.Submit(t.Context(), proved().requests[0]); !errors.Is(err, &client.Error{Status: 403}) {
+		t.Error(err)
+	}
+}
+
+func TestAnOutcomeOfAnyLengthShowsThatARequestIsRecorded(t *testing.T) {
+	outputs := []receipt.Tensor{{Name: strings.Repeat("y", 17<<20)}}
+	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/v1/requests/1" {
+			return false
+		}
+		json.NewEncoder(w).Encode(api.Outcome{ID: "1", Status: api.Done, ModelCommitment: header(1).Model, InputCommitment: header(1).InputCommitment, Outputs: outputs})
+		return true
+	}}).start(t))
+	if s, err := c.Submit(t.Context(), proved().requests[1]); err != nil || !s.Decided {
+		t.Error(s.Decided, err)
+	}
+	if known, err := c.Known(t.Context(), "1"); err != nil || !known {
+		t.Error(known, err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -111,6 +112,9 @@ func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved i
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	if c.tenant != "" {
+		request.Header.Set(api.HeaderTenant, url.QueryEscape(c.tenant))
+	}
 	if c.body != nil {
 		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
 		request.GetBody = func() (io.ReadCloser, error) {

@@ -32,7 +32,7 @@ type Config struct {
 	RootCAs *x509.CertPool
 
 	Token string
-	// Tenant, if set, must be the tenant named in each receipt.
+	// Tenant, if set, must be the tenant named in each receipt. A gateway refuses a submission if the token is another's.
 	Tenant string
 	// Pinned gives the acceptable versions of each model that will be asked for.
 	Pinned Pins

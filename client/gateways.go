@@ -141,6 +141,7 @@ func (gs *gateways) close() {
 type call struct {
 	method, path, token string
 	contentType         string
+	tenant              string // if the gateway is to check that the token is this one's
 	body                []byte
 	// about is hashed with the path to choose a gateway, so that calls with the same path don't all go to one.
 	about string

@@ -116,7 +116,7 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 
 // put sends a request. It is the only call whose refusals can be the request's own ending.
 func (c *Client) put(ctx context.Context, r *receipt.Request, sending call) (s Submission, _ error) {
-	sending.method, sending.path, sending.submission = http.MethodPut, "/v1/requests/"+r.ID, true
+	sending.method, sending.path, sending.submission, sending.tenant = http.MethodPut, "/v1/requests/"+r.ID, true, c.tenant
 	sending.check = func(a *answer) (err error) {
 		s, err = c.checking().confirm(ctx, r, a)
 		return err
@@ -138,7 +138,7 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 		InputCommitment receipt.Digest `json:"input_commitment"`
 		Acceptance      string         `json:"acceptance"`
 	}
-	err := a.decode(&accepted)
+	err := a.withoutOutputs().decode(&accepted)
 	if err != nil {
 		return Submission{}, err
 	}
@@ -198,7 +198,14 @@ func (c *Client) Known(ctx context.Context, id string) (bool, error) {
 	if err := receipt.CheckID(id); err != nil {
 		return false, err
 	}
-	_, err := callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound}, func(o struct{ ID string }) bool { return o.ID == id })
+	check := func(a *answer) error {
+		var o struct{ ID string }
+		if err := a.withoutOutputs().decode(&o); err != nil || o.ID == id {
+			return err
+		}
+		return errUnasked
+	}
+	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound, check: check})
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
@@ -293,6 +300,8 @@ func (c *Client) call(ctx context.Context, call call) (*answer, error) {
 	return c.gateways.do(ctx, call)
 }
 
+var errUnasked = fmt.Errorf("%w: the answer is not to what was asked", ErrUnverified)
+
 // callJSON returns an answer that fits the call. A proxy's page may be JSON too.
 func callJSON[T any](ctx context.Context, c *Client, call call, fits func(T) bool) (reply T, _ error) {
 	call.check = func(a *answer) error {
@@ -301,13 +310,21 @@ func callJSON[T any](ctx context.Context, c *Client, call call, fits func(T) boo
 			return err
 		}
 		if !fits(got) {
-			return fmt.Errorf("%w: the answer is not to what was asked", ErrUnverified)
+			return errUnasked
 		}
 		reply = got
 		return nil
 	}
 	_, err := c.call(ctx, call)
 	return reply, err
+}
+
+// withoutOutputs ends an api.Outcome before its outputs, which may have been cut off at maxAnswer. Only a receipt's are believed.
+func (a *answer) withoutOutputs() *answer {
+	if head, _, found := bytes.Cut(a.body, []byte(`,"outputs":`)); found {
+		return &answer{body: append(bytes.Clone(head), '}')}
+	}
+	return a
 }
 
 func (a *answer) decode(reply any) error {

@@ -22,6 +22,8 @@ paths:
       operationId: submit
       summary: Submit one claim. Sending it again is always safe
       tags: [requests]
+      parameters:
+        - {name: Sliceproof-Tenant, in: header, description: "The token's tenant, escaped as in a query. Any other name gets 403.", schema: {type: string}}
       requestBody:
         required: true
         content:

@@ -27,6 +27,10 @@ const HeaderElsewhere = "Sliceproof-Elsewhere"
 // model clamps, if there are any.
 const HeaderSaturated = "Sliceproof-Saturated"
 
+// HeaderTenant says, on a submission, whom the caller takes itself to be, escaped as in a query. Its salt depends on that name,
+// so the submission is refused if the token is another tenant's.
+const HeaderTenant = "Sliceproof-Tenant"
+
 // Wanted asks for the outcomes of many requests, which come After a position in the log.
 type Wanted struct {
 	IDs   []string `json:"ids"`

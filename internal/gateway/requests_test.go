@@ -55,6 +55,14 @@ func TestARequestFromAcceptanceToItsReceipt(t *testing.T) {
 	}
 }
 
+func TestASubmissionThatNamesAnotherTenantSpendsNoID(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1"), api.HeaderTenant, bob).is(403, alice)
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+	g.call(alice, "PUT /v1/requests/a", claim("1"), api.HeaderTenant, alice).is(202)
+}
+
 func TestAFailureIsAnOutcome(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)

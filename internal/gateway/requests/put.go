@@ -3,6 +3,7 @@ package requests
 import (
 	"errors"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -19,6 +20,9 @@ func (h *Handler) Put(c *call.Call) error {
 	key, err := pathKey(c)
 	if err != nil {
 		return err
+	}
+	if meant := c.R.Header.Get(api.HeaderTenant); meant != "" && meant != url.QueryEscape(c.Tenant) {
+		return problem.New(http.StatusForbidden, "the token belongs to the tenant %q, and the client was told another name, so nothing was recorded", c.Tenant)
 	}
 	if h.Spare() {
 		c.W.Header().Set(api.HeaderElsewhere, "scheduling")
