@@ -16,6 +16,7 @@ That count is taken from a handover of any age, unless the deadline has been cha
 
 **Test.** `TestALongOutageOfTheStoresFailsNoRequestAsTheyReturn`, `TestTheLastDeadlineIsAnUnbrokenOneAfterTheOutage`, `TestARequestThatWasAboutToFailGetsADeadlineAfterAnOutageToo`,
 `TestARequestEndsThoughTheQuorumNeverLastsForADeadline` and `TestAnOutageAfterTheHandoverStartsOnlyTheLastDeadlineAfresh`. On real processes the three requests of the first case now have their results about 5 s after the return.
+None of a full backlog failed either, which took 16 s of a deadline of 20.
 
 **Cost.** Each break can put off a failure by a deadline. Beside stores that often take over 2 s to answer, a request that can't be proved may stay open for fifty deadlines with a quorum. The handover has two more fields.
 

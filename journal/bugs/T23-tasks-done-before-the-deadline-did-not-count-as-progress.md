@@ -11,6 +11,7 @@ The documents said that it took two deadlines without a task. With a forty-fifth
 It is not enough to drop the condition, since other traffic would then keep a request that can't be proved open for forty deadlines.
 
 **Test.** `TestATaskThatIsDoneBeforeTheDeadlineCountsAsProgress`, `TestProgressCountsForTheRequestsBehindIt` and `TestProgressOutlastsAnElectionThatFollowsItAtOnce`. `TestYoungerTrafficKeepsNoRequestOpen` holds the other side.
+On real processes, provers with a sixtieth of their time now finish the request. With an eightieth it failed 2.5 deadlines after the last task, which is T1b.
 
 **Cost.** A request that can't be proved fails two deadlines after its last task, and so up to a deadline later than before. Four times a second the scheduler visits the requests that have had progress, which may be all that are open.
 If a task is done between the last handover and a change of gateway, the next scheduler may leave the request only one deadline.
