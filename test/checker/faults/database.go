@@ -123,15 +123,35 @@ func cancelCommits(s *scene) {
 	s.start(primary)
 }
 
-// returnWithOldDisk brings the primary back after another has taken over.
+// returnWithOldDisk brings the primary back after another has taken over. Patroni can't always make a standby of it,
+// and then an administrator clones it anew, as the guide says.
 func returnWithOldDisk(s *scene) {
 	primary, standbys := s.primary()
 	s.backUp(primary)
 	s.letWorkHappen()
 	s.powerOff(primary)
 	s.putBack(primary, len(s.nodes[primary].copies)-1)
-	s.awaitLeader(standbys)
+	leader := s.awaitLeader(standbys)
 	s.start(primary)
+	if !s.follows(primary, leader) {
+		s.kill(primary)
+		s.wipe(primary)
+		s.start(primary)
+	}
+}
+
+// follows reports whether a server becomes the leader's standby within a minute.
+func (s *scene) follows(server, leader string) (does bool) {
+	s.do("see whether "+server+" follows", func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+		defer cancel()
+		for !does && clients.Sleep(ctx, time.Second) {
+			roles, _ := s.database(leader).Roles(ctx)
+			does = roles[server] == "quorum_standby"
+		}
+		return s.ctx.Err()
+	})
+	return does
 }
 
 // leadWithOldDisk brings the primary back while it still has its lease. Patroni then lets it lead, and
