@@ -7,8 +7,9 @@ We found the same in the simulator if the large prover is still there, but can't
 
 **Fix.** A version that would never run out of work has no claim (`reviseClaim`). It gets only the memory that is left over, and its requests don't make the others' busy. That holds for as long as its tasks are too large for every prover.
 It also holds for two deadlines if the version should make way, its requests have had no prover for a deadline, and none is loading it. It is then tried again, since a prover that no longer has a version can't say whether it could load it now.
+Its batches are given up and their requests queued again, or they would fill the backlog, and have the other versions answered busy even where all fit in memory. Our first fix missed that.
 `status` names the version and the reason for as long as it has open requests. It still says ready, which is true of the other versions.
 
-**Tests.** `TestAVersionThatNoProverCanProveShutsNoOtherOut` and `TestAVersionThatItsProverFailsMakesWay` fail without the fix. On real processes, all 100 requests for the small version are now accepted.
+**Tests.** `TestAVersionThatNoProverCanProveShutsNoOtherOut`, `TestAVersionThatItsProverFailsMakesWay` and `TestBatchesThatNoProverCanProveTakeNoHeadroom` fail without the fix. On real processes, all 100 requests for the small version are now accepted.
 
-**Cost.** If the large prover can't load the version or is banned, the two versions take turns, and about two fifths of the small one's requests are answered busy. Once that prover is of use again, the large version's requests may wait two more deadlines.
+**Cost.** What had been proved of the batches that are given up is lost. If the large prover can't load the version or is banned, the two versions take turns. About two fifths of the small one's requests are then answered busy, and one that is accepted just as its turn ends waits about a deadline. Once that prover is of use again, the large version's requests may wait two more deadlines.

@@ -347,3 +347,37 @@ func TestAShortLossOfAllTheProversIsSoonMadeUp(t *testing.T) {
 		t.Errorf("%d requests are still open, in %d batches: %v", len(s.open), len(s.recorded), s)
 	}
 }
+
+// The batches that were cut for the large version must not fill the backlog. Here all the provers can hold both versions.
+func TestBatchesThatNoProverCanProveTakeNoHeadroom(t *testing.T) {
+	for name, harm := range map[string]func(*sim){
+		"its prover is lost": func(s *sim) { s.kill(s.provers[0]) },
+		"its prover cheats":  func(s *sim) { s.provers[0].faults.corrupt = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := withALargeRequestOpen(t)
+			for _, p := range s.provers[1:] {
+				p.forge = func(o *fleet.Offer) { o.VersionMemory = 2 << 30 }
+			}
+			s.steadily(prompt.Deadline/2, 0, 500)
+			for len(s.recorded) == 0 {
+				s.steadily(step, 0, 500)
+			}
+			harm(s)
+			s.steadily(4 * prompt.Deadline)
+			if backlog := s.planner.Snapshot().Backlog; backlog > 0 || len(s.open) == 0 {
+				t.Errorf("%d requests make a backlog of %.0f s", len(s.open), backlog)
+			}
+			s.reset()
+			s.steadily(prompt.Deadline, 5, 0)
+			if t.Log(s); s.refused[0] > 0 || s.quantile(0.99) > 2*prompt.Target.Seconds() {
+				t.Error("the small version was refused or held up")
+			}
+			s.provers[0].faults = faults{}
+			s.join(s.provers[0])
+			s.steadily(3 * prompt.Deadline)
+			s.expectNoneFailed()
+		})
+	}
+}

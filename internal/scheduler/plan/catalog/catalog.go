@@ -42,6 +42,9 @@ type Version struct {
 	Forecasts     []capacity.Forecast // of each class that they have the memory for
 	Menu          *capacity.Menu      // nil if there is none
 	Refusal       string              // why no prover can take it, if clients ask or wait for it and none can
+	// Unprovable says that there are provers, but that its tasks are too large for all. Or else its requests have had
+	// none for a deadline and none is loading it, since those with the memory have failed to, or are suspended.
+	Unprovable bool
 
 	pinned bool
 	listed time.Time // when the provers were told to load it; zero if they aren't
@@ -50,8 +53,7 @@ type Version struct {
 	// until turnEnds, asked for or not. yielded is since when it has been making way itself, or zero.
 	shutOut, turnEnds, yielded time.Time
 	isNext                     bool
-	// noClaim says that no prover could prove it, so that it gets only the memory that is left over. It holds at
-	// least until asideUntil.
+	// noClaim says that it gets only the memory that is left over. That holds at least until asideUntil.
 	noClaim    bool
 	asideUntil time.Time
 	// needs is the memory of this version and of those listed before it.

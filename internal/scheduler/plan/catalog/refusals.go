@@ -12,7 +12,7 @@ import (
 // reviseRefusal reports a version's refusal once, and again only if the reason changes.
 func (c *Catalog) reviseRefusal(v *Version) {
 	why := ""
-	wanted := c.clock.Since(v.Wanted) < admission.Lifetime || v.noClaim && v.Queue.Open() > 0
+	wanted := c.clock.Since(v.Wanted) < admission.Lifetime || v.Unprovable && v.Queue.Open() > 0
 	if c.clock.Warm() && len(c.fleet.Live()) > 0 && wanted {
 		if why = c.WhyTooLarge(v); why == "" && !slices.ContainsFunc(c.fleet.Live(), v.LoadableBy) {
 			why = c.WhyUnloadable(v)

@@ -16,24 +16,25 @@ func (v *Version) Yields() bool { return !v.yielded.IsZero() }
 // asideMark is the deadlines for which a version that could not use its turn is set aside.
 const asideMark = 2
 
-// reviseClaim takes away the claim on the provers' memory of a version that would never run out of work. That is one
-// whose tasks are too large for every prover. It is also, for a while, one that should make way, if its requests have had no
-// prover for a deadline and none is loading it: those with the memory have failed to, or are suspended.
+// reviseClaim finds out whether a version is Unprovable, and so would never run out of work. If its tasks are too large
+// for every prover it has no claim on their memory. Otherwise it loses that for a while, once it should make way.
 func (c *Catalog) reviseClaim(v *Version) {
 	if v.Shape == nil {
 		return
 	}
-	now := c.clock.Now
+	now, live := c.clock.Now, c.fleet.Live()
 	able := func(p *fleet.Prover) bool {
 		return p.Memory >= v.Shape.LeastMemory() && v.LoadableBy(p) && !p.Suspended(now)
 	}
-	switch live := c.fleet.Live(); {
+	failed := len(live) > 0 && !v.unserved.IsZero() && c.clock.Since(v.unserved) >= c.clock.Deadline && !slices.ContainsFunc(live, able)
+	switch {
 	case v.Menu != nil || len(live) == 0:
 		v.asideUntil = time.Time{}
-	case v.Yields() && !v.noClaim && !v.unserved.IsZero() && c.clock.Since(v.unserved) >= c.clock.Deadline && !slices.ContainsFunc(live, able):
+	case failed && v.Yields() && !v.noClaim:
 		v.asideUntil = now.Add(asideMark * c.clock.Deadline)
 	}
 	v.noClaim = c.WhyTooLarge(v) != "" || now.Before(v.asideUntil)
+	v.Unprovable = v.noClaim || failed
 }
 
 // takeTurns has the versions that have been in use the longest make way for the one that is next.
