@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -162,4 +163,39 @@ func TestAGatewayHearsOfAGoOn(t *testing.T) {
 			t.Errorf("it has saved %q (%v)", saved, err)
 		}
 	}
+}
+
+// The store stands for one that was left out of a go-on, of which only the second gateway was told.
+func TestAGatewayHearsOfAGoOnFromAnother(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Gateways: 2})
+	h, log := &harness{Cluster: c, t: t}, slog.New(slog.NewTextHandler(t.Output(), nil))
+	run := func(config *cluster.Config) (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- Run(ctx, config, log) }()
+		return func() { cancel(); h.must(<-done) }
+	}
+	saves := func(config *cluster.Config, want func(store.Incarnation) bool) {
+		t.Helper()
+		for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			stamp, _ := os.ReadFile(filepath.Join(config.Data, "last-incarnation"))
+			if met, _ := builtin.ParseStamp(string(stamp)); want(met) {
+				return
+			} else if time.Since(start) > 30*time.Second {
+				t.Fatalf("%s has saved %v", config.Name, met)
+			}
+		}
+	}
+	missed, told := h.Config("gateway-1"), h.Config("gateway-2")
+	defer run(missed)()
+	saves(missed, func(met store.Incarnation) bool { return met.ID != 0 })
+	h.StopStore("store-1")
+	h.must(durable.WriteFile(filepath.Join(told.Data, "last-incarnation"), []byte(builtin.Stamp(store.Incarnation{Counter: 2, ID: 7}))))
+	defer run(told)()
+	saves(missed, func(met store.Incarnation) bool { return met == store.Incarnation{Counter: 1} }) // so it believes no lone store
+
+	// A majority's word counts for more than a gateway's.
+	h.StartStore("store-1")
+	saves(missed, func(met store.Incarnation) bool { return met.ID != 0 })
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,12 +30,13 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	if config.External != nil {
 		noteMove(config) // in case an old configuration is put back. If this fails, the other gateways must tell it
 	}
+	var heard atomic.Uint64
 	for mayServe(ctx, config, log) {
 		credentials, err := rpc.LoadCredentials(config)
 		if err != nil {
 			return err
 		}
-		if err := runIncarnation(ctx, config, credentials, log); errors.Is(err, errLeftBehind) {
+		if err := runIncarnation(ctx, config, credentials, &heard, log); errors.Is(err, errLeftBehind) {
 			break
 		} else if !errors.Is(err, store.ErrNewIncarnation) {
 			return err
@@ -47,7 +49,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 }
 
 // runIncarnation serves until the stores begin a new incarnation, which voids all that the gateway has read.
-func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) error {
+func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rpc.Credentials, heard *atomic.Uint64, log *slog.Logger) error {
 	defer credentials.Close()
 	stores, closeStores, err := connect.Store(config, credentials)
 	if err != nil {
@@ -93,16 +95,26 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
 	peerHandler := hearOfMove(config, stop, g.peerHandler(candidate.Handler()))
+	asking, asked := context.WithCancel(ctx)
+	defer asked()
 	if client, ok := stores.(*builtin.Client); ok {
 		peerHandler = client.Handler(peerHandler)
+		group.Go(func() error { g.askOfIncarnation(ctx, client, heard, asked); return nil })
 	} else {
+		asked()
 		group.Go(func() error { g.tellOfMove(ctx); return nil })
 	}
 	group.Go(func() error { return credentials.Serve(ctx, private, peerHandler) })
 	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
 	// Readiness asks nothing of the stores: in their outage a gateway still has answers to give.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error { defer end(); return g.serve(ctx, public, secure) })
+	group.Go(func() error {
+		defer end()
+		if <-asking.Done(); ctx.Err() != nil {
+			return nil
+		}
+		return g.serve(ctx, public, secure)
+	})
 	group.Go(func() error {
 		return rpc.ServeMetrics(life, config.MetricsListen, registry, func() bool { return ctx.Err() == nil })
 	})

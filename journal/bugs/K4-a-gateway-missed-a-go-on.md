@@ -10,12 +10,19 @@
 
 `restore` now does the same, after its own checks and before it changes anything. It uses a store's keys, since a store's host need not have the operator's. It refuses while any other store is running in an incarnation. Then it tells every gateway that is running. The new incarnation does not exist yet, so a gateway forgets all that it has read, and keeps only the counter that it had met. From then on it believes no lone store, until the stores have confirmed one incarnation again. A store or a gateway that neither answers nor refuses the connection must be named in `--without`.
 
-What is left needs a node that the operator has said is switched off and is not: a gateway, or a store beside a gateway that was off or is put back to an older disk. No fix for that keeps the third promise, which has a gateway and one store that has kept running answer with no quorum. Take a gateway and a store that are cut off together. In one world the other machines are dead, and in another they have gone on. The two nodes see exactly the same in both, so they either answer in both or in neither. That leaves three ways:
+A gateway that missed all that can still hear of it from another. Each asks the others, before it serves and then once a second, for the highest counter that they have met. If one is above its own, it does as for a restore: it forgets what it has read, and believes no lone store. It does so once for each counter, so a gateway with a stale higher one can't keep the others restarting.
+
+What is left needs a node that the operator has said is switched off and is not: a gateway, or a store beside a gateway that was off or is put back to an older disk. No fix for that keeps the third promise, which has a gateway and one store that has kept running answer with no quorum. Take a gateway and a store that are cut off together, from the other gateways too, and two histories:
+
+1. The other machines have died. The store has a result, which the third promise says must be served.
+2. The operator has named the two as switched off, and gone on without them. That result is undone, and its ID has another.
+
+The two nodes hold the same bytes, and get the same messages, in both. That is so too if the gateway was off meanwhile, or starts from a disk from before the go-on. So they either answer in both or in neither. That leaves three ways:
 
 - They answer in neither: every read, even from a gateway's memory, first asks a majority, or rests on a lease that the go-on waits out. That gives up the third promise whenever a majority is down.
 - The second world never comes about: the go-on refuses while any gateway is silent, with no way to name it. A site that has burnt down would then stop the cluster for good, and an old disk would still bring the bug back.
 - The operator vouches for the nodes that are silent. This is what is done, and the command now makes that a separate act for each gateway.
 
-**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfARestore` and `TestAGatewayHearsOfAGoOn` in `internal/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
+**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfARestore`, `TestAGatewayHearsOfAGoOn` and `TestAGatewayHearsOfAGoOnFromAnother` in `internal/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
 
-**Cost.** A go-on or a restore may need a node to be started, stopped or named, and waits while each gateway starts afresh. A restore needs the keys of the store that it restores. Gateways answer two new calls. A firewall that rejects connections, in place of dropping them, makes a running node look stopped.
+**Cost.** A go-on or a restore may need a node to be started, stopped or named, and waits while each gateway starts afresh. A restore needs the keys of the store that it restores. Gateways answer two new calls, and each makes one a second to each other. One that starts with no quorum waits up to 1 s for a silent gateway. A firewall that rejects connections, in place of dropping them, makes a running node look stopped.

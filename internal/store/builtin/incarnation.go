@@ -57,8 +57,8 @@ func (c *Client) UntilNewIncarnation(ctx context.Context) context.Context {
 // start afresh first must be called again.
 var BegunCall = rpc.Method[store.Incarnation, None]{Path: "/gateway/begun", Callers: []cluster.Role{cluster.Admin}}
 
-// MetCall returns the highest counter that a gateway has met, which a go-on's must exceed.
-var MetCall = rpc.Method[None, uint64]{Path: "/gateway/met", Callers: []cluster.Role{cluster.Admin}}
+// MetCall returns the highest counter that a gateway has met, which a go-on's must exceed. Other gateways pass it to HearOf.
+var MetCall = rpc.Method[None, uint64]{Path: "/gateway/met", Callers: []cluster.Role{cluster.Admin, cluster.Gateway}}
 
 // RestoringCall is MetCall for a restore, whose incarnation has yet to begin, and which may have only a store's keys.
 // It succeeds only if the gateway holds nothing that it has read, and will believe no lone store, even after a
@@ -80,10 +80,24 @@ func (c *Client) Handler(next http.Handler) http.Handler {
 		return new(c.fence.saved.Counter), nil
 	})
 	RestoringCall.Handle(mux, func(context.Context, pki.Identity, *None) (*uint64, error) {
-		counter, err := c.fence.doubt()
-		return &counter, err
+		c.fence.mu.Lock()
+		defer c.fence.mu.Unlock()
+		return new(c.fence.saved.Counter), c.fence.doubt()
 	})
 	return mux
+}
+
+// HearOf takes the counter that another gateway has met. If the client has met only a lower one, it does as for RestoringCall.
+func (c *Client) HearOf(counter uint64) error {
+	c.fence.mu.Lock()
+	defer c.fence.mu.Unlock()
+	if counter <= c.fence.saved.Counter {
+		return nil
+	}
+	if err := c.fence.doubt(); !errors.Is(err, store.ErrNewIncarnation) {
+		return err
+	}
+	return nil
 }
 
 // Incarnation implements store.Store.
@@ -169,19 +183,17 @@ func (f *fence) enter(from store.Incarnation) error {
 	return nil
 }
 
-// doubt keeps only the counter of the incarnation that was last met, and returns it. No store is in an incarnation
-// with no ID, so the next answer must be confirmed.
-func (f *fence) doubt() (counter uint64, _ error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// doubt keeps only the counter of the incarnation that was last met. No store is in an incarnation
+// with no ID, so the next answer must be confirmed. It needs f.mu.
+func (f *fence) doubt() error {
 	if err := f.save(store.Incarnation{Counter: f.saved.Counter}); err != nil {
-		return 0, err
+		return err
 	}
 	if f.newest.Counter > 0 {
 		f.end(store.ErrNewIncarnation)
-		return 0, store.ErrNewIncarnation
+		return store.ErrNewIncarnation
 	}
-	return f.saved.Counter, nil
+	return nil
 }
 
 type fenced struct {
