@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // move takes a backup away with no loss accepted. meanwhile stands for the copying.
@@ -202,6 +203,36 @@ func TestASealThatCannotBeLookedUpIsNotTakenForAbsent(t *testing.T) {
 	if err := d.restore(dir, true, 0); !errors.Is(err, backup.ErrMoved) {
 		t.Errorf("a restore says %v", err)
 	}
+}
+
+func TestGoingOnDoesNotUndoASealThatOnlyANoteRemembers(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	state, old := d.files(0, "state")[0], filepath.Join(t.TempDir(), "state")
+	d.stop(0)
+	check(os.CopyFS(old, os.DirFS(state)))
+	d.start(0)
+	d.awaitRedundant()
+	d.stop(2)
+	check(d.move(d.newBackup(), copied))
+	eventually(t, "both have noted the seal", func() bool { return must(voter.SealNoted(d.nodes[0].Data)) && must(voter.SealNoted(d.nodes[1].Data)) })
+	putBack := d.backUp(1)
+	d.stop(0, 1)
+	d.lose(0, "state")
+	d.start(0, 2)
+	d.refuses(d.tryGoOn(time.Minute, "store-2"), "has noted a seal")
+
+	// Nor does a restart, with an old state on the first and an empty disk in the second's place.
+	d.stop(0)
+	d.lose(0, "state")
+	d.lose(1, ".")
+	check(os.Rename(old, state))
+	d.start(0, 1)
+	d.expectWaiting()
+
+	putBack() // a store whose state has the seal passes it on
+	d.start(1)
+	eventually(t, "the third has noted the seal", func() bool { return must(voter.SealNoted(d.nodes[2].Data)) })
 }
 
 func TestAStoreWhoseStateIsLostOrOldStaysSealed(t *testing.T) {

@@ -193,6 +193,9 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 	s.metrics = newMetrics(s)
 	s.member, err = member.New(member.Config{
 		Disk: disk, Syncer: s.syncer, Peers: s.peers, Log: log, Full: s.full,
+		Sealed: func() (noted, inState bool) {
+			return s.sealNoted.Load(), s.sealNoted.Load() && voter.StateSealed(config.Data)
+		},
 		Started: func(how string) { s.metrics.recoveries.WithLabelValues(how).Inc() },
 	})
 	if err != nil {

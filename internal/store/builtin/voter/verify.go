@@ -165,10 +165,13 @@ func Promised(data string) (p state.Promised, _ error) {
 }
 
 // Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to its state does not hide that.
-func Sealed(data string) (sealed bool) {
-	if noted, err := SealNoted(data); noted || err != nil { // a note that can't be looked up may be there
-		return true
-	}
+func Sealed(data string) bool {
+	noted, err := SealNoted(data)
+	return noted || err != nil || StateSealed(data) // a note that can't be looked up may be there
+}
+
+// StateSealed is Sealed for the state alone, which is all that a store can pass on to the others.
+func StateSealed(data string) (sealed bool) {
 	openToRead(stoppedFolder(data), func(db *kv.DB) error {
 		view, err := state.NewView(db.DB)
 		if err != nil {
