@@ -352,6 +352,12 @@ func (s storage) loseDatabaseDuringMove(t *testing.T) {
 	empty := s.flags(t, "empty")
 	n.refused(t, "store go-on", "restore last --dir old --accept-loss", empty)
 	n.run(t, 0, nil, "store go-on --dir old --accept-loss")
+
+	// A gateway that is silent may be cut off, and would go on serving what a go-on gives up.
+	silent := must(net.Listen("tcp", must(deploy.LoadAdmin(n.path("old"))).Gateways[0].Addr))
+	defer silent.Close()
+	n.refused(t, "gateway-1 can't be told", "store go-on --dir old --accept-loss")
+	n.run(t, 0, nil, "store go-on --dir old --accept-loss --without gateway-1")
 }
 
 // inFolder makes flags name a folder of their bucket.

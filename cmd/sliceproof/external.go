@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -84,11 +85,17 @@ func (c *migrateCmd) Run(ctx context.Context, con *console) error {
 	})
 }
 
-func goOnExternal(ctx context.Context, con *console, operator *cluster.Config) error {
+func goOnExternal(ctx context.Context, con *console, operator *cluster.Config, without []string) error {
 	return withExternal(operator, func(s *external.Store) error {
-		done, err := s.GoOn(ctx)
+		var done external.Resumption
+		err := admin.GoOnExternal(ctx, operator, without, func() (_ store.Incarnation, err error) {
+			if done, err = s.GoOn(ctx); err != nil {
+				err = fmt.Errorf("not going on: %w", err)
+			}
+			return done.Begun, err
+		})
 		if err != nil {
-			return fmt.Errorf("not going on: %w", err)
+			return err
 		}
 		con.note("warning: open requests, switches and changes to tokens that the database lost stay lost. Check the active versions, and revoke again.")
 		if done.GivenUp > 0 {

@@ -70,7 +70,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	if operator.External != nil {
-		return goOnExternal(ctx, con, operator)
+		return goOnExternal(ctx, con, operator, c.Without)
 	}
 	if err := checkNotMoved(c.Dir); err != nil {
 		return err

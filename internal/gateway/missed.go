@@ -5,12 +5,16 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 )
 
 const askOfIncarnationEvery = time.Second
@@ -45,4 +49,14 @@ func (g *gateway) askOfIncarnation(ctx context.Context, stores *builtin.Client, 
 		<-soon.Done()
 	}
 	asked()
+}
+
+// hearOfGoOn answers builtin.BegunCall for a gateway on external storage, and passes other calls to next.
+func hearOfGoOn(database *external.Store, next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	builtin.BegunCall.Handle(mux, func(_ context.Context, _ pki.Identity, begun *store.Incarnation) (*builtin.None, error) {
+		return &builtin.None{}, database.HearOf(*begun)
+	})
+	return mux
 }

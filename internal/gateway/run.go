@@ -102,6 +102,8 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 		group.Go(func() error { g.askOfIncarnation(ctx, client, heard, asked); return nil })
 	} else {
 		asked()
+		peerHandler = hearOfGoOn(database, peerHandler)
+		group.Go(func() error { database.WatchForGoOn(ctx); return nil })
 		group.Go(func() error { g.tellOfMove(ctx); return nil })
 	}
 	group.Go(func() error { return credentials.Serve(ctx, private, peerHandler) })

@@ -97,7 +97,10 @@ func (l *Log) Has(ctx context.Context, segment uint64) bool {
 	if l.blocks.Touch(segment) > 0 {
 		return true
 	}
-	_, err := l.stores.Segment(ctx, segment) // not through the cache, whose reads outlast their callers
+	if _, err := l.stores.Segment(ctx, segment); err != nil { // not through the cache, whose reads outlast their callers
+		return false
+	}
+	_, err := l.stores.Incarnation(ctx) // a bucket alone does not say whose hashes would be cached
 	return err == nil
 }
 

@@ -88,6 +88,20 @@ func (s *Store) markedSummaries(ctx context.Context, first, last uint64) (found 
 	return nil, false
 }
 
+// markedHead needs no commit. It returns the number of the database's head, or of its parent, if the bucket has marked that. Otherwise it returns zero.
+func (s *Store) markedHead(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, peekTime)
+	defer cancel()
+	var now state
+	if s.snapshot(ctx, readValue(&now, `SELECT record FROM state`)) != nil || now.Head.Number == 0 {
+		return 0
+	}
+	if found, ok := s.markedSummaries(ctx, now.Head.Number-1, now.Head.Number); ok {
+		return slices.Max(slices.Collect(maps.Keys(found)))
+	}
+	return 0
+}
+
 // Revoked needs no commit either. Whoever serves what Archived returns must keep asking it while Tokens fails.
 func (s *Store) Revoked(ctx context.Context) (map[string]bool, error) {
 	var saved []store.Tokens

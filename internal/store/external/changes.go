@@ -22,7 +22,7 @@ func (s *Store) markChanges(ctx context.Context, seen state) error {
 	if seen.Changes == 0 || name <= s.seen.knowledge().change {
 		return nil
 	}
-	if err := retry(ctx, func() error { return s.bucket.Put(ctx, name, nil) }); err != nil {
+	if err := s.putUnlessGoneOn(ctx, name, nil); err != nil {
 		return err
 	}
 	// If the database went back while the marker was on its way, another gateway may have compared the two too early.

@@ -205,6 +205,25 @@ func TestTheLogIsHashedWithNoStandby(t *testing.T) {
 	}
 }
 
+func TestTheMarkedLogIsFollowedWithNoStandby(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	s := open(t, config)
+	decide(t, s, storetest.Activate(t.Context(), s, "v1"), 1, 2, 3)
+	lose(t, config, marker(3)) // so that nobody may be shown that segment
+	pair.StopStandby()
+	restarted := open(t, config)
+	eventually(t, "the head is found", func() bool {
+		soon, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		head, err := restarted.WaitHead(soon, 0)
+		if err == nil && head != 2 {
+			t.Errorf("the head is %d", head)
+		}
+		return err == nil
+	})
+}
+
 func TestARevocationIsReadWithNoStandby(t *testing.T) {
 	pair := ownPair(t)
 	config := found(t, pair.Primary)

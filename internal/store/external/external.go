@@ -49,6 +49,8 @@ type Store struct {
 	accepts  *coalesce.Coalescer[[]submission, []store.Status]
 	reads    *coalesce.Coalescer[store.Key, store.Status]
 	archived *coalesce.Coalescer[store.Key, store.Status]
+	// headWorks says that the last commit for WaitHead succeeded.
+	headWorks atomic.Bool
 	// finishing admits one Finish at a time. Of two that began at one head, one would write its segment in vain.
 	finishing chan struct{}
 
@@ -209,6 +211,9 @@ func (s *Store) checkWriting() error {
 	}
 	if err := write(ctx, writableName, nil); err != nil && !errors.Is(err, bucket.ErrExists) {
 		return fmt.Errorf("it can be read, but not written to: %w", err)
+	}
+	if err := s.noticeGoOn(ctx); err != nil { // which every write that is confirmed waits for
+		return fmt.Errorf("it can be read, but not listed: %w", err)
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (s *Store) checkMarker(ctx context.Context, want store.Head) error {
 		if err := s.checkSegment(ctx, want); err != nil {
 			return err
 		}
-		return s.bucket.Create(ctx, markerName(want.Number), want.Hash[:])
+		return s.writeMarker(ctx, want, err)
 	case err == nil && marked != want:
 		return errForked
 	}

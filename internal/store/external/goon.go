@@ -10,11 +10,14 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 // A Resumption says where GoOn has left the log.
 type Resumption struct {
 	store.Head
+	// Begun is the new incarnation.
+	Begun store.Incarnation
 	// GivenUp counts the segments that the database had and the bucket lacks. Their results are lost.
 	GivenUp uint64
 	// Rivals counts the unmarked segments that follow the head, if there are several. Nothing says whether one was committed.
@@ -61,7 +64,9 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 		return done, err
 	}
 	done.Head, done.GivenUp = r.now.Head, r.now.Had-min(r.now.Had, r.now.Head.Number)
-	return done, r.finish(ctx, 0)
+	err = r.finish(ctx, 0)
+	done.Begun = r.now.Incarnation
+	return done, err
 }
 
 // errGap tells of a segment that is missing before the log's end. To go on would give up the later ones too.
@@ -174,8 +179,9 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 // That is not so if the database had another of that number, or an incarnation has begun without it since it was made.
 func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	number := r.now.Head.Number + 1
-	if marked, err := r.readMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
-		return []store.Head{marked}, err
+	marked, reading := r.readMarker(ctx, number)
+	if !errors.Is(reading, store.ErrNotFound) {
+		return []store.Head{marked}, reading
 	}
 	children, err := r.numbered(ctx, number+1)
 	if err != nil {
@@ -183,6 +189,9 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	}
 	for _, child := range children {
 		return []store.Head{{Number: number, Hash: child.Parent}}, nil
+	}
+	if errors.Is(reading, bucket.ErrDamaged) {
+		return nil, fmt.Errorf("the marker %s is damaged: put it back, or delete it to have its segment found without it", markerName(number))
 	}
 	if err := r.checkEnd(ctx, number); err != nil || number <= r.now.Had {
 		return nil, err

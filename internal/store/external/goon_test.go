@@ -12,11 +12,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/translog"
 )
@@ -350,4 +352,99 @@ func TestAGoOnThatIsOvertakenLeavesTheDatabaseServing(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hang)
 	defer cancel()
 	must(open(t, config).Head(ctx))
+}
+
+// Nobody touches the first database, and its gateway keeps running.
+func TestADatabaseThatAGoOnLeftBehindConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]func(context.Context, *external.Store, store.Version) error{
+		"an acceptance": func(ctx context.Context, s *external.Store, v store.Version) error {
+			_, err := s.Accept(ctx, storetest.Request(2, v), v)
+			return err
+		},
+		"an outcome": func(ctx context.Context, s *external.Store, v store.Version) error {
+			_, err := s.Finish(ctx, storetest.Results("proof", storetest.Request(1, v)))
+			return err
+		},
+	} {
+		config, next := found(t, shared.Primary), newConfig(t, shared.Primary)
+		s := open(t, config)
+		v := storetest.Activate(t.Context(), s, "v1")
+		must(s.Accept(t.Context(), storetest.Request(1, v), v))
+		next.Cluster, next.External.Blobs = config.Cluster, config.External.Blobs
+		check(goOn(t, next))
+		soon, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if call(soon, s, v) == nil {
+			t.Fatalf("the first database has confirmed %s", name)
+		}
+		refuses(t, s, "2 has begun")
+		must(open(t, next).Head(t.Context()))
+	}
+}
+
+// The cluster has gone on in a replica, and a gateway still has the first bucket's URL.
+func TestABucketThatAGoOnLeftBehindIsRefused(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	check(goOn(t, config))
+	kept := must(bucketOf(config).Get(t.Context(), "incarnations/2"))
+	lose(t, config, "incarnations/2")
+	soon, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := open(t, config).Head(soon); err == nil {
+		t.Fatal("the database is used with that bucket")
+	}
+	refuses(t, open(t, config), "the bucket lacks incarnation 2")
+	check(bucketOf(config).Put(t.Context(), "incarnations/2", kept))
+	must(open(t, config).Head(t.Context())) // so that left no mark on the database
+}
+
+func TestAGatewayThatIsToldOfAGoOnStartsAfresh(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	running, restarted := open(t, config), open(t, config)
+	life := running.UntilNewIncarnation(t.Context())
+	restarted.UntilNewIncarnation(t.Context())
+	must(running.Head(life))
+	begun := must(open(t, config).GoOn(t.Context())).Begun
+	if running.HearOf(begun) == nil || life.Err() == nil {
+		t.Error("it keeps what it has read")
+	}
+	check(restarted.HearOf(begun))
+	must(restarted.Head(t.Context()))
+	check(restarted.HearOf(begun))
+}
+
+func TestADamagedMarkerIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(context.Context, *external.Store) error{
+		"a gateway": func(ctx context.Context, s *external.Store) error { _, err := s.Head(ctx); return err },
+		"a read":    func(ctx context.Context, s *external.Store) error { _, err := s.Segment(ctx, 4); return err },
+		"fsck": func(ctx context.Context, s *external.Store) error {
+			_, err := s.Fsck(ctx, func(int, int) {})
+			return err
+		},
+		"go-on": func(ctx context.Context, s *external.Store) error { _, err := s.GoOn(ctx); return err },
+	} {
+		config, _ := withLog(t)
+		var mended atomic.Bool
+		s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+			if !strings.HasSuffix(r.URL.Path, marker(4)) || mended.Load() {
+				return false
+			}
+			if r.Method == "PUT" {
+				mended.Store(r.Header.Get("If-None-Match") == "")
+				return false
+			}
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.Write(make([]byte, 64))
+			return true
+		}))
+		soon, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if err := use(soon, s); err != nil || !mended.Load() {
+			t.Fatalf("%s does not mend it: %v", name, err)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package external
 // This file notices a database that has lost commits, as after a restore. There are two witnesses. Each
 // process remembers the last commit that it saw. The bucket has a marker for each head, change and incarnation,
 // and a process looks there whenever it meets a new incarnation, or a server that has started since it last looked.
+// It looks for a later incarnation with each change and segment too, and once a second, since a go-on may be on another database.
 //
 // Whoever notices records that in the database, which then serves nobody until an operator runs GoOn.
 
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -152,6 +154,10 @@ func (s *Store) vet(ctx context.Context, t *txn) error {
 	if err != nil {
 		return err
 	}
+	if begun < t.Incarnation.Counter { // which is not recorded in the database, since the fault is this bucket's
+		return fmt.Errorf("the bucket lacks incarnation %d, which the database is in: if the cluster has gone on in another bucket, "+
+			"give this node that one's URL; if the object is lost, run sliceproof store go-on", t.Incarnation.Counter)
+	}
 	marker, err := s.bucket.Next(ctx, markerFolder, markerName(t.Head.Number))
 	if err == nil && marker != "" {
 		_, err = s.readListedMarker(ctx, marker)
@@ -192,6 +198,47 @@ func (s *Store) lastIncarnation(ctx context.Context) (last uint64, _ error) {
 		return 0, errForeignBucket
 	}
 	return last, nil
+}
+
+// noticeGoOn looks for an incarnation that has begun on another database. The next transaction then finds this one old.
+func (s *Store) noticeGoOn(ctx context.Context) error {
+	during := s.seen.knowledge().during
+	begun, err := s.lastIncarnation(ctx)
+	s.seen.learn(func(k *knowledge) {
+		if k.during == during {
+			k.begun = max(k.begun, begun)
+		}
+	})
+	return err
+}
+
+// putUnlessGoneOn writes an object that a promise will rest on, and calls noticeGoOn meanwhile. The caller must make a transaction
+// before it promises anything. So nothing that arrives after a go-on is confirmed by the database that it left behind.
+func (s *Store) putUnlessGoneOn(ctx context.Context, name string, data []byte) error {
+	noticed := make(chan error, 1)
+	go func() { noticed <- retry(ctx, func() error { return s.noticeGoOn(ctx) }) }()
+	return cmp.Or(retry(ctx, func() error { return s.bucket.Put(ctx, name, data) }), <-noticed)
+}
+
+// WatchForGoOn calls noticeGoOn until ctx ends, so that a database that was left behind stops answering reads too.
+func (s *Store) WatchForGoOn(ctx context.Context) {
+	for process.Sleep(ctx, time.Second) {
+		soon, cancel := context.WithTimeout(ctx, lastPatience)
+		s.noticeGoOn(soon)
+		cancel()
+	}
+}
+
+// HearOf tells a bound process of an incarnation that a go-on has begun. It returns ErrNewIncarnation, and ends the context
+// from UntilNewIncarnation, if the process may hold anything from an earlier one.
+func (s *Store) HearOf(begun store.Incarnation) error {
+	s.seen.mu.Lock()
+	defer s.seen.mu.Unlock()
+	if known := s.seen.k.incarnation; known.Counter == 0 || known == begun || known.Counter > begun.Counter {
+		return nil
+	}
+	s.seen.end(store.ErrNewIncarnation)
+	return store.ErrNewIncarnation
 }
 
 func (s *Store) UntilNewIncarnation(ctx context.Context) context.Context {

@@ -36,7 +36,7 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 			return 0, fmt.Errorf("%w: the segment is too large", store.ErrInvalid)
 		}
 		// The segment is written first. If no head comes to name it, it is never read.
-		if err := retry(ctx, func() error { return s.bucket.Put(ctx, segmentName(head), data) }); err != nil {
+		if err := s.putUnlessGoneOn(ctx, segmentName(head), data); err != nil {
 			return 0, err
 		}
 		leaf := s.leafOf(ctx, segment)
@@ -114,8 +114,13 @@ func (s *Store) Head(ctx context.Context) (uint64, error) {
 func (s *Store) WaitHead(ctx context.Context, after uint64) (uint64, error) {
 	for {
 		if !s.seemsAt(ctx, after) {
+			if !s.headWorks.Swap(false) { // it may be waiting for a standby, and finished results must be found meanwhile
+				if marked := s.markedHead(ctx); marked > after {
+					return marked, nil
+				}
+			}
 			head, err := s.Head(ctx)
-			if err != nil || head != after {
+			if s.headWorks.Store(err == nil); err != nil || head != after {
 				return head, err
 			}
 		}

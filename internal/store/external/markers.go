@@ -3,7 +3,7 @@ package external
 // A commit marker is an object that gives the hash of the segment with a given number. Markers make the bucket a whole
 // copy of the log, which outlives any restore of the database:
 //
-//  1. A marker is written only for a head whose commit is durable, and is never replaced.
+//  1. A marker is written only for a head whose commit is durable, and is replaced only if it is damaged.
 //  2. A head is marked before any answer shows it, or an outcome in it.
 //  3. A head is marked before its child is committed. So the markers have no gap, and only the last head may lack one.
 //
@@ -16,6 +16,7 @@ import (
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 var (
@@ -40,7 +41,7 @@ func (s *Store) readListedMarker(ctx context.Context, name string) (store.Head, 
 	}
 	head, err := s.readMarker(ctx, number)
 	if errors.Is(err, store.ErrNotFound) {
-		err = fmt.Errorf("the bucket lists %s, and does not have it", name)
+		err = fmt.Errorf("the bucket lists %s, and does not have it, or it is damaged", name)
 	}
 	return head, err
 }
@@ -57,9 +58,13 @@ func (s *Store) checkSegment(ctx context.Context, head store.Head) error {
 	return err
 }
 
-// readMarker returns the marked head that has a number, or store.ErrNotFound.
+// readMarker returns the marked head that has a number, or store.ErrNotFound. A marker that is damaged says no more than
+// one that is lost, so its error matches both that and bucket.ErrDamaged.
 func (s *Store) readMarker(ctx context.Context, number uint64) (store.Head, error) {
 	hash, err := s.bucket.Get(ctx, markerName(number))
+	if errors.Is(err, bucket.ErrDamaged) {
+		err = fmt.Errorf("%w, so the marker is %w", err, store.ErrNotFound)
+	}
 	if err != nil {
 		return store.Head{}, err
 	}
@@ -69,6 +74,14 @@ func (s *Store) readMarker(ctx context.Context, number uint64) (store.Head, erro
 	head := store.Head{Number: number, Hash: store.Digest(hash)}
 	s.rememberHead(head)
 	return head, nil
+}
+
+// writeMarker writes a marker whose read has failed with store.ErrNotFound.
+func (s *Store) writeMarker(ctx context.Context, head store.Head, reading error) error {
+	if errors.Is(reading, bucket.ErrDamaged) {
+		return s.bucket.Put(ctx, markerName(head.Number), head.Hash[:])
+	}
+	return s.bucket.Create(ctx, markerName(head.Number), head.Hash[:])
 }
 
 func (s *Store) rememberHead(head store.Head) {
@@ -102,7 +115,7 @@ func (s *Store) mark(ctx context.Context, head store.Head, check func(context.Co
 			return err
 		}
 		marked = head
-		return s.bucket.Create(ctx, markerName(head.Number), head.Hash[:])
+		return s.writeMarker(ctx, head, err)
 	})
 	if err != nil {
 		return err

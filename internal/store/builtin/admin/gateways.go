@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -44,15 +45,43 @@ func (o *operator) Beginning(in recovery.Incarnation) error {
 }
 
 func (o *operator) Begun(ctx context.Context, in recovery.Incarnation) error {
-	begun := incarnation.Record{Cluster: o.admin.Cluster, Incarnation: in}.Public()
-	err := o.callGateways(ctx, restartPatience, func(ctx context.Context, gateway cluster.Peer) error {
+	err := o.tell(ctx, incarnation.Record{Cluster: o.admin.Cluster, Incarnation: in}.Public())
+	o.told = err == nil
+	return err
+}
+
+// GoOnExternal does the same for a go-on of external storage, which goOn makes. It refuses beforehand if a gateway could miss
+// that. One that is off needs no telling, since it compares the database with the bucket when it starts.
+func GoOnExternal(ctx context.Context, admin *cluster.Config, without []string, goOn func() (store.Incarnation, error)) error {
+	credentials, err := rpc.LoadCredentials(admin)
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	o := &operator{admin: admin, credentials: credentials, without: without, storesOff: true}
+	if err := checkNames(admin, without); err != nil {
+		return err
+	}
+	if err := o.callGateways(ctx, answerPatience, o.ping); err != nil {
+		return fmt.Errorf("not going on: %w", err)
+	}
+	begun, err := goOn()
+	if err != nil {
+		return err
+	}
+	if err := o.tell(ctx, begun); err != nil {
+		return fmt.Errorf("the database has gone on, so stop that gateway at once, and check its database and bucket: %w", err)
+	}
+	return nil
+}
+
+func (o *operator) tell(ctx context.Context, begun store.Incarnation) error {
+	return o.callGateways(ctx, restartPatience, func(ctx context.Context, gateway cluster.Peer) error {
 		ctx, cancel := context.WithTimeout(ctx, answerPatience)
 		defer cancel()
 		_, err := builtin.BegunCall.Call(ctx, o.credentials, gateway, &begun)
 		return err
 	})
-	o.told = err == nil
-	return err
 }
 
 // lastMet returns the highest counter that a gateway has met. The operator's folder may be too old to know of it, and so
@@ -94,7 +123,7 @@ func (o *operator) callGateways(ctx context.Context, patience time.Duration, cal
 			}
 			if time.Since(start) >= patience || !process.Sleep(ctx, 100*time.Millisecond) {
 				return fmt.Errorf("%s can't be told, and might serve what is undone: start it, "+
-					"or switch off both it and the stores that are left out, and name it too: %w", gateway.Name, err)
+					"or switch off both it and the stores that are left out, and name it too, with --without: %w", gateway.Name, err)
 			}
 		}
 	})
