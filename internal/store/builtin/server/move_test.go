@@ -205,7 +205,7 @@ func TestASealThatCannotBeLookedUpIsNotTakenForAbsent(t *testing.T) {
 	}
 }
 
-func TestGoingOnDoesNotUndoASealThatOnlyANoteRemembers(t *testing.T) {
+func TestNoRoundUndoesASealThatOnlyANoteRemembers(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
 	state, old := d.files(0, "state")[0], filepath.Join(t.TempDir(), "state")
@@ -218,17 +218,18 @@ func TestGoingOnDoesNotUndoASealThatOnlyANoteRemembers(t *testing.T) {
 	eventually(t, "both have noted the seal", func() bool { return must(voter.SealNoted(d.nodes[0].Data)) && must(voter.SealNoted(d.nodes[1].Data)) })
 	putBack := d.backUp(1)
 	d.stop(0, 1)
-	d.lose(0, "state")
-	d.start(0, 2)
-	d.refuses(d.tryGoOn(time.Minute, "store-2"), "has noted a seal")
 
-	// Nor does a restart, with an old state on the first and an empty disk in the second's place.
-	d.stop(0)
+	// The first has an old state, and the second an empty disk.
 	d.lose(0, "state")
 	d.lose(1, ".")
 	check(os.Rename(old, state))
-	d.start(0, 1)
+	d.start(d.all()...)
 	d.expectWaiting()
+
+	d.stop(0, 1)
+	d.lose(0, "state")
+	d.start(0)
+	d.refuses(d.tryGoOn(time.Minute, "store-2"), "has noted a seal")
 
 	putBack() // a store whose state has the seal passes it on
 	d.start(1)
