@@ -1469,6 +1469,61 @@ class PrepareTest(unittest.TestCase):
                 self.accurate(model, x)
                 self.agrees(model, x, rtol=0)
 
+    def test_labels_and_mapped_categories_are_divided_as_integers(self):
+        floats, words = {"x": normal(300, 2)}, {"x": random.choice(["a", "b", "c"], 300).astype(object)}
+        machine = "support_vectors = [1.0, 0.0, 0.0, 1.0], vectors_per_class = [1, 1], kernel_params = [0.0, 0.0, 0.0], rho = [0.0]"
+        for x, kind, node in [
+            (floats, "float[N, 2]", "l, p = ai.onnx.ml.LinearClassifier<coefficients = [1.0, 0.0, 0.0, 1.0], intercepts = [0.0, 0.0], classlabels_ints = [3, 8]>"),
+            (floats, "float[N, 2]", "l, p = ai.onnx.ml.SVMClassifier<%s, coefficients = [1.0, -1.0], classlabels_ints = [3, 8]>" % machine),
+            (words, "string[N]", 'l = ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b"], cats_int64s = [5, 9]>'),
+            (words, "string[N]", 'l = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b"], values_tensor = int64[2] {5, 9}, default_tensor = int64[1] {-3}>'),
+        ]:
+            for op, k in (("Div", 2), ("Mod", -7)):
+                with self.subTest(node, op=op):
+                    model = self.model("(%s x) => (float[N] y) { %s(x) d = %s(l, k) y = Cast<to = 1>(d) }" % (kind, node, op), k=k)
+                    self.accurate(model, x)
+                    self.assertLess(self.marked_unless_right(model, x, atol=0.01), 0.05)
+
+    def test_mapped_doubles_that_float32_takes_for_one_are_told_apart_or_reported(self):
+        table = 'keys_strings = ["a", "b"], values_tensor = double[2] {0.1, 0.100000000001}, default_tensor = double[1] {0.0}'
+        text = "(string[N] x) => (float[N] y) { l = ai.onnx.ml.LabelEncoder<%s>(x) c = Greater(l, k) y = Cast<to = 1>(c) }"
+        model, x = self.model(text % table, k=0.1), {"x": random.choice(["a", "b", "c"], 300).astype(object)}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, x, self.out, quiet=True)
+        self.assertLess(self.marked_unless_right(model, x, atol=0.01), 1)
+
+    def test_a_category_that_is_mapped_to_an_integer_which_float32_lacks_is_refused(self):
+        table = 'cats_strings = ["a", "b"], cats_int64s = [16777216, 16777217]'
+        text = "(string[N] x) => (float[N] y) { l = ai.onnx.ml.CategoryMapper<%s>(x) d = Sub(l, k) y = Cast<to = 1>(d) }"
+        with self.assertRaisesRegex(sliceproof.Refused, "integers beyond 2"):
+            sliceproof.prepare(self.model(text % table, k=1 << 24), {"x": random.choice(["a", "b"], 100)}, self.out, quiet=True)
+
+    def test_strings_that_the_model_computes_are_refused_unless_they_are_classes(self):
+        words = 'ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b"], cats_int64s = [0, 1]>'
+        for text in ("(string[N] y) { y = %s(x) }" % words, "(int64[N] y) { s = %s(x) y = %s(s) }" % (words, words)):
+            with self.subTest(text), self.assertRaisesRegex(sliceproof.Refused, "strings"):
+                sliceproof.prepare(self.model("(int64[N] x) => " + text), {"x": random.integers(0, 3, 100)}, self.out)
+
+    def test_a_cast_to_a_short_type_is_refused(self):
+        text = "(float[N, 1] x) => (float[N, 1] y) { h = %s f = Cast<to = 1>(h) c = Greater(f, k) y = Cast<to = 1>(c) }"
+        kinds = onnx.TensorProto
+        casts = [f"Cast<to = {to}>(x)" for to in (kinds.FLOAT16, kinds.BFLOAT16, kinds.FLOAT8E4M3FN, kinds.FLOAT8E5M2, kinds.INT4)]
+        for cast in [*casts, "CastLike(x, half)"]:
+            with self.subTest(cast), self.assertRaisesRegex(sliceproof.Refused, "export the model in float32"):
+                model = self.model(text % cast, k=np.float32(2048), half=np.float16(1))  # 2048.5 is not greater, once it is rounded
+                sliceproof.prepare(model, {"x": np.float32(random.uniform(0, 4000, (300, 1)))}, self.out, quiet=True)
+
+    def test_weights_may_be_stored_as_short_floats(self):
+        text = "(int64[N] i) => (float[N, 2] y) { e = Gather(table, i) f = Cast<to = 1>(e) v = Cast<to = 1>(w) y = MatMul(f, v) }"
+        self.accurate(self.model(text, table=np.float16(normal(9, 4)), w=np.float16(normal(4, 2))), {"i": random.integers(0, 9, 200)})
+
+    def test_a_model_that_takes_quantized_codes_for_integers_is_refused(self):
+        text = "(float[N, 2] x) => (float[N, 2] y) { q = QuantizeLinear(x, step, zero) r = Identity(q) %s }"
+        for nodes in ("i = Cast<to = 7>(r) y = Gather(table, i)", "d = Div(r, zero) y = Cast<to = 1>(d)"):
+            with self.subTest(nodes), self.assertRaisesRegex(sliceproof.Refused, "takes the codes of a quantized value for integers"):
+                model = self.model(text % nodes, step=np.float32(0.5), zero=np.uint8(100), table=normal(256))
+                sliceproof.prepare(model, {"x": normal(300, 2)}, self.out, quiet=True)
+
     def test_an_input_of_a_type_that_no_request_can_hold_is_refused(self):
         model = self.model("(uint32[N, 1] x) => (float[N, 1] y) { y = Cast<to = 1>(x) }")
         with self.assertRaisesRegex(sliceproof.Refused, "has the type uint32, which no request can hold"):

@@ -69,6 +69,8 @@ class Preparation:
             self.results, self.guards = _converted(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs})
             self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results)
         self.numeric = [ports.numeric(result) for result in self.results]
+        if any(t.strings for t in self.numeric):
+            raise Unsupported("an output has strings that are not the classes of an ArgMax: end the model at their numbers")
         # The codes that a quantized file gives are rounded floats, and have the error of any other score.
         self.exact = [t for value, t in zip(self.outputs, self.results) if ports.has_integers(value) and (t.integer or not self.was_quantized)]
         self.sizes: dict[int, Array] = {}  # of the columns of some outputs, by which their numeric tensors are divided

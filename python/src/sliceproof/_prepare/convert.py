@@ -33,6 +33,7 @@ _LOOK_UP = {"OneHotEncoder", "LabelEncoder", "CategoryMapper"}
 _ARITHMETIC = {"Add", "Sub", "Mul", "Div", "Neg", "Abs", "Cast"}
 _FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # evaluated while converting, so they leave no node
 _ON_PIXELS = {"Resize", "Upsample", "MaxPool"}  # their bytes are taken for floats, which is under a unit off
+_COPIES = {*"Gather GatherND GatherElements Identity Reshape Flatten Squeeze Unsqueeze Transpose Slice Split Concat Expand Tile".split()}
 _UNKNOWN = "prepare doesn't know this operator"
 _OMITTED = None, np.dtype(bool)
 
@@ -133,6 +134,7 @@ class Converter:
             return [(y, y.dtype) for y in node.evaluate()]
         if node.op not in OPERATORS:
             return self._function(node)
+        _check_types(node)
         first = Tensor("Unknown", [], ()).number
         results = OPERATORS[node.op](node)
         _note_type(results, first, _working_type(node))
@@ -194,6 +196,18 @@ class Converter:
         return self._nodes(function.node, wanted, scope)
 
 
+def _check_types(node: Node) -> None:
+    """Refuses a node that depends on a rounding which the plain graph doesn't make."""
+    result, is_cast = _result_type(node, 0), node.op in ("Cast", "CastLike")
+    # A table of short floats may be read and widened, since that rounds nothing.
+    for dtype in [] if node.op in _COPIES else [result] if is_cast else [result, *node.types]:
+        if "float" in dtype.name and dtype.itemsize < 4 or is_cast and dtype.kind == "V":
+            raise Unsupported(f"it computes in {dtype.name}, whose roundings prepare doesn't follow: export the model in float32")
+    needs_integers = node.op in guards.COMPARISONS | {"Div", "Mod", "Gather", "OneHot"} or is_cast and result.kind != "f"
+    if needs_integers and any(map(quantized.is_codes, node.types[node.op == "Gather" : 1 if is_cast else 2])):
+        raise Unsupported("it takes the codes of a quantized value for integers, and prepare doesn't round those: use Round and Clip")
+
+
 def _working_type(node: Node) -> np.dtype[Any]:
     """Returns the type in which ONNX Runtime computes a node. Most operators that give float32 convert their operand first."""
     if not node.types:
@@ -242,8 +256,12 @@ def _result_type(node: Node, output: int) -> np.dtype[Any]:
         return np.dtype(bool)
     if node.op in ("ArgMax", "ArgMin") or node.op == "TopK" and output == 1:
         return np.dtype(np.int64)
+    if node.op in ml.OPERATORS and node.op in _FLOAT:
+        return ml.result_type(node, output)
+    if node.op == "EmbedLayerNormalization" and output == 1:
+        return np.dtype(np.int32)
     if node.op in _FLOAT:
-        return np.dtype(np.int64 if node.get("values_int64s") else np.float32)
+        return quantized.result_type(node, output)
     if node.op.startswith("Sequence") and node.op != "SequenceAt":
         return node.types[node.op == "SequenceInsert"] if node.types else np.dtype(np.float32)
     return node.types[{"Where": 1, "CastLike": 1, "OneHot": 2}.get(node.op, 0)]

@@ -133,22 +133,37 @@ def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
     return g.lookup(place, np.arange(len(keys)), values, default)
 
 
-def _label_encoder(n: Node) -> Value:
+def _table(n: Node) -> tuple[Array, Array]:
+    """Returns the keys and the values of a LabelEncoder or a CategoryMapper."""
     if n.op == "CategoryMapper" or n.get("classes_strings"):
         words = _listed(n, "cats_strings", "classes_strings")
-        numbers = np.array(n.get("cats_int64s", range(len(words))))
-        keys, values = (words, numbers) if n.types[0] == object else (numbers, words)
-    else:
-        keys, values = (
-            _listed(n, *(f"{side}_{kind}" for kind in ("strings", "int64s", "floats", "tensor")))
-            for side in ("keys", "values")
-        )
-    if values.dtype == object:
-        return g.gather(
-            np.append(values, n.get("default_string", "_Unused")), _mapped(n, keys, np.arange(len(keys)), len(keys))
-        )
-    default = n.get("default_float", 0) if values.dtype.kind == "f" else n.get("default_int64", -1)
-    return _mapped(n, keys, values, np.ravel(n.get("default_tensor", default))[0])
+        numbers = np.array(n.get("cats_int64s", range(len(words))), np.int64)
+        return (words, numbers) if n.types[0] == object else (numbers, words)
+    keys, values = (_listed(n, *(f"{side}_{kind}" for kind in ("strings", "int64s", "floats", "tensor"))) for side in ("keys", "values"))
+    return keys, values.astype(np.float32) if n.get("values_floats") else values
+
+
+def _label_encoder(n: Node) -> Value:
+    keys, values = _table(n)
+    if n.types[0] == object and not n.x.raw:
+        raise Unsupported("it looks up strings that the model has computed")
+    default = {"O": n.get("default_string", "_Unused"), "f": n.get("default_float", 0)}.get(values.dtype.kind, n.get("default_int64", -1))
+    table = np.append(values, n.get("default_tensor", default))
+    if values.dtype.kind in "iu" and (table != table.astype(np.float32)).any():
+        raise Unsupported(guards.INEXACT)
+    # What the card looks up counts as exact, and its tables hold float32. So a double is left to the proof, which watches it.
+    if values.dtype == object or not np.array_equal(table, table.astype(np.float32), equal_nan=True):
+        return g.gather(table, _mapped(n, keys, np.arange(len(keys)), len(keys)))
+    return _mapped(n, keys, values, table[-1])
+
+
+def result_type(n: Node, output: int) -> np.dtype[Any]:
+    """Returns the type of a result, for any operator here that doesn't keep its operand's."""
+    if n.op in ("LabelEncoder", "CategoryMapper"):
+        return _table(n)[1].dtype
+    if n.op.endswith("Classifier") and output == 0:
+        return np.dtype(object if n.get("classlabels_strings") else np.int64)
+    return np.dtype(np.float32)
 
 
 def _array_feature_extractor(n: Node) -> Value:

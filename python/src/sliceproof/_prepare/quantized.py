@@ -16,6 +16,19 @@ from .recurrent import unroll
 
 _MAX_SCALE = 1e6  # no activation is that coarse, but one that a mask has stretched often is
 
+_CODES = np.dtype(np.float32, metadata={"codes": True})  # the type of a file's codes, which are floats here and are not rounded
+
+
+def is_codes(dtype: np.dtype[Any]) -> bool:
+    return "codes" in (dtype.metadata or {})
+
+
+def result_type(n: Node, output: int) -> np.dtype[Any]:
+    if n.op == "DequantizeLinear" and n.get("output_dtype"):
+        return np.dtype(helper.tensor_dtype_to_np_dtype(n.get("output_dtype")))
+    gives_codes = n.op.startswith("QLinear") or n.op.endswith(("QuantizeLinear", "Integer")) or n.op == "QGemm" and n.input(7) is not None
+    return _CODES if gives_codes and output == 0 else np.dtype(np.float32)
+
 
 def _along(c: Any, x: Value, axis: int) -> Array:
     """Shapes scales or zero points so that they run along an axis of x."""
