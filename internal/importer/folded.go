@@ -15,14 +15,19 @@ import (
 type folds struct {
 	known bool         // whether the declarations are all there, as quantize_static leaves them
 	sizes map[int]bool // of those values, apart from their first dimension
+	// keepsClip says that the file still has a Clip. quantize_static gives the value before it the Clip's range all the same.
+	keepsClip bool
 }
 
-// may reports whether a Relu may have been folded into a value of some shape.
+// may reports whether a Relu or a Clip may have been folded into a value of some shape.
 func (f folds) may(dims []int) bool { return !f.known || f.sizes[rowSize(dims)] }
 
 func rowSize(dims []int) int { return onnx.Count(dims[min(1, len(dims)):]) }
 
 func findFolds(g *onnx.Graph) folds {
+	if !g.Calibrated {
+		return folds{}
+	}
 	// The float model's names of the values that the file still has.
 	kept, declared := map[string]bool{}, map[string]bool{}
 	values := slices.Concat(g.Declared, g.Outputs)
@@ -48,7 +53,7 @@ func findFolds(g *onnx.Graph) folds {
 			}
 		}
 	}
-	f := folds{true, map[int]bool{}}
+	f := folds{true, map[int]bool{}, slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return n.Op == "Clip" })}
 	for _, v := range values {
 		if kept[v.Name] {
 			continue

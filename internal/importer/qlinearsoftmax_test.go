@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -121,6 +122,37 @@ func TestEqualScoresThatMakeAnExactTieSetTheFlag(t *testing.T) {
 		if slices.Contains(saturated, receipt.Activation) != c.ties {
 			t.Errorf("%v gave %v, and saturates at: %v", c, y, saturated)
 		}
+	}
+}
+
+func TestAnExactTieInALastSoftmaxSetsTheFlag(t *testing.T) {
+	file := func(unit float64, softmaxes int) []byte {
+		g := new(testGraph)
+		s, z := g.float(0.1), g.tensor(onnx.Uint8, nil, 128)
+		y := g.node("QuantizeLinear", g.input(onnx.Float, onnx.Symbolic, 3), s, z)
+		for range softmaxes {
+			scale, zero := g.float(1/unit), g.tensor(onnx.Uint8, nil, 0)
+			y, s, z = g.with("QLinearSoftmax", map[string]any{"opset": 13}, y, s, z, scale, zero), scale, zero
+		}
+		return g.file(g.node("DequantizeLinear", y, s, z))
+	}
+	for _, c := range []struct {
+		unit float64
+		x    []float64
+		ties bool
+	}{
+		{255.5, []float64{9, 9, -9}, true}, {255.5, []float64{9, 8.8, -9}, false}, {255.5, []float64{9, 9, 9}, false},
+		{255.5, []float64{9, 9, 5}, false}, {256, []float64{9, 9, -9}, false},
+	} {
+		if y, saturated := result(t, file(c.unit, 1), c.x...); slices.Contains(saturated, receipt.Activation) != c.ties {
+			t.Errorf("%v gave %v, and saturates at: %v", c, y, saturated)
+		}
+	}
+	if n := Watches(mustImport(t, file(256, 2))); n != 0 {
+		t.Errorf("softmaxes that can't tie have %d watches", n)
+	}
+	if _, err := Import(file(255.5, 2)); err == nil || !strings.Contains(err.Error(), "exact tie") {
+		t.Errorf("a softmax that can tie, and whose scores only the verifier has, gave %v", err)
 	}
 }
 

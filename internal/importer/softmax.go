@@ -44,6 +44,9 @@ func (im *importer) endsModel(last *onnx.Node) bool {
 			return false
 		}
 		for _, name := range n.Out {
+			if _, watched := im.graph.Watched[name]; watched && follows { // Only the proof can set the flag.
+				return false
+			}
 			varying[name], following[name] = name != "", following[name] || follows
 		}
 	}
@@ -69,18 +72,9 @@ func (im *importer) softmaxBy(n *onnx.Node, v value, prove func(c *codes, axis i
 	if !ok {
 		return nil, errConstant
 	}
-	// Before opset 13 it runs over the later axes too.
-	old, axis := n.Domain == "" && n.Version < 13 || onnx.Attribute(n, "opset", 13) < 13, -1
-	if old && n.Domain == "" {
-		axis = 1
-	}
-	axis, err := im.axis(given, onnx.Attribute(n, "axis", axis))
+	x, axis, err := im.softmaxRows(n, given)
 	if err != nil {
 		return nil, err
-	}
-	x := given
-	if old {
-		x = &activation{append(slices.Clone(x.dims[:axis]), onnx.Count(x.dims[axis:])), x.typ, x.expr}
 	}
 	last, ok := im.inCard(n, strings.TrimPrefix(n.Op, "QLinear"), x, axis)
 	switch {
@@ -98,6 +92,19 @@ func (im *importer) softmaxBy(n *onnx.Node, v value, prove func(c *codes, axis i
 	}
 	y, err := prove(c, axis)
 	return &activation{given.dims, onnx.Float, y}, err
+}
+
+// softmaxRows returns a softmax's operand with its rows along one axis. Before opset 13 it runs over the later axes too.
+func (im *importer) softmaxRows(n *onnx.Node, x *activation) (*activation, int, error) {
+	old, axis := n.Domain == "" && n.Version < 13 || onnx.Attribute(n, "opset", 13) < 13, -1
+	if old && n.Domain == "" {
+		axis = 1
+	}
+	axis, err := im.axis(x, onnx.Attribute(n, "axis", axis))
+	if err == nil && old {
+		x = &activation{append(slices.Clone(x.dims[:axis]), onnx.Count(x.dims[axis:])), x.typ, x.expr}
+	}
+	return x, axis, err
 }
 
 const (

@@ -48,19 +48,23 @@ func (im *importer) watchCodes(e *expr, ends []int32) {
 	im.raiseFlag(im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) }))
 }
 
-// quantizeWatched is quantize, and also sets the flag for a value that is well beyond the range which quantize_static
+// quantizeWatched is quantize, and also sets the flag for a value that is well beyond the range which another program
 // calibrated. The samples themselves reach that range's ends, so the value gets spare codes, and is clamped afterwards.
 // step is what one code stands for.
 func (im *importer) quantizeWatched(x *activation, q quantization, step float32) (*activation, error) {
 	codes, wide := q.codes(), q
-	wide.spare = codes.Len() / 32
 	// quantize_static folds a Relu or a Clip into the range, and what those cut off has not saturated. A Relu shows as an
-	// end at 0, and in the declarations (folded.go). A Clip shows as a width that is a round number, which samples hardly
-	// ever give. A symmetric range leaves out the least code.
+	// end at 0, a Clip as a width that is a round number, and both in the declarations (folded.go). A symmetric range
+	// leaves out the least code.
 	clipped := isRound(step, codes.Len()-1) || codes.Lo == -codes.Hi-1 && isRound(step, codes.Len()-2)
-	if !im.graph.Calibrated || im.graph.Watched != nil || !isByte(q.typ) || clipped || x.has(ending) {
+	clipped = clipped && (im.folds.keepsClip || im.folds.may(x.dims))
+	if !im.graph.Foreign || im.graph.Watched != nil || clipped || x.has(ending) {
 		return im.quantize(x, q)
 	}
+	if !isByte(q.typ) { // No tensor can have more codes than 16 bits do, so such a value is watched in bytes of its own.
+		wide = quantization{scale: 256 * q.scale, zero: int32(-codes.Lo >> 8), typ: onnx.Uint8}
+	}
+	wide.spare = wide.codes().Len() / 32
 	var ends []int32
 	sides := [][2]int64{{codes.Lo, wide.codes().Lo}, {codes.Hi, wide.codes().Hi}}
 	if im.rectified[im.node.Out[0]] {
@@ -68,7 +72,7 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 	}
 	for _, side := range sides {
 		if side[0] != 0 || !im.folds.may(x.dims) {
-			ends = append(ends, int32(side[1])+q.zero)
+			ends = append(ends, int32(side[1])+wide.zero)
 		}
 	}
 	y, err := x.byParts(func(part *expr) (*expr, error) {
@@ -76,19 +80,21 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 		if part.size < x.size {
 			whole.dims = []int{part.size}
 		}
-		to := wide
-		if len(compile(part).sources) == 0 || part.has(rawInput) { // an input's reading reports a clamp itself
-			to = q
+		if len(compile(part).sources) > 0 && !part.has(rawInput) { // an input's reading reports a clamp itself
+			y, err := im.quantize(whole, wide)
+			if err != nil {
+				return nil, err
+			}
+			im.watchCodes(y.expr, ends)
+			if isByte(q.typ) {
+				return im.clamped(y.expr, codes), im.b.Err()
+			}
 		}
-		y, err := im.quantize(whole, to)
-		switch {
-		case err != nil:
+		y, err := im.quantize(whole, q)
+		if err != nil {
 			return nil, err
-		case to == q:
-			return y.expr, nil
 		}
-		im.watchCodes(y.expr, ends)
-		return im.clamped(y.expr, codes), im.b.Err()
+		return y.expr, nil
 	})
 	if err != nil {
 		return nil, err

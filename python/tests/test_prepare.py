@@ -255,7 +255,6 @@ class PrepareTest(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, "scores of a softmax span"):
             sliceproof.prepare(self.model(text, w=w, v=v), samples, self.out)
 
-    @known_bug  # known bug S88: the file watches a value that comes after the last one that is proved
     def test_the_place_of_the_greatest_input_can_be_rounded(self):
         text = "(float[N, 6] x) => (float[N, 1] y) { a = ArgMax<axis = 1>(x) f = Cast<to = 1>(a) y = Round(f) }"
         self.accurate(self.model(text), {"x": np.random.default_rng(0).normal(size=(500, 6))})
@@ -1234,6 +1233,43 @@ class PrepareTest(unittest.TestCase):
                     quantize_static(model, self.out, Samples(samples), form, activation_type=kind)
                     self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
                     self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
+
+    def test_a_file_from_any_quantizer_reports_a_clamp_but_not_a_folded_relu_or_clip(self):
+        logging.disable(logging.WARNING)
+        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
+        constants = {"v": np.ones((100, 2), np.float32), "w": np.ones((2, 1), np.float32), "zero": np.float32(0), "six": np.float32(6)}
+        samples, far = {"x": normal(400, 100)}, {"x": np.float32([[-1] * 100, [1] * 100])}  # each input is in range
+        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Clip(a, zero, six)", 0)]:
+            for producer in ("pytorch", "onnx.utils.extract_model", ""):
+                with self.subTest(nodes, producer=producer):
+                    quantize_static(model := self.model(text % nodes, **constants), self.out, Samples(samples))
+                    file = onnx.load(self.out)
+                    file.producer_name = producer
+                    onnx.save(file, self.out)
+                    self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
+                    self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
+
+    def test_a_count_whose_range_is_a_round_number_is_not_taken_for_a_folded_clip(self):
+        logging.disable(logging.WARNING)
+        model = self.model("(float[N, 100] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((100, 1), np.float32))
+        samples = {"x": np.float32(random.random((400, 100)) < 0.1)}
+        for form in QuantFormat:
+            with self.subTest(form):
+                quantize_static(model, self.out, Samples(samples), form, activation_type=QuantType.QUInt8)
+                self.assertEqual(self.marked_unless_right(model, samples, atol=0.5), 0)
+                self.assertEqual(self.marked_unless_right(model, {"x": np.ones((1, 100), np.float32)}, atol=0.5), 1)
+
+    def test_a_file_of_16_bits_reports_a_clamp(self):
+        logging.disable(logging.WARNING)
+        text = "(float[N, 10] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
+        samples, far = {"x": normal(400, 10)}, {"x": np.float32([[-2] * 10, [2] * 10])}
+        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Tanh(a)", 1)]:
+            for kind in (QuantType.QInt16, QuantType.QUInt16):
+                with self.subTest(nodes, kind=kind):
+                    model = self.model(text % nodes, v=np.ones((10, 2), np.float32), w=np.ones((2, 1), np.float32))
+                    quantize_static(model, self.out, Samples(samples), activation_type=kind)
+                    self.assertEqual(self.marked_unless_right(model, {"x": 0.99 * samples["x"]}, atol=0.1), 0)  # an input may round past its end
+                    self.assertEqual(self.marked_unless_right(model, far, atol=0.1), marked)
 
     def test_a_folded_clip_is_not_reported_if_the_range_is_symmetric(self):
         logging.disable(logging.WARNING)

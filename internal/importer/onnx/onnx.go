@@ -29,8 +29,11 @@ const (
 	WatchKey = "sliceproof.watch"
 )
 
-// calibrator is the producer that quantize_static names in its files.
-const calibrator = "onnx.quantize"
+// These are the producers that quantize_static and Encode name in their files. That of prepare's starts as Encode's does.
+const (
+	calibrator = "onnx.quantize"
+	ourselves  = "sliceproof"
+)
 
 // A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
 type Graph struct {
@@ -40,7 +43,8 @@ type Graph struct {
 	Nodes           []*Node   // each comes after those that it reads
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
-	Calibrated      bool // whether quantize_static wrote it, and so took its ranges from samples
+	Foreign         bool // whether any program but sliceproof wrote it, which then can't have listed what to watch
+	Calibrated      bool // whether that was quantize_static, which keeps the float model's declarations
 	// Watched maps some quantized values to the integers at which they have saturated, and some normalized values to the
 	// least deviation of a row, in codes. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
