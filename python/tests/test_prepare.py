@@ -343,6 +343,75 @@ class PrepareTest(unittest.TestCase):
             constants = {"huge": huge, "zero": 0, "one": np.float32(1), "causal": np.triu(np.full((4, 4), huge), 1)}
             self.accurate(self.model(text % masked, **constants), samples)
 
+    def with_rules(self, nodes, gain, rules):
+        """Prepares a softmax of scores that some flags change. Returns a function that tries other flags, and says if they are marked."""
+        text = "(float[N, 3] x, int64[N, 3] rule) => (float[N, 3] y) { f = Cast<to = 1>(rule) p = Mul(f, gain) %s y = Softmax(z) }"
+        model = self.model(text % nodes, gain=np.float32(gain), heat=np.float32(5000), bias=np.float32([0, 1, 2]))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(200, 3), "rule": np.resize(rules, (200, 3))}, self.out, quiet=True)
+        return lambda *rule: self.marked_unless_right(model, {"x": normal(20, 3) / 2, "rule": np.tile(rule, (20, 1))}, atol=0.05)
+
+    def test_a_huge_constant_that_raises_a_score_is_not_dropped_as_a_mask(self):
+        for gain, rules, raising in [(1e4, [0] * 3, 1), (1e4, [0] * 299 + [1], 1), (-1e4, [0, 0, 1], -1), (-1e9, [0, 0, 1], -1)]:
+            with self.subTest(gain=gain):
+                marked = self.with_rules("z = Add(x, p)", gain, rules)
+                self.assertEqual([marked(0, 0, 0), marked(0, 0, raising)], [0, 1])
+
+    def test_a_row_that_a_mask_hides_entirely_is_right_or_reported(self):
+        for nodes, gain, rules in [
+            ("z = Add(x, p)", -1e4, [0, 0, 1]),
+            ("z = Add(x, p)", -1e9, [0, 0, 1]),
+            ("z = Add(x, p)", -1e4, [0, 0, 1] * 99 + [1] * 3),
+            ("z = Add(p, bias)", -1e9, [0, 0, 1]),
+        ]:
+            with self.subTest(nodes, gain=gain):
+                marked = self.with_rules(nodes, gain, rules)
+                self.assertEqual([marked(0, 0, 1), marked(1, 1, 1), marked(1, 2, 2)], [0, 1, 1])
+
+    def test_rows_that_are_hidden_entirely_are_not_reported_if_the_samples_show_no_harm(self):
+        marked = self.with_rules("z = Add(x, p)", -1e9, [0, 0, 1, 1, 1, 1])
+        self.assertEqual([marked(1, 1, 1), marked(1, 2, 2)], [0, 1])
+
+    @known_bug  # known bug A153: the samples show no harm in a hidden row, nor in a score that is hidden twice, so neither is marked
+    def test_a_row_that_is_hidden_unevenly_is_reported_though_the_samples_hide_rows_evenly(self):
+        self.with_rules("z = Add(x, p)", -1e9, [0, 0, 2, 1, 1, 1])(1, 2, 2)
+
+    def test_a_constant_that_is_scaled_down_afterwards_is_no_mask(self):
+        self.with_rules("s = Add(x, p) z = Div(s, heat)", -1e4, [0] * 3)(0, 0, 1)
+
+    def test_a_tie_of_sigmoids_that_have_saturated_is_reported(self):
+        text = "(float[N, 4] x) => (int64[N, 1] y) { s = MatMul(x, w) p = Sigmoid(s) y = ArgMax<axis = 1>(p) }"
+        model = self.model(text, w=8 * normal(4, 3))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(1000, 4)}, self.out, quiet=True)
+        self.assertLess(self.marked_unless_right(model, {"x": normal(2000, 4)}), 0.3)
+
+    def test_an_empty_sequence_ends_as_in_onnx_runtime(self):
+        text = """(float[N, 3, 2] x, int32[N] n) => (float[N, 4] y) {
+            t = Transpose<perm = [1, 0, 2]>(x) rows = Shape(n) dims = Concat<axis = 0>(one, rows, one) first = Expand(learned, dims)
+            %s<hidden_size = 4>(t, w, r, , n, %s) y = Squeeze(h, zero) }"""
+        for node, gates, states in [("a, h = RNN", 1, "first"), ("a, h = GRU", 3, "first"), ("a, h = LSTM", 4, "first"), ("a, b, h = LSTM", 4, ", first")]:
+            with self.subTest(node):
+                constants = {"w": normal(1, 4 * gates, 2) / 2, "r": normal(1, 4 * gates, 4) / 2, "learned": normal(1, 1, 4) / 2}
+                model = self.model(text % (node, states), one=[1], zero=[0], **constants)
+                self.accurate(model, {"x": normal(200, 3, 2), "n": random.integers(1, 4, 200)})
+                self.marked_unless_right(model, {"x": normal(8, 3, 2) / 2, "n": np.int32([0, 1, 2, 3] * 2)}, atol=0.05)
+
+    def test_a_softmax_that_leaves_out_scores_of_zero_is_refused(self):
+        text = """(float[N, 2] x) => (float[N, 2] y) { l, y = ai.onnx.ml.LinearClassifier<
+            coefficients = [1.0, 0.0, 0.0, 1.0], intercepts = [0.0, 0.0], classlabels_ints = [0, 1], post_transform = "SOFTMAX_ZERO">(x) }"""
+        with self.assertRaisesRegex(sliceproof.Refused, "its post_transform is SOFTMAX_ZERO"):
+            sliceproof.prepare(self.model(text), {"x": normal(100, 2)}, self.out, quiet=True)
+
+    def test_a_key_of_doubles_is_not_rounded_for_a_float_and_may_not_be_listed_twice(self):
+        text = """(float[N] x) => (int64[N] y) { d = Cast<to = 11>(x)
+            y = ai.onnx.ml.LabelEncoder<keys_tensor = double[3] {1.0, 2.0, %s}, values_int64s = [10, 20, 30]>(d) }"""
+        samples = {"x": np.float32(random.integers(0, 4, 200))}
+        self.accurate(model := self.model(text % "0.1"), samples)
+        self.agrees(model, {"x": np.float32([1, 2, 0.1])}, atol=0.1)
+        with self.assertRaisesRegex(sliceproof.Refused, "lists a key twice"):
+            sliceproof.prepare(self.model(text % "2.0"), samples, self.out, quiet=True)
+
     def test_a_low_bias_is_no_mask(self):
         model = self.model(
             "(float[N, 2] x) => (float[N, 2] y) { a = MatMul(x, w) z = Add(a, b) y = Softmax(z) }",

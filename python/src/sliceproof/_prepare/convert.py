@@ -53,7 +53,8 @@ def convert(model: onnx.ModelProto, inputs: Scope) -> tuple[list[Any], list[Tens
         converter.refusals = converter.refusals or ["some node reads a value that nothing writes"]
     if converter.refusals:
         raise Unsupported("; ".join(dict.fromkeys(converter.refusals)) + ". " + _ADVICE)
-    return [value for value, _ in results], converter.guards
+    needed = g.ancestors([*(value for value, _ in results if isinstance(value, Tensor)), *converter.guards])
+    return [value for value, _ in results], converter.guards + [guard for t in needed for guard in t.guards]
 
 
 class Converter:

@@ -63,6 +63,7 @@ class Tensor:
         self.double: bool | None = None  # whether the model computes it in doubles or wide integers, once that is known
         self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
         self.extreme: tuple[str, Value, Value] | None = None  # the Max or the Min that it stands for
+        self.guards: list[Tensor] = []  # what must hold for it to be the model's value: see guards.py
 
     @property
     def tensors(self) -> list["Tensor"]:
@@ -459,11 +460,21 @@ def argmax(x: Value, axis: int) -> Value:
     while isinstance(x, Tensor) and (
         x.op == "Sigmoid" or x.op == "Softmax" and len(x.args) == 1 and axis % x.ndim == x.ndim - 1
     ):
-        x = x.source
+        x = _with_flat_tails(x.source) if x.op == "Sigmoid" else x.source
     x = move_axis(x, axis, -1)
     t = Tensor("ArgMax", [x], x.shape[:-1])
     t.integer = True
     return t
+
+
+def _with_flat_tails(logits: Tensor) -> Value:
+    """Keeps the order of some logits, but brings together those that a Sigmoid of float32 can't tell apart, so that they nearly tie."""
+    first, *others = logits.args
+    if logits.op == "Concat" and isinstance(first, Tensor) and is_scaling(first) and len(others) == 1 and first.source is others[0]:
+        if first.op == "Mul" and first.size == 1 and first.args[1] == -1:  # Those of two classes are never in one tail.
+            return logits
+    middle = elementwise("Min", elementwise("Max", logits, -8), 8)
+    return add(middle, elementwise("Tanh", mul(sub(logits, middle), 0.5)))
 
 
 def normalize(x: Value, axes: Sequence[int], epsilon: float, centered: bool) -> Value:

@@ -36,6 +36,17 @@ def _unless_zero(ok: g.Value) -> Tensor:
     return guard
 
 
+def marking(ok: g.Value) -> Tensor:
+    """Returns a guard that marks a result, and refuses none. No card has a Sign, so the proof computes it."""
+    guard = apply("Sign", ok)
+    assert isinstance(guard, Tensor) and not guard.raw
+    return guard
+
+
+def is_marking(guard: Tensor) -> bool:
+    return (guard.source if guard.op in g.MOVES else guard).op == "Sign"
+
+
 def whole(x: Tensor) -> Tensor:
     """Guards an input of floats that is taken for integers. It may still be missing."""
     return _unless_zero(g.sub(1, apply("Less", apply("Floor", x, double=x.double), x, double=x.double)))
@@ -52,9 +63,7 @@ def last_digits(jump: Tensor) -> list[Tensor]:
             assert isinstance(moved, Tensor)
             outcomes.append(g.replaced(jump, step, moved))
         differ = g.add(apply("Less", *outcomes, double=True), apply("Less", *outcomes[::-1], double=True))
-        guard = apply("Sign", g.sub(1, differ))  # No card has a Sign, so the proof computes this guard.
-        assert isinstance(guard, Tensor) and not guard.raw
-        found.append(guard)
+        found.append(marking(g.sub(1, differ)))
     return found
 
 

@@ -29,7 +29,7 @@ def _transform(n: Node, scores: Value) -> Value:
             return scores
         case "LOGISTIC":
             return apply("Sigmoid", scores)
-        case "SOFTMAX" | "SOFTMAX_ZERO":
+        case "SOFTMAX":
             return patterns.softmax(scores, -1)
     raise Unsupported(f"its post_transform is {n.get('post_transform')}")
 
@@ -125,7 +125,9 @@ def _one_hot_encoder(n: Node) -> Value:
 
 def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
     """A card's tables have keys of float32, so a double is compared with each key in turn."""
-    if n.types[0] != np.float64 or not g.is_wide(n.x):
+    if len(np.unique(keys)) < len(keys):
+        raise Unsupported("it lists a key twice")
+    if n.types[0] != np.float64 or not n.x.raw:
         return g.lookup(n.x, keys, values, default)
     place: Value = np.array(len(keys))
     for i, key in enumerate(keys):

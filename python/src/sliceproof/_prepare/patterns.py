@@ -4,64 +4,78 @@ import numpy as np
 
 from . import graph as g
 from .graph import Array, Tensor, Value
+from .guards import marking
 from .writer import Program
 
 # Adding this much to a score, or less, hides it from a softmax. BERT adds -10,000.
 HIDDEN = -5000
+_SCALED = -50  # A gain after the mask must leave so much of it.
 
 
 def softmax(x: Value, axis: int) -> Value:
-    """Builds a Softmax. Its second argument, if any, is 0 where a mask hides a score, and otherwise 1."""
-    scores, kept = _unmask(x)
-    scores = g.move_axis(g.expand(scores, x.shape), axis, -1)
+    """Builds a Softmax. Its second argument, if any, is 0 where a mask hides a score, and otherwise 1.
+
+    That is the model's softmax only if the mask raises no score, and leaves one in each row. Its guards say so."""
+    checks: list[Value] = []
+    scores, kept = _unmask(x, 1, checks)
+    scores, kept = g.move_axis(g.expand(scores, x.shape), axis, -1), g.move_axis(g.with_rank(kept, x.ndim), axis, -1)
+    guards = [marking(ok) for ok in (*checks, g.reduce("ReduceMax", kept, [-1])) if isinstance(ok, Tensor)]
     if not isinstance(scores, Tensor):
-        weights = g.mul(
-            np.exp(scores - scores.max(-1, keepdims=True)), g.move_axis(g.with_rank(kept, x.ndim), axis, -1)
-        )
+        weights = g.mul(np.exp(scores - scores.max(-1, keepdims=True)), kept)
         total = g.elementwise("Max", g.reduce("ReduceSum", weights, [-1]), 1e-6)
+        if isinstance(total, Tensor):
+            total.guards = guards
         return g.move_axis(g.elementwise("Div", weights, total), -1, axis)
-    kept = g.move_axis(g.with_rank(kept, x.ndim), axis, -1)
     masked = isinstance(kept, Tensor) or not kept.all()
-    return g.move_axis(Tensor("Softmax", [scores, kept] if masked else [scores], scores.shape), -1, axis)
+    y = Tensor("Softmax", [scores, kept] if masked else [scores], scores.shape)
+    y.guards = guards
+    return g.move_axis(y, -1, axis)
 
 
-def _hides(c: Array) -> Array:
+def _hides(c: Array, scale: float) -> Array:
     """Says which constants belong to an attention mask: huge negative ones, low multiples of 1,000, and float16's least.
 
     A learned bias can be as low as a mask, but it won't be one of those values."""
     with np.errstate(invalid="ignore"):
-        return np.asarray((c <= -1e8) | (c <= HIDDEN) & (c % 1000 == 0) | (c == -65504))
+        return np.asarray(((c <= -1e8) | (c <= HIDDEN) & (c % 1000 == 0) | (c == -65504)) & (c <= _SCALED / scale))
 
 
-def _is_hidden(x: Value) -> bool:
-    return not isinstance(x, Tensor) and bool(_hides(x).all())
+def _is_hidden(x: Value, scale: float) -> bool:
+    return not isinstance(x, Tensor) and bool(_hides(x, scale).all())
 
 
-def _unmask(x: Value) -> tuple[Value, Value]:
-    """Splits x into its moderate part, and a tensor that is 0 wherever a huge number was taken from it."""
+def _unmask(x: Value, scale: float, checks: list[Value]) -> tuple[Value, Value]:
+    """Splits x into its moderate part, and a tensor that is 0 wherever a huge number was taken from it.
+
+    The softmax is of at least scale times x. The checks gain values that are 0 wherever that number was added, or taken twice."""
     everywhere = np.ones(())
     if not isinstance(x, Tensor):
-        return np.where(_hides(x), 0, x), g.compact(np.where(_hides(x), 0.0, 1.0))
+        return np.where(_hides(x, scale), 0, x), g.compact(np.where(_hides(x, scale), 0.0, 1.0))
     leaf, gain, bias = g.affine(x)
-    if leaf.integer and gain.ndim == bias.ndim == 0 and abs(gain) >= -HIDDEN:
-        return np.zeros(()), g.elementwise("Less", HIDDEN, x)
+    if leaf.integer and gain.ndim == bias.ndim == 0 and -abs(gain) <= min(HIDDEN, _SCALED / scale):
+        with np.errstate(invalid="ignore"):
+            steps = np.nan_to_num(bias / abs(gain))
+        if abs(steps - np.rint(steps)) * abs(gain) < 1e-3 or np.isinf(gain):  # Otherwise a score that is shown is changed too.
+            level = g.mul(leaf, np.sign(gain))
+            checks += [g.elementwise("Less", level, 0.5 - steps), g.elementwise("Less", -1.5 - steps, level)]
+            return np.zeros(()), g.elementwise("Less", HIDDEN, x)
     if x.choice:
         condition, yes, no = x.choice
-        if _is_hidden(yes) or _is_hidden(no):
-            scores, kept = _unmask(yes if _is_hidden(no) else no)
-            return scores, g.mul(kept, condition if _is_hidden(no) else g.sub(1, condition))
-        (yes, yes_kept), (no, no_kept) = _unmask(yes), _unmask(no)
+        if _is_hidden(yes, scale) or _is_hidden(no, scale):
+            scores, kept = _unmask(yes if _is_hidden(no, scale) else no, scale, checks)
+            return scores, g.mul(kept, condition if _is_hidden(no, scale) else g.sub(1, condition))
+        (yes, yes_kept), (no, no_kept) = _unmask(yes, scale, checks), _unmask(no, scale, checks)
         if yes is not x.choice[1] or no is not x.choice[2]:
             return g.where(condition, yes, no), g.where(condition, yes_kept, no_kept)
-    if x.op == "Max" and _is_hidden(x.args[1]):
-        return _unmask(x.args[0])
+    if x.op == "Max" and _is_hidden(x.args[1], scale):
+        return _unmask(x.args[0], scale, checks)
     if x.op == "Add" and (x.integer or leaf.integer or not x.raw):
-        (a, a_kept), (b, b_kept) = map(_unmask, x.args)
+        (a, a_kept), (b, b_kept) = (_unmask(part, scale, checks) for part in x.args)
         kept = g.mul(a_kept, b_kept)
         if isinstance(kept, Tensor) or kept.any() and not kept.all():
             return g.add(a, b), kept
     elif x.op in g.MOVES - {"Pad"} or x.op == "Mul" and g.is_scaling(x) and np.all(np.asarray(x.args[1]) > 0):
-        scores, kept = _unmask(x.source)
+        scores, kept = _unmask(x.source, scale * float(np.min(x.args[1])) if x.op == "Mul" else scale, checks)
         if scores is not x.source and x.op == "Mul":
             return g.mul(scores, x.args[1]), kept
         if scores is not x.source:

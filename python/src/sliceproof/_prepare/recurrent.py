@@ -89,6 +89,8 @@ def unroll(n: Node, kind: str, weights: Array, recurrent: Array) -> tuple[Value,
             state = [g.where(running, new, old) for new, old in zip(getattr(cell, kind.lower())(parts, *state), state)]
             hidden[step] = g.reshape(g.mul(state[0], running), (1, 1, batch, width))
         outputs.append(g.concat([hidden[step] for step in range(steps)], 0))
+        if n.input(5) is not None or n.input(6) is not None:  # ONNX Runtime ends an empty sequence with 0, and not its first state.
+            state = [g.mul(value, apply("Less", 0, lengths)) for value in state]
         finals.append([g.reshape(value, (1, batch, width)) for value in state])
     results = [g.concat(outputs, 1), *(g.concat(values, 0) for values in zip(*finals))]
     return tuple(g.move_axis(y, -2, 0) if batch_first else y for y in results)
