@@ -12,6 +12,7 @@ What is left is 5 values in 2,097,152 in rows of 8, each by one step. ONNX Runti
 have to prove a float addition for each value, one after another, and we did not build that. A last softmax is computed in float64, so it can differ in the same way.
 
 An independent review found that exact ties are not so rare with another scale than `quantize_static`'s. With 1/255, each of four equal scores is 63.5 steps, and every such row gives 63 where ONNX Runtime gives 64. An inner softmax now sets the flag for such a row, which it knows by its sum.
+A last softmax now does too: its sums are proved for the flag alone, and only if its scale and its rows can make such a tie. If they can, and it follows another last softmax or has rows of over 2^14 values, the file is refused.
 
 We also tried out, in NumPy, a mark for every value that is within both sides' errors of a tie. It would mark one random row of 8 in 1,300, and one of 128 in 260. One layer of attention over 128 tokens has 1,536 rows, so all its results would be marked.
 Refusing the operator would refuse every QOperator transformer. The proved value is one step of 1/256 from ONNX Runtime's, where the true probability is all but halfway between the two.
@@ -19,7 +20,7 @@ Refusing the operator would refuse every QOperator transformer. The proved value
 That review also checked the four bounds, and they hold for every input. The powers add up to between 4096·E and 4096·n·E, since the greatest score's is exactly 4096·E. `first` and `slope` are monotone integer functions, so their steps are exact,
 and the bounds on `rest` and `rise` follow. The row's total follows from the logarithm's error, which a test now measures on each of its lines. Two of the bounds could be tightened without any test failing, and now can't.
 
-**Test.** `TestAnInnerQLinearSoftmaxIsAsExactAsFloat32` compares with ONNX Runtime, and `TestAnInnerQLinearSoftmaxKeepsItsBounds` and `TestAFineLogarithmKeepsItsBoundsOnEveryLine` attack the bounds that soundness rests on. `TestEqualScoresThatMakeAnExactTieSetTheFlag` tries the ties. `TestPreparedModels` now proves such a
+**Test.** `TestAnInnerQLinearSoftmaxIsAsExactAsFloat32` compares with ONNX Runtime, and `TestAnInnerQLinearSoftmaxKeepsItsBounds` and `TestAFineLogarithmKeepsItsBoundsOnEveryLine` attack the bounds that soundness rests on. `TestEqualScoresThatMakeAnExactTieSetTheFlag` and `TestAnExactTieInALastSoftmaxSetsTheFlag` try the ties. `TestPreparedModels` now proves such a
 transformer. `TestAnInnerQLinearSoftmaxIsONNXRuntimesInEveryBit` is expected to fail.
 
 **Cost.** Each value pays for two more table lookups, and each row for two more step functions and two divisions. We did not time that. Such models get other commitments, and a row of more than 2^14 values is refused. A softmax that can tie exactly, as one with the scale 1/256 can only in rows of 512 or more, has a flag and one more step function for each row.

@@ -1,9 +1,9 @@
-# S88. A `Round` of an `ArgMax` of the inputs is refused
+# S88. A `Round` of an `ArgMax` of the inputs was refused
 
-This bug is open. It was noticed while another was being fixed.
+**How it showed.** It was noticed while another bug was being fixed. A model ended in `Round` of the `ArgMax` of an input. `prepare` refused it, and said that `sliceproof.watch` lists a node that doesn't quantize an activation that is proved.
 
-**How it shows.** A model ends in `Round` of the `ArgMax` of an input. `prepare` refuses it, and says that `sliceproof.watch` lists a node that doesn't quantize an activation that is proved. The user wrote no such node. With `Floor`, with nothing, or with a `MatMul` before the `ArgMax`, it is prepared.
+**Cause.** The importer leaves an `ArgMax` to the verifier if only simple arithmetic follows it, as `Round` is and `Floor` is not. The file watched a value of that arithmetic, and only the proof can set the flag.
 
-**Cause.** `prepare` writes a watch that the importer can't prove. Why it does so only for this shape has not been found, and no fix has been tried. The `Round` changes nothing there, so it can be left out.
+**Fix.** An `ArgMax` or a `Softmax` is proved if a watched value follows it. Every such file was refused before, so no other changes.
 
-**Test.** `test_the_place_of_the_greatest_input_can_be_rounded`, in `python/tests/test_prepare.py`, is expected to fail.
+**Test.** `test_the_place_of_the_greatest_input_can_be_rounded`, in `python/tests/test_prepare.py`.
