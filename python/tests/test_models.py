@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 import pandas
+from onnx import parser
 
 import sliceproof
 
@@ -110,6 +111,22 @@ class TestModels(unittest.TestCase):
             with self.subTest(shape):
                 y = sliceproof._tensors.stack(results)["y"]
                 self.assertEqual((y.shape, y[1].ravel().tolist()), (want, [1, -1]))
+
+    def test_each_claim_has_a_row_whatever_the_shape_of_its_input(self):
+        rows = np.arange(12, dtype=np.float32).reshape(2, 2, 3)
+        text = """<ir_version: 10, opset_import: ["": 21]> g (float[2, batch, 3] x) => (float[2, batch, 3] y) <float s = {1.0}> {
+            q = QuantizeLinear(x, s) d = DequantizeLinear(q, s) y = Neg(d) }"""
+        (model := self.folder / "steps.onnx").write_bytes(parser.parse_model(text).SerializeToString())
+        published = sliceproof.publish(model, "steps-first", cluster, slices=1, activate=True)
+        client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="steps-first", commitments=[published])
+        for inputs in {"x": rows}, {"x": rows[:, :, None]}, pandas.DataFrame(rows.reshape(2, 6)):
+            for outputs in sliceproof.run(model, inputs), client.score(inputs):
+                np.testing.assert_array_equal(outputs["y"], -rows[:, :, None], strict=True)
+        proofs = sliceproof.prove(model, {"x": rows}, self.folder, slices=1)
+        sliceproof.verify(proofs.receipts[1], published, inputs={"x": rows[1:]}, salt=proofs.salts[1])
+        for call in client.score, lambda inputs: sliceproof.run(model, inputs):
+            with self.assertRaisesRegex(sliceproof.Refused, "the model takes"):
+                call({"x": rows.reshape(2, 3, 2)})
 
     def test_results_of_versions_with_other_outputs_are_all_kept(self):
         def result(**outputs):

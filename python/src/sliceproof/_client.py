@@ -12,7 +12,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, Inputs, Ports, check_id, check_inputs, stack, write_requests
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_id, check_inputs, stack, with_shapes, write_requests
 
 
 @dataclass(frozen=True)
@@ -105,9 +105,21 @@ class Client:
         to keep the receipts, and calls that share one take turns.
         """
         arrays, count = check_inputs(inputs, self.doubles, self._ports)
+        return with_shapes(lambda shapes: self._score(arrays, shapes, count, ids, salts, receipts, progress), arrays, self._ports)
+
+    def _score(
+        self,
+        arrays: Arrays,
+        shapes: Shapes,
+        count: int,
+        ids: Sequence[str | int] | None,
+        salts: Sequence[bytes] | None,
+        receipts: str | os.PathLike[str] | None,
+        progress: bool,
+    ) -> Scores:
         # The requests' file has no name, so not even a kill leaves claims on the disk.
         with tempfile.TemporaryFile("w+") as requests, tempfile.TemporaryDirectory(prefix="sliceproof-") as scratch:
-            write_requests(requests, arrays, count, ids, salts)
+            write_requests(requests, arrays, shapes, count, ids, salts)
             requests.seek(0)
             results = Path(scratch, "results.jsonl")
             args = ["submit", "-", f"--results={results}", *self._flags()]
@@ -137,7 +149,7 @@ class Client:
         )
         if scores.saturated:
             message = f"{len(scores.saturated)} of {count} claims have values outside the model's range: see Scores.saturated"
-            warnings.warn(message, stacklevel=2)
+            warnings.warn(message, stacklevel=5)  # the caller of score
         if len(verified) < count:
             raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores

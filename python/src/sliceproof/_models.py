@@ -12,7 +12,7 @@ from typing import Any
 
 from . import _program
 from ._program import Refused
-from ._tensors import Arrays, Inputs, check_inputs, stack, write_requests
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, with_shapes, write_requests
 
 File = str | os.PathLike[str]
 
@@ -73,11 +73,18 @@ def publish(
 # float32. Turn it on if the model has an FP64 input. See journal/trees.md.
 def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
-    arrays, count = check_inputs(inputs, doubles, lambda: inspect(model)["inputs"])
-    with tempfile.NamedTemporaryFile("w") as requests:
-        write_requests(requests, arrays, count, None, None)
-        requests.flush()
-        results = _answer_for_rows(["model", "run"], model, requests.name)["results"]
+
+    def ports() -> Ports:
+        return list(inspect(model)["inputs"])
+
+    def attempt(shapes: Shapes) -> dict[str, Any]:
+        with tempfile.NamedTemporaryFile("w") as requests:
+            write_requests(requests, arrays, shapes, count, None, None)
+            requests.flush()
+            return _answer_for_rows(["model", "run"], model, requests.name)
+
+    arrays, count = check_inputs(inputs, doubles, ports)
+    results = with_shapes(attempt, arrays, ports)["results"]
     _warn_if_saturated(sum("saturated" in result for result in results), len(results))
     return stack([result["outputs"] for result in results])
 
@@ -99,13 +106,20 @@ def prove(
     Give it all the rows at once: they share one proof, so a thousand cost little more than one.
     Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
     """
-    arrays, count = check_inputs(inputs, doubles, lambda: inspect(model, slices=slices)["inputs"])
+
+    def ports() -> Ports:
+        return list(inspect(model, slices=slices)["inputs"])
+
+    def attempt(shapes: Shapes) -> dict[str, Any]:
+        with tempfile.NamedTemporaryFile("w") as requests:
+            write_requests(requests, arrays, shapes, count, ids, salts)
+            requests.flush()
+            args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
+            return _answer_for_rows(args, model, requests.name, progress)
+
+    arrays, count = check_inputs(inputs, doubles, ports)
     salts = [secrets.token_bytes(16) for _ in range(count)]
-    with tempfile.NamedTemporaryFile("w") as requests:
-        write_requests(requests, arrays, count, ids, salts)
-        requests.flush()
-        args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
-        answer = _answer_for_rows(args, model, requests.name, progress)
+    answer = with_shapes(attempt, arrays, ports)
     _warn_if_saturated(answer["saturated_requests"], len(salts))
     if answer["replaced_receipts"]:
         warnings.warn(f"{out} already had receipts, and those with the same numbers were replaced", stacklevel=2)

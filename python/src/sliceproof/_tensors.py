@@ -5,12 +5,16 @@ import math
 import warnings
 import re
 from collections.abc import Callable, Mapping, Sequence
-from typing import IO, Any, Protocol
+from typing import IO, Any, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._program import Refused
+
 Arrays = dict[str, NDArray[Any]]
+Shapes = Mapping[str, Sequence[int]]  # of the inputs whose first dimension is not the batch
+T = TypeVar("T")
 
 _DTYPES = {
     "FP32": "float32",
@@ -100,8 +104,29 @@ def _from_frame(frame: Any, ports: Ports) -> Arrays:
         if numbers != sorted(numbers):
             raise ValueError(f"the columns of {name!r} are numbered out of order: put them in the model's order, and number them so")
         columns = [_column(label, frame[label], port["datatype"]) for label in taken]
-        arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
+        arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][_is_batch_first(port) :])
     return arrays
+
+
+def _is_batch_first(port: Mapping[str, Any]) -> bool:
+    return list(port["shape"][:1]) == [1]
+
+
+def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[[], Ports]) -> T:
+    """Makes a call with each row as a batch of one. If the model takes no such tensors, it calls again with the model's shapes.
+
+    Asking for the ports takes an import or a call to the network, so that is done only once every row has been refused."""
+    try:
+        return attempt({})
+    except Refused as refusal:
+        if not re.search(r"and the model takes \[(?!1\b)", str(refusal)) or getattr(refusal, "scores", None):
+            raise
+        # Only dimensions of 1 may differ, so no value changes its place.
+        rows = {name: [d for d in a.shape[1:] if d != 1] for name, a in arrays.items()}
+        shapes = {p["name"]: p["shape"] for p in ports() if rows.get(p["name"]) == [d for d in p["shape"] if d != 1]}
+        if len(shapes) < len(arrays):
+            raise
+    return attempt(shapes)
 
 
 def _named_for(label: Any, name: str) -> bool:
@@ -150,10 +175,10 @@ def _data(array: NDArray[Any]) -> list[Any]:
     return values
 
 
-def request(arrays: Arrays, row: int, salt: bytes) -> dict[str, Any]:
+def request(arrays: Arrays, shapes: Shapes, row: int, salt: bytes) -> dict[str, Any]:
     """Returns the request file of one row."""
     inputs = [
-        {"name": name, "shape": [1, *a.shape[1:]], "datatype": _DATATYPES[a.dtype.name], "data": _data(a[row : row + 1])}
+        {"name": name, "shape": shapes.get(name, [1, *a.shape[1:]]), "datatype": _DATATYPES[a.dtype.name], "data": _data(a[row : row + 1])}
         for name, a in arrays.items()
     ]
     return {"inputs": inputs, "parameters": {"salt": salt.hex()}}
@@ -200,7 +225,7 @@ def check_id(given: str | int) -> str:
 
 
 def write_requests(
-    file: IO[str], arrays: Arrays, count: int, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
+    file: IO[str], arrays: Arrays, shapes: Shapes, count: int, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
 ) -> None:
     """Writes a line for each row of what check_inputs returned."""
     for name, given in {"ids": ids, "salts": salts}.items():
@@ -210,4 +235,4 @@ def write_requests(
     names: list[dict[str, Any]] = [{}] * count if ids is None else [{"id": check_id(given)} for given in ids]
     salt_list = [b""] * count if salts is None else list(salts)
     for row in range(count):
-        print(json.dumps(names[row] | request(arrays, row, salt_list[row])), file=file)
+        print(json.dumps(names[row] | request(arrays, shapes, row, salt_list[row])), file=file)

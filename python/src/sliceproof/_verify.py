@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ._program import Refused, run
-from ._tensors import Arrays, Inputs, Ports, check_inputs, from_tensors, request
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, with_shapes
 
 
 @dataclass(frozen=True)
@@ -56,15 +56,20 @@ def verify(
     claim's, with a first dimension of 1. ``doubles`` is as for a Client.
     """
     args = [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
-    with tempfile.TemporaryDirectory() as folder:
-        if inputs is not None:
-            arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment))
-            if count != 1:
-                raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
-            Path(folder, "request.json").write_text(json.dumps(request(arrays, 0, salt)))
-            args.append(f"--request={folder}/request.json")
-        elif salt:
-            raise ValueError("a salt can only be checked together with the inputs")
+
+    def attempt(shapes: Shapes) -> dict[str, Any]:
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "request.json").write_text(json.dumps(request(arrays, shapes, 0, salt)))
+            return _verify(receipt, commitment, [*args, f"--request={folder}/request.json"])
+
+    if inputs is not None:
+        arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment))
+        if count != 1:
+            raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
+        a = with_shapes(attempt, arrays, lambda: _ports(receipt, commitment))
+    elif salt:
+        raise ValueError("a salt can only be checked together with the inputs")
+    else:
         a = _verify(receipt, commitment, args)
     saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
     if saturated:
