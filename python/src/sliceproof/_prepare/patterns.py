@@ -75,7 +75,7 @@ def _unmask(x: Value, scale: float, checks: list[Value]) -> tuple[Value, Value]:
         if isinstance(kept, Tensor) or kept.any() and not kept.all():
             return g.add(a, b), kept
     elif x.op in g.MOVES - {"Pad"} or x.op == "Mul" and g.is_scaling(x) and np.all(np.asarray(x.args[1]) > 0):
-        scores, kept = _unmask(x.source, scale * float(np.min(x.args[1])) if x.op == "Mul" else scale, checks)
+        scores, kept = _unmask(x.source, scale * float(np.asarray(x.args[1]).min()) if x.op == "Mul" else scale, checks)
         if scores is not x.source and x.op == "Mul":
             return g.mul(scores, x.args[1]), kept
         if scores is not x.source:
