@@ -14,6 +14,9 @@ This bug is partly fixed.
 We tried the bound there too. Each layer multiplies it by the sum of its weights' sizes, while real errors grow by the root of the sum of their squares. At the last class of a small quadratic discriminant it was 300 times the estimate, and marked 99% of the samples.
 In a small GRU it passed the whole range of its gates within some steps. No margin can then both hold for every request and leave ordinary ones unmarked, unless the bound is computed for each request inside the proof. We did not build that, and refusing such models would refuse every transformer.
 
+A last attempt made the bound the margin wherever it is finite. The failing test then passed, but 61% of its samples were marked. Of twelve small models, naive Bayes, the convolutional network and the GRU had every held-out result marked, where they had had one at most.
+The three transformers still had estimates, since nothing bounds the error behind a normalization. Eight of the twelve have some estimate, so refusing those would refuse most models. We undid the attempt.
+
 **Test.** `test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump`, `test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes` and `test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump`.
 `test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate` is expected to fail.
 
