@@ -1618,6 +1618,12 @@ class PrepareTest(unittest.TestCase):
                 model = self.model(text % cast, k=np.float32(2048), half=np.float16(1))  # 2048.5 is not greater, once it is rounded
                 sliceproof.prepare(model, {"x": np.float32(random.uniform(0, 4000, (300, 1)))}, self.out, quiet=True)
 
+    def test_a_byte_may_be_both_an_index_and_a_number(self):
+        text = "(uint8[N, 1] k) => (float[N, 3] y) { i = Cast<to = 7>(k) g = Gather(table, i) e = Flatten(g) f = Cast<to = 1>(k) m = MatMul(f, w) y = Add(%s) }"
+        for operands in ("e, m", "m, e"):
+            with self.subTest(operands):
+                self.accurate(self.model(text % operands, table=normal(6, 3), w=normal(1, 3)), {"k": random.integers(0, 6, (200, 1))})
+
     def test_weights_may_be_stored_as_short_floats(self):
         text = "(int64[N] i) => (float[N, 2] y) { e = Gather(table, i) f = Cast<to = 1>(e) v = Cast<to = 1>(w) y = MatMul(f, v) }"
         self.accurate(self.model(text, table=np.float16(normal(9, 4)), w=np.float16(normal(4, 2))), {"i": random.integers(0, 9, 200)})

@@ -33,6 +33,7 @@ class Choice:
 def _known_values(results: Sequence[Tensor], statistics: Mapping[Tensor, Statistics]) -> dict[Tensor, Array]:
     """Finds the tensors nearest to the proof whose values are known, and lists those with the weightiest first."""
     known: dict[Tensor, Array] = {}
+    indices: dict[Tensor, Array] = {}  # An index can only be a row of its shortest table, whatever else reads it.
     seen, pending = set(), list(results)
     while pending:
         t = pending.pop()
@@ -43,7 +44,7 @@ def _known_values(results: Sequence[Tensor], statistics: Mapping[Tensor, Statist
         if t.op == "Embed":
             table = np.asarray(t.args[1], np.float32).reshape(len(np.asarray(t.args[1])), -1)
             rows = np.argsort(-np.abs(table).max(1), kind="stable")
-            known[t.source] = min(rows, known.get(t.source, rows), key=len)
+            known[t.source] = indices[t.source] = min(rows, indices.get(t.source, rows), key=len)
             pending += [] if t.source.raw else [t.source]
         elif t.op == "Lookup":
             values = np.unique(np.append(t.attributes["values"], t.attributes["default"]))
