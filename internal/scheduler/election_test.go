@@ -8,9 +8,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestASchedulerThatStopsIsReplaced(t *testing.T) {
@@ -84,6 +86,25 @@ func TestASchedulerThatOnlyTheStoresHearYieldsThoughNoClientWaits(t *testing.T) 
 			return must(r.store.Elect(t.Context(), store.ElectRequest{})).Term.Holder == "gateway-1"
 		})
 	}
+}
+
+func TestASchedulerThatKeepsOneProverYieldsToAGatewayWithMore(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "T51")
+	r := newRig(t, roomy)
+	r.startProver("prover-1", "")
+	r.results(r.accept(1))
+	r.misdirect = func(c *cluster.Config) { c.Gateways[0].Addr = "127.0.0.1:1" }
+	r.startCandidate("gateway-2")
+	provers, standby := []*rpc.Credentials{r.Credentials("prover-2"), r.Credentials("prover-3")}, r.Config("gateway-2").Self()
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(200 * time.Millisecond) {
+		for _, prover := range provers {
+			if _, err := proverapi.TermCall.Call(t.Context(), prover, standby, &proverapi.None{}); err == nil {
+				return
+			}
+		}
+	}
+	t.Error("the gateway that two provers of three can reach has not taken over")
 }
 
 // A new scheduler can't tell how much of a request's age was an outage.

@@ -10,4 +10,4 @@ An independent tester found this bug.
 
 **Test.** `TestASchedulerThatOnlyTheStoresHearYieldsThoughNoClientWaits`. The tester's two cases pass on real processes.
 
-**Cost.** One small write a second from each gateway while provers can find no scheduler, and two reads a second while the scheduler has no prover. A scheduler that is elected when it is already cut off holds its office for 30 s. One that keeps a prover is not replaced, even if no client can reach it; that was not tried.
+**Cost.** One small write a second from each gateway while provers can find no scheduler, and two reads a second while the scheduler has no prover. A scheduler that is elected when it is already cut off holds its office for 30 s. One that keeps a prover is not replaced, which is [T51](T51-a-cut-off-scheduler-that-keeps-one-prover-stays.md).

@@ -57,6 +57,11 @@ const (
 	bulky = 2 * time.Second
 )
 
+// readPatience is for a bulky read that any one store can answer. It reaches the last store in half of a gateway's time.
+func (c *Client) readPatience() time.Duration {
+	return 2 * bulky / time.Duration(max(2, len(c.credentials.Stores())-1))
+}
+
 // acceptPatience outlasts an election among the stores, and leaves a gateway time to read the ID.
 const acceptPatience = 3 * time.Second
 

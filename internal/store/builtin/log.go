@@ -46,7 +46,7 @@ func (c *Client) Segment(ctx context.Context, number uint64) (*store.Segment, er
 
 // EncodedSegment is Segment, as the bytes whose hash its child names.
 func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
-	data, err := ask(ctx, c, SegmentCall, &number, bulky)
+	data, err := ask(ctx, c, SegmentCall, &number, c.readPatience())
 	if err != nil {
 		return nil, err
 	}

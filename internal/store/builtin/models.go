@@ -42,7 +42,7 @@ func (c *Client) File(ctx context.Context, model store.Digest, name string) ([]b
 
 // Blob returns one piece of a file.
 func (c *Client) Blob(ctx context.Context, hash store.Digest) ([]byte, error) {
-	blob, err := ask(ctx, c, GetBlobCall, &hash, bulky)
+	blob, err := ask(ctx, c, GetBlobCall, &hash, c.readPatience())
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -228,6 +229,26 @@ func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
 		t.Errorf("Read gave %+v and Accept %+v", read, again)
 	}
 	must(d.client.File(d.ctx, d.version.Model, "card"))
+}
+
+func TestAResultIsReadInTimeFromTheLastOfFiveStoresToBeAsked(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 5).begin()
+	r := request(1, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	number := must(d.client.Finish(d.ctx, results("proof", r)))
+	d.awaitRedundant()
+	config := d.config("gateway-1")
+	credentials := must(rpc.LoadCredentials(config))
+	defer credentials.Close()
+	client := builtin.NewClient(config, credentials)
+	must(client.Segment(d.ctx, number)) // so that it knows the incarnation, and begins with the first store
+	d.pause(0, 1, 2, 3)
+	ctx, cancel := context.WithTimeout(d.ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := client.Segment(ctx, number); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAReadWithoutAQuorumAsksTheArchivesAgain(t *testing.T) {
