@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -242,8 +243,11 @@ func TestAResultIsReadInTimeFromTheLastOfFiveStoresToBeAsked(t *testing.T) {
 	credentials := must(rpc.LoadCredentials(config))
 	defer credentials.Close()
 	client := builtin.NewClient(config, credentials)
-	must(client.Segment(d.ctx, number)) // so that it knows the incarnation, and begins with the first store
-	d.pause(0, 1, 2, 3)
+	must(client.Segment(d.ctx, number)) // so that it knows the incarnation
+	d.pause(1, 2, 3, 4)
+	must(client.Segment(d.ctx, number)) // so that it begins with the first store
+	d.pause(0)
+	d.signal(syscall.SIGCONT, 4)
 	ctx, cancel := context.WithTimeout(d.ctx, limit.StoreTime)
 	defer cancel()
 	if _, err := client.Segment(ctx, number); err != nil {
