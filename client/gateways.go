@@ -203,9 +203,9 @@ func (c call) judge(err error) verdict {
 		return failed
 	case refusal.Is(ErrBusy) || refusal.Is(ErrTryLater):
 		return busy
-	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed):
+	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed) || refusal.byProxy:
 		return doubted
-	case c.submission || refusal.byProxy:
+	case c.submission:
 		return adverse
 	}
 	return final

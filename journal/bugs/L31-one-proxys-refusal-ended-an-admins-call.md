@@ -6,8 +6,10 @@ An independent tester suspected this bug, and we reproduced it in a test.
 
 **Cause.** The refusal of a proxy was final for every call but a submission, as if any gateway would give it.
 
-**Fix.** The other gateways that are up are asked first.
+**A fix that failed.** We first had the gateways that are up asked once. An independent tester then lost the other gateway's answer, and `model activate` said that it was refused, though the switch had been made (O152).
 
-**Test.** `TestAProxyThatBarsACallHidesNoOtherGateway`.
+**Fix.** A proxy's refusal stands only once every gateway has refused.
 
-**Cost.** None.
+**Test.** `TestAProxyThatBarsACallHidesNoOtherGateway` and `TestAProxysRefusalDoesNotStandForAGatewayWhoseAnswerWasLost`.
+
+**Cost.** Beside a gateway that is down, a call that a proxy refuses takes the client's whole patience, and ends as unreachable.

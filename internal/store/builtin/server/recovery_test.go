@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -247,7 +246,7 @@ func TestAResultIsReadInTimeFromTheLastOfFiveStoresToBeAsked(t *testing.T) {
 	d.pause(1, 2, 3, 4)
 	must(client.Segment(d.ctx, number)) // so that it begins with the first store
 	d.pause(0)
-	d.signal(syscall.SIGCONT, 4)
+	d.resume(4)
 	ctx, cancel := context.WithTimeout(d.ctx, limit.StoreTime)
 	defer cancel()
 	if _, err := client.Segment(ctx, number); err != nil {
