@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,6 +218,32 @@ func TestCountsThatWereSavedUnderALongerDeadlineFailNoRequest(t *testing.T) {
 	if had := newRig(t, deadline).takeOverFrom(saved, 2*deadline, 10*deadline); had.Age == 0 || had.Quorum >= deadline {
 		t.Errorf("the request has failed, or is on its way to: %+v", had)
 	}
+}
+
+// A bucketless store's database answers, and its bucket does so unless it is down.
+type bucketless struct {
+	store.Store
+	down *atomic.Bool
+}
+
+func (s bucketless) Health(context.Context) store.Health {
+	return store.Health{NoBucket: s.down.Load()}
+}
+
+// The scheduler has no result to store, so none of its own writes tells it of the outage.
+func TestAnOutageOfTheBucketStartsTheLastDeadlineAfresh(t *testing.T) {
+	t.Parallel()
+	const deadline = time.Hour
+	r, down := newRig(t, deadline), new(atomic.Bool)
+	r.wrap = func(s store.Store) store.Store { return bucketless{s, down} }
+	r.replaceScheduler("gateway-1", "gateway-2")
+	q := r.acceptAt(1, time.Now().Add(-2*deadline))[0]
+	had := func() queue.Time { return r.candidates["gateway-2"].Had(q.Header.Key) }
+	r.eventually("its time is counted", func() bool { return had().Unbroken > 0 })
+	down.Store(true)
+	r.eventually("the outage is a break", func() bool { return had().Unbroken == 0 })
+	down.Store(false)
+	r.eventually("its time is counted again", func() bool { return had().Unbroken > 0 })
 }
 
 type unreadableCache struct{ store.Store }

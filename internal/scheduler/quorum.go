@@ -3,6 +3,9 @@ package scheduler
 import (
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 )
 
 // The planner counts towards a request's failure only the time in which the stores could have recorded its result.
@@ -12,7 +15,17 @@ const quorumLasts = 2 * time.Second
 
 // hasQuorum reports whether the stores have lately answered, and are taking outcomes. It needs the term's lock.
 func (t *term) hasQuorum(now time.Time) bool {
-	return now.Sub(t.answered) < quorumLasts && !t.writes.stuck(now)
+	return now.Sub(t.answered) < quorumLasts && !t.writes.stuck(now) && !t.noBucket.Load()
+}
+
+// watchBucket asks after the bucket while any request is late, until the term ends. A scheduler that has no result to
+// store would not notice an outage otherwise. No request fails within a deadline of becoming late, so that is soon enough.
+func (t *term) watchBucket() {
+	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
+		var late bool
+		t.step(func(p *plan.Planner, _ time.Time) { late = len(p.LateTimes(1)) > 0 })
+		t.noBucket.Store(late && t.Store.Health(t.ctx).NoBucket)
+	}
 }
 
 // writes are the calls that store outcomes. Those can hang while the stores still answer reads, as when the bucket is down.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -69,6 +70,7 @@ type term struct {
 	// answered is when the stores last said so.
 	answered time.Time
 	writes   writes
+	noBucket atomic.Bool
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
@@ -128,6 +130,7 @@ func (t *term) run() error {
 					t.serving.Store(t)
 					ticking.Go(t.tick)
 					go t.saveHandovers()
+					go t.watchBucket()
 					go t.heedAppeals()
 					tookOver()
 				}

@@ -161,7 +161,10 @@ type Health struct {
 	// Ready says that a request could be accepted, Sound that every store votes and has an
 	// undamaged copy of everything, and Redundant that there is also more than one store.
 	Ready, Sound, Redundant bool
-	Stores                  []StoreHealth
+	// NoBucket says that the external store's bucket can't be read or written to. No outcome can be recorded then,
+	// though the database may answer.
+	NoBucket bool
+	Stores   []StoreHealth
 }
 
 // BucketName is the name of the external store's bucket, among Health.Stores.

@@ -267,7 +267,7 @@ func TestTheStatusIsNotReadyWhileTheBucketRefusesWrites(t *testing.T) {
 			if refuses && h.Ready {
 				t.Fatal("it is ready")
 			}
-			return h.Ready != refuses && h.Stores[1].Phase == store.Serving // so that results are still read
+			return h.Ready != refuses && h.NoBucket == refuses && h.Stores[1].Phase == store.Serving // so that results are still read
 		})
 	}
 }

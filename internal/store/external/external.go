@@ -147,8 +147,11 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 
 	database, objects := describe("database", failure), describe(store.BucketName, <-read)
+	noBucket := !objects.Sound
 	if objects.Sound { // so it is reached, and results can be read, whatever else is wrong
-		if err := cmp.Or(<-written, s.checkStuck(last.state)); err != nil {
+		unwritten := <-written
+		noBucket = unwritten != nil
+		if err := cmp.Or(unwritten, s.checkStuck(last.state)); err != nil {
 			objects.Sound, objects.Detail = false, err.Error()
 		}
 	}
@@ -169,7 +172,7 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 	sound := ready && objects.Sound
 	return store.Health{
-		Ready: ready, Sound: sound, Redundant: sound && last.settings.check() == nil,
+		Ready: ready, Sound: sound, Redundant: sound && last.settings.check() == nil, NoBucket: noBucket,
 		Stores: []store.StoreHealth{database, objects},
 	}
 }
