@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // copyFolder copies the store's data to a backup, or back, while the store is stopped.
@@ -198,4 +199,54 @@ func TestAGatewayHearsOfAGoOnFromAnother(t *testing.T) {
 	// A majority's word counts for more than a gateway's.
 	h.StartStore("store-1")
 	saves(missed, func(met store.Incarnation) bool { return met.ID != 0 })
+}
+
+func TestAGatewayHearsOfAReplacementFromAnother(t *testing.T) {
+	t.Parallel()
+	missReplacement(t, true)
+}
+
+func TestALoneGatewayFromAnOldDiskBelievesNoReplacedMachine(t *testing.T) {
+	knownbug.Expect(t, "O136")
+	missReplacement(t, false)
+}
+
+// missReplacement runs the first gateway and the only store from a folder that has missed that store's replacement.
+func missReplacement(t *testing.T, otherIsUp bool) {
+	c := storetest.Start(t, deploy.Plan{Gateways: 2, Tenants: 1})
+	h, log, newer := &harness{Cluster: c, t: t}, slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
+	run := func(config *cluster.Config) (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- Run(ctx, config, log) }()
+		return func() { cancel(); h.must(<-done) }
+	}
+	awaitCheckpoint := func(config *cluster.Config, code int, patience time.Duration) {
+		t.Helper()
+		g := &front{h: h, addr: config.PublicListen}
+		for start := time.Now(); g.call(alice, "GET /v1/checkpoint", "").code != code; time.Sleep(50 * time.Millisecond) {
+			if time.Since(start) > patience {
+				t.Fatalf("%s does not answer %d", config.Name, code)
+			}
+		}
+	}
+	h.StopStore("store-1")
+	h.must(os.CopyFS(newer, os.DirFS(h.Dir)))
+	_, _, err := deploy.Replace(t.Context(), newer, "store-1", "", 0)
+	h.must(err)
+	h.StartStore("store-1")
+	missed := h.Config("gateway-1")
+	defer run(missed)()
+	patience := time.Second
+	if otherIsUp {
+		awaitCheckpoint(missed, 200, time.Minute)
+		told, err := cluster.LoadConfig(filepath.Join(newer, "gateway-2", cluster.ConfigFile))
+		h.must(err)
+		defer run(told)()
+		patience = 30 * time.Second
+	}
+	awaitCheckpoint(missed, 503, patience)
+	if saved, err := cluster.LoadConfig(missed.Path); err != nil || saved.Stores[0].Generation == 0 {
+		t.Errorf("the replacement was not saved: %v", err)
+	}
 }

@@ -99,7 +99,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	defer asked()
 	if client, ok := stores.(*builtin.Client); ok {
 		peerHandler = client.Handler(peerHandler)
-		group.Go(func() error { g.askOfIncarnation(ctx, client, heard, asked); return nil })
+		group.Go(func() error { g.askOfIncarnation(ctx, client, heard, asked, stop); return nil })
 	} else {
 		asked()
 		peerHandler = hearOfGoOn(database, peerHandler)

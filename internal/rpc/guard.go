@@ -28,6 +28,7 @@ func (c *Credentials) guard(h http.Handler) http.Handler {
 	PingCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	ClockCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*time.Time, error) { return new(c.WallClock()), nil })
 	ReplacedCall.Handle(common, c.replaced)
+	storesCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*[]cluster.Peer, error) { return new(c.Stores()), nil })
 	SetKeysCall.Handle(common, c.setKeys)
 	KeysCall.Handle(common, c.reportKeys)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
