@@ -10,7 +10,7 @@ type Contents struct {
 	Head        Head
 	Open        []Request // oldest first
 	Catalog     Catalog
-	Switches    []string // names each switch that was ever made
+	Switches    []string // names each switch that was ever made, and each change of a tenant's limits
 	Tokens      Tokens
 	Cached      map[ModelKey][]byte
 	Files       []ModelKey

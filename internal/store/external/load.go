@@ -19,7 +19,7 @@ import (
 const loading = "a restore has not finished: run it again"
 
 var (
-	errUsed = errors.New("the database has requests, outcomes or switches that the backup lacks: restore into an empty one")
+	errUsed = errors.New("the database has requests, outcomes, switches or limits that the backup lacks: restore into an empty one")
 	// ErrLost means that the storage has served, and its database has since lost that.
 	ErrLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
 		"bring the database back, or run sliceproof store go-on")

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,6 +79,11 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		record.Counter = max(record.Counter, old.Counter)
 		if !r.AcceptLoss && newer(ctx, config.Data, old, m) {
 			return nil, fmt.Errorf("%s %w", config.Name, ErrNewer)
+		}
+		// A generation is the time of its replacement. Later results may be on the replaced machines alone.
+		i := slices.IndexFunc(config.Stores, func(p cluster.Peer) bool { return int64(p.Generation) >= m.Time.UnixMilli() })
+		if !r.AcceptLoss && i >= 0 {
+			return nil, fmt.Errorf("%s has been replaced since, and its earlier machine perhaps %w", config.Stores[i].Name, ErrNewer)
 		}
 	}
 	if r.Announce != nil {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -645,5 +647,47 @@ func TestAStoreThatIsCatchingUpHasNoGapInItsLog(t *testing.T) {
 			t.Fatalf("it has %d segments, the last of them %s", count, files[count-1])
 		}
 		d.resume(0)
+	}
+}
+
+// The replaced machines may only be cut off, and have later results. An empty store follows a restored one, so no host may pass.
+func TestARestoreAfterAReplacementUndoesNothingUnasked(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	dir := d.newBackup()
+	d.decide("late", "late")
+	d.stop(d.all()...)
+	d.wipe(d.all()...)
+	for _, n := range d.nodes[:2] {
+		_, _, err := deploy.Replace(d.ctx, d.dir, n.Name, "", 0)
+		check(err)
+	}
+	for i, n := range d.nodes {
+		if err := d.restore(dir, false, i); !errors.Is(err, backup.ErrNewer) {
+			t.Errorf("restoring %s: %v", n.Name, err)
+		}
+	}
+	check(d.restore(dir, true, d.all()...))
+	d.start(d.all()...)
+	d.awaitRedundant()
+
+	dir = d.newBackup() // which has all that the replaced machines had
+	d.stop(d.all()...)
+	check(d.restore(dir, false, d.all()...))
+}
+
+// External storage refuses a second backup that lacks one of the first's switches.
+func TestABackupNamesEachChangeOfLimitsAmongItsSwitches(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	var before []string
+	for serial := range uint64(2) {
+		must(d.client.Tokens(d.ctx, store.Tokens{Limits: map[string]store.Limits{"acme": {Serial: serial + 1}}}))
+		_, c, err := backup.Open(d.ctx, d.newBackup())
+		check(err)
+		if serial > 0 && (len(c.Switches) != len(before)+1 || slices.ContainsFunc(before, func(s string) bool { return !slices.Contains(c.Switches, s) })) {
+			t.Errorf("after %q come %q", before, c.Switches)
+		}
+		before = c.Switches
 	}
 }

@@ -161,7 +161,7 @@ func SnapshotContents(r io.Reader) (*store.Contents, error) {
 	}
 	defer v.Close()
 	c := &store.Contents{Head: v.Meta.Head, Cached: map[store.ModelKey][]byte{}}
-	var errs [5]error
+	var errs [6]error
 	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
 	c.Catalog, errs[1] = v.Catalog()
 	c.Tokens, errs[2] = v.Tokens()
@@ -174,6 +174,10 @@ func SnapshotContents(r io.Reader) (*store.Contents, error) {
 		if string(verdict) != switchRefused {
 			c.Switches = append(c.Switches, string(name))
 		}
+		return nil
+	})
+	errs[5] = v.each(limitsTable, func(change, _ []byte) error {
+		c.Switches = append(c.Switches, "limits of "+string(change))
 		return nil
 	})
 	return c, errors.Join(errs[:]...)
