@@ -190,13 +190,13 @@ func (s *Store) Reach(ctx context.Context) error {
 	return store.Unavailable(err)
 }
 
-var errForeignBucket = errors.New("the bucket does not hold this cluster's objects")
+var errForeignBucket = errors.New("the bucket does not hold this cluster's objects: it has none in " + incarnationFolder)
 
-// checkBucket reads the object that Found wrote.
+// checkBucket reads the object that Found wrote. That has no contents, so if it is lost, any incarnation's name will do.
 func (s *Store) checkBucket(ctx context.Context) error {
 	_, err := s.bucket.Get(ctx, incarnationName(1))
-	if errors.Is(err, store.ErrNotFound) {
-		return errForeignBucket
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged) {
+		_, err = s.lastIncarnation(ctx)
 	}
 	return err
 }

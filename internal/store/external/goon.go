@@ -29,7 +29,7 @@ type Resumption struct {
 // that the database lost stays lost: open requests, switches and changes to tokens.
 func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	// In a wrong or emptied bucket the log would seem to end where the database says.
-	if err := s.checkBucket(ctx); err != nil {
+	if err := s.checkOrMendBucket(ctx); err != nil {
 		return done, err
 	}
 	if _, err := s.Migrate(ctx); err != nil {
@@ -57,6 +57,9 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	if err == nil {
 		err = r.markOrRewind(ctx)
 	}
+	if err == nil {
+		err = r.checkIndexed(ctx)
+	}
 	if err != nil {
 		return done, err
 	}
@@ -67,6 +70,33 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	err = r.finish(ctx, 0)
 	done.Begun = r.now.Incarnation
 	return done, err
+}
+
+// checkOrMendBucket makes the first incarnation's object again, if a marker shows that the bucket is this cluster's.
+func (s *Store) checkOrMendBucket(ctx context.Context) error {
+	err := s.checkBucket(ctx)
+	if !errors.Is(err, errForeignBucket) {
+		return err
+	}
+	if marker, listing := s.bucket.Next(ctx, markerFolder, ""); listing != nil || marker == "" {
+		return cmp.Or(listing, err)
+	}
+	return s.bucket.Put(ctx, incarnationName(1), nil)
+}
+
+// errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
+var errPartial = errors.New("the database lacks outcomes of its own log, as when it was only partly restored: " +
+	"restore it again, or run sliceproof store go-on on an empty one")
+
+// checkIndexed returns errPartial unless the database has outcomes of every segment up to its head. No segment is empty.
+func (r *repair) checkIndexed(ctx context.Context) error {
+	var indexed uint64
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		if indexed != t.Head.Number {
+			return errPartial
+		}
+		return nil
+	}, readValue(&indexed, `SELECT count(*) FROM (SELECT DISTINCT segment FROM outcomes) AS indexed`))
 }
 
 // errGap tells of a segment that is missing before the log's end. To go on would give up the later ones too.
@@ -216,7 +246,7 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 // lastBeginning returns the bucket's last incarnation, and the head at which it began. Both are zero for the first.
 func (r *repair) lastBeginning(ctx context.Context) (counter uint64, start store.Head, _ error) {
 	counter, err := r.lastIncarnation(ctx)
-	if err != nil {
+	if err != nil || counter == 1 {
 		return 0, start, err
 	}
 	data, err := r.bucket.Get(ctx, incarnationName(counter))

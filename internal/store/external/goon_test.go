@@ -448,3 +448,40 @@ func TestADamagedMarkerIsMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestADatabaseThatWasPartlyRestoredIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []string{"true", "segment = 2", "segment > 2"} {
+		config, _ := withLog(t)
+		execute(t, config, `DELETE FROM sliceproof.outcomes WHERE `+rows)
+		if rows == "true" {
+			refuses(t, open(t, config), "partly restored")
+		}
+		if err := goOn(t, config); err == nil || !strings.Contains(err.Error(), "partly restored") {
+			t.Errorf("without the outcomes where %s, go-on returned %v", rows, err)
+		}
+		execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+		check(goOn(t, config))
+		if stateOf(t, open(t, config), 2) != store.Decided {
+			t.Error("an outcome is lost")
+		}
+	}
+}
+
+func TestTheFirstIncarnationsObjectMayBeLost(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	for _, when := range []string{"as the only one", "beside a later one"} {
+		lose(t, config, "incarnations/1")
+		if when == "beside a later one" && !firstHealth(t, config).Ready {
+			t.Error("the storage is not ready")
+		}
+		if err := goOn(t, config); err != nil {
+			t.Fatalf("%s: %v", when, err)
+		}
+	}
+	lose(t, config, "")
+	if goOn(t, config) == nil {
+		t.Error("it went on in an empty bucket")
+	}
+}

@@ -11,7 +11,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
-// state is the record in the state's row.
+// state is the record in the state's row. The database keeps any of its own fields that a write leaves out, as an earlier
+// release's would. So none may be omitted when empty, and a new one belongs here, and not in a struct within it.
 type state struct {
 	Cluster     string
 	Name        string // of this database, which no other has; see Store.Name
