@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
 // MovedGateways returns the external storage of each gateway that has some, by the gateway's name. It fails unless every
@@ -61,6 +62,11 @@ func (l *Layout) gatewayNames() (names []string) {
 // MoveToExternal puts external storage in the place of a cluster's stores, in the gateways' and the operator's
 // configurations. The stores' folders stay as they are. It may be run again if it is interrupted.
 func MoveToExternal(dir string, external *cluster.External) error {
+	unlock, err := durable.LockDir(dir) // as Edit does, which would save cluster.json last
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	l, err := Load(dir)
 	if err != nil {
 		return err

@@ -155,11 +155,11 @@ func Adopt(dir string, nodes []Node) error {
 		if err := save(); err != nil { // so that cluster.json has copy_of
 			return err
 		}
-		originals := withoutSpares(others, nodes)
+		originals := slices.Clone(others)
 		for _, original := range l.CopyOf {
 			originals = append(originals, storeFolders(original, nodes)...)
 		}
-		markers, err := checkOriginals(dir, l.CopyOf, originals, nodes)
+		markers, err := checkOriginals(dir, l.CopyOf, withoutSpares(originals, nodes), nodes)
 		if err := cmp.Or(err, checkRuns(dir, nodes)); err != nil {
 			return err
 		}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAWipedStoreIsHereWhateverItsAddress(t *testing.T) {
@@ -80,5 +82,24 @@ func TestAStoreIsNotOverlookedBecauseAFileCannotBeRead(t *testing.T) {
 			t.Errorf("without %s, there are %d stores here: %v", file, len(stores), err)
 		}
 		must(StoresHere(dir, []string{"store-3"}))
+	}
+}
+
+func TestAnotherHostsDataInACopyAtTheSamePathIsNotThatStore(t *testing.T) {
+	knownbug.Expect(t, "S95")
+	dir, hosts := t.TempDir(), []string{"192.0.2.1", "127.0.0.1", "192.0.2.3"}
+	must(Init(dir, Plan{Stores: 3, Gateways: 1, Deadline: time.Minute, BasePort: 8440, StoreHosts: hosts, GatewayHosts: hosts}))
+	data := filepath.Join(dir, "store-1", "data")
+	must(0, os.Rename(filepath.Join(data, cluster.FoundingMarker), filepath.Join(data, "incarnation")))
+	if stores := must(StoresHere(dir, nil)); len(stores) != 1 {
+		t.Errorf("the second store's host has %d stores", len(stores))
+	}
+}
+
+func TestAStoreThatWasShippedAgainHasRunHere(t *testing.T) {
+	knownbug.Expect(t, "S95")
+	l := must(Init(t.TempDir(), smallPlan))
+	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Role == cluster.Store }); !HasRunHere(l.Nodes[i]) {
+		t.Error("fsck would pass over it")
 	}
 }
