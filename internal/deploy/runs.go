@@ -22,7 +22,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
-const runsFile = "runs"
+const (
+	runsFile = "runs"
+	// restoredFile holds the user's count when a store was restored beside an old one. It makes no folder current.
+	restoredFile = "restored-at-run"
+)
 
 // runs returns the stores among the nodes, the user's count for their cluster, and its file. It returns no stores unless they
 // are all that the cluster has, since an old store catches up from the others.
@@ -80,9 +84,12 @@ func CountRun(nodes []Node) (count uint64, failure error) {
 }
 
 // CountStore must be called before each start of a node, with the count from CountRun. A store whose disk has been replaced
-// meanwhile gets that count, since it may be the only one left when the folder next runs.
+// meanwhile, by an empty or an old one, gets that count. It catches up, and may be the only one left when the folder next runs.
 func CountStore(n Node, count uint64) {
-	if n.Role == cluster.Store && count > 0 && !mayHold(n.Data, runsFile) {
+	if n.Role != cluster.Store {
+		return
+	}
+	if own, _ := highestRuns([]Node{n}); own < count {
 		cluster.WriteJSON(filepath.Join(n.Data, runsFile), count) // if that fails, another store's count must do
 	}
 }
@@ -105,12 +112,15 @@ func CountRestore(dir string, names []string, aside map[string]string) error {
 	for _, n := range stores {
 		if own, _ := highestRuns([]Node{n}); slices.Contains(names, n.Name) {
 			restored = append(restored, n)
-		} else if own < count && mayHold(n.Data, runsFile, cluster.FoundingMarker) {
+		} else if own < count && !isEmpty(n) && !restoredAt(n, count) {
 			old = append(old, n.Name)
 		}
 	}
 	if len(old) > 0 {
-		return fmt.Errorf("the data of %s is old, and could outvote the backup: restore that too", strings.Join(old, " and "))
+		for _, n := range restored {
+			err = errors.Join(err, cluster.WriteJSON(filepath.Join(n.Data, restoredFile), count))
+		}
+		return errors.Join(fmt.Errorf("the data of %s is old, and could outvote the backup: restore that too", strings.Join(old, " and ")), err)
 	}
 	for _, folder := range aside { // the user who runs the cluster may be another
 		former = append(former, Node{Data: folder})
@@ -121,6 +131,13 @@ func CountRestore(dir string, names []string, aside map[string]string) error {
 	}
 	return err
 }
+
+func restoredAt(n Node, count uint64) bool {
+	var at uint64
+	return cluster.ReadJSON(filepath.Join(n.Data, restoredFile), &at) == nil && at == count
+}
+
+func isEmpty(n Node) bool { return !mayHold(n.Data, runsFile, "archive", cluster.FoundingMarker) }
 
 // withoutSpares leaves out the stores' folders that are known to be older than the nodes' own. A spare copy may have been
 // put where the cluster once ran, and checkRuns keeps that from running.
@@ -142,7 +159,7 @@ func checkRuns(dir string, nodes []Node) error {
 		return err
 	}
 	own, unread := highestRuns(stores)
-	if own >= count || !slices.ContainsFunc(stores, func(n Node) bool { return mayHold(n.Data, runsFile, "archive", cluster.FoundingMarker) }) {
+	if own >= count || !slices.ContainsFunc(stores, func(n Node) bool { return !isEmpty(n) }) {
 		return nil
 	}
 	if unread != nil {

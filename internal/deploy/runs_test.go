@@ -115,6 +115,33 @@ func TestNoStoreRunsOnceTheClusterHasRunOnExternalStorage(t *testing.T) {
 	}
 }
 
+// The cluster had run only by its nodes' own commands when the copy was made.
+func TestARestoreOfOneStoreDoesNotClearOldOnesThatHaveNoCount(t *testing.T) {
+	dir := ranOnce(t)
+	for _, name := range threeStores {
+		must(0, os.Remove(filepath.Join(dir, name, "data", runsFile)))
+	}
+	for _, name := range threeStores[:2] {
+		if restore(dir, name) == nil || run(dir) == nil {
+			t.Fatalf("the old copy runs once %s is restored", name)
+		}
+	}
+	must(0, errors.Join(restore(dir, "store-3"), run(dir)))
+}
+
+func TestAFolderStaysCurrentThoughEachStoreInTurnCatchesUpFromAnOldDisk(t *testing.T) {
+	dir := ranOnce(t)
+	nodes := must(Load(dir)).Nodes
+	count := must(CountRun(nodes))
+	for _, n := range nodes[1:4] {
+		must(0, cluster.WriteJSON(filepath.Join(n.Data, runsFile), count-1))
+		CountStore(n, count)
+	}
+	if err := run(dir); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAFolderThatAnotherUserHasRestoredRuns(t *testing.T) {
 	dir := ranOnce(t)
 	t.Run("another user", func(t *testing.T) {
