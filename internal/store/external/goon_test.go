@@ -400,6 +400,35 @@ func TestABucketThatAGoOnLeftBehindIsRefused(t *testing.T) {
 	must(open(t, config).Head(t.Context())) // so that left no mark on the database
 }
 
+// The bucket that was left behind has marked a segment that the new log lacks.
+func TestABucketThatAGoOnLeftBehindDoesNotCloseTheDatabase(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	ctx, objects := t.Context(), bucketOf(config)
+	check(goOn(t, config))
+	healthy, stale := open(t, config), open(t, config)
+	must(healthy.Head(ctx)) // so that it does not compare the two again
+	lose(t, config, "incarnations/2")
+	check(objects.Put(ctx, marker(4), make([]byte, 32)))
+	refuses(t, stale, "the bucket lacks incarnation 2")
+	stale.Summaries(timeLimit(t, time.Second), 4, 4)
+	if detail := stale.Health(ctx).Stores[0].Detail; !strings.Contains(detail, "the bucket lacks incarnation 2") {
+		t.Errorf("the stale gateway says %q", detail)
+	}
+	if _, err := stale.Segment(timeLimit(t, time.Second), 1); err == nil {
+		t.Error("it reads segments by their numbers from that bucket")
+	}
+	if _, err := healthy.Head(timeLimit(t, 10*time.Second)); err != nil {
+		t.Error(err)
+	}
+}
+
+func timeLimit(t *testing.T, limit time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	t.Cleanup(cancel)
+	return ctx
+}
+
 func TestAGatewayThatIsToldOfAGoOnStartsAfresh(t *testing.T) {
 	t.Parallel()
 	config, _ := withLog(t)

@@ -40,6 +40,8 @@ type knowledge struct {
 	begun  uint64            // the counter of an incarnation
 	vetted time.Time         // the start of the server for which they were read
 	during store.Incarnation // in which they were read
+	// The bucket was last seen to have that incarnation, or to lack it. Unless it has, it may hold a history that was given up.
+	hasDuring, lacksDuring bool
 }
 
 // about returns what k says of an incarnation. An operator who began a new one has accepted its losses, which may be
@@ -62,6 +64,7 @@ func (k knowledge) contradiction(t *txn) string {
 		return fmt.Sprintf("it had %d commits, and a gateway had seen %d"+advice, t.counter-1, k.counter)
 	case t.Incarnation == k.incarnation && t.Server != k.server && t.Since <= k.counter: // whatever others have committed since
 		return fmt.Sprintf("it had %d commits when its server took over, and a gateway had seen %d"+advice, t.Since-1, k.counter)
+	case !k.hasDuring:
 	case t.Head.Number <= k.head.Number && t.Head != k.head:
 		return fmt.Sprintf("it lacks segment %d, which the bucket has"+advice, k.head.Number)
 	case t.changeName() < k.change:
@@ -154,6 +157,11 @@ func (s *Store) vet(ctx context.Context, t *txn) error {
 	if err != nil {
 		return err
 	}
+	s.seen.learn(func(k *knowledge) {
+		if k.during == t.Incarnation {
+			k.hasDuring, k.lacksDuring = begun >= t.Incarnation.Counter, begun < t.Incarnation.Counter
+		}
+	})
 	if begun < t.Incarnation.Counter { // which is not recorded in the database, since the fault is this bucket's
 		return fmt.Errorf("the bucket lacks incarnation %d, which the database is in: if the cluster has gone on in another bucket, "+
 			"give this node that one's URL; if the object is lost, run sliceproof store go-on", t.Incarnation.Counter)

@@ -146,6 +146,9 @@ func (s *Store) Segment(ctx context.Context, number uint64) (segment *store.Segm
 }
 
 func (s *Store) readNumbered(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
+	if s.seen.knowledge().lacksDuring {
+		return nil, errors.New("the bucket lacks the database's incarnation, so its segments may have been given up")
+	}
 	head, err := s.readMarker(ctx, number)
 	if errors.Is(err, store.ErrNotFound) {
 		head, err = s.markAgain(ctx, number)
