@@ -1,6 +1,6 @@
 # What the reviews tried, and found
 
-The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
+These reviews came before those that found [the bugs of version 0.1.0](bugs/README.md). The latest comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
 ## The last changes before 0.1.0
 

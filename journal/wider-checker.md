@@ -227,7 +227,7 @@ The rate's bound allows each gateway its share beside the scheduler's count, sin
 
 The same review then ran 1ee043d, after which the system's code did not change. It used 30 virtual machines (AMD EPYC, AVX-512) and about 75 core-hours. No run was repeated.
 
-**These runs broke promise 5.** We first reported that no promise was broken, and wrote each cause of lateness into the promise as a limit. The brief allows no such limit.
+**These runs broke promise 5.** We first reported that no promise was broken, and wrote each cause of lateness into the promise as a limit. The requirements allow no such limit.
 [The checker is stricter now](strict-checker.md).
 
 ### On 16 machines

@@ -1,6 +1,6 @@
 # G40. Old stores that have served since are called newer than the backup
 
-An independent tester found it while trying to break the fix for [S52](S52-the-move-calls-older-stores-newer.md).
+An independent tester found it while trying to break the fix for [S52](S52-the-move-called-older-stores-newer.md).
 
 **How it showed.** Every store was started from an old folder, and the cluster served two requests. The move to external storage, with a backup that held a result which those stores lacked, said that the stores had changed and asked to bring the backup up to date. `backup` refused that folder, and said to keep it and use a new one. With the new backup the move passed, and the result stayed a 404. Without the two requests, the move said that the stores run from old disks.
 

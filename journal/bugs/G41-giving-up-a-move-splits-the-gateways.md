@@ -1,6 +1,6 @@
 # G41. Giving up a half-finished move splits the gateways
 
-An independent tester found it while trying to break the fix for [S50](S50-a-half-finished-move-cannot-be-finished.md).
+An independent tester found it while trying to break the fix for [S50](S50-a-half-finished-move.md).
 
 **How it showed.** The move to external storage was killed after it had changed one of two gateways' configurations. The tester stopped the stores and ended the seal with `restore --accept-loss`, which passed and said to start every node. One gateway then ran on PostgreSQL and the other on the stores. Each accepted a request for which the other answered 404, and `status` said ready. With no move before the restore, both gateways gave both results.
 

@@ -1,6 +1,6 @@
 # G42. A move takes an abandoned database for the one in use
 
-An independent tester found it while trying to break the fix for [S50](S50-a-half-finished-move-cannot-be-finished.md).
+An independent tester found it while trying to break the fix for [S50](S50-a-half-finished-move.md).
 
 **How it showed.** A first move loaded its backup, and failed because the store had stopped. A second move, to another database and bucket, passed, and a result was confirmed there. The first move was then run again from an earlier copy of the operator's folder. It passed with no `--accept-loss`, and a gateway from that copy answered 404 for the result. If the first database had never been loaded, the move was refused.
 

@@ -17,7 +17,7 @@ import (
 )
 
 // chokeDisks takes every free byte, once, as another program might. docs/design/storage.md
-// says that a store then gives up its ballast and carries on, perhaps after a restart.
+// says that a store then gives up its ballast and carries on. One exit is still excused.
 // So the stores must recover before they are given anything back.
 func chokeDisks(s *scene) {
 	full := s.some(s.stores, len(s.stores))
