@@ -575,7 +575,7 @@ components:
         text/html: {}
     Malformed: {description: Malformed; says which field and why. Not recorded., content: *problem}
     NoToken: {description: No valid token., content: *problem}
-    WrongToken: {description: The wrong kind of token., content: *problem}
+    WrongToken: {description: "The wrong kind of token, or that of another tenant than the call names.", content: *problem}
     NotFound: {description: "No such model, version or request.", content: *problem}
     Conflict: {description: "That ID was accepted with other values, salt or model name. The first stands.", content: *problem}
     OtherVersion: {description: "The ID is new, and the active version is not among `commitments`. Not recorded.", content: *problem}
