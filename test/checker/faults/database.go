@@ -140,14 +140,14 @@ func returnWithOldDisk(s *scene) {
 	}
 }
 
-// follows reports whether a server becomes the leader's standby within a minute.
+// follows reports whether a server has replayed all of the leader's log within a minute.
 func (s *scene) follows(server, leader string) (does bool) {
 	s.do("see whether "+server+" follows", func() error {
 		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 		defer cancel()
 		for !does && clients.Sleep(ctx, time.Second) {
-			roles, _ := s.database(leader).Roles(ctx)
-			does = roles[server] == "quorum_standby"
+			s.database(leader).Query(ctx, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = '"+server+
+				"' AND state = 'streaming' AND replay_lsn = sent_lsn)", &does)
 		}
 		return s.ctx.Err()
 	})
