@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // An only gateway's seal may take a minute or half the deadline, whichever is longer. Its wait for other seals does not count.
@@ -59,6 +60,20 @@ func TestASlowGatewayFinishesItsSealAndSeldomResigns(t *testing.T) {
 			}
 			if time.Sleep(6 * time.Minute); (term.ctx.Err() != nil) != resigns {
 				t.Errorf("the end of term %d is: %v", i, context.Cause(term.ctx))
+			}
+		}
+	})
+}
+
+// Another gateway has had the office for two minutes in between, and lost it by a restart.
+func TestASlowGatewayResignsAgainAfterASoundGatewaysTerm(t *testing.T) {
+	knownbug.Expect(t, "T54")
+	synctest.Test(t, func(t *testing.T) {
+		c := oneOfGateways(2, 30*time.Second)
+		for i := range 2 {
+			term := termWithSlowSeals(t, c, 40*time.Second)
+			if time.Sleep(3 * time.Minute); term.ctx.Err() == nil {
+				t.Errorf("it kept its office in term %d", i)
 			}
 		}
 	})

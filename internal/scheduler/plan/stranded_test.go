@@ -381,3 +381,18 @@ func TestBatchesThatNoProverCanProveTakeNoHeadroom(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchOutlastsAShortSilenceOfItsOnlyProver(t *testing.T) {
+	t.Parallel()
+	s := withALargeRequestOpen(t)
+	for len(s.recorded) == 0 {
+		s.steadily(step)
+	}
+	b := s.planner.work.Batches[0]
+	s.provers[0].dead = true
+	if s.steadily(prompt.Deadline/2, 1, 0); b.Ended {
+		t.Error("the batch was given up, with all that had been proved of it")
+	}
+	s.provers[0].dead = false
+	s.expectNoneFailed()
+}

@@ -33,7 +33,7 @@ func (c *Batcher) stranded(b *workload.Batch) bool {
 	v := b.Version
 	if v.Menu == nil {
 		// Work that nobody can do would fill the backlog, and have the other versions answered busy.
-		return v.Unprovable
+		return v.GivenUp
 	}
 	// The provers that could take the version's smallest class have from least to most memory.
 	least, most := int64(math.MaxInt64), int64(0)

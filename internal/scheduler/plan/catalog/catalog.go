@@ -45,6 +45,9 @@ type Version struct {
 	// Unprovable says that there are provers, but that its tasks are too large for all. Or else its requests have had
 	// none for a deadline and none is loading it, since those with the memory have failed to, or are suspended.
 	Unprovable bool
+	// GivenUp says that it has been so for a deadline. Until then a prover that was only silent may come back to its work.
+	GivenUp bool
+	fitted  time.Time // when its tasks were last not too large for every prover
 
 	pinned bool
 	listed time.Time // when the provers were told to load it; zero if they aren't

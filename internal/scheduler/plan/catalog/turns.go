@@ -33,8 +33,13 @@ func (c *Catalog) reviseClaim(v *Version) {
 	case failed && v.Yields() && !v.noClaim:
 		v.asideUntil = now.Add(asideMark * c.clock.Deadline)
 	}
-	v.noClaim = c.WhyTooLarge(v) != "" || now.Before(v.asideUntil)
+	tooLarge, aside := c.WhyTooLarge(v) != "", now.Before(v.asideUntil)
+	if !tooLarge || v.fitted.IsZero() {
+		v.fitted = now
+	}
+	v.noClaim = tooLarge || aside
 	v.Unprovable = v.noClaim || failed
+	v.GivenUp = aside || failed || c.clock.Since(v.fitted) >= c.clock.Deadline
 }
 
 // takeTurns has the versions that have been in use the longest make way for the one that is next.
