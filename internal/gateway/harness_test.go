@@ -227,7 +227,6 @@ func (h *harness) startOn(l net.Listener) *front {
 	// It rightly answers tenants with 503 until a store has answered, which on a busy disk takes seconds.
 	if h.AllRunning() {
 		until(g.tokens.Heard)
-		g.divideBudget() // which it is about to do, and a test that reads the budget must not race with
 	}
 	return f
 }

@@ -176,13 +176,14 @@ func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
 func TestTheTenantsLendAnImportItsMemoryAndGetItBack(t *testing.T) {
 	const file = 64 << 20
 	g := newHarness(t).start()
+	room := func() int {
+		charge := g.exhaust(alice, quota.Brief)
+		defer charge.Release()
+		return g.resources.Budget.Used()
+	}
+	until(func() bool { return room() < limit.TenantBytes/2 }) // the budget is divided once the tokens have been saved
 	for heap, lent := range map[int64]int{limit.HeapBytes: file * limit.ImportedPerByte, limit.HeapBytes + file*limit.ImportedPerByte: 0} {
 		g.handlers.models.HeapBytes = heap
-		room := func() int {
-			charge := g.exhaust(alice, quota.Brief)
-			defer charge.Release()
-			return g.resources.Budget.Used()
-		}
 		before := room()
 		release, made := g.handlers.models.MakeRoom(t.Context(), file)
 		during := room()

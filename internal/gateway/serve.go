@@ -91,10 +91,6 @@ func (g *gateway) readTokens(ctx context.Context) {
 		g.stores.Heard()
 	}
 	changed := err == nil && g.tokens.Merge(*changes)
-	if changed {
-		g.divideBudget()
-		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
-	}
 	if err != nil {
 		if revoked, answered := g.stores.Revoked(ctx); answered {
 			g.tokens.HearFromOne(revoked)
@@ -107,6 +103,10 @@ func (g *gateway) readTokens(ctx context.Context) {
 	}
 	if err := g.tokens.Save(); err != nil {
 		g.log.warnSometimes("the changes to the tokens could not be saved", "error", err)
+	}
+	if changed {
+		g.divideBudget()
+		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
 	}
 	// The stores learn of retired keys in this way. What a restore has taken from them is put back too, so that all
 	// gateways agree again.

@@ -6,7 +6,9 @@
 
 **Cause.** The test began once the gateway had heard of its tenants. The gateway divided its memory among them only after it had saved their tokens, which took seconds on that disk.
 
-**Fix.** The gateway divides its memory before it saves, and the test's set-up does so before the test begins. The test's demands are unchanged.
+**A fix that failed.** We had the gateway divide before it saved, and the tests' set-up divide too. But the tenants are counted only by the save, and the set-up raced with it. We undid both.
+
+**Fix.** The test waits for the division. Its demands are unchanged.
 
 **Test.** That test.
 
