@@ -17,8 +17,8 @@ In a small GRU it passed the whole range of its gates within some steps. No marg
 A last attempt made the bound the margin wherever it is finite. The failing test then passed, but 61% of its samples were marked. Of twelve small models, naive Bayes, the convolutional network and the GRU had every held-out result marked, where they had had one at most.
 The three transformers still had estimates, since nothing bounds the error behind a normalization. Eight of the twelve have some estimate, so refusing those would refuse most models. We undid the attempt.
 
-An independent tester's random models gave two more results that were off and not marked, each with a report that says it has estimates. Both have a byte that takes values which no sample has. One normalizes `Min(a, 10000 − 20000·(1 − f))`,
-and the other takes a power of a power whose exponents come from the byte. We have not traced them further.
+An independent tester's random models gave two more results that were off and not marked, each with a report that says it has estimates. They had other causes:
+[A160](A160-samples-with-one-score-measured-nothing.md) and [A161](A161-a-few-large-sums-hid-the-errors-of-the-rest.md).
 
 **Test.** `test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump`, `test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes` and `test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump`.
 `test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate` is expected to fail.

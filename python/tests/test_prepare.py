@@ -372,9 +372,103 @@ class PrepareTest(unittest.TestCase):
         marked = self.with_rules("z = Add(x, p)", -1e9, [0, 0, 1, 1, 1, 1])
         self.assertEqual([marked(1, 1, 1), marked(1, 2, 2)], [0, 1])
 
-    @known_bug  # known bug A153: the samples show no harm in a hidden row, nor in a score that is hidden twice, so neither is marked
     def test_a_row_that_is_hidden_unevenly_is_reported_though_the_samples_hide_rows_evenly(self):
         self.with_rules("z = Add(x, p)", -1e9, [0, 0, 2, 1, 1, 1])(1, 2, 2)
+
+    def test_a_row_that_two_masks_hide_is_reported_unless_it_is_uniform(self):
+        text = """(float[%s, 3] x, int64[%s, 3] a, int64[%s, 3] b) => (float[%s, 3] y) {
+            f = Cast<to = 1>(a) g = Cast<to = 1>(b) p = Mul(f, huge) q = Mul(g, huge) s = Add(x, p) z = Add(s, q) y = Softmax(z) }"""
+        pairs = self.model(text % ((2,) * 4), huge=np.float32(-1e9)).rename(self.folder / "pairs.onnx")
+        model, a = self.model(text % (("N",) * 4), huge=np.float32(-1e9)), random.integers(0, 2, (200, 3))
+        for prepared in (model, pairs):
+            self.accurate(prepared, {"x": 4 * normal(200, 3), "a": a, "b": (1 - a) * random.integers(0, 2, (200, 1))})
+            for x, b, marked in [(1, [0, 0, 1], 0), (1, [0, 1, 1], 1), (40, [0, 0, 1], 1)]:  # Beside the constant, 40 is not lost.
+                request = {"x": np.float32([[x, 0, 0]]), "a": np.array([[1, 1, 0]]), "b": np.array([b])}
+                self.assertEqual(self.marked_unless_right(model, request, atol=0.05), marked)
+
+    def with_ignored_rows(self):
+        """Prepares two rows of weights, in whose samples only the first is ever hidden, and is then not used."""
+        text = """(float[N, 2, 3] x, int64[N, 2, 1] hidden, float[N, 2, 1] used) => (float[N, 2, 3] y) {
+            f = Cast<to = 1>(hidden) p = Mul(f, huge) z = Add(x, p) w = Softmax(z) y = Mul(w, used) }"""
+        model, hidden = self.model(text, huge=np.float32(-1e4)), random.integers(0, 2, (200, 2, 1)) * [[1], [0]]
+        self.accurate(model, {"x": normal(200, 2, 3), "hidden": hidden, "used": np.float32(1 - hidden)})
+        return lambda *flags: self.marked_unless_right(
+            model, {"x": normal(1, 2, 3), "hidden": np.reshape(flags[0], (1, 2, 1)), "used": np.float32(flags[1]).reshape(1, 2, 1)}, atol=0.05
+        )
+
+    def test_a_hidden_row_is_excused_only_where_the_samples_ignore_it(self):
+        marked = self.with_ignored_rows()
+        self.assertEqual([marked([1, 0], [0, 1]), marked([0, 1], [1, 1])], [0, 1])
+
+    @known_bug  # known bug A153: every sample that hides the row ignores it, so it is not watched
+    def test_a_hidden_row_that_only_a_request_uses_is_right_or_reported(self):
+        self.with_ignored_rows()([1, 0], [1, 1])
+
+    def test_a_raised_score_is_reported_though_the_samples_show_no_harm_in_it(self):
+        self.with_rules("z = Add(x, p)", -1e4, [0, 0, 1, -1, -1, -1])(0, 0, -1)
+
+    def test_a_rule_is_not_excused_by_a_class_that_the_samples_have_anyway(self):
+        text = "(float[N, 3] x, int64[N, 3] rule) => (int64[N, 1] y) { f = Cast<to = 1>(rule) p = Mul(f, gain) z = Add(x, p) w = Softmax(z) y = ArgMax<axis = 1>(w) }"
+        for gain, rule in [(1e4, [1, 0, 0]), (-1e4, [1, 1, 1])]:
+            model, x, rules = self.model(text, gain=np.float32(gain)), normal(200, 3), np.zeros((200, 3), np.int64)
+            x[0], rules[0] = [2, 0, 0], rule
+            self.accurate(model, {"x": x, "rule": rules})
+            self.marked_unless_right(model, {"x": x, "rule": np.tile(rule, (200, 1))})
+
+    def test_the_greatest_sigmoid_of_an_input_is_found(self):
+        model = self.model("(float[N, 4] x) => (int64[N, 1] y) { p = Sigmoid(x) y = ArgMax<axis = 1>(p) }")
+        self.accurate(model, {"x": normal(200, 4)})
+        self.assertLess(self.marked_unless_right(model, {"x": normal(200, 4)}), 0.1)
+
+    def test_a_float_that_is_cast_to_a_double_is_looked_up_among_many_keys(self):
+        text = "(float[N, 1] x) => (int64[N, 1] y) { d = Cast<to = 11>(x) y = ai.onnx.ml.LabelEncoder<keys_tensor = double[101] {0.1, %s}, values_int64s = %s>(d) }"
+        model = self.model(text % (", ".join(f"{i}.0" for i in range(100)), list(range(101))))
+        self.accurate(model, {"x": np.float32(random.integers(0, 100, (200, 1)))})
+        self.agrees(model, {"x": np.float32([[0.1], [7], [7.5]])})
+
+    def test_a_factor_that_rounding_has_lost_is_reported_once_the_other_is_not_zero(self):
+        text = "(bool[N, 2] flag, float[N, 2] a, float[N, 2] years) => (float[N, 2] y) { f = Cast<to = 1>(flag) d = Add(years, tiny) %s y = Add(r, years) }"
+        for nodes, seen in [("r = Div(f, d)", 0), ("r = Div(f, d)", 1), ("n = Neg(f) q = Div(a, d) r = Mul(n, q)", 0)]:
+            with self.subTest(nodes, seen=seen):
+                model = self.model(text % nodes, tiny=np.float32(1e-6))
+                samples = {"flag": np.zeros((400, 2), bool), "a": 1 + np.abs(normal(400, 2)), "years": np.float32(random.integers(0, 8, (400, 2)))}
+                samples["flag"][:seen], samples["years"][:seen] = True, 2
+                sliceproof.prepare(model, samples, self.out, quiet=True)
+                self.assertLess(self.marked_unless_right(model, samples, atol=0.05), 0.02)
+                self.marked_unless_right(model, samples | {"flag": random.random((400, 2)) < 0.5}, atol=0.05, rtol=0.05)
+
+    def test_a_nan_is_not_binarized(self):
+        text = "(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { %s y = ai.onnx.ml.Binarizer(s) }"
+        samples, ones = {"a": 0.2 + np.abs(normal(200, 3)), "b": 0.2 + np.abs(normal(200, 3))}, np.ones((1, 3), np.float32)
+        self.accurate(self.model(text % "s = Log(a)"), samples)
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.run(self.out, {"a": np.nan * ones, "b": ones})
+        self.accurate(self.model(text % "t = Add(a, b) s = Log(t)"), samples, limit=0.2)
+        with self.assertWarns(UserWarning):
+            sliceproof.run(self.out, {"a": -1.5 * ones, "b": ones})
+
+    def test_a_score_that_is_the_same_for_all_samples_is_refused(self):
+        model = self.model("(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { y = Mul(a, b) }")
+        with self.assertRaisesRegex(sliceproof.Refused, "the same for all the samples"):
+            sliceproof.prepare(model, {"a": normal(200, 3), "b": np.zeros((200, 3), np.float32)}, self.out)
+
+    def test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other(self):
+        text = """(float[N, 3] x, int64[N, 3] a, uint8[N, 3] f) => (float[N, 3] y) {
+            v = Cast<to = 1>(a) g = Cast<to = 1>(f) p = Mul(g, gain) cap = Sub(p, half) m = Min(v, cap) n = LayerNormalization(m, ones) y = Add(n, x) }"""
+        model = self.model(text, gain=np.float32(2e4), half=np.float32(1e4), ones=np.ones(3, np.float32))
+        samples = {"x": normal(200, 3), "a": np.zeros((200, 3), np.int64), "f": np.ones((200, 3), np.uint8)}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, samples, self.out, quiet=True)
+        self.marked_unless_right(model, samples | {"f": random.integers(1, 4, (200, 3), np.uint8)}, atol=0.1)
+
+    def test_a_few_large_hidden_values_do_not_hide_the_errors_of_most_rows(self):
+        text = """(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { p = Mul(a, b) m = ReduceMax(p, last) y = Sub(p, m) }"""
+        a, b = random.uniform(1, 3, (2, 400, 3)).astype(np.float32)
+        a[:4, 0] = b[:4, 0] = 48
+        model = self.model(text, last=[1])
+        with warnings.catch_warnings(action="ignore"):
+            report = sliceproof.prepare(model, {"a": a, "b": b}, self.out, quiet=True)
+        self.assertTrue(report.misses or self.marked_unless_right(model, {"a": a[4:], "b": b[4:]}, atol=0.4) < 1)
 
     def test_a_constant_that_is_scaled_down_afterwards_is_no_mask(self):
         self.with_rules("s = Add(x, p) z = Div(s, heat)", -1e4, [0] * 3)(0, 0, 1)

@@ -30,7 +30,7 @@ from .convert import Scope, convert
 from .extremes import find_extremes
 from .graph import JUMPS, Array, Tensor, Unsupported, ancestors
 from .quantize import Inexact, Precision, Quantizer
-from .report import MAX_SATURATED, Accuracy, Report, compare
+from .report import MAX_ERROR, MAX_SATURATED, Accuracy, Report, compare
 from .writer import WATCH, Program, session
 
 # A precision is taken if it beats the targets by this factor. The first margins are wide, since the samples are few and
@@ -41,6 +41,7 @@ _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
 _FEW_MARKED = 0.01  # of the samples, which is not worth a finer precision
+_SAME = 2.0**-20  # of their size: scores that differ by less do so only by the rounding of float32
 _MAX_MEASURED = 256  # samples on which the errors of doubts.py are measured
 
 
@@ -85,10 +86,8 @@ class Preparation:
             checks = Program(self.guards, [x.tensor for x in self.inputs]).run({x.tensor: x.samples for x in self.inputs})
             broken = {guard: (check != 1).reshape(self.rows, -1).any(1) for guard, check in zip(self.guards, checks) if (check != 1).any()}
             if not all(map(guards.is_marking, broken)):
-                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, or is over 2^20 times the divisor of a Mod")
-            # A mask may hide whole rows in ordinary requests, such as those of padding, and the samples can show that this does no harm.
-            if broken and self._is_faithful(np.flatnonzero(np.any([*broken.values()], 0))[:_MAX_MEASURED]):
-                self.guards = [guard for guard in self.guards if guard not in broken]
+                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, gives a Binarizer a NaN, or is over 2^20 times the divisor of a Mod")
+            self._weaken({guard: rows for guard, rows in broken.items() if guard.weaker is not None})
         used = ancestors(self.numeric)
         jumps = [t for t in ancestors(self.numeric + self.guards) if t.raw and t.op in JUMPS]
         self.guards += [guard for t in jumps for guard in guards.last_digits(t)]
@@ -102,15 +101,22 @@ class Preparation:
                 raise ValueError("the model's inputs don't agree on the size of a batch")
             whole.shape, whole.size, whole.base = (x.fixed_batch, *whole.shape[1:]), whole.size * x.fixed_batch, whole
         results, checks = _converted(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes)})
-        parts = batch.first_request(wholes, results + checks)
+        parts = batch.first_request(wholes, results + checks + [t for guard in checks for t in guard.weaker or []])
+        for guard in checks:
+            parts[guard].weaker = guard.weaker and [parts[t] for t in guard.weaker]
+        for t, part in parts.items():
+            part.guards = [parts[guard] for guard in t.guards if guard in parts]
         for x, whole in zip(self.inputs, wholes):
             x.tensor = parts[whole]
         return [parts[t] for t in results], [parts[t] for t in checks], [batch.batch_axis(t, parts[t]) for t in results]
 
-    def _is_faithful(self, rows: Array) -> bool:
-        """Whether the plain graph gives the file's own outputs for some samples. Only a float file can show that it doesn't."""
-        pairs = zip(self.expected(rows), self._plain(rows))
-        return all(np.allclose(x, y.reshape(x.shape), 0, np.abs(x).max() / 1000) if x.dtype.kind == "f" else (x.ravel() == y.ravel()).all() for x, y in pairs)
+    def _weaken(self, broken: Mapping[Tensor, Array]) -> None:
+        """Replaces the guards that some samples break. A mask may hide whole rows in ordinary requests, such as those of padding."""
+        softmaxes = {weaker: t for t in ancestors(self.numeric + self.guards) for guard in t.guards if guard in broken for weaker in guard.weaker or []}
+        self.guards = [guard for guard in self.guards if guard not in broken]
+        if softmaxes:
+            rows = np.flatnonzero(np.any([*broken.values()], 0))[:_MAX_MEASURED]
+            self.guards += guards.excused(softmaxes, self.numeric, {x.tensor: x.samples[rows] for x in self.inputs})
 
     def feeds(self, row: int) -> dict[str, Array]:
         return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
@@ -130,9 +136,6 @@ class Preparation:
         """Returns the float model's outputs."""
         if self.original and not self.was_quantized:
             return self.run(self.original, rows, self.inputs[0].fixed_batch)
-        return self._plain(rows)
-
-    def _plain(self, rows: Array) -> list[Array]:
         program = Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
         outputs = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
@@ -146,6 +149,13 @@ class Preparation:
                     if x.samples.dtype.kind == "f" and np.isnan(x.samples[row]).any():
                         place = f"{x.value.name}[{row}, {np.isnan(x.samples[row]).argmax()}]"
                         raise ValueError(f"the sample {place} is NaN, and the model does not impute it")
+
+    def refuse_unmeasured(self, outputs: list[Array], statistics: dict[Tensor, Statistics], watch: doubts.Watch) -> None:
+        """Refuses a score that is the same for all samples, unless a bound shows it to be accurate. The samples can't."""
+        for value, t, y in zip(self.outputs, self.numeric, outputs):
+            if y.dtype.kind == "f" and np.isfinite(y).all() and (np.ptp(y, axis=0) <= _SAME * np.abs(y).max(0)).all():
+                if watch.errors.of(t).most > MAX_ERROR * max(statistics[t].greatest.max(), -statistics[t].least.min()):
+                    raise Unsupported(f"its output {value.name} is the same for all the samples tried, so its errors can't be measured: give samples that differ in it")
 
     def statistics(self, rows: Array) -> dict[Tensor, Statistics]:
         samples = {x.tensor: x.samples[rows] for x in self.inputs}
@@ -177,6 +187,7 @@ class Preparation:
         """Writes the file, which marks a result that rounding may have decided. Errors are measured on the rows."""
         q, outputs = self._written(statistics, precision)
         inputs, rows, operands = [x.declared for x in self.inputs], rows[:_MAX_MEASURED], [x for each in q.operands.values() for x in each]
+        operands += [x for pair in q.factors for x in pair]
         samples = {}
         if operands:
             runner = session(q.writer.model(inputs, [onnx.ValueInfoProto(name=q.writer.node("Identity", x.name)) for x in operands]))
@@ -341,6 +352,7 @@ def prepare(
     trial = calibration[: max(8, min(2000, 2**28 // values))]
     expected = p.expected(trial)
     p.refuse_missing(trial, expected)
+    truly = p.expected(held_out)
     statistics = p.statistics(calibration)
 
     def attempt(precision: Precision) -> list[Accuracy]:
@@ -354,6 +366,7 @@ def prepare(
 
     def save(precision: Precision) -> tuple[list[Array], int, bool]:
         prepared, watch = p.watched(statistics, precision, trial)
+        p.refuse_unmeasured([np.concatenate(both) for both in zip(expected, truly)], statistics, watch)
         metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
         metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
         helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
@@ -392,5 +405,5 @@ def prepare(
         notes.append("ONNX Runtime can't load the original, so the figures compare only with prepare's reading of it.")
     elif p.was_quantized:
         original = accuracies(p.run(p.original, held_out, p.inputs[0].fixed_batch), proved, held_out)
-    measured = accuracies(p.expected(held_out), proved, held_out)
+    measured = accuracies(truly, proved, held_out)
     return Report(measured, precision.bits, len(calibration), len(held_out), notes, original, saturated)

@@ -35,7 +35,7 @@ class Statistics:
     bounds: tuple[float, float] = (-math.inf, math.inf)
     extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
     bands: Array | None = None  # of each element of a raw tensor, rising round sizes that part small values from large ones
-    small: Array | None = None  # of each element of a last sum, the size below which a minority of the samples lies apart
+    small: Array | None = None  # of each element of a last sum, the size below which some samples lie apart from far larger ones
 
     @property
     def limits(self) -> list[Array]:
@@ -91,8 +91,8 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
                 squares = float(np.nansum(values**2))
             if t.raw and not first and t.size <= MAX_STANDARDIZED:
                 s.bands = _bands(values)
-            if t in sums and not first and t.size <= MAX_COLUMNS and np.isfinite(minority := _sizes(values)[1]).any():
-                s.small = 16 * minority
+            if t in sums and not first and t.size <= MAX_COLUMNS and np.isfinite(small := _small(values)).any():
+                s.small = small
             s.least, s.greatest = (
                 np.fmin(s.least, np.fmin.reduce(values, axis)),
                 np.fmax(s.greatest, np.fmax.reduce(values, axis)),
@@ -127,6 +127,12 @@ def _sizes(values: Array) -> tuple[Array, Array]:
         # Values that pass evenly through 0 would have this size at about 2 * median / share.
         minority = np.where((count[0] // share >= MIN_GROUP) & (8 * share * size < median), size, minority)
     return median, minority
+
+
+def _small(values: Array) -> Array:
+    """Returns for each element a size that parts a small minority from the others, or else most from a few, or else infinity."""
+    bulk, minority = (16 * size for size in _sizes(values))
+    return np.where(np.isinf(minority) & (np.fmax.reduce(np.abs(values), 0) > 4 * bulk), bulk, minority)
 
 
 def _bands(values: Array) -> Array:

@@ -139,7 +139,7 @@ class Converter:
         first = Tensor("Unknown", [], ()).number
         results = OPERATORS[node.op](node)
         _note_type(results, first, _working_type(node))
-        self.guards += guards.exact(node) + guards.quotient(node)
+        self.guards += guards.exact(node) + guards.quotient(node) + guards.not_missing(node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
         typed = []

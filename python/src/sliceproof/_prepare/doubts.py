@@ -30,6 +30,7 @@ from .writer import Program, integers
 _MARGIN = 3  # times the error that 95% of the samples keep within, which is the estimate
 _BEYOND = 1.5  # times the greatest error of a sample that is not marked, if that is more
 _RARE = 0.01  # of the samples, which are too few to show the errors of a place
+_SELDOM = 0.1  # of the samples: so few may all be among those that the report doesn't measure
 _UNSEEN = 3  # times as steep as at any such sample
 _WIDEST = 16  # times the estimate. The errors of some thousands of equal values add up to so much.
 _FEW_PATHS = 1 << 10  # a bound on so many errors is not far beyond what they can do
@@ -43,7 +44,7 @@ _SLIGHT = 0.01  # of a rounded quantity, and of its range: one unit more or less
 
 
 class Watch:
-    """Adds the marks to a file, given each of q.operands for some samples: as the file has it, and as it truly is.
+    """Adds the marks to a file, given each of q.operands and q.factors for some samples: as the file has it, and as it truly is.
 
     Margins and errors are in the operand's codes."""
 
@@ -51,15 +52,18 @@ class Watch:
         self._is_accurate = cache(is_accurate)  # whether the outputs are, on the samples
         self.marks = False  # whether ordinary requests may be marked
         self.estimated = False  # whether some margin is less than its bound, where that matters
-        self._q, self._samples, errors = q, samples, Errors(q, self._watch)
+        self._q, self._samples, self.errors = q, samples, Errors(q, self._watch)
         self._marked: Array = np.zeros((), bool)  # the samples that are marked so far
         self._spent: Array = np.zeros((), bool)  # those of them that only the margins beyond the estimates mark
-        self._early = set(g.ancestors(x.tensor for x in samples))  # what some function may magnify
+        self._early = set(g.ancestors(x.tensor for x in samples if x.function in q.operands))  # what some function may magnify
         # A function that only another reads, with no rounding between them, is watched as a part of that one.
         runs = {x.function for x in samples if not x.rounded and x.tensor is not x.function.source}.intersection(q.tensors)
         inner = {t.source for t in runs if q.readers[t.source] == 1} - q.doubts
         for t in sorted(q.operands.keys() - inner, key=lambda t: t.number):
-            errors.of(t)
+            self.errors.of(t)
+        for a, b in q.factors:
+            self._watch_factor(a, b)
+            self._watch_factor(b, a)
 
     @property
     def spent(self) -> float:
@@ -125,12 +129,36 @@ class Watch:
 
         epsilon, most = t.attributes["epsilon"] / x.codes.scale**2, np.median(deviations(rows)) / _ORDINARY
         least = max(_ROUNDING / MAX_ERROR, min(np.median(deviations(errors)) / MAX_ERROR, most))
-        least = math.ceil(self._affordable(marked, min(min(bound, _WIDEST * estimate) / _STEEP, most), least, marked(least)) or least)
+        wanted = min(bound, _WIDEST * estimate) / _STEEP
+        if most < least and marked(least).mean() > 0.5:  # Samples that are flat say nothing of the errors of other rows.
+            wanted, most = min(bound / _STEEP, x.codes.levels), math.inf
+        least = math.ceil(self._affordable(marked, min(wanted, most), least, marked(least)) or least)
         self.estimated |= max(least, math.sqrt(epsilon)) < bound / _STEEP
         if epsilon < least**2:
             self._q.writer.ends[self._q.floats(t)] = [least]
         self._marked = self._marked | marked(least)
         self.marks |= bool(marked(least).any())
+
+    def _watch_factor(self, x: Operand, other: Operand) -> None:
+        """If the other factor of a product is mostly off, the samples show that to be harmless only while x is as small as in them."""
+        rounded, true = (np.concatenate(values) for values in self._samples[other])
+        counts, off = np.isfinite(true) & (true != 0), np.abs(rounded - true) > MAX_ERROR * np.abs(true)
+        sizes = np.abs(np.rint(np.concatenate(self._samples[x][0]) / x.codes.scale)).reshape(len(true), *x.tensor.shape)
+        together = tuple(range(1, sizes.ndim))
+        # Each column is judged apart, unless there are many, or one of them is always set.
+        for shared in [()] * (x.function.size <= MAX_COLUMNS) + [together]:
+            is_off = 2 * (counts & off).sum((0, *shared), keepdims=True) > counts.sum((0, *shared), keepdims=True)
+            is_off = is_off.any(tuple(axis for axis, d in enumerate(sizes.shape) if d == 1), keepdims=True)[0]
+            largest = sizes.max(shared, keepdims=True)
+            limits = np.where(is_off, _UNSEEN * largest.max(0) * ((largest > 0).mean(0) > _SELDOM), INT16)
+            if (marked := (sizes > limits).any(together)).mean() <= _SELDOM:
+                break
+        q, units = self._q, replace(x.codes, scale=1)
+        for sign, end in ((1, x.codes.hi), (-1, -x.codes.lo)):
+            if limits.min() < end:
+                q.mark(q.writer.node("Add", q.times(units, np.array(sign), 1), g.compact(-np.minimum(limits, end)).astype(np.float32)))
+                self.marks |= not limits.all()
+        self._marked = self._marked | marked
 
     def _affordable(self, marked: Callable[[float], Array], margin: float, least: float, anyway: Array) -> float | None:
         """Narrows a margin until it marks few of the samples, besides those that are marked anyway."""

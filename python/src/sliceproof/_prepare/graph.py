@@ -64,6 +64,7 @@ class Tensor:
         self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
         self.extreme: tuple[str, Value, Value] | None = None  # the Max or the Min that it stands for
         self.guards: list[Tensor] = []  # what must hold for it to be the model's value: see guards.py
+        self.weaker: list[Tensor] | None = None  # the guards that replace this one, if samples break it; or None if it must stay
 
     @property
     def tensors(self) -> list["Tensor"]:
@@ -469,10 +470,12 @@ def argmax(x: Value, axis: int) -> Value:
 
 def _with_flat_tails(logits: Tensor) -> Value:
     """Keeps the order of some logits, but brings together those that a Sigmoid of float32 can't tell apart, so that they nearly tie."""
-    first, *others = logits.args
-    if logits.op == "Concat" and isinstance(first, Tensor) and is_scaling(first) and len(others) == 1 and first.source is others[0]:
+    first, second = logits.args if logits.op == "Concat" and len(logits.args) == 2 else (None, None)
+    if isinstance(first, Tensor) and is_scaling(first) and first.source is second:
         if first.op == "Mul" and first.size == 1 and first.args[1] == -1:  # Those of two classes are never in one tail.
             return logits
+    if logits.raw:  # The card has no Tanh, and all of this must be one function.
+        logits = Tensor("Reshape", [logits], logits.shape)
     middle = elementwise("Min", elementwise("Max", logits, -8), 8)
     return add(middle, elementwise("Tanh", mul(sub(logits, middle), 0.5)))
 

@@ -4,6 +4,7 @@ A guard is a tensor that is 1 where all is well. If the card computes it, it is 
 the proof computes it, it is otherwise 0, and the result is then marked as saturated.
 """
 
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -36,11 +37,31 @@ def _unless_zero(ok: g.Value) -> Tensor:
     return guard
 
 
-def marking(ok: g.Value) -> Tensor:
+def marking(ok: g.Value, weaker: list[Tensor] | None = None) -> Tensor:
     """Returns a guard that marks a result, and refuses none. No card has a Sign, so the proof computes it."""
     guard = apply("Sign", ok)
     assert isinstance(guard, Tensor) and not guard.raw
+    guard.weaker = weaker
     return guard
+
+
+def excused(softmaxes: Mapping[Tensor, Tensor], results: Sequence[Tensor], samples: Mapping[Tensor, g.Array]) -> list[Tensor]:
+    """Lifts the guard of each softmax from the rows in which some samples break it, unless other weights there change a result."""
+    weights, random = list(softmaxes.values()), np.random.default_rng(0)
+    # A class may stay the same by chance, so the scores that it comes from are compared too.
+    classes = g.ancestors(results, [t for t in g.ancestors(results) if not t.integer])
+    compared = [*results, *(x for t in classes for x in t.tensors if not x.integer and not x.strings)]
+    before, after = Program([*softmaxes, *weights], list(samples)), Program(compared, [*samples, *weights])
+    places = {guard: np.zeros(guard.shape, bool) for guard in softmaxes}
+    for row in range(len(next(iter(samples.values())))):
+        given = {t: x[row : row + 1] for t, x in samples.items()}
+        values = dict(zip([*softmaxes, *weights], before.run(given)))
+        broken = {guard: values[guard][0] != 1 for guard in softmaxes if (values[guard] != 1).any()}
+        others = {y: np.where(broken[guard], random.dirichlet(np.ones(y.shape[-1])), values[y]) for guard, y in softmaxes.items() if guard in broken}
+        if broken and not all(map(np.array_equal, after.run(given | values), after.run(given | values | others))):
+            return list(softmaxes)
+        places |= {guard: places[guard] | broken[guard] for guard in broken}
+    return [marking(g.add(guard, where)) if where.any() else guard for guard, where in places.items() if not where.all()]
 
 
 def is_marking(guard: Tensor) -> bool:
@@ -50,6 +71,13 @@ def is_marking(guard: Tensor) -> bool:
 def whole(x: Tensor) -> Tensor:
     """Guards an input of floats that is taken for integers. It may still be missing."""
     return _unless_zero(g.sub(1, apply("Less", apply("Floor", x, double=x.double), x, double=x.double)))
+
+
+def not_missing(n: Node) -> list[Tensor]:
+    """Guards a Binarizer against a NaN, which ONNX Runtime refuses."""
+    if n.op != "Binarizer" or not g.may_be_nan(n.x):
+        return []
+    return [(_unless_zero if n.x.raw else marking)(apply("Equal", n.x, n.x))]
 
 
 def last_digits(jump: Tensor) -> list[Tensor]:

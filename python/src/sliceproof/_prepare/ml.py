@@ -124,11 +124,13 @@ def _one_hot_encoder(n: Node) -> Value:
 
 
 def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
-    """A card's tables have keys of float32, so a double is compared with each key in turn."""
+    """A card's tables have keys of float32, so a double that may have more digits is compared with each key in turn."""
     if len(np.unique(keys)) < len(keys):
         raise Unsupported("it lists a key twice")
     if n.types[0] != np.float64 or not n.x.raw:
         return g.lookup(n.x, keys, values, default)
+    if not g.is_wide(n.x) and (possible := np.isnan(keys) | (keys == keys.astype(np.float32))).any():
+        return g.lookup(n.x, keys[possible].astype(np.float32), values[possible], default)
     place: Value = np.array(len(keys))
     for i, key in enumerate(keys):
         place = g.where(is_nan(n.x) if np.isnan(key) else apply("Equal", n.x, key, double=True), np.array(i), place)

@@ -111,6 +111,7 @@ class Quantizer:
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
         self.operands: dict[Tensor, list[Operand]] = {}  # of each function, for each time that it is written
         self.doubts: set[Tensor] = set()  # those of them that are watched however small their operands' errors are
+        self.factors: list[tuple[Operand, Operand]] = []  # of each product of two activations, place by place
         self.sums: dict[Tensor, list[Sum]] = {}
         self.steps: dict[Tensor, float] = {}  # the coarsest to which each tensor is rounded
         self._moved: dict[Tensor, float] = {}  # the most by which the rounding of inputs can move a sum of them
@@ -495,6 +496,8 @@ class Quantizer:
             a = self._within(operands[first], math.sqrt(BUDGET / count / 2))
             total = a.magnitude * count
         b = self._within(operands[1 - first], BUDGET / total / 2)
+        if t.op == "Mul":
+            self.factors.append((Operand(t, operands[first], self.values(a), a), Operand(t, operands[1 - first], self.values(b), b)))
         return self.writer.write(t, *(self.values(c) for c in ((b, a) if first else (a, b))))
 
     def _within(self, t: Tensor, magnitude: float) -> Codes:
