@@ -183,17 +183,19 @@ func TestAProxyThatBarsACallHidesNoOtherGateway(t *testing.T) {
 }
 
 func TestAProxysRefusalDoesNotStandForAGatewayWhoseAnswerWasLost(t *testing.T) {
-	barred := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return listsModels(w, r) || page(403)(w, r) }}
-	var calls atomic.Int32
-	c := connect(barred.start(t), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-		if calls.Add(1) == 1 {
-			return page(502)(w, r)
+	for _, code := range []int{403, 429} {
+		barred := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return listsModels(w, r) || page(code)(w, r) }}
+		var calls atomic.Int32
+		c := connect(barred.start(t), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+			if calls.Add(1) == 1 {
+				return page(502)(w, r)
+			}
+			json.NewEncoder(w).Encode(api.Version{Name: "fraud", Commitment: header(1).Model})
+			return true
+		}}).start(t))
+		if err := c.Activate(t.Context(), "fraud", header(1).Model); err != nil {
+			t.Error(code, err)
 		}
-		json.NewEncoder(w).Encode(api.Version{Name: "fraud", Commitment: header(1).Model})
-		return true
-	}}).start(t))
-	if err := c.Activate(t.Context(), "fraud", header(1).Model); err != nil {
-		t.Error(err)
 	}
 }
 

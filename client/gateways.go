@@ -201,6 +201,8 @@ func (c call) judge(err error) verdict {
 		return adverse
 	case !ok || refusal.Status >= 500 || refusal.Status == http.StatusRequestTimeout || refusal.Is(ErrBusy) && c.owed:
 		return failed
+	case refusal.Is(ErrBusy) && c.method != http.MethodGet && strings.HasPrefix(c.path, "/v1/admin/"): // another gateway may have made the change
+		return doubted
 	case refusal.Is(ErrBusy) || refusal.Is(ErrTryLater):
 		return busy
 	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed) || refusal.byProxy:

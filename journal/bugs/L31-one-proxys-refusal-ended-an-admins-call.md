@@ -8,7 +8,7 @@ An independent tester suspected this bug, and we reproduced it in a test.
 
 **A fix that failed.** We first had the gateways that are up asked once. An independent tester then lost the other gateway's answer, and `model activate` said that it was refused, though the switch had been made (O152).
 
-**Fix.** A proxy's refusal stands only once every gateway has refused.
+**Fix.** A proxy's refusal stands only once every gateway has refused. So does a 429 to an admin's change, which another tester found to be a way around (O175).
 
 **Test.** `TestAProxyThatBarsACallHidesNoOtherGateway` and `TestAProxysRefusalDoesNotStandForAGatewayWhoseAnswerWasLost`.
 
