@@ -116,14 +116,17 @@ func (a *Archive) emptyIndex(aside string) error {
 }
 
 // Scrub reads the whole archive, so that any damage is recorded. The first call also fills the index's Bloom filter.
-func (a *Archive) Scrub(ctx context.Context) {
+// It returns the bytes of the segments and blobs that it has read.
+func (a *Archive) Scrub(ctx context.Context) (read int64) {
 	head, _ := a.Head()
 	for number := head.Number; number > 0 && ctx.Err() == nil; number-- {
-		a.Segment(number)
+		data, _ := a.Segment(number)
+		read += int64(len(data))
 	}
 	for _, hash := range a.dir.blobs() {
 		if ctx.Err() == nil {
-			a.Get(store.Head{Hash: hash})
+			data, _ := a.Get(store.Head{Hash: hash})
+			read += int64(len(data))
 		}
 	}
 	// If one of these turns out to be committed, it is fetched like any segment that is missing.
@@ -131,6 +134,7 @@ func (a *Archive) Scrub(ctx context.Context) {
 		a.log.Warn("setting aside a staged segment that is damaged", "file", path, "error", os.Rename(path, path+damagedSuffix))
 	}
 	a.scrubIndex(ctx)
+	return read
 }
 
 func (a *Archive) scrubIndex(ctx context.Context) {

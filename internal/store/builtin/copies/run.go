@@ -178,15 +178,22 @@ func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure 
 	return failure
 }
 
-// scrub reads the whole archive at the start, and from then on about 1% of the time.
+// scrub reads the whole archive at the start, and from then on 1% of the time, or up to 10% if that is slow.
 func (s *Syncer) scrub(ctx context.Context) {
 	for {
-		took := process.Time(func() { s.archive.Scrub(ctx) })
+		var read int64
+		took := process.Time(func() { read = s.archive.Scrub(ctx) })
 		s.scrubbed.Store(true)
 		s.filesSuspect.Store(true)
 		s.signal()
-		if !process.Sleep(ctx, max(5*time.Second, 100*took)) {
+		if !process.Sleep(ctx, scrubPause(took, read)) {
 			return
 		}
 	}
+}
+
+// scrubPause is at most a second for each 4 MB, so that a scrub that met a busy moment does not put off the next one a hundredfold.
+// It is never under ten times the scrub's own time, for a disk that is always slow.
+func scrubPause(took time.Duration, read int64) time.Duration {
+	return max(5*time.Second, 10*took, min(100*took, time.Duration(read/4e6)*time.Second))
 }
