@@ -28,18 +28,26 @@ func (f *Findings) StopEarly(outage error) (*Findings, error) {
 const maxProblems = 20
 
 // Fsck reads every segment up to the head. It checks that they form a chain, and that the database sends each
-// of their requests to its outcome. It makes lost markers again. The cluster may be running.
+// of their requests to its outcome. It makes lost markers again, and either of the incarnation's objects.
+// The cluster may be running.
 func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Findings, error) {
 	var head store.Head
 	err := patiently(ctx, func(ctx context.Context) (err error) { head, err = s.Committed(ctx); return err })
 	if err != nil {
 		return nil, err
 	}
-	var unnamed int64
-	if err := patiently(ctx, func(ctx context.Context) error { return s.look(ctx, func(t *txn) { unnamed = t.Unnamed }) }); err != nil {
+	var now state
+	if err := patiently(ctx, func(ctx context.Context) error { return s.look(ctx, func(t *txn) { now = t.state }) }); err != nil {
 		return nil, err
 	}
-	f := &Findings{Segments: head.Number}
+	f, unnamed, counter := &Findings{Segments: head.Number}, now.Unnamed, now.Incarnation.Counter
+	err = examine(ctx, incarnationName(counter), func() error { _, err := s.readIncarnation(ctx, counter); return err })
+	if errors.Is(err, store.ErrUnavailable) {
+		return f.StopEarly(err)
+	}
+	if err != nil {
+		f.Problems = append(f.Problems, err.Error())
+	}
 	// From the head down, so that each segment is checked against the hash that its child has.
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
 		progress(int(head.Number-want.Number), int(head.Number))

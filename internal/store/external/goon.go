@@ -249,7 +249,7 @@ func (r *repair) lastBeginning(ctx context.Context) (counter uint64, start store
 	if err != nil || counter == 1 {
 		return 0, start, err
 	}
-	data, err := r.bucket.Get(ctx, incarnationName(counter))
+	data, err := r.readIncarnation(ctx, counter)
 	if err != nil || len(data) == 0 {
 		return 0, start, err
 	}

@@ -514,3 +514,81 @@ func TestTheFirstIncarnationsObjectMayBeLost(t *testing.T) {
 		t.Error("it went on in an empty bucket")
 	}
 }
+
+// loseOnly deletes one object, and none whose name begins with its.
+func loseOnly(t *testing.T, config *cluster.Config, lost string) {
+	check(objects.Delete(t.Context(), config.Cluster+"/", func(name string) bool { return name == lost }))
+}
+
+func TestEitherObjectOfAnIncarnationMayBeLost(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	check(goOn(t, config))
+	want := must(bucketOf(config).Get(t.Context(), "incarnations/2"))
+	for _, lost := range []string{"incarnations/2", "incarnations/2.copy"} {
+		for name, mend := range map[string]func(*external.Store){
+			"the status": func(s *external.Store) {
+				eventually(t, "the storage is redundant", func() bool { return s.Health(t.Context()).Redundant })
+			},
+			"fsck": func(s *external.Store) { must(s.Fsck(t.Context(), func(int, int) {})) },
+		} {
+			loseOnly(t, config, lost)
+			s := open(t, config)
+			if _, err := s.Head(timeLimit(t, 20*time.Second)); err != nil {
+				t.Fatalf("without %s: %v", lost, err)
+			}
+			mend(s)
+			eventually(t, name+" has made "+lost+" again", func() bool {
+				got, _ := bucketOf(config).Get(t.Context(), lost)
+				return bytes.Equal(got, want)
+			})
+		}
+	}
+}
+
+// The gateway keeps serving, but would not once it or the database had restarted.
+func TestTheStatusShowsThatBothObjectsOfTheIncarnationAreLost(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	check(goOn(t, config))
+	s := open(t, config)
+	must(s.Head(t.Context()))
+	lose(t, config, "incarnations/2")
+	if f := must(s.Fsck(t.Context(), func(int, int) {})); len(f.Problems) != 1 {
+		t.Fatalf("fsck found %q", f.Problems)
+	}
+	eventually(t, "the status says so", func() bool {
+		h := s.Health(t.Context())
+		return !h.Redundant && strings.Contains(h.Stores[1].Detail, "store go-on")
+	})
+	check(goOn(t, config))
+	must(open(t, config).Head(t.Context()))
+}
+
+func TestADamagedObjectOfAnIncarnationIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(*external.Store) error{
+		"fsck":  func(s *external.Store) error { _, err := s.Fsck(t.Context(), func(int, int) {}); return err },
+		"go-on": func(s *external.Store) error { _, err := s.GoOn(t.Context()); return err },
+	} {
+		config, _ := withLog(t)
+		check(goOn(t, config))
+		size := len(must(bucketOf(config).Get(t.Context(), "incarnations/2"))) + len(store.Digest{})
+		var mended atomic.Bool
+		s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+			if !strings.HasSuffix(r.URL.Path, "incarnations/2") || mended.Load() {
+				return false
+			}
+			if r.Method == "PUT" {
+				mended.Store(true)
+				return false
+			}
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.Write(make([]byte, size))
+			return true
+		}))
+		if err := use(s); err != nil || !mended.Load() {
+			t.Errorf("%s does not mend it: %v", name, err)
+		}
+	}
+}

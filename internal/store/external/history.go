@@ -12,8 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -164,7 +162,7 @@ func (s *Store) vet(ctx context.Context, t *txn) error {
 	})
 	if begun < t.Incarnation.Counter { // which is not recorded in the database, since the fault is this bucket's
 		return fmt.Errorf("the bucket lacks incarnation %d, which the database is in: if the cluster has gone on in another bucket, "+
-			"give this node that one's URL; if the object is lost, run sliceproof store go-on", t.Incarnation.Counter)
+			"give this node that one's URL; if its objects are lost, run sliceproof store go-on", t.Incarnation.Counter)
 	}
 	// A dump is restored table by table, each whole or not at all. The rest may yet come, so this is not recorded either.
 	var indexed bool
@@ -195,25 +193,6 @@ func (s *Store) vet(ctx context.Context, t *txn) error {
 		}
 	})
 	return nil
-}
-
-const incarnationFolder = "incarnations/"
-
-func incarnationName(counter uint64) string { return fmt.Sprint(incarnationFolder, counter) }
-
-// lastIncarnation returns the highest counter that the bucket has.
-func (s *Store) lastIncarnation(ctx context.Context) (last uint64, _ error) {
-	for name, err := range s.bucket.List(ctx, incarnationFolder, "") {
-		if err != nil {
-			return 0, err
-		}
-		counter, _ := strconv.ParseUint(strings.TrimPrefix(name, incarnationFolder), 10, 64)
-		last = max(last, counter)
-	}
-	if last == 0 {
-		return 0, errForeignBucket
-	}
-	return last, nil
 }
 
 // noticeGoOn looks for an incarnation that has begun on another database. The next transaction then finds this one old.

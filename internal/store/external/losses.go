@@ -29,6 +29,8 @@ type losses struct {
 	objects []string // those that the state names, and that are still lost
 	unnamed bool     // whether it has had no room for others
 	models  []string // the names whose active versions lack a file
+	// beginning says that both objects of the database's incarnation are lost, if they are.
+	beginning error
 }
 
 func isLoss(err error) bool {
@@ -88,6 +90,9 @@ func (s *Store) findLosses() (found losses, _ error) {
 		return found, err
 	}
 	found.unnamed = now.Unnamed != 0
+	if _, err := s.readIncarnation(ctx, now.Incarnation.Counter); errors.Is(err, errNoBeginning) {
+		found.beginning = err
+	}
 	for _, object := range now.Losses {
 		if !s.isMended(ctx, object, now.Head, published) {
 			found.objects = append(found.objects, object)
@@ -159,6 +164,9 @@ func (l losses) show(h *store.StoreHealth) {
 	if l.unnamed {
 		lines = append(lines, "more objects were lost than could be named: run sliceproof fsck until it finds none")
 	}
-	h.Sound = h.Sound && len(l.objects) == 0 && !l.unnamed
+	if l.beginning != nil {
+		lines = append(lines, l.beginning.Error())
+	}
+	h.Sound = h.Sound && len(l.objects) == 0 && !l.unnamed && l.beginning == nil
 	h.Detail = strings.Join(lines, "; ")
 }

@@ -101,6 +101,9 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 			return err
 		}
 	}
+	if err := r.bucket.Put(ctx, incarnationName(counter)+copySuffix, codec.Marshal(r.now.Head)); err != nil {
+		return err
+	}
 	var open int
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
