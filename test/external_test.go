@@ -17,6 +17,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/audit"
@@ -63,6 +66,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a gateway is left behind", func(t *testing.T) { s.leaveGatewayBehind(t, "behind", true) })
 	t.Run("a gateway is left behind, alone", func(t *testing.T) { knownbug.Expect(t, "X45"); s.leaveGatewayBehind(t, "alone", false) })
 	t.Run("the database of a half-finished move is lost", s.loseDatabaseDuringMove)
+	t.Run("a go-on uses no counter again", s.goOnAboveAForgottenCounter)
 	t.Run("two moves run at once", s.moveTwiceAtOnce)
 	t.Run("a store is started during the move", s.startDuringMove)
 	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
@@ -358,6 +362,58 @@ func (s storage) loseDatabaseDuringMove(t *testing.T) {
 	defer silent.Close()
 	n.refused(t, "gateway-1 can't be told", "store go-on --dir old --accept-loss")
 	n.run(t, 0, nil, "store go-on --dir old --accept-loss --without gateway-1")
+}
+
+// The database and the bucket both lose a go-on. Whatever still has its counter must be seen to be behind the next.
+func (s storage) goOnAboveAForgottenCounter(t *testing.T) {
+	n, clock := backedUp(t), func() uint64 { return uint64(time.Now().Unix()) }
+	n.http = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	before := clock()
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", s.flags(t, "forgotten"))
+	operator, saved := must(deploy.LoadAdmin(n.path("cluster"))), n.path("cluster/admin/incarnations")
+	counter := func() uint64 {
+		database := must(external.Open(operator))
+		defer database.Close()
+		return must(database.Incarnation(t.Context())).Counter
+	}
+	forgetAndGoOn := func(witness string) {
+		t.Helper()
+		forgotten := counter()
+		check(t, s.bucket.Delete(t.Context(), operator.Cluster+"/", func(name string) bool {
+			return strings.HasPrefix(name, "incarnations/") && name != "incarnations/1"
+		}))
+		conn := must(pgx.Connect(t.Context(), operator.External.Database))
+		defer conn.Close(t.Context())
+		must(conn.Exec(t.Context(), `DROP SCHEMA sliceproof CASCADE`))
+		n.run(t, 0, nil, "store go-on --dir cluster --accept-loss")
+		if begun := counter(); begun <= forgotten {
+			t.Fatalf("with %s as a witness, incarnation %d follows %d", witness, begun, forgotten)
+		}
+	}
+	moved := counter()
+	if moved <= before {
+		t.Errorf("the move began incarnation %d, as one to other storage might have", moved)
+	}
+	eventually(t, func() bool { return clock() >= moved })
+	forgetAndGoOn("the clock")
+
+	// As if by a clock that was a year ahead.
+	database := must(external.Open(operator))
+	must(database.GoOnAbove(t.Context(), uint64(time.Now().AddDate(1, 0, 0).Unix())))
+	database.Close()
+	n.run(t, 0, nil, "store go-on --dir cluster --accept-loss")
+	forgetAndGoOn("the operator's folder")
+
+	check(t, os.Remove(saved))
+	gateway := n.command(t.Context(), "node --config cluster/gateway-1/node.json")
+	check(t, gateway.Start())
+	defer func() { gateway.Process.Kill(); gateway.Wait() }()
+	layout := must(deploy.Load(n.path("cluster")))
+	eventually(t, func() bool {
+		code, _ := n.call(layout.Tenants["insurer-01"], "GET", layout.Gateways[0]+"/v1/requests/none", "")
+		return code == 404
+	})
+	forgetAndGoOn("a gateway")
 }
 
 // inFolder makes flags name a folder of their bucket.

@@ -88,8 +88,8 @@ func (c *migrateCmd) Run(ctx context.Context, con *console) error {
 func goOnExternal(ctx context.Context, con *console, operator *cluster.Config, without []string) error {
 	return withExternal(operator, func(s *external.Store) error {
 		var done external.Resumption
-		err := admin.GoOnExternal(ctx, operator, without, func() (_ store.Incarnation, err error) {
-			if done, err = s.GoOn(ctx); err != nil {
+		err := admin.GoOnExternal(ctx, operator, without, func(above uint64) (_ store.Incarnation, err error) {
+			if done, err = s.GoOnAbove(ctx, above); err != nil {
 				err = fmt.Errorf("not going on: %w", err)
 			}
 			return done.Begun, err
@@ -181,6 +181,8 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		// A prover is revoked by its name, which here is another's. The old one's certificate is of no use in this cluster.
 		maps.DeleteFunc(contents.Tokens.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, store.RevokedProver("")) })
 	}
+	// Other storage may have been loaded from this backup too, and must be seen to be behind.
+	contents.Incarnation = max(contents.Incarnation, admin.CounterByClock())
 	moving := operator.External == nil
 	switch {
 	case moving:

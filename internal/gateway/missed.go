@@ -61,12 +61,17 @@ func mostReplaced(stores []cluster.Peer) bool {
 	return 2*replaced > len(stores)
 }
 
-// hearOfGoOn answers builtin.BegunCall for a gateway on external storage, and passes other calls to next.
+// hearOfGoOn answers builtin.BegunCall and builtin.MetCall for a gateway on external storage, and passes other calls to next.
 func hearOfGoOn(database *external.Store, next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	builtin.BegunCall.Handle(mux, func(_ context.Context, _ pki.Identity, begun *store.Incarnation) (*builtin.None, error) {
 		return &builtin.None{}, database.HearOf(*begun)
+	})
+	met := builtin.MetCall
+	met.Callers = []cluster.Role{cluster.Admin} // a gateway that asks is on built-in stores, whose counters are others
+	met.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*uint64, error) {
+		return new(database.LastMet()), nil
 	})
 	return mux
 }

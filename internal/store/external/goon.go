@@ -24,10 +24,16 @@ type Resumption struct {
 	Rivals int
 }
 
-// GoOn begins a new incarnation on a database that was restored, or is empty. It indexes the segments that
+// GoOn is GoOnAbove, for a caller that knows of no incarnation but the database's and the bucket's.
+func (s *Store) GoOn(ctx context.Context) (Resumption, error) { return s.GoOnAbove(ctx, 0) }
+
+// GoOnAbove begins a new incarnation on a database that was restored, or is empty. It indexes the segments that
 // the bucket has and the database lacks, so no outcome that was shown is lost while the bucket has it. All else
 // that the database lost stays lost: open requests, switches and changes to tokens.
-func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
+//
+// The new counter exceeds the given one. That must be at least any that is in use, since a database, a bucket or a gateway
+// is known to have been left behind only by its lower counter.
+func (s *Store) GoOnAbove(ctx context.Context, above uint64) (done Resumption, _ error) {
 	// In a wrong or emptied bucket the log would seem to end where the database says.
 	if err := s.checkOrMendBucket(ctx); err != nil {
 		return done, err
@@ -67,7 +73,7 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 		return done, err
 	}
 	done.Head, done.GivenUp = r.now.Head, r.now.Had-min(r.now.Had, r.now.Head.Number)
-	err = r.finish(ctx, 0)
+	err = r.finish(ctx, above)
 	done.Begun = r.now.Incarnation
 	return done, err
 }

@@ -224,6 +224,12 @@ func (s *Store) WatchForGoOn(ctx context.Context) {
 	}
 }
 
+// LastMet returns the highest counter that this process has seen, in the database or the bucket. It makes no call.
+func (s *Store) LastMet() uint64 {
+	k := s.seen.knowledge()
+	return max(k.incarnation.Counter, k.during.Counter, k.begun)
+}
+
 // HearOf tells a bound process of an incarnation that a go-on has begun. It returns ErrNewIncarnation, and ends the context
 // from UntilNewIncarnation, if the process may hold anything from an earlier one.
 func (s *Store) HearOf(begun store.Incarnation) error {

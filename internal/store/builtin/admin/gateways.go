@@ -52,7 +52,8 @@ func (o *operator) Begun(ctx context.Context, in recovery.Incarnation) error {
 
 // GoOnExternal does the same for a go-on of external storage, which goOn makes. It refuses beforehand if a gateway could miss
 // that. One that is off needs no telling, since it compares the database with the bucket when it starts.
-func GoOnExternal(ctx context.Context, admin *cluster.Config, without []string, goOn func() (store.Incarnation, error)) error {
+// goOn's counter must exceed the one that it is given, since the database and the bucket may both have forgotten an incarnation.
+func GoOnExternal(ctx context.Context, admin *cluster.Config, without []string, goOn func(above uint64) (store.Incarnation, error)) error {
 	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
 		return err
@@ -62,13 +63,19 @@ func GoOnExternal(ctx context.Context, admin *cluster.Config, without []string, 
 	if err := checkNames(admin, without); err != nil {
 		return err
 	}
-	if err := o.callGateways(ctx, answerPatience, o.ping); err != nil {
-		return fmt.Errorf("not going on: %w", err)
-	}
-	begun, err := goOn()
+	last, err := lastCounter(admin)
 	if err != nil {
 		return err
 	}
+	met, err := o.lastMet(ctx)
+	if err != nil {
+		return fmt.Errorf("not going on: %w", err)
+	}
+	begun, err := goOn(max(last, met, CounterByClock()))
+	if err != nil {
+		return err
+	}
+	saveCounter(admin, begun.Counter) // if the folder is read-only, the clock and the gateways must do
 	if err := o.tell(ctx, begun); err != nil {
 		return fmt.Errorf("the database has gone on, so stop that gateway at once, and check its database and bucket: %w", err)
 	}

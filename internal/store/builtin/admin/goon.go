@@ -65,7 +65,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	if err != nil {
 		return err
 	}
-	failure := member.GoOn(ctx, credentials, left, max(last, met, counterByClock()), o)
+	failure := member.GoOn(ctx, credentials, left, max(last, met, CounterByClock()), o)
 	switch {
 	case failure != nil && !o.beginning:
 		return failure
@@ -108,9 +108,9 @@ const settlingPatience = 5 * time.Minute
 // a restore may all have forgotten it. The new counter must exceed it, so that a store that was left out can see
 // that its own incarnation is older.
 
-// counterByClock returns the time in seconds. A store that is away, or an old disk, may be in an incarnation that
+// CounterByClock returns the time in seconds. A store that is away, or an old disk, may be in an incarnation that
 // nobody else remembers, but which was begun earlier.
-func counterByClock() uint64 { return uint64(max(0, time.Now().Unix())) }
+func CounterByClock() uint64 { return uint64(max(0, time.Now().Unix())) }
 
 func counterPath(admin *cluster.Config) string {
 	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")

@@ -31,7 +31,7 @@ func Restore(
 		return nil, err
 	}
 	done, err := backup.Restore{
-		Backup: dir, Stores: stores, Counter: max(last, counterByClock()), AcceptLoss: acceptLoss,
+		Backup: dir, Stores: stores, Counter: max(last, CounterByClock()), AcceptLoss: acceptLoss,
 		Announce: func(ctx context.Context) (uint64, error) { return announceRestore(ctx, stores, without) },
 	}.Run(ctx)
 	if err != nil {
