@@ -90,10 +90,6 @@ func (s *Store) checkOrMendBucket(ctx context.Context) error {
 	return s.bucket.Put(ctx, incarnationName(1), nil)
 }
 
-// errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
-var errPartial = errors.New("the database lacks outcomes of its own log, as when it was only partly restored: " +
-	"restore it again, or run sliceproof store go-on on an empty one")
-
 // checkIndexed returns errPartial unless the database has outcomes of every segment up to its head. No segment is empty.
 func (r *repair) checkIndexed(ctx context.Context) error {
 	var indexed uint64

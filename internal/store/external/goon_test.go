@@ -497,6 +497,21 @@ func TestADatabaseThatWasPartlyRestoredIsRefused(t *testing.T) {
 	}
 }
 
+func TestADatabaseThatWasRestoredWithoutATableWaitsForAGoOn(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	for id, table := range []string{"open_requests", "tokens", "active", "published", "switches"} {
+		s := open(t, config)
+		v := storetest.Activate(t.Context(), s, table)
+		must(s.Accept(t.Context(), storetest.Request(id, v), v))
+		must(s.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{table: true}}))
+		execute(t, config, `DELETE FROM sliceproof.`+table)
+		refuses(t, open(t, config), "the rows of the table "+table)
+		check(goOn(t, config))
+		must(open(t, config).Head(t.Context()))
+	}
+}
+
 func TestTheFirstIncarnationsObjectMayBeLost(t *testing.T) {
 	t.Parallel()
 	config, _ := withLog(t)

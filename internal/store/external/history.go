@@ -164,13 +164,8 @@ func (s *Store) vet(ctx context.Context, t *txn) error {
 		return fmt.Errorf("the bucket lacks incarnation %d, which the database is in: if the cluster has gone on in another bucket, "+
 			"give this node that one's URL; if its objects are lost, run sliceproof store go-on", t.Incarnation.Counter)
 	}
-	// A dump is restored table by table, each whole or not at all. The rest may yet come, so this is not recorded either.
-	var indexed bool
-	if err := s.snapshot(ctx, readValue(&indexed, `SELECT EXISTS (SELECT FROM outcomes)`)); err != nil {
+	if err := s.checkTables(ctx); err != nil {
 		return err
-	}
-	if !indexed && t.Head.Number > 0 {
-		return errPartial
 	}
 	marker, err := s.bucket.Next(ctx, markerFolder, markerName(t.Head.Number))
 	if err == nil && marker != "" {

@@ -71,6 +71,7 @@ func (s *Store) Publish(ctx context.Context, name string, model store.Digest) er
 
 func (t *txn) publish(name string, model store.Digest) {
 	t.queue(`INSERT INTO published VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, []byte(name), model[:], t.counter)
+	t.fill("published")
 }
 
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
@@ -100,6 +101,8 @@ func (t *txn) activate(name string, model store.Digest, nonce string) {
 	t.queue(`WITH first AS (INSERT INTO switches VALUES ($4) ON CONFLICT DO NOTHING RETURNING id)
 		INSERT INTO active SELECT $1, $2, $3 FROM first ON CONFLICT (name) DO UPDATE SET model = $2, since = $3`,
 		[]byte(name), model[:], t.counter, id[:])
+	t.fill("switches")
+	t.fill("active")
 }
 
 func (s *Store) Catalog(ctx context.Context) (*store.Catalog, error) {

@@ -105,9 +105,10 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 		return err
 	}
 	var open int
+	var filled []string
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
-		t.Had = 0
+		t.Had, t.Filled = 0, filled
 		return nil
-	}, readValue(&open, `SELECT count(*) FROM open_requests`))
+	}, readValue(&open, `SELECT count(*) FROM open_requests`), readFilled(&filled))
 }

@@ -36,6 +36,7 @@ func (t *txn) mergeTokens(saved []store.Tokens, changes store.Tokens) (_ *store.
 	}
 	if changed = all.Merge(changes); changed {
 		t.queue(`INSERT INTO tokens (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(all))
+		t.fill("tokens")
 	}
 	return &all, changed
 }

@@ -36,6 +36,7 @@ type state struct {
 	Switched bool        // whether an admin has made a switch here
 	Changes  int64       // how many transactions have made one; see changes.go
 	Open     int
+	Filled   []string // tables that must have rows; see partial.go
 
 	Losses []string // the objects that were found missing or damaged; see losses.go
 	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.

@@ -1,0 +1,58 @@
+package external
+
+// This file notices a database that was only partly restored. A dump is restored table by table, each whole or not at
+// all. So it is enough that no table is empty of which the state says otherwise.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
+var errPartial = errors.New("the database lacks outcomes of its own log, as when it was only partly restored: " +
+	"restore it again, or run sliceproof store go-on on an empty one")
+
+// fill records that a table has a row. It is for those that hold promises, and from which nothing is deleted.
+func (t *txn) fill(table string) {
+	if !slices.Contains(t.Filled, table) {
+		t.Filled = append(slices.Clone(t.Filled), table)
+	}
+}
+
+// readFilled reads which of those tables have a row.
+func readFilled(into *[]string) read {
+	return readValue(into, `SELECT ARRAY(SELECT 'active' WHERE EXISTS (SELECT FROM active)
+		UNION ALL SELECT 'published' WHERE EXISTS (SELECT FROM published)
+		UNION ALL SELECT 'switches' WHERE EXISTS (SELECT FROM switches)
+		UNION ALL SELECT 'tokens' WHERE EXISTS (SELECT FROM tokens))`)
+}
+
+// checkTables returns an error if a table is empty that should not be. The rest may yet come, so that is not recorded.
+func (s *Store) checkTables(ctx context.Context) error {
+	var now state
+	var indexed, open bool
+	var filled []string
+	err := s.snapshot(ctx, func(b batch) {
+		readValue(&now, `SELECT record FROM state`)(b)
+		readValue(&indexed, `SELECT EXISTS (SELECT FROM outcomes)`)(b)
+		readValue(&open, `SELECT EXISTS (SELECT FROM open_requests)`)(b)
+		readFilled(&filled)(b)
+	})
+	if err != nil {
+		return err
+	}
+	if !indexed && now.Head.Number > 0 {
+		return errPartial
+	}
+	empty := slices.DeleteFunc(now.Filled, func(table string) bool { return slices.Contains(filled, table) })
+	if !open && now.Open > 0 {
+		empty = append(empty, "open_requests")
+	}
+	if len(empty) > 0 {
+		return fmt.Errorf("the database lacks the rows of the table %s, as when it was only partly restored: "+
+			"restore it again, or give them up with sliceproof store go-on", empty[0])
+	}
+	return nil
+}
