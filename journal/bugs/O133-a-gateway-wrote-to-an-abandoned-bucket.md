@@ -10,4 +10,4 @@ An independent tester found this bug.
 
 **Test.** `TestABucketThatAGoOnLeftBehindIsRefused`, in `internal/store/external`.
 
-**Cost.** If the bucket loses the last object in `incarnations/`, a gateway that restarts serves nothing until that is put back, or a go-on is run.
+**Cost.** If the bucket loses both objects of the last incarnation, a gateway that restarts serves nothing until one is put back, or a go-on is run. At first there was only one: see [O170](O170-a-lost-incarnation-stopped-the-cluster.md).
