@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/rig"
 )
 
@@ -56,10 +57,7 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 		fmt.Fprintf(&text, "\ngrowth     %.3g GB a day in each store, at this rate", float64(s.BytesPerDay)/1e9)
 	}
 	for _, store := range s.Stores {
-		fmt.Fprintf(&text, "\n%-10s %s, %d segments", store.Name, store.Phase, store.Segments)
-		if store.Detail != "" {
-			fmt.Fprintf(&text, ": %s", store.Detail)
-		}
+		fmt.Fprintf(&text, "\n%-10s %s", store.Name, describeStore(store))
 	}
 	for _, m := range s.Models {
 		for _, version := range m.Versions {
@@ -71,4 +69,15 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(s, "%s", &text)
 	return nil
+}
+
+func describeStore(s api.Store) string {
+	text := fmt.Sprintf("%s, %d segments", s.Phase, s.Segments)
+	if s.Full {
+		text += ", and its disk is too full for new work"
+	}
+	if s.Detail != "" {
+		text += ": " + s.Detail
+	}
+	return text
 }
