@@ -45,7 +45,18 @@ func (s *Store) Found(ctx context.Context) error {
 	if _, err := s.migrate(ctx, conn, state{Incarnation: store.Incarnation{Counter: 1, ID: rand.Uint64()}}); err != nil {
 		return err
 	}
-	return s.commit(ctx, func(*txn) error { return nil })
+	return outlastLogins(ctx, func() error { return s.commit(ctx, func(*txn) error { return nil }) })
+}
+
+// outlastLogins calls f again, a few times, if its connection timed out. That limit is short, for a gateway's failover.
+func outlastLogins(ctx context.Context, f func() error) (err error) {
+	for range 5 {
+		err = f()
+		if _, connecting := errors.AsType[*pgconn.ConnectError](err); !connecting || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
 }
 
 // foundBucket writes the cluster's first object twice, to see that the second write is refused.
@@ -78,7 +89,11 @@ func (s *Store) Migrate(ctx context.Context) (version int64, _ error) {
 
 // connectForSetup refuses a database that could lose a commit, or is another cluster's, before anything is written.
 func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
-	conn, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	var conn *pgx.Conn
+	err := outlastLogins(ctx, func() (err error) {
+		conn, err = pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+		return err
+	})
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -133,6 +148,7 @@ func (s *Store) migrate(ctx context.Context, conn *pgx.Conn, first state) (versi
 	}
 	db := stdlib.OpenDB(*conn.Config())
 	defer db.Close()
+	outlastLogins(ctx, func() error { return db.PingContext(ctx) }) // the migrator takes this connection, or reports the fault
 	files, _ := fs.Sub(migrations, "migrations")
 	migrator, err := goose.NewProvider(goose.DialectPostgres, db, files, goose.WithTableName("sliceproof.migrations"))
 	if err != nil {
