@@ -7,7 +7,7 @@ An independent tester then got verified scores that ignored a bonus of 10,000, i
 
 **Cause.** A guard was left out if the samples that broke it had the right outputs. That can be chance, and a quantized file was compared with itself.
 
-**Fix.** The outputs' agreement no longer decides anything.
+**Fix.** The outputs' agreement is no longer enough. It is still needed ([L70](L70-a-hidden-row-passed-though-samples-showed-it-wrong.md)).
 
 - The guard against a raised score always stays.
 - `prepare` counts how often each huge constant is in each place. If samples hide whole rows, such a row passes only if the model makes it uniform too: its counts are equal, their sum is finite, and float32 has lost its scores.

@@ -12,4 +12,4 @@ Its margin for flat rows was also held below an eighth of the samples' deviation
 
 **Test.** `test_a_score_that_is_the_same_for_all_samples_is_refused` and `test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other`.
 
-**Cost.** Such a model needs samples that differ in that output. A branch that is constant in the samples, beside one that is not, is not refused: its errors come under A50.
+**Cost.** Such a model needs samples that differ in that output. A branch that is constant in the samples, beside one that is not, is not refused: that is [L75](L75-a-constant-branch-is-not-measured.md).

@@ -404,6 +404,44 @@ class PrepareTest(unittest.TestCase):
     def test_a_hidden_row_that_only_a_request_uses_is_right_or_reported(self):
         self.with_ignored_rows()([1, 0], [1, 1])
 
+    def test_a_hidden_row_is_reported_if_the_samples_show_that_it_is_not_uniform(self):
+        for nodes, huge in [
+            ('s = Not(hidden) m = Cast<to = 6>(s) y = com.microsoft.MultiHeadAttention<num_heads = 1>(x, x, x, "", m)', 0),
+            ("d = Cast<to = 11>(x) f = Cast<to = 11>(h) p = Mul(f, huge) z = Add(d, p) w = Softmax(z) y = Cast<to = 1>(w)", np.float64(-1e9)),
+            ("u = Where(h, huge, x) z = Div(u, heat) w = Softmax(z) n = IsNaN(w) y = Where(n, zero, w)", np.finfo(np.float32).min),
+        ]:
+            with self.subTest(nodes):
+                text = "(float[N, 3, 3] x, bool[N, 3] hidden) => (float[N, 3, 3] y) { h = Unsqueeze(hidden, axis) %s }"
+                model = self.model(text % nodes, huge=huge, zero=np.float32(0), heat=np.float32(0.5), axis=[1])
+                hidden = random.random((400, 3)) < [0.3, 0, 0]
+                hidden[1:3] = True
+                with warnings.catch_warnings(action="ignore"):
+                    sliceproof.prepare(model, {"x": normal(400, 3, 3), "hidden": hidden}, self.out, quiet=True)
+                self.assertEqual(self.marked_unless_right(model, {"x": normal(20, 3, 3), "hidden": np.ones((20, 3), bool)}, atol=0.1), 1)
+                self.assertLess(self.marked_unless_right(model, {"x": normal(20, 3, 3), "hidden": hidden[-20:]}, atol=0.1), 0.5)
+
+    @known_bug  # known bug L70: the sum of the two constants is near an edge of float32's rounding, which a score can cross
+    def test_a_row_that_two_unlike_constants_hide_is_right_or_reported(self):
+        text = """(float[N, 3] x, bool[N, 3] hidden) => (float[N, 3] y) {
+            f = Cast<to = 1>(hidden) p = Mul(f, large) q = Mul(f, huge) s = Add(x, p) z = Add(s, q) y = Softmax(z) }"""
+        model, hidden = self.model(text, large=np.float32(-1e4), huge=np.float32(-1e9)), random.random((400, 3)) < [0.3, 0, 0]
+        x = 10 * normal(400, 3)
+        x[:4], hidden[:4] = normal(4, 3), True
+        sliceproof.prepare(model, {"x": x, "hidden": hidden}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.float32([[-20, 0, 0]]), "hidden": hidden[:1]}, atol=0.05)
+
+    @known_bug  # known bug L71: equal scores are not known to be uniform
+    def test_a_hidden_row_of_equal_scores_is_not_reported(self):
+        text = """(int64[N, 6] ids, int64[N, 6] hidden, float[N, 1, 8] x) => (float[N, 1, 1] y) {
+            e = Gather(table, ids) q = MatMul(e, w) s = Squeeze(q, last) f = Cast<to = 1>(hidden) p = Mul(f, huge) z = Add(s, p)
+            a = Softmax(z) u = Unsqueeze(a, middle) v = MatMul(u, e) j = Add(v, x) y = MatMul(j, w) }"""
+        model = self.model(text, table=normal(20, 8), w=normal(8, 1) / 3, huge=np.float32(-1e4), last=[2], middle=[1])
+        hidden = np.int64(np.arange(6) >= random.integers(-6, 7, (200, 1)))
+        samples = {"ids": random.integers(1, 20, (200, 6)) * (1 - hidden), "hidden": hidden, "x": normal(200, 1, 8)}
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, samples, self.out, quiet=True)
+        self.assertLess(self.marked_unless_right(model, samples, atol=0.05), 0.2)
+
     def test_a_raised_score_is_reported_though_the_samples_show_no_harm_in_it(self):
         self.with_rules("z = Add(x, p)", -1e4, [0, 0, 1, -1, -1, -1])(0, 0, -1)
 
@@ -437,6 +475,33 @@ class PrepareTest(unittest.TestCase):
                 self.assertLess(self.marked_unless_right(model, samples, atol=0.05), 0.02)
                 self.marked_unless_right(model, samples | {"flag": random.random((400, 2)) < 0.5}, atol=0.05, rtol=0.05)
 
+    @known_bug  # known bug L72: each product may mark a tenth of the samples, however little its error matters
+    def test_rare_flags_times_factors_that_are_nearly_zero_are_not_reported(self):
+        ports = "".join(f"bool[N, 1] flag{i}, float[N, 1] age{i}, " for i in range(8))
+        terms = "".join(f"f{i} = Cast<to = 1>(flag{i}) e{i} = Mul(age{i}, rate) d{i} = Exp(e{i}) m{i} = Mul(f{i}, d{i}) " for i in range(8))
+        model = self.model(f"({ports}float[N, 1] x) => (float[N, 1] y) {{ {terms} y = Sum(x, m0, m1, m2, m3, m4, m5, m6, m7) }}", rate=np.float32(-10))
+        samples = {f"flag{i}": random.random((400, 1)) < 0.06 for i in range(8)} | {f"age{i}": np.exp(normal(400, 1)) for i in range(8)}
+        samples["x"] = normal(400, 1)
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, samples, self.out, quiet=True)
+        self.assertLess(self.marked_unless_right(model, samples, atol=0.05), 0.2)
+
+    def with_lost_reciprocals(self, nodes, zeros):
+        """Prepares a sum of flags over years, on samples that have no flag and some years of 0. Holds flagged requests to be right or marked."""
+        text = """(bool[N, 1, 2] flag, float[N, 1, 2] years) => (float[N, 1, 1] y) {
+            f = Cast<to = 1>(flag) d = Add(years, tiny) b = ReduceMean(years, last) %s y = Add(s, b) }"""
+        model, years = self.model(text % nodes, tiny=np.float32(1e-6), last=[2]), random.integers(1, 8, (400, 1, 2))
+        self.accurate(model, {"flag": np.zeros((400, 1, 2), bool), "years": np.float32(years * (random.random(years.shape) >= zeros))}, limit=0.05)
+        self.marked_unless_right(model, {"flag": np.ones((20, 1, 2), bool), "years": np.float32(years[:20])}, atol=0.05, rtol=0.05)
+
+    @known_bug  # known bug L73: a factor is watched only if it is off in most samples
+    def test_a_factor_that_is_lost_in_a_minority_of_the_samples_is_reported(self):
+        self.with_lost_reciprocals("m = Div(f, d) s = ReduceSum(m, last)", 0.6)
+
+    @known_bug  # known bug L73: the factors of a product of matrices are not watched
+    def test_a_factor_that_is_lost_in_a_product_of_matrices_is_reported(self):
+        self.with_lost_reciprocals("q = Reciprocal(d) t = Transpose<perm = [0, 2, 1]>(q) s = MatMul(f, t)", 0.12)
+
     def test_a_nan_is_not_binarized(self):
         text = "(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { %s y = ai.onnx.ml.Binarizer(s) }"
         samples, ones = {"a": 0.2 + np.abs(normal(200, 3)), "b": 0.2 + np.abs(normal(200, 3))}, np.ones((1, 3), np.float32)
@@ -451,6 +516,21 @@ class PrepareTest(unittest.TestCase):
         model = self.model("(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { y = Mul(a, b) }")
         with self.assertRaisesRegex(sliceproof.Refused, "the same for all the samples"):
             sliceproof.prepare(model, {"a": normal(200, 3), "b": np.zeros((200, 3), np.float32)}, self.out)
+
+    @known_bug  # known bug L74: no bound on an error is within 5% of a size of 0
+    def test_an_output_that_is_exactly_zero_for_all_samples_is_prepared(self):
+        text = "(float[N, 8] x) => (float[N, 1] p, float[N, 1] y) { h = MatMul(x, v) a = Relu(h) s = MatMul(a, w) z = Sub(s, six) p = Sigmoid(z) y = Relu(z) }"
+        model = self.model(text, v=normal(8, 16) / 3, w=normal(16, 1) / 4, six=np.float32(6))
+        sliceproof.prepare(model, {"x": normal(200, 8)}, self.out, quiet=True)
+
+    @known_bug  # known bug L75: only an output is refused for being the same in all samples
+    def test_a_branch_that_is_the_same_for_all_samples_is_right_or_reported(self):
+        text = """(float[N, 3] x, int64[N, 3] a, uint8[N, 3] f) => (float[N, 3] y) {
+            v = Cast<to = 1>(a) g = Cast<to = 1>(f) p = Mul(g, gain) cap = Sub(p, half) m = Min(v, cap) u = ReduceMean(m, last) n = Sub(m, u) y = Add(n, x) }"""
+        model = self.model(text, gain=np.float32(2e4), half=np.float32(1e4), last=[1])
+        samples = {"x": normal(200, 3), "a": np.zeros((200, 3), np.int64), "f": np.ones((200, 3), np.uint8)}
+        sliceproof.prepare(model, samples, self.out, quiet=True)
+        self.marked_unless_right(model, samples | {"f": random.integers(1, 4, (200, 3), np.uint8)}, atol=0.1)
 
     def test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other(self):
         text = """(float[N, 3] x, int64[N, 3] a, uint8[N, 3] f) => (float[N, 3] y) {
@@ -469,6 +549,15 @@ class PrepareTest(unittest.TestCase):
         with warnings.catch_warnings(action="ignore"):
             report = sliceproof.prepare(model, {"a": a, "b": b}, self.out, quiet=True)
         self.assertTrue(report.misses or self.marked_unless_right(model, {"a": a[4:], "b": b[4:]}, atol=0.4) < 1)
+
+    @known_bug  # known bug A161: the report says that the model is not accurate, but its results don't
+    def test_the_results_of_a_model_that_is_not_accurate_are_reported(self):
+        model = self.model("(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { p = Mul(a, b) m = ReduceMax(p, last) y = Sub(p, m) }", last=[1])
+        a, b = random.uniform(1, 3, (2, 400, 3)).astype(np.float32)
+        a[:4, 0] = b[:4, 0] = 200
+        with warnings.catch_warnings(action="ignore"):
+            self.assertTrue(sliceproof.prepare(model, {"a": a, "b": b}, self.out, quiet=True).misses)
+        self.marked_unless_right(model, {"a": a[4:], "b": b[4:]}, atol=0.4)
 
     def test_a_constant_that_is_scaled_down_afterwards_is_no_mask(self):
         self.with_rules("s = Add(x, p) z = Div(s, heat)", -1e4, [0] * 3)(0, 0, 1)

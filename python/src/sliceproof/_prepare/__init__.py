@@ -87,7 +87,9 @@ class Preparation:
             broken = {guard: (check != 1).reshape(self.rows, -1).any(1) for guard, check in zip(self.guards, checks) if (check != 1).any()}
             if not all(map(guards.is_marking, broken)):
                 raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, gives a Binarizer a NaN, or is over 2^20 times the divisor of a Mod")
-            self._weaken({guard: rows for guard, rows in broken.items() if guard.weaker is not None})
+            # A guard is weakened on the word of the plain graph, so the samples that break it must not contradict that.
+            if broken and self._is_faithful(np.flatnonzero(np.any([*broken.values()], 0))[:_MAX_MEASURED]):
+                self._weaken({guard: rows for guard, rows in broken.items() if guard.weaker is not None})
         used = ancestors(self.numeric)
         jumps = [t for t in ancestors(self.numeric + self.guards) if t.raw and t.op in JUMPS]
         self.guards += [guard for t in jumps for guard in guards.last_digits(t)]
@@ -109,6 +111,11 @@ class Preparation:
         for x, whole in zip(self.inputs, wholes):
             x.tensor = parts[whole]
         return [parts[t] for t in results], [parts[t] for t in checks], [batch.batch_axis(t, parts[t]) for t in results]
+
+    def _is_faithful(self, rows: Array) -> bool:
+        """Whether the plain graph gives the file's own outputs for some samples. Only a float file can show that it doesn't."""
+        pairs = zip(self.expected(rows), self._plain(rows))
+        return all(np.allclose(x, y.reshape(x.shape), 0, np.abs(x).max() / 1000) if x.dtype.kind == "f" else (x.ravel() == y.ravel()).all() for x, y in pairs)
 
     def _weaken(self, broken: Mapping[Tensor, Array]) -> None:
         """Replaces the guards that some samples break. A mask may hide whole rows in ordinary requests, such as those of padding."""
@@ -136,6 +143,9 @@ class Preparation:
         """Returns the float model's outputs."""
         if self.original and not self.was_quantized:
             return self.run(self.original, rows, self.inputs[0].fixed_batch)
+        return self._plain(rows)
+
+    def _plain(self, rows: Array) -> list[Array]:
         program = Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
         outputs = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
