@@ -88,3 +88,5 @@ The same benchmark as above ran three times for each commit, alternately. Every 
 | Core-seconds a result | 0.0489, 0.0495, 0.0490 | 0.0486, 0.0479, 0.0482 |
 | p99 of all requests, in seconds | 9.3, 7.3, 7.1 | 6.7, 6.7, 7.7 |
 | The gateways' peak, in MiB | 1,076, 1,107, 1,047 | 1,067, 1,072, 1,207 |
+
+## The last set of fixes

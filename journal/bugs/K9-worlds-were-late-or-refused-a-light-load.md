@@ -41,6 +41,9 @@ We left it, since it keeps accepted requests on time if that prover is lost, and
 After the fix of C50, 42049 draws other events again, and passes. Of 860 new worlds from 50,000 up, four fail, with and without that fix. None is late with no fault.
 Worlds 50221 and 50514 refuse 2% and 1.3% of a light tenant's requests in the flood, and 50747 is late long after the loss of two of its three provers. We have not traced those. World 50081 is [C52](C52-a-dying-fleet-cuts-the-queue-into-tiny-batches.md).
 
-**What is still open.** Those refusals, and worlds 1018, 1955 and 2165, in which a request waits past the target beside an idle prover. Their tests are marked as expected to fail.
+After the fixes of T21 to T23 and C52, ten of 2,000 new worlds from 80,000 up fail. Eight of them fail without those fixes too; 80186 and 80983 do not. We did not run the other 1,990 on the earlier code.
+Seven refuse up to 3.6% of a light tenant's requests in the flood, and two refuse some of a light load in the calm, 21% at worst. In 80336 every request of the calm is late. None fails a request, and we have traced none.
+
+**What is still open.** That lateness, those refusals, and worlds 1018, 1955 and 2165, in which a request waits past the target beside an idle prover. Their tests are marked as expected to fail.
 
 **Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.

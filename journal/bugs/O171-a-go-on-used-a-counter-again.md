@@ -11,3 +11,5 @@ An independent tester found this way around the fixes for [O132](O132-go-on-did-
 **Test.** "a go-on uses no counter again" in `TestExternalStorage` tries each of the three alone.
 
 **Cost.** Counters on external storage are no longer small numbers.
+
+An independent tester found two more costs, both only beside a build from before this fix, which was never released. `store go-on` refuses while such a gateway runs (O190). `fsck` exits 3 on such a build's bucket if it may not write the incarnation's copy (O191).

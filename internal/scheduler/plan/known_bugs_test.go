@@ -29,6 +29,11 @@ func TestWorldsMeetTheTargetBesideAnIdleProver(t *testing.T) {
 	}
 }
 
+func TestAWorldIsOnTimeOnceItsFaultsHaveEnded(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	playWorld(t, 80336)
+}
+
 // One tenant floods a cluster that has just started. Another asks for a small part of its share, and must not be refused.
 func TestAFloodUnderAShortDeadlineRefusesNoLightTenant(t *testing.T) {
 	knownbug.Expect(t, "P8")
