@@ -90,3 +90,52 @@ The same benchmark as above ran three times for each commit, alternately. Every 
 | The gateways' peak, in MiB | 1,076, 1,107, 1,047 | 1,067, 1,072, 1,207 |
 
 ## The last set of fixes
+
+An independent tester checked 0deb9925, with eleven random runs of 1,021 faults and 51,556 accepted requests. Nothing was lost or wrong. It broke promises 14, 24, 37, 42, 44 and 48 (T30 to T32), and those cases were mended.
+Other testers gave one ID two results by operators' commands (O131 to O133, O136, O150, O171, O172, S93, S94), and got wrong scores with no mark from `prepare` (S90 to S92, L40, L60, L62, L70, L73, L75). The README lists what is left of those.
+
+Another tester made the final check, at 4b981500 and 115ae77d, after which only `prepare` changed. It made 49 runs, with about 410 faults and 161,000 accepted requests, on both kinds of storage.
+No accepted request was lost, no answer was false, and no request failed but the one that a scene makes fail. The runs shared their cores with other work, and many results were late: from half to 95% of those that were timed in the four random runs.
+
+| The 60M model, at 400 a second | Accepted | Late | p99 |
+|---|---|---|---|
+| 21 faults in 200 s, with about half of 24 cores taken by other work | 48,746 of 81,547 | none | 85.5 s |
+| Stalled tasks only, for 100 s on 16 cores | 40,077 of 41,017 | none | 35.9 s |
+
+So that check did not show 400 a second under faults.
+
+| Promises | |
+|---|---|
+| Held | 1 to 3, 8 to 10, 16, 19 to 22, 25 to 33, 35, 38, 41, 43, 45, 50, 52, 54 to 58, 60, 62, 63, 65, 67, 69, 70, 73 to 77, 79. So did 13, with stalls only and 2.3% refused, and 72 in a light check |
+| Broken in that check | 34 and 37 (T70), 42 (S86), and 23, which gave way to 14 (P3) |
+| Broken by known issues that the check did not play | 4, 6, 7, 17, 18, 47 and 66 (K4, O136, X45); 5 and 40 (S4); 11 (P2); 12 (C51); 14 and 24 (T1b, T21); 15, 49, 51 and 53 (U14); 36 (T3); 39 (K5, K17); 44 (S85); 46 (S10); 48 (T3, S85, S86); 59 (O84); 64 (G13, K2); 68 (S95); 71 (the known issues of models) |
+| Not settled | 61, since the scene `clock` had 234 late results on shared cores, and was not repeated. It exits 0 all the same, which is a gap in that scene |
+| Not checked | 78 |
+
+The scenes `rollout` and `surge` each failed once on shared cores, and passed on idle ones. `no-bucket` had 33.6 s without a result (S86).
+
+The long checks ran side by side, on fewer cores than they ask for.
+
+| Long check | Commit | Result |
+|---|---|---|
+| `run-faults` | e247fb0d | **Failed.** It played all 392 faults over 81,063 accepted requests on three cores. None failed, and faults explained all 2,144 late ones. At the end a damaged segment waited over four minutes for its repair (S96), so the calm and the last reading were not reached. It was not repeated |
+| `run-faults-apart` | e247fb0d | **Failed** on two cores, at its 52nd fault, by S96. No fault explained 26 late results, which came while seals waited for a core |
+| `run-faults-apart` | 4b981500 | Passed after that fix, on five cores, with 57 faults and 51,103 accepted requests. Faults explained all ten late ones |
+| `run-external`, with 2 rounds of its 12 | 29712d0a | Passed, with 34 faults and 1,208 late results, which faults explained. Two earlier runs ended at K58, and we stopped a third after 81 faults |
+| `check-kubernetes` | 80c6668f | **Failed** on three cores. Five parts passed. In the sixth the third prover did no task, which we have not traced, and the seventh was not reached |
+| `check-bugs` | 4b981500 | **Stopped** after eight bugs, two at a time on five shared cores. Three were missed: `last-writer-wins`, `stale-read` and `segment-skipped`. They need a race, and were caught at 55c9ff5 |
+| Fresh worlds | before T53 | 10 of 2,000 failed (K9) |
+| `check-race`, `check-floods`, `check-importer`, `check-large`, `check-prepare`, `check-damage`, `check-worlds`, `check-drills` | | not run again |
+
+The first runs of both `run-faults` ended at K57. The first reviews' reproductions were run again, between 983186e2 and 91d7b296. All passed but five.
+S4's and K9's fail, as their known issues say. X9's set-up makes a move that is now refused, and it passes once the stores are left running. P5's set-up expects a partial acceptance that no longer happens.
+W1's on real processes refused 81% while other work filled its cores, and a second run did not end within our time limit, so that one is not settled. Its simulation passes.
+
+The same benchmark as above ran three times for each commit, alternately. Every run verified all 47,551 requests, and none was refused or late. It uses the built-in stores, so the costs on PostgreSQL and S3 were not measured.
+
+| | 09d26a3 | 4b981500 |
+|---|---|---|
+| Core-seconds a result | 0.0502, 0.0477, 0.0488 | 0.0484, 0.0486, 0.0494 |
+| p99 of all requests, in seconds | 7.8, 6.6, 7.0 | 7.8, 6.2, 6.9 |
+| The gateways' peak, in MiB | 1,034, 1,038, 1,072 | 1,307, 1,071, 1,191 |
+| The provers' peak, in MiB | 7,112, 7,174, 6,722 | 8,583, 6,645, 6,650 |
