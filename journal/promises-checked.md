@@ -123,13 +123,13 @@ The long checks ran side by side, on fewer cores than they ask for.
 | `run-faults-apart` | 4b981500 | Passed after that fix, on five cores, with 57 faults and 51,103 accepted requests. Faults explained all ten late ones |
 | `run-external`, with 2 rounds of its 12 | 29712d0a | Passed, with 34 faults and 1,208 late results, which faults explained. Two earlier runs ended at K58, and we stopped a third after 81 faults |
 | `check-kubernetes` | 80c6668f | **Failed** on three cores. Five parts passed. In the sixth the third prover did no task, which we have not traced, and the seventh was not reached |
-| `check-bugs` | 4b981500 | **Stopped** after eight bugs, two at a time on five shared cores. Three were missed: `last-writer-wins`, `stale-read` and `segment-skipped`. They need a race, and were caught at 55c9ff5 |
+| `check-bugs` | 4b981500 | **Stopped** after eight bugs, two at a time on five shared cores. Three were missed: `last-writer-wins`, `stale-read` and `segment-skipped`. On fifteen cores the first two were caught, and `segment-skipped` was missed again, which we have not traced |
 | Fresh worlds | before T53 | 10 of 2,000 failed (K9) |
 | `check-race`, `check-floods`, `check-importer`, `check-large`, `check-prepare`, `check-damage`, `check-worlds`, `check-drills` | | not run again |
 
 The first runs of both `run-faults` ended at K57. The first reviews' reproductions were run again, between 983186e2 and 91d7b296. All passed but five.
 S4's and K9's fail, as their known issues say. X9's set-up makes a move that is now refused, and it passes once the stores are left running. P5's set-up expects a partial acceptance that no longer happens.
-W1's on real processes refused 81% while other work filled its cores, and a second run did not end within our time limit, so that one is not settled. Its simulation passes.
+W1's on real processes refused 81% while other work filled its cores, and 52% on idle ones, so it is listed as open. Its simulation passes.
 
 The same benchmark as above ran three times for each commit, alternately. Every run verified all 47,551 requests, and none was refused or late. It uses the built-in stores, so the costs on PostgreSQL and S3 were not measured.
 

@@ -4,7 +4,7 @@ This bug is open. An independent tester found it in the last check of the promis
 
 **How it shows.** Strangers open 3,000 connections a second to a gateway of one core. A tenant that sends four requests a second had 14 of 184 answered busy, and on idle cores 11 of 156. They came in one stretch of about 4 s. None was late.
 
-**Cause.** We have not found it. The same scene passed before the last set of fixes, so one of those may have caused it.
+**Cause.** We have not found it. The same scene passes with an earlier build, of 55c9ff5, so a later fix has probably caused it.
 
 **Fix.** None has been tried.
 

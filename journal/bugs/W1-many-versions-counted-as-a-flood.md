@@ -13,3 +13,5 @@
 **Fixes that failed.** The overhead alone left 31% of the heavy tenant's requests refused. Holding an overdue batch for its seal, while full batches still closed, starved it, and accepted requests failed. The third test is for that. We did not keep the provers' and the seals' backlogs apart, since a long proof followed by many short seals takes the sum of both.
 
 **Cost.** With many versions in use the backlog is deeper than it was, up to the same mark as for light tenants. In the first test the seals take 80% of the time, the slowest result takes 73 s, and a few percent of the heavy tenant's requests are refused.
+
+**What is still open.** The review's reproduction on real processes, with 16 versions, a gateway of one core and a deadline of 30 s, still has 52% of its requests refused on idle cores. We have not traced that, and no test in the project shows it.
