@@ -53,7 +53,7 @@ test: lint test-race wasm .venv/installed chromium iproute2 servers prometheus
 SLOW := cmd/sliceproof|test|test/.*|importer|importer/trees|proof|proof/lower|circuit|whir|scheduler|plan|recovery|server|external
 test-short:
 	go test -short $$(go list ./... | grep -Ev '/($(SLOW))$$')
-	go test ./test -run 'Imports|Depend|OwnFields|TestEach|Links'
+	go test ./test
 
 # The service under the race detector, which needs cgo. Proving is many times slower there, so the packages
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
@@ -141,7 +141,7 @@ EXTERNAL_ROUNDS ?= 12
 # One tenant's floods against another's requests, and every flood at once against a gateway's 2 GiB.
 # Then floods of many kinds against a gateway of one core, which need five idle processors.
 check-floods: build .venv/installed iproute2
-	GOMAXPROCS=4 go test -timeout 1h ./test -run Flood -flood 1m -v
+	GOMAXPROCS=4 go test -timeout 1h ./test/overload -flood 1m -v
 	go test -timeout 1h ./test/floods -flood 45s -v
 
 # The planner in simulated clusters. No margin was tuned on these seeds, and none may be: see journal/bugs/K9-*.md.

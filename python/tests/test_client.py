@@ -1,4 +1,4 @@
-"""Tests of the installed package against a running cluster. test/users_test.go starts
+"""Tests of the installed package against a running cluster. test/users starts
 one, and runs: python test_client.py CLUSTER MODEL.onnx COMMITMENT OTHER_COMMITMENT"""
 
 import dataclasses

@@ -1,4 +1,4 @@
-"""Tests of the functions that take a model's file. test/users_test.go starts a cluster, and runs:
+"""Tests of the functions that take a model's file. test/users starts a cluster, and runs:
 python test_models.py CLUSTER MODEL.onnx COMMITMENT"""
 
 import importlib.metadata

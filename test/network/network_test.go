@@ -1,4 +1,4 @@
-package test
+package network
 
 import (
 	"bytes"
@@ -16,11 +16,12 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // A story is one cluster's life, since publishing is too costly to do for each test.
 type story struct {
-	*network
+	*e2e.Network
 	v1, v2 receipt.Digest
 	claim  string // a request file, with no ID
 	// kept maps each path under /v1/requests/ to the bytes that it once gave.
@@ -29,14 +30,14 @@ type story struct {
 
 func TestNetwork(t *testing.T) {
 	t.Parallel()
-	s := &story{network: startNetwork(t), kept: map[string][]byte{}}
+	s := &story{Network: e2e.StartNetwork(t), kept: map[string][]byte{}}
 	for _, chapter := range []struct {
 		name string
 		test func(*testing.T)
 	}{
 		{"Publish", s.publish},
 		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
-		{"TheAlertsAndTheDashboardReadRealMetrics", func(t *testing.T) { s.metricsExist(t, false) }},
+		{"TheAlertsAndTheDashboardReadRealMetrics", func(t *testing.T) { s.MetricsExist(t, false) }},
 		{"UnmodifiedInferenceClient", s.tritonClient},
 		{"ATenantHasLimits", s.limits},
 		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},
@@ -54,24 +55,24 @@ func TestNetwork(t *testing.T) {
 func (s *story) publish(t *testing.T) {
 	for seed, commitment := range []*receipt.Digest{&s.v1, &s.v2} {
 		file := fmt.Sprintf("v%d.onnx", seed+1)
-		s.run(t, 0, nil, "model generate", file, "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", seed)
+		s.Run(t, 0, nil, "model generate", file, "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", seed)
 		var published struct{ Commitment receipt.Digest }
-		s.run(t, 0, &published, "model publish", file, "--name fraud --slices 3 --dir cluster")
+		s.Run(t, 0, &published, "model publish", file, "--name fraud --slices 3 --dir cluster")
 		*commitment = published.Commitment
 	}
-	line, _, _ := bytes.Cut(s.read("claims.jsonl"), []byte("\n"))
-	request := must(receipt.ParseRequest(line))
+	line, _, _ := bytes.Cut(s.Read("claims.jsonl"), []byte("\n"))
+	request := e2e.Must(receipt.ParseRequest(line))
 	request.ID, request.Model, request.Salt = "", "fraud", []byte("salt")
-	s.claim = string(must(request.MarshalJSON()))
-	check(t, os.WriteFile(s.path("claim.json"), []byte(s.claim), 0o600))
+	s.claim = string(e2e.Must(request.MarshalJSON()))
+	e2e.Check(t, os.WriteFile(s.Path("claim.json"), []byte(s.claim), 0o600))
 
-	s.request(t, 0, 404, "PUT", "early", s.claim)
-	s.run(t, 1, nil, "model publish claim.json --name fraud --slices 3 --dir cluster")
-	s.run(t, 1, nil, "model activate fraud", receipt.Digest{1}, "--dir cluster")
-	s.run(t, 2, nil, "model activate fraud xyz --dir cluster")
-	s.run(t, 0, nil, "model activate fraud", s.v1, "--dir cluster")
+	s.Request(t, 0, 404, "PUT", "early", s.claim)
+	s.Run(t, 1, nil, "model publish claim.json --name fraud --slices 3 --dir cluster")
+	s.Run(t, 1, nil, "model activate fraud", receipt.Digest{1}, "--dir cluster")
+	s.Run(t, 2, nil, "model activate fraud xyz --dir cluster")
+	s.Run(t, 0, nil, "model activate fraud", s.v1, "--dir cluster")
 	var status client.Status
-	if s.run(t, 0, &status, "status --dir cluster"); len(status.Models) != 1 || *status.Models[0].Active != s.v1 {
+	if s.Run(t, 0, &status, "status --dir cluster"); len(status.Models) != 1 || *status.Models[0].Active != s.v1 {
 		t.Errorf("the status is %+v", status)
 	}
 }
@@ -80,13 +81,13 @@ func (s *story) publish(t *testing.T) {
 // and keeps the bytes of both.
 func (s *story) finished(t *testing.T, gateway int, id string, version receipt.Digest) {
 	t.Helper()
-	s.kept[id] = s.request(t, gateway, 200, "GET", id+"?wait=600", "")
-	s.kept[id+"/receipt"] = s.request(t, gateway, 200, "GET", id+"/receipt", "")
-	check(t, os.WriteFile(s.path("last.receipt"), s.kept[id+"/receipt"], 0o600))
+	s.kept[id] = s.Request(t, gateway, 200, "GET", id+"?wait=600", "")
+	s.kept[id+"/receipt"] = s.Request(t, gateway, 200, "GET", id+"/receipt", "")
+	e2e.Check(t, os.WriteFile(s.Path("last.receipt"), s.kept[id+"/receipt"], 0o600))
 	var proved receipt.Result
-	s.run(t, 0, &proved, "verify last.receipt --tenant insurer-01 --request claim.json --model", version, "--id", id)
+	s.Run(t, 0, &proved, "verify last.receipt --tenant insurer-01 --request claim.json --model", version, "--id", id)
 	var outcome api.Outcome
-	check(t, json.Unmarshal(s.kept[id], &outcome))
+	e2e.Check(t, json.Unmarshal(s.kept[id], &outcome))
 	if outcome.Status != api.Done || outcome.InputCommitment != proved.InputCommitment || fmt.Sprint(outcome.Outputs) != fmt.Sprint(proved.Outputs) {
 		t.Errorf("the outcome is %+v, and the receipt proves %+v", outcome, proved)
 	}
@@ -95,14 +96,14 @@ func (s *story) finished(t *testing.T, gateway int, id string, version receipt.D
 func (s *story) submitWaitAndVerify(t *testing.T) {
 	tasks := func() (done []float64) {
 		for _, prover := range s.Nodes(cluster.Prover) {
-			done = append(done, s.metric(prover, "prover_tasks_total", `outcome="done"`))
+			done = append(done, s.Metric(prover, "prover_tasks_total", `outcome="done"`))
 		}
 		return done
 	}
 	before := tasks()
-	s.request(t, 0, 202, "PUT", "first", s.claim)
+	s.Request(t, 0, 202, "PUT", "first", s.claim)
 	s.finished(t, 1, "first", s.v1)
-	s.run(t, 1, nil, "verify last.receipt --model", s.v2)
+	s.Run(t, 1, nil, "verify last.receipt --model", s.v2)
 	workers := 0
 	for i, done := range tasks() {
 		if done > before[i] {
@@ -115,12 +116,9 @@ func (s *story) submitWaitAndVerify(t *testing.T) {
 }
 
 func (s *story) tritonClient(t *testing.T) {
-	python := os.Getenv("SLICEPROOF_PYTHON")
-	if python == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
-	}
+	python := e2e.Python(t)
 	cmd := exec.CommandContext(t.Context(), python, "-B", "testdata/triton.py",
-		strings.TrimPrefix(s.Layout.Gateways[0], "http://"), s.Layout.Tenants["insurer-01"], s.path("claim.json"), s.path("v1.onnx"))
+		strings.TrimPrefix(s.Layout.Gateways[0], "http://"), s.Layout.Tenants["insurer-01"], s.Path("claim.json"), s.Path("v1.onnx"))
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -132,13 +130,13 @@ func (s *story) tritonClient(t *testing.T) {
 // be verified or refused.
 func (s *story) underLoad(t *testing.T, during func()) {
 	t.Helper()
-	submitted := func() float64 { return s.metric(s.Nodes(cluster.Gateway)[0], "gateway_submissions_total") }
+	submitted := func() float64 { return s.Metric(s.Nodes(cluster.Gateway)[0], "gateway_submissions_total") }
 	before := submitted()
 	var out bytes.Buffer
-	cmd := s.command(t.Context(), "load v1.onnx v2.onnx --name fraud --dir cluster --rate 10 --duration 6s")
+	cmd := s.Command(t.Context(), "load v1.onnx v2.onnx --name fraud --dir cluster --rate 10 --duration 6s")
 	cmd.Stdout = &out
-	check(t, cmd.Start())
-	eventually(t, func() bool { return submitted() > before })
+	e2e.Check(t, cmd.Start())
+	e2e.Eventually(t, func() bool { return submitted() > before })
 	during()
 	var report load.Report
 	if err := cmd.Wait(); err != nil || json.Unmarshal(out.Bytes(), &report) != nil || report.Verified == 0 || report.Costs.CoreSecondsPerResult <= 0 {
@@ -150,11 +148,11 @@ func (s *story) switchUnderLoad(t *testing.T) {
 	versions := []receipt.Digest{s.v2, s.v1, s.v2, s.v1}
 	s.underLoad(t, func() {
 		for i, version := range versions {
-			s.run(t, 0, nil, "model activate fraud", version, "--dir cluster")
+			s.Run(t, 0, nil, "model activate fraud", version, "--dir cluster")
 			for gateway := range 2 {
-				s.request(t, gateway, 202, "PUT", fmt.Sprint("switch-", i, ".", gateway), s.claim)
+				s.Request(t, gateway, 202, "PUT", fmt.Sprint("switch-", i, ".", gateway), s.claim)
 			}
-			if again := s.request(t, i%2, 200, "PUT", "first", s.claim); !bytes.Equal(again, s.kept["first"]) {
+			if again := s.Request(t, i%2, 200, "PUT", "first", s.claim); !bytes.Equal(again, s.kept["first"]) {
 				t.Errorf("the first outcome is now %s", again)
 			}
 		}
@@ -167,29 +165,29 @@ func (s *story) switchUnderLoad(t *testing.T) {
 }
 
 func (s *story) schedulerDies(t *testing.T) {
-	scheduler := s.awaitProvers(t, 3).Scheduler
+	scheduler := s.AwaitProvers(t, 3).Scheduler
 	dead := slices.IndexFunc(s.Nodes(cluster.Gateway), func(n deploy.Node) bool { return n.Name == scheduler })
 	s.underLoad(t, func() {
-		s.request(t, dead, 202, "PUT", "orphan", s.claim)
-		check(t, s.Kill(scheduler))
-		check(t, s.Kill("store-1"))
+		s.Request(t, dead, 202, "PUT", "orphan", s.claim)
+		e2e.Check(t, s.Kill(scheduler))
+		e2e.Check(t, s.Kill("store-1"))
 	})
 	s.finished(t, 1-dead, "orphan", s.v1)
-	check(t, s.Start(scheduler))
-	check(t, os.RemoveAll(s.Nodes(cluster.Store)[0].Data))
-	check(t, s.Start("store-1"))
-	s.awaitProvers(t, 3)
+	e2e.Check(t, s.Start(scheduler))
+	e2e.Check(t, os.RemoveAll(s.Nodes(cluster.Store)[0].Data))
+	e2e.Check(t, s.Start("store-1"))
+	s.AwaitProvers(t, 3)
 }
 
 func (s *story) proversMisbehave(t *testing.T) {
 	for name, faults := range map[string]string{"prover-1": "lie=1", "prover-2": "corrupt=0.5,replay=0.5,stall=0.2,hold=1h"} {
-		check(t, s.Kill(name))
-		check(t, s.Start(name, "--faults", faults))
+		e2e.Check(t, s.Kill(name))
+		e2e.Check(t, s.Start(name, "--faults", faults))
 	}
-	s.awaitProvers(t, 3)
+	s.AwaitProvers(t, 3)
 	// One load may be only two batches, in which no cheat need come to the scheduler.
 	var blamed map[string]bool
-	eventually(t, func() bool {
+	e2e.Eventually(t, func() bool {
 		s.underLoad(t, func() {})
 		blamed = s.blamed()
 		return len(blamed) > 0
@@ -202,7 +200,7 @@ func (s *story) proversMisbehave(t *testing.T) {
 func (s *story) blamed() map[string]bool {
 	blamed := map[string]bool{}
 	for _, gateway := range s.Nodes(cluster.Gateway) {
-		for line := range bytes.Lines(must(os.ReadFile(gateway.LogPath()))) {
+		for line := range bytes.Lines(e2e.Must(os.ReadFile(gateway.LogPath()))) {
 			var entry struct{ Msg, Prover string }
 			if json.Unmarshal(line, &entry) == nil && (entry.Msg == "prover cheated" || entry.Msg == "prover banned") {
 				blamed[entry.Prover] = true
@@ -214,37 +212,37 @@ func (s *story) blamed() map[string]bool {
 
 func (s *story) noProvers(t *testing.T) {
 	for _, prover := range s.Nodes(cluster.Prover) {
-		check(t, s.Stop(prover.Name))
+		e2e.Check(t, s.Stop(prover.Name))
 	}
-	s.awaitProvers(t, 0)
+	s.AwaitProvers(t, 0)
 	for gateway := range 2 {
-		s.request(t, gateway, 429, "PUT", "unwanted", s.claim)
-		s.request(t, gateway, 404, "GET", "unwanted", "")
-		s.request(t, gateway, 200, "PUT", "first", s.claim)
+		s.Request(t, gateway, 429, "PUT", "unwanted", s.claim)
+		s.Request(t, gateway, 404, "GET", "unwanted", "")
+		s.Request(t, gateway, 200, "PUT", "first", s.claim)
 	}
 	var refusal struct{ Error string }
-	s.run(t, 1, &refusal, "submit claims.jsonl --name fraud --dir cluster --tenant insurer-02 --out busy --busy-limit 1s --model", s.v1)
+	s.Run(t, 1, &refusal, "submit claims.jsonl --name fraud --dir cluster --tenant insurer-02 --out busy --busy-limit 1s --model", s.v1)
 	if !strings.Contains(refusal.Error, "no gateway has had room") {
 		t.Errorf("submit said %q", refusal.Error)
 	}
 	var status client.Status
-	if s.run(t, 0, &status, "status --dir cluster"); status.Ready {
+	if s.Run(t, 0, &status, "status --dir cluster"); status.Ready {
 		t.Error("ready, with no prover")
 	}
 }
 
 func (s *story) fullStop(t *testing.T) {
-	check(t, s.Close())
-	s.run(t, 3, nil, "status --dir cluster")
-	s.startAll(t)
+	e2e.Check(t, s.Close())
+	s.Run(t, 3, nil, "status --dir cluster")
+	s.StartAll(t)
 	for path, want := range s.kept {
 		for gateway := range 2 {
-			if !bytes.Equal(s.request(t, gateway, 200, "GET", path, ""), want) {
+			if !bytes.Equal(s.Request(t, gateway, 200, "GET", path, ""), want) {
 				t.Errorf("the bytes of %s have changed", path)
 			}
 		}
 	}
-	s.request(t, 0, 409, "PUT", "first", strings.Replace(s.claim, "73616c74", "00", 1))
-	s.request(t, 0, 202, "PUT", "last", s.claim)
+	s.Request(t, 0, 409, "PUT", "first", strings.Replace(s.claim, "73616c74", "00", 1))
+	s.Request(t, 0, 202, "PUT", "last", s.claim)
 	s.finished(t, 1, "last", s.v1)
 }

@@ -1,10 +1,12 @@
-package test
+package network
 
 import (
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // limits holds a tenant to its rate over both gateways, and changes its limits while they run.
@@ -13,20 +15,20 @@ func (s *story) limits(t *testing.T) {
 	sent := 0
 	put := func(id string) (code int, body string) {
 		sent++
-		code, answer := s.call(tenant.Token, "PUT", s.Layout.Gateways[sent%2]+"/v1/requests/"+id, s.claim)
+		code, answer := s.Call(tenant.Token, "PUT", s.Layout.Gateways[sent%2]+"/v1/requests/"+id, s.claim)
 		return code, string(answer)
 	}
 	set := func(flags, shown string) {
-		s.run(t, 0, &tenant, "tenant add limited --dir cluster", flags)
+		s.Run(t, 0, &tenant, "tenant add limited --dir cluster", flags)
 		for _, gateway := range s.Layout.Gateways {
-			eventually(t, func() bool {
-				_, body := s.call(tenant.Token, "GET", gateway+"/v1/models", "")
+			e2e.Eventually(t, func() bool {
+				_, body := s.Call(tenant.Token, "GET", gateway+"/v1/models", "")
 				return strings.Contains(string(body), shown)
 			})
 		}
 	}
-	s.run(t, 2, nil, "tenant add limited --dir cluster --rate=-1")
-	s.run(t, 2, nil, "tenant add limited --dir cluster --models a,,b")
+	s.Run(t, 2, nil, "tenant add limited --dir cluster --rate=-1")
+	s.Run(t, 2, nil, "tenant add limited --dir cluster --models a,,b")
 	set("--rate 3 --models pricing", `"rate":3,"models":["pricing"]`)
 	token := tenant.Token
 	if code, body := put("other"); code != 404 {
@@ -34,7 +36,7 @@ func (s *story) limits(t *testing.T) {
 	}
 
 	set("--models pricing,fraud", `"rate":3,"models":["pricing","fraud"]`)
-	said := string(must(s.command(t.Context(), "tenant add limited --dir cluster --models fruad,fraud").CombinedOutput()))
+	said := string(e2e.Must(s.Command(t.Context(), "tenant add limited --dir cluster --models fruad,fraud").CombinedOutput()))
 	if strings.Count(said, "warning:") != 1 || !strings.Contains(said, `no model named "fruad"`) {
 		t.Errorf("a misspelt model's name got %s", said)
 	}
@@ -43,7 +45,7 @@ func (s *story) limits(t *testing.T) {
 	}
 	var accepted []string
 	start, limited := time.Now(), 0
-	for len(accepted) < 12 && time.Since(start) < patience {
+	for len(accepted) < 12 && time.Since(start) < e2e.Patience {
 		id := fmt.Sprint("r", sent)
 		if code, body := put(id); code < 300 {
 			accepted = append(accepted, id)

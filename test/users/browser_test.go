@@ -1,4 +1,4 @@
-package test
+package users
 
 import (
 	"context"
@@ -12,6 +12,8 @@ import (
 	"github.com/chromedp/cdproto/input"
 	wire "github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
+
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // A tab is a page in headless Chromium.
@@ -27,10 +29,10 @@ func openTab(t *testing.T, url, own string, width int) tab {
 	if chromium == "" {
 		t.Skip("needs SLICEPROOF_CHROMIUM and make wasm, which make test provides")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), e2e.Patience)
 	// The sandbox refuses to run as root, and these pages are our own.
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(chromium), chromedp.NoSandbox, chromedp.StartTimeout(patience))...)
+		chromedp.ExecPath(chromium), chromedp.NoSandbox, chromedp.StartTimeout(e2e.Patience))...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var watchers sync.WaitGroup
 	t.Cleanup(func() {
@@ -62,7 +64,7 @@ func openTab(t *testing.T, url, own string, width int) tab {
 
 func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	check(b.t, chromedp.Do(b.ctx, steps...))
+	e2e.Check(b.t, chromedp.Do(b.ctx, steps...))
 }
 
 // text is what a reader sees of the elements that a selector finds.
@@ -70,7 +72,7 @@ func (b tab) text(selector string) string {
 	b.t.Helper()
 	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf(
 		`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector)))
-	check(b.t, err)
+	e2e.Check(b.t, err)
 	return text
 }
 
@@ -83,7 +85,7 @@ func (b tab) await(selector string, texts ...string) (shown string) {
 		}
 	}()
 	for _, text := range texts {
-		eventually(b.t, func() bool {
+		e2e.Eventually(b.t, func() bool {
 			shown = b.text(selector)
 			return strings.Contains(shown, text)
 		})
@@ -95,9 +97,9 @@ func (b tab) await(selector string, texts ...string) (shown string) {
 func (b tab) enter(selector, text string) {
 	b.t.Helper()
 	_, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`document.querySelector(%q).select(), true`, selector)))
-	check(b.t, err)
+	e2e.Check(b.t, err)
 	_, err = chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: text})
-	check(b.t, err)
+	e2e.Check(b.t, err)
 }
 
 // drop drags files onto the page from outside the browser.
@@ -106,7 +108,7 @@ func (b tab) drop(paths ...string) {
 	data := &input.DragData{Items: []*input.DragDataItem{}, Files: paths, DragOperationsMask: 1}
 	for _, step := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
 		_, err := chromedp.Call(b.ctx, input.DispatchDragEvent, input.DispatchDragEventParams{Type: step, X: 400, Y: 330, Data: data})
-		check(b.t, err)
+		e2e.Check(b.t, err)
 	}
 }
 
@@ -114,6 +116,6 @@ func (b tab) drop(paths ...string) {
 func (b tab) screenshot(name string) {
 	b.t.Helper()
 	png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-	check(b.t, err)
-	check(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), png, 0o600))
+	e2e.Check(b.t, err)
+	e2e.Check(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), png, 0o600))
 }

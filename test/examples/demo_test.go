@@ -1,4 +1,4 @@
-package test
+package examples
 
 import (
 	"os"
@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	demo := exec.Command("../examples/demo.sh")
-	demo.Env = append(os.Environ(), "SLICEPROOF="+binary())
+	demo := exec.Command("../../examples/demo.sh")
+	demo.Env = append(os.Environ(), "SLICEPROOF="+e2e.Binary())
 	out, err := demo.CombinedOutput()
 	// The forged score must get as far as the proof, and not merely spoil the file.
 	if err != nil || !strings.Contains(string(out), "forged.receipt is rejected: the proof does not verify") {
@@ -22,10 +23,10 @@ func TestDemo(t *testing.T) {
 
 func TestBench(t *testing.T) {
 	t.Parallel()
-	n := &network{dir: t.TempDir()}
-	n.run(t, 0, nil, "model generate m.onnx --layers 2 --width 8")
+	n := &e2e.Network{Dir: t.TempDir()}
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 8")
 	var report load.Report
-	n.run(t, 0, &report, "bench --model m.onnx --stores 1 --provers 2 --prover-cores 2 --rate 5 --duration 3s --kill 50%@1s --deadline", patience)
+	n.Run(t, 0, &report, "bench --model m.onnx --stores 1 --provers 2 --prover-cores 2 --rate 5 --duration 3s --kill 50%@1s --deadline", e2e.Patience)
 	for _, role := range report.Costs.Roles {
 		if report.Verified == 0 || role.CoreSeconds <= 0 || role.BytesSent <= 0 || role.PeakMemory <= 0 {
 			t.Errorf("%d results, and %+v", report.Verified, role)

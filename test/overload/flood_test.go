@@ -1,4 +1,4 @@
-package test
+package overload
 
 import (
 	"bytes"
@@ -25,6 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 var floodTime = flag.Duration("flood", 0, "how long each flood lasts; these tests are timed, so make test skips them")
@@ -33,7 +34,7 @@ const usualDeadline = 90 * time.Second
 
 // A flood is a cluster whose one gateway is also its scheduler. Its first tenant is polite, and the rest are not.
 type flood struct {
-	*network
+	*e2e.Network
 	t       *testing.T
 	ctx     context.Context
 	url     string
@@ -50,13 +51,13 @@ func startFlood(t *testing.T, deadline time.Duration) *flood {
 	if *floodTime == 0 {
 		t.Skip("needs -flood; see make check-floods")
 	}
-	n := &network{dir: t.TempDir(), http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}}
-	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 3 --tenants 40 --base-port", must(deploy.FreeBlock()), "--deadline", deadline)
-	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster"))), ProverCores: 2}
+	n := &e2e.Network{Dir: t.TempDir(), HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}}
+	n.Run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 3 --tenants 40 --base-port", e2e.Must(deploy.FreeBlock()), "--deadline", deadline)
+	n.Rig = &rig.Rig{Layout: e2e.Must(deploy.Load(n.Path("cluster"))), ProverCores: 2}
 	t.Cleanup(func() { n.Close() })
-	n.startAll(t)
+	n.StartAll(t)
 	f := &flood{
-		network: n, t: t, url: n.Layout.Gateways[0],
+		Network: n, t: t, url: n.Layout.Gateways[0],
 		pins: client.Pins{}, claims: map[string]*receipt.Request{}, answers: map[string]int{},
 	}
 	f.publish("fraud", "--layers 3 --width 16")
@@ -65,10 +66,10 @@ func startFlood(t *testing.T, deadline time.Duration) *flood {
 
 func (f *flood) publish(name, shape string) {
 	var published struct{ Commitment receipt.Digest }
-	f.run(f.t, 0, nil, "model generate m.onnx --requests m.json --count 1", shape, "--seed", len(f.pins))
-	f.run(f.t, 0, &published, "model publish m.onnx --dir cluster --slices 2 --name", name)
-	f.run(f.t, 0, nil, "model activate --dir cluster", name, published.Commitment)
-	claim := must(receipt.ParseRequest(f.read("m.json")))
+	f.Run(f.t, 0, nil, "model generate m.onnx --requests m.json --count 1", shape, "--seed", len(f.pins))
+	f.Run(f.t, 0, &published, "model publish m.onnx --dir cluster --slices 2 --name", name)
+	f.Run(f.t, 0, nil, "model activate --dir cluster", name, published.Commitment)
+	claim := e2e.Must(receipt.ParseRequest(f.Read("m.json")))
 	claim.ID, claim.Model = "", name
 	f.pins[name], f.claims[name] = []receipt.Digest{published.Commitment}, claim
 }
@@ -91,12 +92,12 @@ func (f *flood) repeat(what string, goroutines int, pause time.Duration, do func
 // send makes a call as a tenant. A * in the path becomes a new ID.
 func (f *flood) send(tenant int, line string, body []byte, headers ...string) any {
 	method, path, _ := strings.Cut(strings.Replace(line, "*", fmt.Sprint("id", f.ids.Add(1)), 1), " ")
-	request := must(http.NewRequestWithContext(f.ctx, method, f.url+path, bytes.NewReader(body)))
+	request := e2e.Must(http.NewRequestWithContext(f.ctx, method, f.url+path, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+f.Layout.Tenants[fmt.Sprintf("insurer-%02d", tenant)])
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
-	response, err := f.http.Do(request)
+	response, err := f.HTTP.Do(request)
 	if err != nil {
 		return "no answer"
 	}
@@ -143,7 +144,7 @@ func (f *flood) during(start func()) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), *floodTime)
 	defer cancel()
 	f.ctx = ctx
-	polite := must(client.New(client.Config{Gateways: f.Layout.Gateways, Token: f.Layout.Tenants["insurer-01"], Pinned: f.pins}))
+	polite := e2e.Must(client.New(client.Config{Gateways: f.Layout.Gateways, Token: f.Layout.Tenants["insurer-01"], Pinned: f.pins}))
 	defer polite.Close()
 	start()
 	var slowest time.Duration
@@ -172,8 +173,8 @@ func (f *flood) during(start func()) {
 	}
 	f.t.Logf("the polite tenant's slowest request took %v", slowest.Round(time.Millisecond))
 	for _, node := range []string{"gateway-1", "store-1"} {
-		status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", f.PID(node))))
-		peak := must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
+		status := e2e.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", f.PID(node))))
+		peak := e2e.Must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
 		f.t.Logf("%s peaked at %d MiB", node, peak)
 		if peak > 2048 {
 			f.t.Fail()
@@ -183,10 +184,10 @@ func (f *flood) during(start func()) {
 
 func TestFloodOfReads(t *testing.T) {
 	f := startFlood(t, usualDeadline)
-	claim := must(f.claims["fraud"].MarshalJSON())
+	claim := e2e.Must(f.claims["fraud"].MarshalJSON())
 	const old = 10
 	for i := range old { // each in a batch of its own
-		f.call(f.Layout.Tenants["insurer-02"], "PUT", fmt.Sprint(f.url, "/v1/requests/old", i, "?wait=90"), string(claim))
+		f.Call(f.Layout.Tenants["insurer-02"], "PUT", fmt.Sprint(f.url, "/v1/requests/old", i, "?wait=90"), string(claim))
 	}
 	read := func(path string) func() any {
 		return func() any { return f.send(2, fmt.Sprintf("GET /v1/requests/old%d%s", f.ids.Add(1)%old, path), nil) }
@@ -207,7 +208,7 @@ func TestFloodOfLoneRequestsToManyModels(t *testing.T) {
 	}
 	f.during(func() {
 		for i := range models {
-			claim := must(f.claims[fmt.Sprint("m", i)].MarshalJSON())
+			claim := e2e.Must(f.claims[fmt.Sprint("m", i)].MarshalJSON())
 			// Each waits for the last, so that every one of them needs a batch.
 			f.repeat("lone requests", 1, 100*time.Millisecond, func() any { return f.send(2, "PUT /v1/requests/*?wait=5", claim) })
 		}
@@ -239,7 +240,7 @@ func TestFloodOfEverything(t *testing.T) {
 	f := startFlood(t, 2*time.Hour)
 	f.publish("images", "--layers 2 --width 8 --inputs 16000")
 	clear(f.claims["images"].Inputs[0].Data) // zeros take least time to send
-	image, claim := must(f.claims["images"].MarshalJSON()), must(f.claims["fraud"].MarshalJSON())
+	image, claim := e2e.Must(f.claims["images"].MarshalJSON()), e2e.Must(f.claims["fraud"].MarshalJSON())
 	const values = 8<<20 - 200
 	head := fmt.Sprintf(`{"inputs":[{"name":"x","shape":[1,%d],"datatype":"INT8","parameters":{"binary_data_size":%[1]d}}]}`, values)
 	binary := append([]byte(head), bytes.Repeat([]byte{0x80}, values)...)

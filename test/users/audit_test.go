@@ -1,4 +1,4 @@
-package test
+package users
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // audit completes a command line. Both versions are approved, unless it names some.
@@ -25,7 +26,7 @@ func (u *users) audit(args ...any) []any {
 // passes audits, and checks the results verified for each version.
 func (u *users) passes(t *testing.T, v1, v2 int, args ...any) (r audit.Report) {
 	t.Helper()
-	u.run(t, 0, &r, u.audit(args...)...)
+	u.Run(t, 0, &r, u.audit(args...)...)
 	got := map[receipt.Digest]int{}
 	for _, v := range r.Versions {
 		got[v.Commitment] = v.Verified
@@ -39,7 +40,7 @@ func (u *users) passes(t *testing.T, v1, v2 int, args ...any) (r audit.Report) {
 // finds audits, and checks that the first problem is the given one.
 func (u *users) finds(t *testing.T, problem string, args ...any) (r audit.Report) {
 	t.Helper()
-	if u.run(t, 1, &r, u.audit(args...)...); len(r.Problems) == 0 || !strings.Contains(r.Problems[0], problem) {
+	if u.Run(t, 1, &r, u.audit(args...)...); len(r.Problems) == 0 || !strings.Contains(r.Problems[0], problem) {
 		t.Errorf("audit %v found %q, want %q", args, r.Problems, problem)
 	}
 	return r
@@ -47,19 +48,19 @@ func (u *users) finds(t *testing.T, problem string, args ...any) (r audit.Report
 
 func (u *users) auditFolder(t *testing.T) {
 	u.passes(t, 20, 20, "receipts")
-	u.run(t, 2, nil, "audit receipts") // a forged card's receipts verify under the commitment that they name
+	u.Run(t, 2, nil, "audit receipts") // a forged card's receipts verify under the commitment that they name
 	if r := u.finds(t, "not among those given", "receipts --model", u.v1); r.Verified != 20 || r.ProblemCount != 20 {
 		t.Errorf("the report is %+v", r)
 	}
-	u.run(t, 2, nil, u.audit("receipts --from 2020-01-01")...)
+	u.Run(t, 2, nil, u.audit("receipts --from 2020-01-01")...)
 	// A key that would check nothing is refused.
-	u.run(t, 2, nil, u.audit("receipts --log-key", u.Layout.LogKey)...)
-	u.run(t, 2, nil, u.audit("--dir cluster --log-key", u.Layout.LogKey)...)
-	u.run(t, 2, nil, u.audit()...)
-	u.run(t, 1, nil, u.audit("cluster/admin")...)
+	u.Run(t, 2, nil, u.audit("receipts --log-key", u.Layout.LogKey)...)
+	u.Run(t, 2, nil, u.audit("--dir cluster --log-key", u.Layout.LogKey)...)
+	u.Run(t, 2, nil, u.audit()...)
+	u.Run(t, 1, nil, u.audit("cluster/admin")...)
 
 	_, path := u.claim(t, 0)
-	good := u.read(path)
+	good := u.Read(path)
 	u.write(t, "receipts/z.receipt", good)
 	if r := u.passes(t, 20, 20, "receipts"); r.Repeats != 1 {
 		t.Errorf("%d repeats", r.Repeats)
@@ -67,8 +68,8 @@ func (u *users) auditFolder(t *testing.T) {
 	// Anyone with the model can prove another claim under the same ID.
 	other, _ := u.claim(t, 1)
 	u.write(t, "other.jsonl", bytes.Replace(other, []byte("claim-1"), []byte("claim-0"), 1))
-	u.run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests other.jsonl --out offline")
-	u.write(t, "receipts/z.receipt", u.read("offline/0.receipt"))
+	u.Run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests other.jsonl --out offline")
+	u.write(t, "receipts/z.receipt", u.Read("offline/0.receipt"))
 	u.finds(t, "has another result", "receipts")
 	// Its batch's proof has been seen to verify, which must not help it.
 	u.write(t, "receipts/z.receipt", []byte(strings.Replace(string(good), "insurer-01", "insurer-02", 1)))
@@ -76,8 +77,8 @@ func (u *users) auditFolder(t *testing.T) {
 		t.Errorf("the report is %+v", r)
 	}
 	// Nor may the folder pass for an empty archive.
-	check(t, os.Mkdir(u.path("receipts/segments"), 0o700))
-	u.run(t, 1, nil, u.audit("receipts")...)
+	e2e.Check(t, os.Mkdir(u.Path("receipts/segments"), 0o700))
+	u.Run(t, 1, nil, u.audit("receipts")...)
 }
 
 // A copied is a copy of a store's data folder, without the index.
@@ -89,14 +90,14 @@ type copied struct {
 
 func (u *users) copyArchive(t *testing.T, last uint64) *copied {
 	c := &copied{t: t, dir: t.TempDir()}
-	from := u.path("cluster/store-1/data/archive")
+	from := u.Path("cluster/store-1/data/archive")
 	for _, folder := range []string{"segments", "blobs"} {
-		check(t, os.CopyFS(filepath.Join(c.dir, "archive", folder), os.DirFS(filepath.Join(from, folder))))
+		e2e.Check(t, os.CopyFS(filepath.Join(c.dir, "archive", folder), os.DirFS(filepath.Join(from, folder))))
 	}
-	check(t, os.WriteFile(filepath.Join(c.dir, "archive/model-files"), must(os.ReadFile(filepath.Join(from, "model-files"))), 0o600))
+	e2e.Check(t, os.WriteFile(filepath.Join(c.dir, "archive/model-files"), e2e.Must(os.ReadFile(filepath.Join(from, "model-files"))), 0o600))
 	for number := range last {
-		file := must(os.ReadFile(c.path(number + 1)))
-		c.segments = append(c.segments, must(store.ParseSegment(file[:len(file)-32])))
+		file := e2e.Must(os.ReadFile(c.path(number + 1)))
+		c.segments = append(c.segments, e2e.Must(store.ParseSegment(file[:len(file)-32])))
 	}
 	return c
 }
@@ -114,14 +115,14 @@ func (c *copied) save(rechain bool) string {
 			s.Parent = parent.Hash
 		}
 		data, head := s.Encode()
-		check(c.t, os.WriteFile(c.path(s.Number), append(data, head.Hash[:]...), 0o600))
+		e2e.Check(c.t, os.WriteFile(c.path(s.Number), append(data, head.Hash[:]...), 0o600))
 		parent = head
 	}
 	return c.dir
 }
 
 func (u *users) auditArchive(t *testing.T) {
-	u.awaitProvers(t, 3) // and redundant stores
+	u.AwaitProvers(t, 3) // and redundant stores
 	whole := u.passes(t, 20, 20, "--dir cluster")
 	head, v2 := whole.Head, whole.Versions[1]
 	if v2.Tenants["insurer-03"] != 20 {
@@ -137,15 +138,15 @@ func (u *users) auditArchive(t *testing.T) {
 	u.passes(t, 20, 20, fresh().save(true), "--head", head)
 
 	c := fresh()
-	check(t, os.Remove(c.path(1)))
+	e2e.Check(t, os.Remove(c.path(1)))
 	u.finds(t, "segment 1: missing", c.dir, "--from", switched)
 
 	c = fresh()
-	check(t, os.WriteFile(c.path(1), flipped(must(os.ReadFile(c.path(1))), 1000), 0o600))
+	e2e.Check(t, os.WriteFile(c.path(1), e2e.Flipped(e2e.Must(os.ReadFile(c.path(1))), 1000), 0o600))
 	u.finds(t, "does not match its hash", c.dir)
 
 	c = fresh()
-	check(t, os.Remove(c.path(head.Number)))
+	e2e.Check(t, os.Remove(c.path(head.Number)))
 	u.finds(t, "missing", c.dir, "--head", head)
 	u.finds(t, "missing", c.dir, "--dir cluster")
 
@@ -155,7 +156,7 @@ func (u *users) auditArchive(t *testing.T) {
 	u.finds(t, "is not the one in the head", c.save(true), "--head", head)
 
 	c = fresh()
-	batch := must(receipt.ParseBatch(c.segments[0].Payload))
+	batch := e2e.Must(receipt.ParseBatch(c.segments[0].Payload))
 	batch.Entries[0].Output[0]++
 	c.segments[0].Payload = batch.Bytes()
 	u.finds(t, "segment 1: the proof does not verify", c.save(true))

@@ -1,4 +1,4 @@
-package test
+package users
 
 import (
 	"bytes"
@@ -8,16 +8,17 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // transparencyLog goes the ways of docs/design/log.md.
 func (u *users) transparencyLog(t *testing.T) {
 	request, path := u.claim(t, 0)
 	u.write(t, "claim.json", request)
-	u.run(t, 0, nil, "extract receipts/v1 claim-0 --out claim-0.receipt --inclusion claim-0.tlog-proof")
+	u.Run(t, 0, nil, "extract receipts/v1 claim-0 --out claim-0.receipt --inclusion claim-0.tlog-proof")
 	verify := func(code int, into any, file string) {
 		t.Helper()
-		u.run(t, code, into, "verify", file, "--model", u.v1, "--request claim.json --inclusion claim-0.tlog-proof --log-key", u.Layout.LogKey)
+		u.Run(t, code, into, "verify", file, "--model", u.v1, "--request claim.json --inclusion claim-0.tlog-proof --log-key", u.Layout.LogKey)
 	}
 	var proved struct {
 		Rows   int
@@ -26,15 +27,15 @@ func (u *users) transparencyLog(t *testing.T) {
 	if verify(0, &proved, path); proved.Rows == 0 || proved.Logged.Segment == 0 {
 		t.Errorf("verify says %+v", proved)
 	}
-	u.run(t, 2, nil, "verify", path, "--model", u.v1, "--inclusion claim-0.tlog-proof")
+	u.Run(t, 2, nil, "verify", path, "--model", u.v1, "--inclusion claim-0.tlog-proof")
 
 	// Anyone with the model can make a receipt for that very request. It verifies, and is not in the log.
-	u.run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests claim.json --out offline")
-	u.run(t, 0, nil, "verify offline/0.receipt --model", u.v1, "--request claim.json")
+	u.Run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests claim.json --out offline")
+	u.Run(t, 0, nil, "verify offline/0.receipt --model", u.v1, "--request claim.json")
 	verify(1, nil, "offline/0.receipt")
 
 	// The archive extends what the insurers kept, and one that was cut short does not.
-	u.awaitProvers(t, 3) // and redundant stores
+	u.AwaitProvers(t, 3) // and redundant stores
 	head := u.passes(t, 20, 20, "--dir cluster --checkpoint claim-0.tlog-proof --checkpoint receipts/v2/checkpoint").Head
 	cut := u.copyArchive(t, head.Number)
 	seeds := map[store.Digest]bool{{}: true}
@@ -45,23 +46,23 @@ func (u *users) transparencyLog(t *testing.T) {
 		seeds[s.Seed] = true
 	}
 	u.passes(t, 20, 20, cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)
-	check(t, os.Remove(cut.path(head.Number)))
+	e2e.Check(t, os.Remove(cut.path(head.Number)))
 	u.finds(t, "segments of a checkpoint", cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)
 
 	// The copy was made before this request was accepted, so it has no outcome there.
 	body := append([]byte(`{"model": "fraud", "id": "later",`), request[bytes.Index(request, []byte(`"inputs"`)):]...)
 	token, url := u.Layout.Tenants["insurer-02"], u.Layout.Gateways[0]+"/v1/requests/later"
 	var accepted []byte
-	eventually(t, func() (done bool) {
-		code, answer := u.call(token, "PUT", url, string(body))
+	e2e.Eventually(t, func() (done bool) {
+		code, answer := u.Call(token, "PUT", url, string(body))
 		accepted = answer
 		return code == 202
 	})
 	u.write(t, "accepted.jsonl", accepted)
 	u.finds(t, `"later" of "insurer-02" was accepted`, cut.dir, "--acceptances accepted.jsonl --log-key", u.Layout.LogKey)
-	eventually(t, func() bool { code, _ := u.call(token, "GET", url+"?wait=60", ""); return code == 200 })
+	e2e.Eventually(t, func() bool { code, _ := u.Call(token, "GET", url+"?wait=60", ""); return code == 200 })
 	var report audit.Report
-	if u.run(t, 0, &report, u.audit("--dir cluster --acceptances accepted.jsonl")...); report.Acceptances != 1 {
-		t.Errorf("the report is %s", must(json.Marshal(report)))
+	if u.Run(t, 0, &report, u.audit("--dir cluster --acceptances accepted.jsonl")...); report.Acceptances != 1 {
+		t.Errorf("the report is %s", e2e.Must(json.Marshal(report)))
 	}
 }

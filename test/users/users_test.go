@@ -1,4 +1,4 @@
-package test
+package users
 
 import (
 	"bytes"
@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,26 +20,27 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // users is a cluster on which the first tenant has scored 20 claims with v1, and
 // then the third 20 with v2. Their receipts are in receipts/v1 and receipts/v2.
 type users struct {
-	*network
+	*e2e.Network
 	v1, v2 receipt.Digest
 }
 
 // TestUsers goes the ways of docs/guides/regulator.md, docs/guides/live.md and python/README.md.
 func TestUsers(t *testing.T) {
 	t.Parallel()
-	u := &users{network: startNetwork(t)}
+	u := &users{Network: e2e.StartNetwork(t)}
 	for i, commitment := range []*receipt.Digest{&u.v1, &u.v2} {
 		version := fmt.Sprint("v", i+1)
-		u.run(t, 0, nil, "model generate", version+".onnx", "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", i)
+		u.Run(t, 0, nil, "model generate", version+".onnx", "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", i)
 		var published struct{ Commitment receipt.Digest }
-		u.run(t, 0, &published, "model publish", version+".onnx", "--name fraud --slices 3 --activate --dir cluster")
+		u.Run(t, 0, &published, "model publish", version+".onnx", "--name fraud --slices 3 --activate --dir cluster")
 		*commitment = published.Commitment
-		u.run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant", fmt.Sprint("insurer-0", 1+2*i),
+		u.Run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant", fmt.Sprint("insurer-0", 1+2*i),
 			"--model", *commitment, "--out", "receipts/"+version)
 	}
 	t.Run("AuditAFolder", u.auditFolder)
@@ -54,41 +54,35 @@ func TestUsers(t *testing.T) {
 }
 
 func (u *users) write(t *testing.T, name string, data []byte) string {
-	check(t, os.WriteFile(u.path(name), data, 0o600))
-	return u.path(name)
+	e2e.Check(t, os.WriteFile(u.Path(name), data, 0o600))
+	return u.Path(name)
 }
 
 // claim returns the salted request file of one of the claims, and the path of its receipt from v1.
 func (u *users) claim(t *testing.T, n int) (request []byte, path string) {
 	id := fmt.Sprint("claim-", n)
-	u.write(t, "unsalted.json", bytes.Split(u.read("claims.jsonl"), []byte("\n"))[n])
-	u.run(t, 0, (*json.RawMessage)(&request), "salt", id, "--tenant insurer-01 --request unsalted.json")
-	u.run(t, 0, nil, "extract receipts/v1", id, "--out", id+".receipt")
+	u.write(t, "unsalted.json", bytes.Split(u.Read("claims.jsonl"), []byte("\n"))[n])
+	u.Run(t, 0, (*json.RawMessage)(&request), "salt", id, "--tenant insurer-01 --request unsalted.json")
+	u.Run(t, 0, nil, "extract receipts/v1", id, "--out", id+".receipt")
 	return request, id + ".receipt"
-}
-
-func flipped(file []byte, at int) []byte {
-	file = slices.Clone(file)
-	file[at] ^= 1
-	return file
 }
 
 func (u *users) verifierPage(t *testing.T) {
 	if os.Getenv("SLICEPROOF_CHROMIUM") == "" {
 		t.Skip("needs SLICEPROOF_CHROMIUM and make wasm, which make test provides")
 	}
-	u.run(t, 0, nil, "page")
-	if _, served := u.call("", "GET", u.Layout.Gateways[0]+"/verify", ""); !bytes.Equal(served, u.read("verify.html")) {
+	u.Run(t, 0, nil, "page")
+	if _, served := u.Call("", "GET", u.Layout.Gateways[0]+"/verify", ""); !bytes.Equal(served, u.Read("verify.html")) {
 		t.Error("the gateway serves another page than the one exported")
 	}
 	request, path := u.claim(t, 0)
 	other, _ := u.claim(t, 1)
-	good := u.read(path)
-	proved := must(receipt.Verify(good, receipt.Expect{Model: u.v1}))
+	good := u.Read(path)
+	proved := e2e.Must(receipt.Verify(good, receipt.Expect{Model: u.v1}))
 
-	url := "file://" + u.path("verify.html")
+	url := "file://" + u.Path("verify.html")
 	page := openTab(t, url, url, 900)
-	page.drop(u.path(path))
+	page.drop(u.Path(path))
 	page.await("#verdict", "Not yet verified", u.v1.String()[:12])
 	page.screenshot("unpinned")
 	page.enter("#model", "abc")
@@ -103,8 +97,8 @@ func (u *users) verifierPage(t *testing.T) {
 		JSON.parse = (text) => (JSON.parse = parse)(text, (key, value) => key !== "outputs" ? value :
 			[{name: "a", datatype: "INT64", data: [1073741824]}, {name: "b", datatype: "FP64", data: [0.10000000149011612]},
 			{name: "c", datatype: "FP32", data: [null, 2]}, {name: "d", datatype: "FP64", data: [null, 3]}]); true`))
-	check(t, err)
-	page.drop(u.path(path))
+	e2e.Check(t, err)
+	page.drop(u.Path(path))
 	if shown := page.await("#verdict", "10737418"); !strings.Contains(shown, "1073741824") || !strings.Contains(shown, "0.10000000149011612") {
 		t.Errorf("the page shows %q", shown)
 	}
@@ -118,14 +112,14 @@ func (u *users) verifierPage(t *testing.T) {
 
 	// A request file that comes before its receipt is checked too.
 	_, third := u.claim(t, 2)
-	page.drop(u.path("other.json"))
-	page.drop(u.write(t, "third.receipt", u.read(third)))
+	page.drop(u.Path("other.json"))
+	page.drop(u.write(t, "third.receipt", u.Read(third)))
 	page.await("#chosen", "third.receipt and other.json")
 	page.await("#verdict", "Rejected: it is for another claim")
 	// Nor does dropping too many files make the page forget the request.
-	page.drop(u.path(path), u.path("third.receipt"))
+	page.drop(u.Path(path), u.Path("third.receipt"))
 	page.await("#verdict", "One receipt at a time")
-	page.drop(u.path("third.receipt"))
+	page.drop(u.Path("third.receipt"))
 	if chosen := page.await("#chosen", "third.receipt"); !strings.Contains(chosen, "other.json") {
 		t.Fatalf("the page checks %q", chosen)
 	}
@@ -133,21 +127,21 @@ func (u *users) verifierPage(t *testing.T) {
 	page.do(chromedp.Click("#remove"))
 	page.await("#verdict", "Verified", "Add the request file")
 
-	u.run(t, 0, nil, "extract receipts/v1 claim-2 --out again.receipt --inclusion third.tlog-proof")
-	page.drop(u.path("third.tlog-proof"))
+	u.Run(t, 0, nil, "extract receipts/v1 claim-2 --out again.receipt --inclusion third.tlog-proof")
+	page.drop(u.Path("third.tlog-proof"))
 	page.await("#verdict", "whose log")
 	page.enter("#log-key", u.Layout.LogKey)
 	page.await("#verdict", "Verified", "The operator has signed")
 	page.screenshot("logged")
 	_, newKey, err := note.GenerateKey(nil, strings.Split(u.Layout.LogKey, "+")[0])
-	check(t, err)
+	e2e.Check(t, err)
 	page.enter("#log-key", newKey+","+u.Layout.LogKey)
 	page.await("#verdict", "The operator has signed")
 	if !strings.Contains(page.text("#verdict.warn"), "retired key") {
 		t.Errorf("of a file that only a retired key signed, the page says %q", page.text("#verdict"))
 	}
 	page.enter("#log-key", u.Layout.LogKey)
-	page.drop(u.path(path))
+	page.drop(u.Path(path))
 	page.await("#verdict", "Rejected: the log is not shown to hold it")
 	page.do(chromedp.Click("#remove-inclusion"))
 	page.await("#verdict", "Verified", "Add the inclusion file")
@@ -159,9 +153,9 @@ func (u *users) verifierPage(t *testing.T) {
 	}{
 		{"empty", "not a whole receipt", nil},
 		{"cut", "Rejected", good[:len(good)/2]},
-		{"proof", "the proof does not hold", flipped(good, len(good)-100)},
+		{"proof", "the proof does not hold", e2e.Flipped(good, len(good)-100)},
 		{"tenant", "the proof does not hold", bytes.Replace(good, []byte("insurer-01"), []byte("insurer-02"), 1)},
-		{"score", "the proof does not hold", flipped(good, output)},
+		{"score", "the proof does not hold", e2e.Flipped(good, output)},
 	} {
 		page.drop(u.write(t, forgery.name+".forged", forgery.file))
 		page.await("#chosen", forgery.name)
@@ -175,36 +169,33 @@ func (u *users) verifierPage(t *testing.T) {
 func (u *users) submitTable(t *testing.T) {
 	const values = 43
 	var card struct{ Inputs []receipt.Port }
-	u.run(t, 0, &card, "model inputs --dir cluster --tenant insurer-02", u.v2)
+	u.Run(t, 0, &card, "model inputs --dir cluster --tenant insurer-02", u.v2)
 	if len(card.Inputs) != 1 || card.Inputs[0].Width() != values {
 		t.Errorf("the model's inputs are %+v", card.Inputs)
 	}
-	u.run(t, 1, nil, "model inputs --dir cluster --tenant insurer-02", receipt.Digest{1})
+	u.Run(t, 1, nil, "model inputs --dir cluster --tenant insurer-02", receipt.Digest{1})
 	u.write(t, "claims.csv", []byte("id"+strings.Repeat(",x", values)+"\nfrom-a-table"+strings.Repeat(",0.25", values)+"\n"))
-	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
+	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
 	// No ID is spent on a table that only one of the pinned versions could take. A version that is not yet published is no obstacle.
 	var narrow struct{ Commitment receipt.Digest }
-	u.run(t, 0, nil, "model generate narrow.onnx --layers 1 --width 4 --inputs", values-1)
-	u.run(t, 0, &narrow, "model publish narrow.onnx --name narrow --slices 1 --dir cluster")
-	u.run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
-	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", receipt.Digest{1})
+	u.Run(t, 0, nil, "model generate narrow.onnx --layers 1 --width 4 --inputs", values-1)
+	u.Run(t, 0, &narrow, "model publish narrow.onnx --name narrow --slices 1 --dir cluster")
+	u.Run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
+	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", receipt.Digest{1})
 	// A job that has begun is resumed, whatever has been published since.
-	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
-	u.run(t, 0, nil, "extract table from-a-table --out table.receipt")
+	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
+	u.Run(t, 0, nil, "extract table from-a-table --out table.receipt")
 	row := `{"name": "claim", "shape": [1, 43], "datatype": "FP32", "data": [0.25` + strings.Repeat(",0.25", values-1) + `]}`
 	u.write(t, "row.json", []byte(`{"inputs": [`+row+`]}`))
 	var salted json.RawMessage
-	u.run(t, 0, &salted, "salt from-a-table --tenant insurer-02 --request row.json")
+	u.Run(t, 0, &salted, "salt from-a-table --tenant insurer-02 --request row.json")
 	u.write(t, "salted.json", salted)
-	u.run(t, 0, nil, "verify table.receipt --request salted.json --model", u.v2)
+	u.Run(t, 0, nil, "verify table.receipt --request salted.json --model", u.v2)
 }
 
 func (u *users) pythonClient(t *testing.T) {
-	python := os.Getenv("SLICEPROOF_PYTHON")
-	if python == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
-	}
-	source := must(filepath.Abs("../python"))
+	python := e2e.Python(t)
+	source := e2e.Must(filepath.Abs("../../python"))
 	for _, args := range [][]string{
 		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
 		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
@@ -214,7 +205,7 @@ func (u *users) pythonClient(t *testing.T) {
 		{filepath.Join(source, "tests/run_notebook.py"), filepath.Join(source, "../examples/notebooks/boosted_trees.ipynb")},
 	} {
 		cmd := exec.CommandContext(t.Context(), python, args...)
-		cmd.Dir, cmd.Env = u.dir, append(os.Environ(), "PYTHONPATH="+u.path("site"), "PYTHONDONTWRITEBYTECODE=1")
+		cmd.Dir, cmd.Env = u.Dir, append(os.Environ(), "PYTHONPATH="+u.Path("site"), "PYTHONDONTWRITEBYTECODE=1")
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, out)
 		}
@@ -227,7 +218,7 @@ func (u *users) tokens(t *testing.T) {
 		t.Helper()
 		for _, gateway := range u.Layout.Gateways {
 			url, code := gateway+"/v1/requests/"+strings.TrimSuffix(filepath.Base(path), ".receipt"), 0
-			eventually(t, func() bool { code, _ = u.call(token, "GET", url, ""); return code != 0 && code != 503 })
+			e2e.Eventually(t, func() bool { code, _ = u.Call(token, "GET", url, ""); return code != 0 && code != 503 })
 			if code != want {
 				t.Errorf("%s answers %d, want %d", gateway, code, want)
 			}
@@ -236,15 +227,15 @@ func (u *users) tokens(t *testing.T) {
 	// change runs a command that may name gateways as yet to confirm, and waits for those.
 	change := func(command, tenant string) string {
 		t.Helper()
-		before := must(deploy.Load(u.path("cluster"))).Tenants[tenant]
+		before := e2e.Must(deploy.Load(u.Path("cluster"))).Tenants[tenant]
 		var answer struct {
 			Token  string
 			Untold []string
 		}
-		u.run(t, 0, &answer, "tenant", command, tenant, "--dir cluster")
+		u.Run(t, 0, &answer, "tenant", command, tenant, "--dir cluster")
 		for _, gateway := range answer.Untold {
-			eventually(t, func() bool {
-				code, _ := u.call(before+answer.Token, "GET", gateway+"/v1/models", "")
+			e2e.Eventually(t, func() bool {
+				code, _ := u.Call(before+answer.Token, "GET", gateway+"/v1/models", "")
 				return code == map[string]int{"add": 200, "revoke": 401}[command]
 			})
 		}
@@ -252,10 +243,10 @@ func (u *users) tokens(t *testing.T) {
 	}
 
 	gives(change("add", "newcomer"), 404)
-	u.run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant newcomer --out newcomer --model", u.v2)
-	u.run(t, 1, nil, "tenant add newcomer --dir cluster")
-	u.run(t, 1, nil, "tenant revoke nobody --dir cluster")
-	u.run(t, 2, nil, "tenant add no/slash --dir cluster")
+	u.Run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant newcomer --out newcomer --model", u.v2)
+	u.Run(t, 1, nil, "tenant add newcomer --dir cluster")
+	u.Run(t, 1, nil, "tenant revoke nobody --dir cluster")
+	u.Run(t, 2, nil, "tenant add no/slash --dir cluster")
 
 	old := u.Layout.Tenants["insurer-01"]
 	gives(old, 200)
@@ -264,10 +255,10 @@ func (u *users) tokens(t *testing.T) {
 	u.Layout.Tenants["insurer-01"] = change("add", "insurer-01")
 
 	// Its configuration still has the old token, and it remembers nothing else.
-	check(t, u.Stop("gateway-2"))
-	check(t, os.RemoveAll(u.path("cluster/gateway-2/data")))
-	check(t, u.Start("gateway-2"))
-	u.awaitProvers(t, 3)
+	e2e.Check(t, u.Stop("gateway-2"))
+	e2e.Check(t, os.RemoveAll(u.Path("cluster/gateway-2/data")))
+	e2e.Check(t, u.Start("gateway-2"))
+	u.AwaitProvers(t, 3)
 	gives(u.Layout.Tenants["insurer-01"], 200)
 	gives(old, 401)
 }
@@ -289,28 +280,28 @@ func (u *users) operatorPage(t *testing.T) {
 
 	// A refusal at the other gateway.
 	request, _ := u.claim(t, 0)
-	misfit := must(receipt.ParseRequest(request))
+	misfit := e2e.Must(receipt.ParseRequest(request))
 	misfit.ID, misfit.Model, misfit.Inputs[0].Name = "", "fraud", "other"
-	eventually(t, func() bool {
-		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", u.Layout.Gateways[1]+"/v1/requests/misfit", string(must(misfit.MarshalJSON())))
+	e2e.Eventually(t, func() bool {
+		code, _ := u.Call(u.Layout.Tenants["insurer-04"], "PUT", u.Layout.Gateways[1]+"/v1/requests/misfit", string(e2e.Must(misfit.MarshalJSON())))
 		return code == 400
 	})
 	oneInvalid := regexp.MustCompile(`insurer-04\t–\t–\t\S+\t1\t–`)
-	eventually(t, func() bool { return oneInvalid.MatchString(page.text("#tenants")) })
+	e2e.Eventually(t, func() bool { return oneInvalid.MatchString(page.text("#tenants")) })
 
 	// With provers that sit on every task, a batch stays on the page until a new one joins. Such provers are never timed,
 	// so they bring no room for a request. One is therefore accepted before they come, while the others are paused.
 	signal := func(s syscall.Signal) {
 		for _, prover := range u.Nodes(cluster.Prover) {
-			check(t, syscall.Kill(u.PID(prover.Name), s))
+			e2e.Check(t, syscall.Kill(u.PID(prover.Name), s))
 		}
 	}
-	held := must(receipt.ParseRequest(request))
+	held := e2e.Must(receipt.ParseRequest(request))
 	held.Model = "fraud"
-	eventually(t, func() bool {
+	e2e.Eventually(t, func() bool {
 		signal(syscall.SIGSTOP)
 		held.ID = "held-" + rand.Text()
-		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", gateway+"/v1/requests/"+held.ID, string(must(held.MarshalJSON())))
+		code, _ := u.Call(u.Layout.Tenants["insurer-04"], "PUT", gateway+"/v1/requests/"+held.ID, string(e2e.Must(held.MarshalJSON())))
 		if code != 202 {
 			signal(syscall.SIGCONT)
 		}
@@ -319,11 +310,11 @@ func (u *users) operatorPage(t *testing.T) {
 	for _, prover := range u.Nodes(cluster.Prover) {
 		pid := u.PID(prover.Name)
 		time.AfterFunc(time.Second, func() { syscall.Kill(pid, syscall.SIGCONT) }) // so that it wakes only to stop
-		check(t, u.Stop(prover.Name))
-		check(t, u.Start(prover.Name, "--faults", "stall=1,hold=1h"))
+		e2e.Check(t, u.Stop(prover.Name))
+		e2e.Check(t, u.Start(prover.Name, "--faults", "stall=1,hold=1h"))
 	}
-	submit := u.command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)
-	check(t, submit.Start())
+	submit := u.Command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)
+	e2e.Check(t, submit.Start())
 	page.await("#batches g:has(.copy)", "late, prover-")
 	page.await("#batches", "is straggling on prover-", "second copy on prover-")
 	page.await("#waiting", "their batch to be proved")
@@ -331,25 +322,25 @@ func (u *users) operatorPage(t *testing.T) {
 	page.screenshot("operator")
 
 	var added struct{ Node deploy.Node }
-	u.run(t, 0, &added, "prover add --dir cluster")
+	u.Run(t, 0, &added, "prover add --dir cluster")
 	u.Layout.Nodes = append(u.Layout.Nodes, added.Node)
-	check(t, u.Start("prover-4"))
+	e2e.Check(t, u.Start("prover-4"))
 	page.await("#nodes", "prover-4")
 	for _, prover := range u.Nodes(cluster.Prover)[:3] {
-		check(t, u.Kill(prover.Name))
+		e2e.Check(t, u.Kill(prover.Name))
 	}
-	check(t, submit.Wait())
+	e2e.Check(t, submit.Wait())
 	// The batch that stalled is the held request's, so that one needs its verified result too.
-	u.write(t, "held.jsonl", must(held.MarshalJSON()))
-	u.run(t, 0, nil, "submit held.jsonl --name fraud --dir cluster --tenant insurer-04 --out held --model", u.v2)
+	u.write(t, "held.jsonl", e2e.Must(held.MarshalJSON()))
+	u.Run(t, 0, nil, "submit held.jsonl --name fraud --dir cluster --tenant insurer-04 --out held --model", u.v2)
 	page.await("#nodes", "prover-1\tnot heard from")
 	page.await("#latency g", "requests: mean")
 
-	check(t, u.Kill("store-2"))
-	check(t, u.Kill("gateway-2"))
+	e2e.Check(t, u.Kill("store-2"))
+	e2e.Check(t, u.Kill("gateway-2"))
 	page.await("#nodes", "store-2\tunreachable", "gateway-2\tunreachable")
 	page.await("#summary", "not redundant")
 	page.screenshot("trouble")
-	check(t, u.Kill("gateway-1"))
+	e2e.Check(t, u.Kill("gateway-1"))
 	page.await("#trouble", "does not answer")
 }

@@ -1,4 +1,4 @@
-package test
+package examples
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 // garages is enough that the number of one takes two codes.
@@ -40,24 +41,21 @@ func labelledClaims() []byte {
 // TestFraudExample runs examples/fraud, and then calls its model, which has embedding
 // tables, in every way that there is.
 func TestFraudExample(t *testing.T) {
-	python := os.Getenv("SLICEPROOF_PYTHON")
-	if python == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
-	}
+	python := e2e.Python(t)
 	t.Parallel()
-	n := &network{dir: t.TempDir(), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	n := &e2e.Network{Dir: t.TempDir(), HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
 	execute := func(program string, args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), program, args...)
-		cmd.Env = append(os.Environ(), "SLICEPROOF="+binary(), "SLICEPROOF_BIN="+binary(), "PYTHONPATH="+must(filepath.Abs("../python/src")))
+		cmd.Env = append(os.Environ(), "SLICEPROOF="+e2e.Binary(), "SLICEPROOF_BIN="+e2e.Binary(), "PYTHONPATH="+e2e.Must(filepath.Abs("../../python/src")))
 		out, err := cmd.CombinedOutput()
 		if err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
 		return string(out)
 	}
-	check(t, os.WriteFile(n.path("claims.csv"), labelledClaims(), 0o600))
-	transcript := execute("../examples/fraud/run.sh", n.path("claims.csv"), n.dir)
+	e2e.Check(t, os.WriteFile(n.Path("claims.csv"), labelledClaims(), 0o600))
+	transcript := execute("../../examples/fraud/run.sh", n.Path("claims.csv"), n.Dir)
 	var accuracy, precision, area float64
 	_, measures, _ := strings.Cut(transcript, "\nquantized")
 	fmt.Sscanf(measures, "%f%% %f %f", &accuracy, &precision, &area)
@@ -65,45 +63,45 @@ func TestFraudExample(t *testing.T) {
 		t.Fatalf("the model learned too little, or its scores are not all there:\n%s", transcript)
 	}
 
-	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster"))), ProverCores: 2}
-	t.Cleanup(func() { check(t, n.Close()) })
+	n.Rig = &rig.Rig{Layout: e2e.Must(deploy.Load(n.Path("cluster"))), ProverCores: 2}
+	t.Cleanup(func() { e2e.Check(t, n.Close()) })
 	for _, node := range n.Layout.Nodes {
-		check(t, n.Start(node.Name))
+		e2e.Check(t, n.Start(node.Name))
 	}
-	n.awaitProvers(t, 2)
+	n.AwaitProvers(t, 2)
 
 	var first struct {
 		Model   receipt.Digest `json:"model_commitment"`
 		ID      string
 		Outputs []receipt.Tensor
 	}
-	check(t, json.NewDecoder(bytes.NewReader(n.read("verified/results.jsonl"))).Decode(&first))
-	_, rest, _ := bytes.Cut(n.read("claims.jsonl"), fmt.Appendf(nil, "%q, ", first.ID))
+	e2e.Check(t, json.NewDecoder(bytes.NewReader(n.Read("verified/results.jsonl"))).Decode(&first))
+	_, rest, _ := bytes.Cut(n.Read("claims.jsonl"), fmt.Appendf(nil, "%q, ", first.ID))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
-	request := must(receipt.ParseRequest(append([]byte(`{"id": "again", "model": "fraud", `), line...)))
+	request := e2e.Must(receipt.ParseRequest(append([]byte(`{"id": "again", "model": "fraud", `), line...)))
 	garage := &request.Inputs[0].Data[1]
 
 	// A negative index counts from the end.
 	*garage -= garages
-	tenant := must(client.New(client.Config{Gateways: n.Layout.Gateways, Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: client.Pins{"fraud": {first.Model}}}))
+	tenant := e2e.Must(client.New(client.Config{Gateways: n.Layout.Gateways, Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: client.Pins{"fraud": {first.Model}}}))
 	defer tenant.Close()
-	if got, want := must(tenant.Score(t.Context(), request)).Outputs[0].Data[0], first.Outputs[0].Data[0]; got != want {
+	if got, want := e2e.Must(tenant.Score(t.Context(), request)).Outputs[0].Data[0], first.Outputs[0].Data[0]; got != want {
 		t.Errorf("the index %v gave %v, want %v", *garage, got, want)
 	}
 
 	request.ID = "refused"
 	for index, want := range map[float64]string{garages: "out of range", -garages - 1: "out of range", 1 << 40: "out of range", 0.5: "does not fit INT64"} {
 		*garage = index
-		if answer := n.request(t, 0, 400, "PUT", request.ID, string(must(request.MarshalJSON()))); !bytes.Contains(answer, []byte(want)) {
+		if answer := n.Request(t, 0, 400, "PUT", request.ID, string(e2e.Must(request.MarshalJSON()))); !bytes.Contains(answer, []byte(want)) {
 			t.Errorf("the index %v gave %s", index, answer)
 		}
 	}
-	n.request(t, 0, 404, "GET", request.ID, "")
+	n.Request(t, 0, 404, "GET", request.ID, "")
 
-	execute(python, "-B", "testdata/embeddings.py", n.dir, first.Model.String())
+	execute(python, "-B", "testdata/embeddings.py", n.Dir, first.Model.String())
 
 	var report load.Report
-	if n.run(t, 0, &report, "load model.onnx --name fraud --dir cluster --rate 50 --count 50"); report.Verified != 50 {
+	if n.Run(t, 0, &report, "load model.onnx --name fraud --dir cluster --rate 50 --count 50"); report.Verified != 50 {
 		t.Errorf("load: %+v", report)
 	}
 }

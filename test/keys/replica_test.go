@@ -1,0 +1,88 @@
+package keys
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+func freeAddr() string { return fmt.Sprint("127.0.0.1:", e2e.Must(deploy.FreePort())) }
+
+// startReplica runs a prover from a folder of replicas. The rig knows it by the given name.
+func startReplica(t *testing.T, n *e2e.Network, name, folder string) deploy.Node {
+	metrics := freeAddr()
+	node := deploy.Node{
+		Name: name, Role: cluster.Prover, Config: n.Path(name + "/node.json"), Metrics: "http://" + metrics + "/metrics",
+		Argv: []string{e2e.Binary(), "node", "--config", n.Path(folder + "/node.json"), "--addr", freeAddr(), "--metrics-listen", metrics},
+	}
+	e2e.Check(t, os.Mkdir(n.Path(name), 0o700)) // for its log
+	n.Layout.Nodes = append(n.Layout.Nodes, node)
+	e2e.Check(t, n.Start(name))
+	return node
+}
+
+// replicaNames returns the names of those that the scheduler has.
+func replicaNames(t *testing.T, n *e2e.Network) (names []string) {
+	var overview struct {
+		Scheduler *struct{ Provers []struct{ Name string } }
+	}
+	e2e.Eventually(t, func() bool {
+		_, body := n.Call(n.Layout.AdminToken, "GET", n.Layout.Gateways[0]+"/v1/admin/overview", "")
+		return json.Unmarshal(body, &overview) == nil && overview.Scheduler != nil
+	})
+	for _, p := range overview.Scheduler.Provers {
+		if strings.HasSuffix(p.Name, ".replica") {
+			names = append(names, p.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func probe(n *e2e.Network, node deploy.Node, path string) int {
+	code, _ := n.Call("", "GET", strings.TrimSuffix(node.Metrics, "/metrics")+path, "")
+	return code
+}
+
+func TestReplicasEnrolWithAToken(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetwork(t)
+	folder := n.Read("cluster/replica/keys.json")
+	if strings.Contains(string(folder), "PRIVATE") {
+		t.Error("the replicas' folder holds a key")
+	}
+	first, second := startReplica(t, n, "first", "cluster/replica"), startReplica(t, n, "second", "cluster/replica")
+	n.AwaitProvers(t, 5)
+	names := replicaNames(t, n)
+	if len(names) != 2 {
+		t.Fatalf("two replicas are known as %q", names)
+	}
+	e2e.Eventually(t, func() bool {
+		return probe(n, first, "/readyz") == 200 && probe(n, n.Nodes(cluster.Store)[0], "/readyz") == 200
+	})
+
+	// One that is revoked runs on, but is not ready.
+	revoked, other := first, second
+	if !strings.Contains(string(n.Read("first/node.log")), names[0]) {
+		revoked, other = second, first
+	}
+	n.Run(t, 0, nil, "prover revoke --dir cluster", names[0])
+	n.AwaitProvers(t, 4)
+	e2e.Eventually(t, func() bool { return probe(n, revoked, "/readyz") == 503 && probe(n, revoked, "/livez") == 200 })
+	e2e.Check(t, n.Stop(other.Name))
+	n.AwaitProvers(t, 3)
+
+	e2e.Check(t, os.CopyFS(n.Path("wrong"), os.DirFS(n.Path("cluster/replica"))))
+	e2e.Check(t, os.WriteFile(n.Path("wrong/keys.json"), []byte(strings.Replace(string(folder), n.Layout.EnrolmentToken, "wrong", 1)), 0o600))
+	out, _ := n.Command(t.Context(), "node --config wrong/node.json --addr", freeAddr()).Output()
+	if want := fmt.Sprintf("{%q:%q}\n", "error", "the gateways do not accept this enrolment token"); string(out) != want {
+		t.Errorf("with a wrong token: %s", out)
+	}
+}
