@@ -187,6 +187,9 @@ func TestAProxysRefusalDoesNotStandForAGatewayWhoseAnswerWasLost(t *testing.T) {
 		barred := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return listsModels(w, r) || page(code)(w, r) }}
 		var calls atomic.Int32
 		c := connect(barred.start(t), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+			if listsModels(w, r) {
+				return true
+			}
 			if calls.Add(1) == 1 {
 				return page(502)(w, r)
 			}

@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -29,7 +29,7 @@ func TestANewRequestGetsOnlyAVersionThatItLists(t *testing.T) {
 	}
 
 	// After the rollback it remembers the version that was withdrawn.
-	h.must(h.stores.Activate(t.Context(), "fraud", old, rand.Text()))
+	h.must(storetest.Switch(t.Context(), h.stores, old))
 	g.call(alice, "PUT /v1/requests/new", onlyOld).is(202, old.String())
 
 	for _, list := range []string{`[]`, `null`, `[null]`, `["ab"]`, `"ab"`, `[1]`} {

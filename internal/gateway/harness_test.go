@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -123,7 +122,7 @@ func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *rec
 	ctx := h.t.Context()
 	h.must(h.stores.PutFile(ctx, card.Commitment(), store.CardFile, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
-	h.must(h.stores.Activate(ctx, "fraud", card.Commitment(), rand.Text()))
+	h.must(storetest.Switch(ctx, h.stores, card.Commitment()))
 	return card
 }
 

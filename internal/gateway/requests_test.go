@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -291,6 +293,43 @@ func TestAnAttemptThatWasHeldUpUndoesNoLaterSwitch(t *testing.T) {
 	second := h.activate(2)
 	frozen.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", attempt).is(200)
 	other.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
+}
+
+func TestASwitchIsRefusedUnlessItFollowsTheLast(t *testing.T) {
+	h := newHarness(t)
+	g, first, second := h.start(), h.activate(1), h.activate(2)
+	var list struct{ Models []api.Model }
+	h.must(json.Unmarshal([]byte(g.call(tokens.Admin, "GET /v1/models", "").is(200).body), &list))
+	activate := func(card *receipt.Card, nonce string) reply {
+		body := fmt.Sprintf(`{"commitment": "%v", "after": %d, "nonce": %q}`, card.Commitment(), list.Models[0].Switch, nonce)
+		return g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", body)
+	}
+	activate(first, "made").is(200)
+	activate(second, "abandoned").is(409)
+	activate(first, "made").is(200)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202, first.Commitment().String())
+}
+
+// slowSwitches lets something happen while a switch is on its way to the stores.
+type slowSwitches struct {
+	store.Store
+	meanwhile func()
+}
+
+func (s slowSwitches) Activate(ctx context.Context, to store.Switch) error {
+	s.meanwhile()
+	return s.Store.Activate(ctx, to)
+}
+
+func TestASwitchThatNamesNoOtherUndoesNoneThatOvertakesIt(t *testing.T) {
+	h := newHarness(t)
+	first, second := h.activate(1), h.activate(2)
+	h.wrapStores = func(s store.Store) store.Store {
+		return slowSwitches{s, func() { storetest.Switch(t.Context(), h.stores, second.Commitment()) }}
+	}
+	g := h.start()
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+first.Commitment().String()+`"}`).is(503, "came first")
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
 }
 
 func TestASaturatedValueIsNamedToItsSender(t *testing.T) {

@@ -60,7 +60,7 @@ func BenchmarkThousand(b *testing.B) {
 	r.check(modelfile.Put(ctx, r.store, commitment, onnx))
 	r.check(r.store.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
-	r.check(r.store.Activate(ctx, "fraud", commitment, rand.Text()))
+	r.check(storetest.Switch(ctx, r.store, commitment))
 	active := must(r.store.Catalog(ctx)).Active["fraud"]
 
 	gateway := processes.Rig{Layout: c.Layout}

@@ -148,7 +148,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r.check(modelfile.Put(t.Context(), r.store, r.commitment, demo().onnx))
 	r.check(r.store.PutFile(t.Context(), r.commitment, store.ManifestFile, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
-	r.check(r.store.Activate(t.Context(), "fraud", r.commitment, rand.Text()))
+	r.check(storetest.Switch(t.Context(), r.store, r.commitment))
 	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]
 	r.startCandidate("gateway-1")
 	r.eventually("there is a scheduler", func() bool { return r.candidates["gateway-1"].Status().Scheduler == "gateway-1" })

@@ -161,11 +161,33 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
+	to := store.Switch{Name: name, Model: v.Commitment, Nonce: cmp.Or(v.Nonce, rand.Text())}
+	if to.After, err = h.follows(ctx, name, v); err != nil {
+		return err
+	}
+	switch err := h.Stores.Activate(ctx, to); {
+	case errors.Is(err, store.ErrNotFound):
 		return problem.New(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
-	} else if err != nil {
+	case errors.Is(err, store.ErrSwitched) && v.After != nil:
+		return problem.New(http.StatusConflict, "after: the last switch of %q is not %d; GET /v1/models has its number", name, to.After)
+	case errors.Is(err, store.ErrSwitched): // and only the caller knows whether it still wants this one
+		return problem.New(http.StatusServiceUnavailable, "another switch of %q came first; send it again", name)
+	case err != nil:
 		return err
 	}
 	h.Log.Info("activated", "model", name, "commitment", v.Commitment)
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
+}
+
+// follows returns the number of the switch that a new one follows. If the caller names none, it is the last one now, while
+// the caller is still connected. So a switch that is then held up on its way to the stores can't undo a later one.
+func (h *Handler) follows(ctx context.Context, name string, v api.Version) (int64, error) {
+	if v.After != nil {
+		return *v.After, nil
+	}
+	fresh, err := h.Catalog.Fresh(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return fresh.Active[name].Since, ctx.Err()
 }

@@ -109,7 +109,8 @@ type CachedValue struct {
 type CatalogUpdate struct {
 	Name  string
 	Model store.Digest
-	// Switch is unique to one call of Activate, so that a copy of the call that
-	// arrives late can't undo a later switch.
+	// Switch is the same in every attempt at one store.Switch.
 	Switch string
+	// After is that of the store.Switch. The switches in the logs of release 0.1.0 have none, and follow any version.
+	After *int64 `cbor:",omitempty"`
 }

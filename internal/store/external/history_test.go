@@ -76,7 +76,7 @@ func TestANewGatewayNoticesAnyLostChange(t *testing.T) {
 		},
 		"a publication": func(ctx context.Context, s store.Store, v store.Version) { check(s.Publish(ctx, "other", v.Model)) },
 		"a switch": func(ctx context.Context, s store.Store, v store.Version) {
-			check(s.Activate(ctx, storetest.Request(1, v).Header.ModelName, v.Model, "again"))
+			check(storetest.Switch(ctx, s, v.Model))
 		},
 		"a revocation": func(ctx context.Context, s store.Store, _ store.Version) {
 			must(s.Tokens(ctx, store.Tokens{Revoked: map[string]bool{"token": true}}))

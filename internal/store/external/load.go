@@ -303,7 +303,7 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	var saved []store.Tokens
 	return r.step(ctx, func(t *txn) error {
 		for name, version := range c.Catalog.Active {
-			t.activate(name, version.Model, fmt.Sprint("load ", t.counter))
+			t.activate(store.Switch{Name: name, Model: version.Model, Nonce: fmt.Sprint("load ", t.counter)})
 		}
 		for _, name := range c.Switches {
 			t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(loadedSwitch+name))

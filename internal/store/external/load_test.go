@@ -23,7 +23,7 @@ func TestASecondRestoreUndoesNoSwitch(t *testing.T) {
 	check(restore())
 	check(restore())
 
-	check(s.Activate(ctx, "fraud", later, "a switch"))
+	check(storetest.Switch(ctx, s, later))
 	if err := restore(); err == nil || must(s.Catalog(ctx)).Active["fraud"].Model != later {
 		t.Errorf("the restore brought the old version back: %v", err)
 	}

@@ -29,6 +29,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"segments form a chain in time's order": segmentsFormAChain,
 		"only the active version is accepted":   onlyTheActiveVersionIsAccepted,
 		"a late switch undoes nothing":          aLateSwitchUndoesNothing,
+		"an abandoned switch undoes nothing":    anAbandonedSwitchUndoesNothing,
 		"files and cached values":               filesAndCachedValues,
 		"tokens only grow":                      tokensOnlyGrow,
 		"the election":                          election,
@@ -59,8 +60,17 @@ func Activate(ctx context.Context, s store.Store, label string) store.Version {
 	model := sha256.Sum256([]byte(label))
 	check(s.PutFile(ctx, model, "card", []byte(label)))
 	check(s.Publish(ctx, "fraud", model))
-	check(s.Activate(ctx, "fraud", model, rand.Text()))
+	check(Switch(ctx, s, model))
 	return must(s.Catalog(ctx)).Active["fraud"]
+}
+
+// Switch makes a published model the active version of "fraud", in place of whichever is.
+func Switch(ctx context.Context, s store.Store, model store.Digest) error {
+	catalog, err := s.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Activate(ctx, store.Switch{Name: "fraud", Model: model, After: catalog.Active["fraud"].Since, Nonce: rand.Text()})
 }
 
 // Request returns a request whose ID, fingerprint and codes follow from id.

@@ -25,11 +25,11 @@ func onlyTheActiveVersionIsAccepted(ctx context.Context, t *testing.T, connect C
 	if s := must(c.Accept(ctx, Request(1, v1), v1)); s.State != store.Open {
 		t.Fatalf("a duplicate after a switch: %+v", s)
 	}
-	check(c.Activate(ctx, "fraud", v1.Model, "back"))
+	check(Switch(ctx, c, v1.Model))
 	if _, err := c.Accept(ctx, Request(2, v1), v1); !errors.Is(err, store.ErrSwitched) {
 		t.Fatalf("a call from before a switch, arriving after the rollback: %v", err)
 	}
-	if err := c.Activate(ctx, "other", v1.Model, "other"); !errors.Is(err, store.ErrNotFound) {
+	if err := c.Activate(ctx, store.Switch{Name: "other", Model: v1.Model}); !errors.Is(err, store.ErrNotFound) {
 		t.Fatalf("activating what was not published: %v", err)
 	}
 	if got := must(c.Catalog(ctx)).Published["fraud"]; !reflect.DeepEqual(got, []store.Digest{v1.Model, v2.Model}) {
@@ -40,26 +40,42 @@ func onlyTheActiveVersionIsAccepted(ctx context.Context, t *testing.T, connect C
 func aLateSwitchUndoesNothing(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	v1 := Activate(ctx, c, "v1")
-	check(c.Activate(ctx, "fraud", v1.Model, "held up"))
+	heldUp := store.Switch{Name: "fraud", Model: v1.Model, After: v1.Since}
+	check(c.Activate(ctx, heldUp))
 	v2 := Activate(ctx, c, "v2")
-	check(connect().Activate(ctx, "fraud", v1.Model, "held up"))
+	check(connect().Activate(ctx, heldUp))
 	if must(c.Catalog(ctx)).Active["fraud"] != v2 {
 		t.Fatal("the old version is active again")
+	}
+}
+
+// No attempt at the abandoned switch has arrived when the operator makes it again, and then goes back.
+func anAbandonedSwitchUndoesNothing(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	v2, v1 := Activate(ctx, c, "v2"), Activate(ctx, c, "v1")
+	check(Switch(ctx, c, v2.Model))
+	check(Switch(ctx, c, v1.Model))
+	for _, after := range []int64{v1.Since, 0} {
+		err := connect().Activate(ctx, store.Switch{Name: "fraud", Model: v2.Model, After: after, Nonce: "abandoned"})
+		if !errors.Is(err, store.ErrSwitched) || must(c.Catalog(ctx)).Active["fraud"].Model != v1.Model {
+			t.Fatalf("the switch after %d was made: %v", after, err)
+		}
 	}
 }
 
 // An attempt may be held up until after another has been refused, and the version has been published.
 func aRefusedSwitchStaysRefused(ctx context.Context, t *testing.T, connect Connect) {
 	c, later := connect(), store.Digest{2}
-	if err := c.Activate(ctx, "fraud", later, "held up"); !errors.Is(err, store.ErrNotFound) {
+	heldUp := store.Switch{Name: "fraud", Model: later}
+	if err := c.Activate(ctx, heldUp); !errors.Is(err, store.ErrNotFound) {
 		t.Fatalf("activating what was not published: %v", err)
 	}
 	check(c.Publish(ctx, "fraud", later))
 	v1 := Activate(ctx, c, "v1")
-	if err := connect().Activate(ctx, "fraud", later, "held up"); !errors.Is(err, store.ErrNotFound) || must(c.Catalog(ctx)).Active["fraud"] != v1 {
+	if err := connect().Activate(ctx, heldUp); !errors.Is(err, store.ErrNotFound) || must(c.Catalog(ctx)).Active["fraud"] != v1 {
 		t.Fatalf("the refused switch was made, or its answer has changed: %v", err)
 	}
-	check(c.Activate(ctx, "fraud", later, "another"))
+	check(Switch(ctx, c, later))
 }
 
 func filesAndCachedValues(ctx context.Context, t *testing.T, connect Connect) {

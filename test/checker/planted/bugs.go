@@ -130,9 +130,10 @@ var Bugs = []Bug{{
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
-		{"internal/gateway/models/models.go", "\tif err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text()))",
-			"go func() {" + pause(3000) + "h.Stores.Activate(context.Background(), name, v.Commitment, rand.Text()) }()\n" +
-				"if err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(rand.Text()))"},
+		{"internal/gateway/models/models.go", "\tswitch err := h.Stores.Activate(ctx, to); {",
+			"go func(late store.Switch) {" + pause(3000) + "late.Nonce = rand.Text()\n" +
+				"late.After, _ = h.follows(context.Background(), name, api.Version{})\nh.Stores.Activate(context.Background(), late) }(to)\n" +
+				"switch err := h.Stores.Activate(ctx, to); {"},
 		importTime("internal/gateway/models/models.go"),
 	},
 }, {

@@ -76,7 +76,9 @@ func (s *server) cached(ctx context.Context, value builtin.CachedValue) ([]byte,
 func (s *server) catalog(ctx context.Context, u builtin.CatalogUpdate) (store.Catalog, error) {
 	if u.Name != "" {
 		result, err := s.propose(ctx, state.Command{Catalog: &u})
-		if result.Refused {
+		if result.Overtaken {
+			err = store.ErrSwitched
+		} else if result.Refused {
 			err = fmt.Errorf("%w: %x has not been published as %q", store.ErrNotFound, u.Model, u.Name)
 		}
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // move takes a backup away with no loss accepted. meanwhile stands for the copying.
@@ -60,7 +61,7 @@ func TestAMoveThatIsNotCompletedLeavesTheStoresWorking(t *testing.T) {
 var confirmations = map[string]func(d *drill, id string){
 	"a result":  func(d *drill, id string) { d.decide(id, id) },
 	"a request": func(d *drill, id string) { must(d.client.Accept(d.ctx, request(id, d.version), d.version)) },
-	"a switch":  func(d *drill, id string) { check(d.client.Activate(d.ctx, "fraud", d.version.Model, id)) },
+	"a switch":  func(d *drill, id string) { check(storetest.Switch(d.ctx, d.client, d.version.Model)) },
 	"a revocation": func(d *drill, id string) {
 		must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{id: true}}))
 	},

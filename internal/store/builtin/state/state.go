@@ -25,7 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
-// version is that of the commands and of the keys that they write. testdata has examples.
+// version is that of the keys and their values. Each command has its own, and testdata has examples of those.
 const version = 1
 
 // Meta is the part of the state that has a fixed size.

@@ -344,7 +344,18 @@ func TestTheExamplesOfVersionOne(t *testing.T) {
 		}
 	}
 	next := recovery.Position{Term: 1, Index: m.Meta().Applied.Index + 1}
-	if _, err := m.Apply([]Entry{{next, []byte{version + 1, 0xa0}}}); err == nil {
+	if _, err := m.Apply([]Entry{{next, []byte{lastVersion + 1, 0xa0}}}); err == nil {
 		t.Error("a command of a later version was applied")
+	}
+}
+
+// A store of release 0.1.0 would pass over the condition, and make a switch that the others refuse.
+func TestASwitchWithAConditionIsOfVersionTwo(t *testing.T) {
+	s := begin(t)
+	for i, want := range []Result{{}, {Refused: true, Overtaken: true}} {
+		c := Command{Catalog: &builtin.CatalogUpdate{Name: "fraud", Model: store.Digest{1}, Switch: fmt.Sprint("switch ", i), After: &s.version.Since}}
+		if got := s.do(c); c.Encode()[0] != 2 || !reflect.DeepEqual(got, want) {
+			t.Errorf("switch %d is of version %d, and gave %+v", i, c.Encode()[0], got)
+		}
 	}
 }
