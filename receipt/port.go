@@ -17,6 +17,8 @@ type Port struct {
 	Name     string `json:"name"`
 	Datatype string `json:"datatype"`
 	Shape    []int  `json:"shape"`
+	// Columns name an input's values, so that a table's can be matched to them. They decide no code.
+	Columns []string `json:"columns,omitempty"`
 	// Vocabulary turns the strings of a BYTES port into numbers: their places in it. An input's vocabulary is
 	// sorted, and a string that is not in it gets the number len(Vocabulary).
 	Vocabulary []string `json:"vocabulary,omitempty"`
@@ -71,7 +73,10 @@ func Width(ports []Port) (n int) {
 
 // CheckPorts returns an error unless a card may have these inputs and outputs.
 func CheckPorts(inputs, outputs []Port) error {
-	return errors.Join(checkPorts(inputs, false), checkPorts(outputs, true))
+	if err := errors.Join(checkPorts(inputs, false), checkPorts(outputs, true)); err != nil {
+		return err
+	}
+	return checkColumns(inputs)
 }
 
 func checkPorts(ports []Port, outputs bool) error {
@@ -177,6 +182,8 @@ func (p Port) check(output bool) error {
 		return fmt.Errorf("unknown datatype %.20q", p.Datatype)
 	case read && (output || p.Joined) || (staged || len(p.Values) > 0) && !output:
 		return errors.New("only an input has readings, unless it is joined, and only an output has stages or tables")
+	case output && hasColumns(p):
+		return errors.New("only an input has columns")
 	case len(p.Vocabulary) > 0 && p.Datatype != "BYTES" || !output && !slices.IsSorted(p.Vocabulary):
 		return errors.New("only a BYTES port has a vocabulary, and an input's must ascend")
 	case slices.ContainsFunc(p.Vocabulary, func(s string) bool { return !utf8.ValidString(s) }):

@@ -127,7 +127,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 
 	began := time.Now()
 	published := con.ifSlow(time.Minute, "publishing", func() string { return load.NewMeter(ctx, o.Layout, o.roots).Holdings(ctx) })
-	card, err := modelFile{c.Model, c.Slices, c.Exact}.publish(ctx, con, admin, benchModel, onnx, m)
+	card, err := modelFile{File: c.Model, Slices: c.Slices, Exact: c.Exact}.publish(ctx, con, admin, benchModel, onnx, m)
 	if err == nil {
 		err = admin.Activate(ctx, benchModel, card.Commitment())
 	}

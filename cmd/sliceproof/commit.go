@@ -28,6 +28,7 @@ type modelFile struct {
 	// because coarser cuts are cheaper: a result of the 60M model took 11.2 core-ms with them, and 15.7 with 64 slices alone. Turn it
 	// on to measure one cut. See journal/measurements.md.
 	Exact bool `help:"Only that cut, and no coarser ones."`
+	columnsFlag
 }
 
 func (f modelFile) cuts() []int {
@@ -55,6 +56,9 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
+	}
+	if err := f.nameColumns(m.Inputs); err != nil {
+		return nil, nil, usageError(fmt.Errorf("--columns: %w", err))
 	}
 	return file, m, nil
 }

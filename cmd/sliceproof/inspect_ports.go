@@ -51,6 +51,9 @@ func describeReading(r receipt.Reading) string {
 
 // publicConstants lists what a port puts into the card, other than its scales.
 func publicConstants(p receipt.Port) (lines []string) {
+	if len(p.Columns) > 0 {
+		lines = append(lines, "names\t"+briefList("%.20q", p.Columns))
+	}
 	if len(p.Vocabulary) > 0 {
 		lines = append(lines, "vocabulary\t"+briefList("%.20q", p.Vocabulary))
 	}

@@ -17,6 +17,7 @@ func init() {
 type runCmd struct {
 	File     string `arg:"" help:"An ONNX model."`
 	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line, or a .csv file."`
+	columnsFlag
 }
 
 // An unprovedResult has the fields of a receipt's result that don't depend on a proof.
@@ -28,7 +29,7 @@ type unprovedResult struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := modelFile{File: c.File, Slices: 1}.load(con)
+	_, m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag}.load(con)
 	if err != nil {
 		return err
 	}

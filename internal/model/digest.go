@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"hash"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
 )
 
 // Digest is the SHA-256 of everything that decides the outputs, the ports included. The
-// names of ops decide nothing.
+// names of ops and of columns decide nothing, and nor does the importer's version.
 //
 // Every part follows its label and its length, so no two models have one encoding. Each tensor
 // and each op enters as its own digest.
@@ -32,8 +33,12 @@ func (m *Model) Digest() [32]byte {
 		}
 		h.Sum(parts[i][:0])
 	})
+	inputs := slices.Clone(m.Inputs)
+	for i := range inputs {
+		inputs[i].Columns = nil
+	}
 	h := digester{sha256.New()}
-	h.json("sliceproof model 1", []any{m.Inputs, m.Outputs, m.Input, m.Output, m.Salt})
+	h.json("sliceproof model 1", []any{inputs, m.Outputs, m.Input, m.Output, m.Salt})
 	hashLists(h, "parts", [][][32]byte{parts})
 	return [32]byte(h.Sum(nil))
 }

@@ -29,6 +29,8 @@ type Model struct {
 
 	// Parameters counts the weights and biases, as the model's author would.
 	Parameters int
+	// Importer is the version of the importer that made the model, or 0 if none did.
+	Importer int
 	// Salt is the file's secret, if it has one. It blinds the digest and the keys.
 	Salt []byte
 }

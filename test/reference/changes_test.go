@@ -94,7 +94,7 @@ func TestChangedReceipts(t *testing.T) {
 	}
 	add(bytes.Replace(file, []byte(tenant), []byte("insurer-0\n"), 1), "a tenant with a control character")
 	add(bytes.Replace(file, []byte("claim-2"), []byte("-laim-2"), 1), "an ID that begins with a hyphen")
-	trials["a card with another format, and its commitment"] = withCard(`"format":1`, `"format":2`)
+	trials["a card with another format, and its commitment"] = withCard(`"format":2`, `"format":3`)
 	trials["a card with another scale, and its commitment"] = withCard(`"scale":0.5`, `"scale":0.7`)
 	trials["a card with another shape, and its commitment"] = withCard(`[1,3]`, `[1,4]`)
 

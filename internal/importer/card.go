@@ -1,0 +1,23 @@
+package importer
+
+// This file adds to a model what its card says, and what decides no output.
+
+import (
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Version goes up with every release that makes another model of some file. A card has it, so that whoever recomputes a
+// commitment knows which releases can. Cards of format 1 have none: they are all of version 1, which is release 0.1.0's.
+const Version = 2
+
+func describe(m *model.Model, g *onnx.Graph) error {
+	m.Importer = Version
+	if err := receipt.NameColumns(m.Inputs, g.Columns); err != nil {
+		return fmt.Errorf("the file's %s: %w", onnx.ColumnsKey, err)
+	}
+	return nil
+}
