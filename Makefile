@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint clean
+.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -236,12 +236,33 @@ prometheus:
 podman:
 	@which podman crun catatonit ip >/dev/null || { $(call install,podman crun catatonit iproute2); }
 
-lint:
+lint: lint-go lint-python lint-vulnerabilities
+
+lint-go:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo 'run gofmt'; exit 1; }
 	go vet ./...
 	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	GOEXPERIMENT= go vet ./...
 	GOEXPERIMENT= GOOS=js GOARCH=wasm go vet ./web/wasm
+
+# mypy takes the package, and the files that ruff.toml does not exclude, other than tests.
+RUFF := .cache/ruff/bin/ruff
+MYPY := .venv/bin/mypy --strict --cache-dir .cache/mypy
+lint-python: $(RUFF) .venv/installed
+	$(RUFF) check --quiet
+	$(MYPY) python/src
+	for file in $$($(RUFF) check --quiet --show-files | sed 's|^$(CURDIR)/||' | grep '\.py$$' | grep -Ev '^python/src/|(^|/)(test|tests|testdata)/'); do \
+		MYPYPATH=python/src $(MYPY) --ignore-missing-imports --follow-imports silent $$file || exit; done
+
+$(RUFF):
+	python3 -m venv .cache/ruff
+	.cache/ruff/bin/pip install --quiet --disable-pip-version-check ruff==0.17.5
+
+VULNDB ?= https://vuln.go.dev
+lint-vulnerabilities:
+	@if timeout 10 python3 -c 'import urllib.request; urllib.request.urlopen("$(VULNDB)/index/db.json.gz")' 2>/dev/null; \
+	then go run golang.org/x/vuln/cmd/govulncheck@v1.11.0 -db $(VULNDB) ./...; \
+	else echo 'NOT CHECKED: known vulnerabilities, since $(VULNDB) cannot be reached'; fi
 
 clean:
 	rm -rf bin dist .venv .cache web/verify/verifier.wasm.gz web/verify/wasm_exec.js
