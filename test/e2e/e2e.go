@@ -31,10 +31,7 @@ func Main(m *testing.M) {
 
 // Binary builds sliceproof, once, and returns its path.
 var Binary = sync.OnceValue(func() string {
-	// go test repeats a cached result until something changes that the test's own process has read.
-	for folder := range strings.FieldsSeq("client cmd deploy examples internal python receipt web") {
-		filepath.WalkDir(filepath.Join("../..", folder), func(string, fs.DirEntry, error) error { return nil })
-	}
+	dependOnSource()
 	path := filepath.Join(binaryDir, "sliceproof")
 	if out, err := exec.Command("go", "build", "-o", path, "../../cmd/sliceproof").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
@@ -42,14 +39,12 @@ var Binary = sync.OnceValue(func() string {
 	return path
 })
 
-// Python returns an interpreter that has requirements-test.txt, or skips the test.
-func Python(t *testing.T) string {
-	t.Helper()
-	python := os.Getenv("SLICEPROOF_PYTHON")
-	if python == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+// dependOnSource reads the source's folders. go test repeats a cached result until something
+// changes that the test's own process has read, and the program is built by another.
+func dependOnSource() {
+	for folder := range strings.FieldsSeq("client cmd deploy examples internal python receipt web") {
+		filepath.WalkDir(filepath.Join("../..", folder), func(string, fs.DirEntry, error) error { return nil })
 	}
-	return python
 }
 
 // Must panics on an error.

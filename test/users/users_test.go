@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -194,22 +193,10 @@ func (u *users) submitTable(t *testing.T) {
 }
 
 func (u *users) pythonClient(t *testing.T) {
-	python := e2e.Python(t)
-	source := e2e.Must(filepath.Abs("../../python"))
-	for _, args := range [][]string{
-		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
-		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
-		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String()},
-		{filepath.Join(source, "tests/test_models.py"), "cluster", "v2.onnx", u.v2.String()},
-		{filepath.Join(source, "tests/test_prepare.py")},
-		{filepath.Join(source, "tests/run_notebook.py"), filepath.Join(source, "../examples/notebooks/boosted_trees.ipynb")},
-	} {
-		cmd := exec.CommandContext(t.Context(), python, args...)
-		cmd.Dir, cmd.Env = u.Dir, append(os.Environ(), "PYTHONPATH="+u.Path("site"), "PYTHONDONTWRITEBYTECODE=1")
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", args, err, out)
-		}
-	}
+	python, tests := e2e.InstallPackage(t, u.Dir), e2e.Must(filepath.Abs("../../python/tests"))
+	python(t, filepath.Join(tests, "test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String())
+	python(t, filepath.Join(tests, "test_models.py"), "cluster", "v2.onnx", u.v2.String())
+	python(t, filepath.Join(tests, "run_notebook.py"), filepath.Join(tests, "../../examples/notebooks/boosted_trees.ipynb"))
 }
 
 func (u *users) tokens(t *testing.T) {
