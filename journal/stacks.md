@@ -1,0 +1,52 @@
+# Many versions under one seal
+
+## The problem
+
+Every batch paid for its own join, root and seal: 3.2 core-seconds and 105 KB on a Xeon, for the smallest model, before its first request. 93% of that time was recursion.
+With 200 versions at 500 requests a second, the one sealer had a queue, p99 was 69 s, and the provers were 4% busy.
+
+## The options
+
+These are core-seconds on a shared Xeon with AVX-512, from prototypes that verified in tests and never ran in a cluster. The same code varied by 20%.
+
+| Design | A small batch's join, root and seal | Bytes a batch | Verdict |
+|---|---|---|---|
+| 0.1.0 | 3.0 | 105 KB | |
+| SHA-256 trees in the seal | 1.8 | 122 KB | Taken, as a part |
+| A seal that verifies the join itself, with no root | 1.3 | 141 KB | Each batch still has its own seal |
+| One seal for eight roots | 1.7 | 22 KB | The join and the root remain |
+| The last join as a root of one small shape | 0.9 to 1.05 for the demo | | Padding doubles the join, and larger models don't fit |
+| **Stacks** | **0.65** | **17 KB** | Taken |
+
+The rows between the first and the last two are sums of parts that were timed apart. A stack of 4, 8, 16 and 32 units took 0.8, 1.4, 2.6 and 5.2, and its seal 0.6, 0.8, 1.0 and 1.7, in 157 to 176 KB.
+
+## What the specification changes from the prototype
+
+[Section 13 of the protocol](../docs/reference/protocol.md#13-stacks) was written from the prototype's code, by working out its argument. That changed five things.
+
+1. **Each leaf chooses a unit.** The prototype had a leaf for each of 64 units, hashed the unused ones in a domain of their own, and turned each inner node over by a secret bit. That hides one receipt's place.
+   But turning keeps the height at which two leaves meet. A tenant with two batches in a stack would learn about how many units lie between them, and so something of a rival's model and volume. Now a leaf takes any unit's digest, by a
+   multiplexer, and the order is a uniform permutation. There are no unused leaves, so the forgery that they once allowed has no place either. It costs about 4,000 gates for 32 units, by count. A Beneš network would take
+   900, but the multiplexer needs no argument: it doesn't even have to be a permutation.
+2. **A unit that begins no member gives zero**, where it gave a digest that was no circuit's key. The key needs no count of units then: the chain starts from a constant, for which nobody has a preimage.
+3. **That constant is a hash of the unit's form.** The table of kinds only grows. Had a later kind read the same roots at another rate or height, an honest key would have stood for other wiring.
+4. **The first unit's bit is a constant**, and not a check.
+5. **The leaves' nonces come from the secret and the whole stack**, as the masks do. The prototype took them from a seed alone, which was safe only if no seed served two stacks.
+
+The seal's SHA-256 reads elements in the protocol's one encoding. The prototype hashed them as they lie in a register, in Montgomery form and big-endian, which would make every other verifier copy a detail of our kernels.
+
+## Reading the cheaper slices
+
+Each of the four changes in section 13.4 was checked against its prototype's code.
+
+- **The key's own opening.** The fold of a true codeword is exact, so only the chance ρ is left. The argument fails for a unit's wiring, which a stranger may have made, and for a link.
+- **Whole links.** The prototype sends any matrix of one small tile whole, and decides that in each opening. It is sound only because all leaves of a class have one `whole`. A proof whose matrices are all whole would have nothing to open.
+- **Twins.** The risk was the twin of an odd last channel, which the prover chooses. A table by channel is zero there, since a key's padding is. A table that all channels share would not be, and one index can have both kinds: a step function's
+  starts and its values. It is safe, because `tablesAt` multiplies a shared table by `below(channels)`. No test of the prototype has that case, and one must: it is the only thing between a free index and a false sum.
+  A number out of range needed a meaning, for H to be fixed by the commitment; the specification gives it two indices past every table's end.
+- **Tables at an index.** A Read does not bound its index, so each kind of index needs its own pin. A run's has the remainder's Member, and a row's has an equation. For a row, the ranges of the inputs now carry soundness:
+  a Member refused an input outside its domain, where a row would stand for another pair. So a stated range that is false would give a wrong result, and no longer a proof that fails.
+
+## Left to choose
+
+The unit's form, the kinds and their openings, and `whole`. In the prototype a unit had 4,096 hashes, 32,768 gates and 2,048 wide hashes, at rate 1/16, and a third of a stack's rows were padding.
