@@ -22,25 +22,15 @@ func init() {
 }
 
 type fsckCmd struct {
-	Data []string `arg:"" optional:"" type:"path" help:"Stores' data folders, or backups of them."`
-	Dir  string   `type:"path" help:"A cluster's folder: check its stores that are on this machine, against what the cluster has committed if it is running."`
+	Data   []string `arg:"" optional:"" type:"path" help:"Stores' data folders, or backups of them."`
+	Dir    string   `type:"path" help:"A cluster's folder: check its storage, against what the cluster has committed if it is running."`
+	Stores []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 }
 
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var want archive.Inventory
 	answered := false
 	if c.Dir != "" {
-		layout, err := loadLayout(c.Dir)
-		if err != nil {
-			return err
-		}
-		for _, n := range layout.Nodes {
-			if n.Role == cluster.Store && deploy.HasRunHere(n) {
-				c.Data = append(c.Data, n.Data)
-			} else if n.Role == cluster.Store {
-				con.note("%s has not run on this machine, so it is not checked.", n.Name)
-			}
-		}
 		operator, err := loadAdmin(c.Dir)
 		if err != nil {
 			return err
@@ -48,13 +38,22 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		if operator.External != nil && len(c.Data) == 0 {
 			return fsckExternal(ctx, con, operator)
 		}
+		if len(c.Data) == 0 || len(c.Stores) > 0 {
+			stores, err := deploy.Stores(c.Dir, c.Stores)
+			if err != nil {
+				return usageError(err)
+			}
+			for _, s := range stores {
+				c.Data = append(c.Data, s.Data)
+			}
+		}
 		want, err = admin.Committed(ctx, operator)
 		if answered = err == nil; !answered {
 			con.note("The cluster does not answer, so each archive is checked on its own.")
 		}
 	}
-	if len(c.Data) == 0 {
-		return usageError(errors.New("name a store's data folder, or with --dir a cluster that has stores on this machine"))
+	if len(c.Data) == 0 || c.Dir == "" && len(c.Stores) > 0 {
+		return usageError(errors.New("name a store's data folder or a backup, or with --dir a cluster"))
 	}
 
 	archives := map[string]*archive.Findings{}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -26,6 +27,7 @@ type initCmd struct {
 	BasePort      int           `default:"8440" help:"Ports run upward from here on each host. 0 takes free ports of this machine."`
 	Deadline      time.Duration `default:"90s" help:"The time in which an accepted request should have its result."`
 	TargetLatency time.Duration `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
+	From          string        `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key."`
 
 	externalFlags
 
@@ -62,9 +64,19 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 	if plan.External, err = c.external(); err != nil {
 		return nil, err
 	}
+	if c.From != "" {
+		if plan.From, err = deploy.Load(c.From); err != nil {
+			return nil, usageError(fmt.Errorf("--from: %w", err))
+		}
+	}
 	if plan.External != nil {
 		plan.Stores, plan.Found = 0, func(config *cluster.Config) error {
-			return withExternal(config, func(s *external.Store) error { return s.Found(ctx) })
+			return withExternal(config, func(s *external.Store) error {
+				if plan.From != nil {
+					return s.FoundForRestore(ctx)
+				}
+				return s.Found(ctx)
+			})
 		}
 	}
 	if c.Stores != nil {

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
@@ -33,7 +35,16 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
-	if _, err := loadLayout(c.Dir); err != nil {
+	unlock, err := durable.LockDir(filepath.Join(c.Dir, string(cluster.Admin))) // so that each replacement counts the one before
+	if err != nil {
+		return usageError(fmt.Errorf("--dir: %w", err))
+	}
+	defer unlock()
+	operator, err := loadAdmin(c.Dir)
+	if err != nil {
+		return err
+	}
+	if err := admin.CheckReplaceable(ctx, operator, c.Name); err != nil {
 		return err
 	}
 	n, untold, err := deploy.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
@@ -71,9 +82,6 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	}
 	if operator.External != nil {
 		return goOnExternal(ctx, con, operator, c.Without)
-	}
-	if err := checkNotMoved(c.Dir); err != nil {
-		return err
 	}
 	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)

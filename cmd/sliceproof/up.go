@@ -46,6 +46,9 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	layout, err := deploy.Load(c.Init.Dir)
 	laidOut := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
+		if c.Init.From != "" {
+			return usageError(errors.New("--from is for init: restore the backup before you run the new cluster"))
+		}
 		layout, err = c.Init.layOut(ctx)
 	}
 	if err != nil {

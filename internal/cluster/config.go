@@ -191,6 +191,9 @@ func WriteJSON(path string, v any) error {
 // deletes it before it first votes, so that an emptied disk founds nothing.
 const FoundingMarker = "founding"
 
+// AwaitingMarker takes its place in a cluster that is to begin from another's backup. Such stores found nothing, and wait.
+const AwaitingMarker = "awaiting-restore"
+
 // WithStore returns a copy of stores in which p replaces an earlier generation of itself.
 func WithStore(stores []Peer, p Peer) []Peer {
 	stores = slices.Clone(stores)

@@ -139,10 +139,10 @@ func (l *Layout) moveTo(dir string) {
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
 // lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
 // those stores' founding markers. Any other copy from which this user has run a store counts as an original of that store.
-// It also refuses data that is older than a run which CountRun has counted, and any store once it has seen the cluster on external storage.
+// It also refuses data that is older than a run which CountRun has counted.
 func Adopt(dir string, nodes []Node) error {
 	record, others, err := adopted(nodes)
-	if err := cmp.Or(err, checkNotMoved(dir, nodes)); err != nil {
+	if err != nil {
 		return err
 	}
 	if l, err := Load(dir); err != nil {
@@ -233,19 +233,13 @@ func adopted(nodes []Node) (record string, folders []string, _ error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if record = userRecord(config, ".json"); record != "" {
-		err = readRecord(record, &folders)
-	}
-	return record, folders, err
-}
-
-// userRecord returns the path of one of the user's files about a cluster, or nothing if the user has no configuration folder.
-func userRecord(config *cluster.Config, suffix string) string {
 	home, err := os.UserConfigDir()
-	if err != nil {
-		return ""
+	if err != nil { // the user has no such folder
+		return "", nil, nil
 	}
-	return filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+suffix)
+	record = filepath.Join(home, "sliceproof", "folders", filepath.Base(config.Cluster)+".json")
+	err = readRecord(record, &folders)
+	return record, folders, err
 }
 
 // readRecord reads one of the user's files about a cluster's folders, if it exists. One that is damaged, or out of reach, may

@@ -330,19 +330,3 @@ func TestASpareCopyWhereTheLiveFolderHasJustBeenDoesNotStopIt(t *testing.T) {
 		t.Errorf("the live folder is refused: %v", err)
 	}
 }
-
-func TestAMoveWaitsForAnotherChangeOfTheLayout(t *testing.T) {
-	dir := t.TempDir()
-	must(Init(dir, smallPlan))
-	moved := make(chan error, 1)
-	must(0, EditInSteps(dir, func(l *Layout, _ func() error) error {
-		go func() { moved <- MoveToExternal(dir, &cluster.External{Database: "postgres://", Blobs: "s3://"}) }()
-		time.Sleep(200 * time.Millisecond) // in which a move that does not wait ends
-		l.Tenants["new"] = "token"
-		return nil
-	}))
-	must(0, <-moved)
-	if l := must(Load(dir)); l.Tenants["new"] == "" || len(storeFolders(dir, l.Nodes)) > 0 {
-		t.Errorf("one change undid the other: %d tenants, %d nodes", len(l.Tenants), len(l.Nodes))
-	}
-}

@@ -45,7 +45,11 @@ func newKeyring(dir, clusterID string, l *Layout) (*keyring, error) {
 	k := &keyring{dir: dir, authority: authority, layout: l}
 	k.secrets.NoticeSecret = pki.NoticeSecret(rand.Text())
 	l.AdminToken, l.EnrolmentToken = addToken(&k.secrets.AdminTokens), addToken(&k.secrets.EnrolmentTokens)
-	if l.LogKey, err = k.addLogKey("sliceproof/" + strings.ToLower(clusterID)); err != nil {
+	log := "sliceproof/" + strings.ToLower(clusterID)
+	if len(l.RetiredLogKeys) > 0 {
+		log, _, _ = strings.Cut(l.RetiredLogKeys[0], "+")
+	}
+	if l.LogKey, err = k.addLogKey(log); err != nil {
 		return nil, err
 	}
 	return k, k.saveSecrets()

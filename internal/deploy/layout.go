@@ -9,9 +9,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,6 +48,9 @@ type Plan struct {
 	// names it, and writes no node's folder if that fails.
 	External *cluster.External
 	Found    func(*cluster.Config) error
+	// From, if not nil, is a cluster whose backup the new one is to take. Its tenants take the place of Tenants, with new
+	// tokens, and its log goes on under a new key. The new stores serve nobody until they have been restored.
+	From *Layout
 }
 
 // A Layout is the file cluster.json: what operators and clients need to know.
@@ -65,6 +70,9 @@ type Layout struct {
 
 	// Unconfirmed has, by tenant, each new token that the stores may or may not have recorded.
 	Unconfirmed map[string]string `json:"unconfirmed_tenants,omitempty"`
+
+	// From is the folder of Plan.From, if there was one.
+	From string `json:"from,omitempty"`
 
 	// Dir is the folder into which the paths lead. CopyOf lists those that it was moved or copied from, until Adopt.
 	Dir    string   `json:"dir"`
@@ -183,13 +191,18 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if p.PublicCert != "" || p.PublicURL != "" {
 		l.CA = p.PublicCA
 	}
+	marker := cluster.FoundingMarker
+	if p.From != nil {
+		marker = cluster.AwaitingMarker
+		l.From, l.RetiredLogKeys = p.From.Dir, strings.Split(p.From.LogKeys(), ",")
+	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l)
 	if err != nil {
 		return nil, err
 	}
 	hashes := map[string]string{}
-	for i := range p.Tenants {
-		tenant, token := fmt.Sprintf("insurer-%02d", i+1), rand.Text()
+	for _, tenant := range p.tenants() {
+		token := rand.Text()
 		l.Tenants[tenant], hashes[tenant] = token, cluster.HashToken(token)
 	}
 	for _, c := range configs {
@@ -200,7 +213,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 			c.Tenants, c.PublicCert, c.PublicKey = hashes, p.PublicCert, p.PublicKey
 			l.Gateways = append(l.Gateways, c.URL)
 		case cluster.Store:
-			if err := durable.WriteFile(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil {
+			if err := durable.WriteFile(filepath.Join(folder, c.Data, marker)); err != nil {
 				return nil, err
 			}
 		}
@@ -215,6 +228,16 @@ func Init(dir string, p Plan) (*Layout, error) {
 		l.Gateways = []string{strings.TrimSuffix(p.PublicURL, "/")}
 	}
 	return l, begun.finish(dir, l)
+}
+
+func (p Plan) tenants() (names []string) {
+	if p.From != nil {
+		return slices.Collect(maps.Keys(p.From.Tenants))
+	}
+	for i := range p.Tenants {
+		names = append(names, fmt.Sprintf("insurer-%02d", i+1))
+	}
+	return names
 }
 
 // place gives every node its name and addresses, and tells it of its peers.

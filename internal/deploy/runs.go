@@ -62,9 +62,6 @@ func highestRuns(stores []Node) (highest uint64, unread error) {
 // It returns the count that it gave the stores, or zero. The nodes may run after an error, since a service's user may have
 // no folder to write in, and a full disk must not keep a store from starting.
 func CountRun(nodes []Node) (count uint64, failure error) {
-	if err := noteMoved(nodes); err != nil {
-		return 0, err
-	}
 	stores, users, record, err := runs(nodes)
 	own, unread := highestRuns(stores) // which may have run for another user, or on another machine
 	if err != nil || own < users {

@@ -97,24 +97,6 @@ func TestARestoreInACopyLeavesTheLiveFolderCurrent(t *testing.T) {
 	must(0, errors.Join(restore(drill, threeStores...), run(drill)))
 }
 
-func TestNoStoreRunsOnceTheClusterHasRunOnExternalStorage(t *testing.T) {
-	dir := ranOnce(t)
-	drill := copyOf(t, dir)
-	must(0, MoveToExternal(drill, &cluster.External{}))
-	if err := run(dir); err != nil {
-		t.Fatalf("after a move in a copy that has not run: %v", err)
-	}
-	old := copyOf(t, dir)
-	must(0, errors.Join(MoveToExternal(dir, &cluster.External{}), run(dir), run(dir), os.RemoveAll(dir)))
-	if run(old) == nil {
-		t.Error("a copy from just before the move runs")
-	}
-	must(0, restore(old, threeStores...))
-	if err := run(old); err == nil || !strings.Contains(err.Error(), "external storage") {
-		t.Errorf("that copy, after a restore: %v", err)
-	}
-}
-
 // The cluster had run only by its nodes' own commands when the copy was made.
 func TestARestoreOfOneStoreDoesNotClearOldOnesThatHaveNoCount(t *testing.T) {
 	dir := ranOnce(t)

@@ -1,6 +1,9 @@
 package store
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Contents is what a Store held at one instant, as it passes from one implementation to another. It leaves
 // out the leader and the recorded batches, which a new scheduler can do without.
@@ -8,6 +11,7 @@ type Contents struct {
 	Point       Point
 	Incarnation uint64 // its counter
 	Head        Head
+	Time        time.Time // of the head's segment
 	Open        []Request // oldest first
 	Catalog     Catalog
 	Switches    []string // names each switch that was ever made, and each change of a tenant's limits
@@ -19,6 +23,9 @@ type Contents struct {
 	Segment func(ctx context.Context, number uint64) ([]byte, error)
 	File    func(context.Context, ModelKey) ([]byte, error)
 }
+
+// ForNewCluster takes out all that names the old cluster's tokens, keys and provers. The tenants' limits stay.
+func (c *Contents) ForNewCluster() { c.Tokens = Tokens{Limits: c.Tokens.Limits} }
 
 // A Point is a place in one Store's history. The zero Point is the beginning of every history.
 type Point struct {

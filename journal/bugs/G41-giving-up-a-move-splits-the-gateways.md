@@ -13,3 +13,5 @@ Changing the gateways back was rejected, since their folders may be on other hos
 **Test.** "a half-finished move is given up", in `TestExternalStorage`; `TestAfterAMoveTheStoresNeverConfirmAnything`, in `internal/store/builtin/server`; and `TestADatabaseThatWasGivenUpStaysSo`, in `internal/store/external`. Two older tests required that a new incarnation ends the seal, and now require the opposite.
 
 **Cost.** There is no way back to the built-in stores after the seal. A restore with `--accept-loss` reads each store's state, to look for one.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

@@ -13,3 +13,5 @@ A name for each load, as was first suggested, would let a second run rename the 
 **Test.** "two databases hold the backup", in `TestExternalStorage`. It also tries the right database with the wrong bucket.
 
 **Cost.** The seal, the stores' state and the database's state have a new field each, and the bucket has an object called `name`. The command and the stores must be of one version. A copy of both the database and the bucket has the same name as they do.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

@@ -8,8 +8,8 @@ An independent tester found this bug.
 
 **Fix.** Each gateway asks the others for their lists of stores, before it serves and then every second. It takes and saves any later generation that the operator has signed. If most stores have been replaced, it also starts afresh, since what it has read may be from the old machines.
 
-**Still open.** A gateway with an old `node.json` that reaches those machines and no gateway that knows better. Nothing that it can reach tells it from a gateway whose cluster never changed. Only switching the old machines off does.
+**What was left.** A gateway with an old `node.json` that reached those machines and no gateway that knew better. [No guard can end that](../one-history.md). So `store replace` now refuses to replace most stores at once, and their backup goes into a new cluster, which no old token or certificate fits.
 
-**Test.** `TestAGatewayHearsOfAReplacementFromAnother`, in `internal/gateway`. `TestALoneGatewayFromAnOldDiskBelievesNoReplacedMachine` is expected to fail.
+**Test.** `TestMostStoresAreNotReplacedAtOnce` and `TestOldMachinesAreAnotherServiceAfterARestoreIntoNewStores` in `test/storage`, and `TestAStoreIsReplacedOnlyOnceEarlierSuccessorsHaveJoined` in `internal/store/builtin/server`.
 
 **Cost.** One small call a second to each other gateway. While another gateway is silent, a start takes a second longer.

@@ -13,3 +13,5 @@ An independent tester found that `up` in a host's copy takes the marker away too
 **Test.** `TestAReplacedStoreIsWhereItsAddressIs` and `TestAStoreThatRunsFromACopyIsWhereItsAddressIs`, in `internal/deploy`.
 
 **Cost.** A replaced store that runs from the operator's folder, behind a translated address, must be named with `--stores`.
+
+**Since then.** The operator names the stores, and the tests are in `internal/deploy/stores_test.go`. See [one-history.md](../one-history.md).

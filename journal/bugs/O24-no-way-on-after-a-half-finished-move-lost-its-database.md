@@ -11,3 +11,5 @@ An independent tester found this bug while trying to break the fix for [G41](G41
 **Test.** "the database of a half-finished move is lost", in `TestExternalStorage`.
 
 **Cost.** None.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

@@ -9,3 +9,5 @@
 **Test.** `TestTheMoveRefusesBesideARunningGateway` and `TestTheMoveRefusesBesideASilentGateway`, in `test`.
 
 **Cost.** The move also waits 20 s for a gateway whose host is silent, and that gateway must be named.
+
+**Since then.** The move in place is gone. A restore into a new cluster asks the old one whether the backup is its last, and `test/storage` tests that. See [one-history.md](../one-history.md).

@@ -13,3 +13,5 @@ The seal did not name its destination until [G42](G42-a-move-takes-an-abandoned-
 **Fixes that failed.** None.
 
 **Cost.** The stores' answer to the seal has changed, so the command and the stores must be of one version. `backup` of sealed stores exits with 1.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

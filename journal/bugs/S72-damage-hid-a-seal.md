@@ -11,3 +11,5 @@
 **Test.** `TestDamageToASealedStoreDoesNotLetItBeRestored` in `internal/store/builtin/server`.
 
 **Cost.** None.
+
+**Since then.** Nothing makes a seal any more, and a store that has noted one does not start. The tests are in `sealed_test.go`. See [one-history.md](../one-history.md).

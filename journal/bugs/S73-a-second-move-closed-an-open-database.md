@@ -11,3 +11,5 @@
 **Test.** `TestASecondMoveDoesNotCloseADatabaseThatHasOpened` in `internal/store/external`.
 
 **Cost.** The second move fails, and passes when it is run again.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

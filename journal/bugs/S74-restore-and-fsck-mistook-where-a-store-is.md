@@ -11,3 +11,5 @@
 **Test.** `TestAnotherHostsDataInACopyIsNotThatStore` and `TestAWipedStoreHasRunHereIfItsAddressIsThisHosts` in `internal/deploy`.
 
 **Cost.** In such a folder, a store whose address is not one of its host's own, as behind address translation, must be named with `--stores`.
+
+**Since then.** The operator names the stores, and the tests are in `internal/deploy/stores_test.go`. See [one-history.md](../one-history.md).

@@ -11,3 +11,5 @@ This was a part of [X45](X45-stores-that-lack-the-seal.md) that had no test.
 **Test.** `TestAStoreWhoseStateIsLostOrOldStaysSealed`, in `internal/store/builtin/server`.
 
 **Cost.** One empty file.
+
+**Since then.** Nothing makes a seal any more, and a store that has noted one does not start. The tests are in `sealed_test.go`. See [one-history.md](../one-history.md).

@@ -11,3 +11,5 @@ An independent tester found this way around the fix for S81.
 **Test.** `TestNoRoundUndoesASealThatOnlyANoteRemembers`, in `internal/store/builtin/server`.
 
 **Cost.** A round's reply has two new fields. If the move was interrupted, such stores can finish it only with `--accept-loss`.
+
+**Since then.** Nothing makes a seal any more, and a store that has noted one does not start. The tests are in `sealed_test.go`. See [one-history.md](../one-history.md).

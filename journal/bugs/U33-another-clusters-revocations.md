@@ -9,3 +9,5 @@
 **Test.** `TestExternalStorage/another_cluster's_revocations_shut_out_no_prover`, in `test`.
 
 **Cost.** None.
+
+**Since then.** A new cluster takes none of another's tokens or revocations. The test is `move`, in `test/storage`. See [one-history.md](../one-history.md).

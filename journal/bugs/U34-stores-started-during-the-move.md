@@ -9,3 +9,5 @@
 **Test.** `TestAMoveThatIsNotCompletedLeavesTheStoresWorking`, in `internal/store/builtin/server`, and `TestExternalStorage/a_store_is_started_during_the_move`, in `test`.
 
 **Cost.** The move may wait a second 20 s for a store that is silent.
+
+**Since then.** The move in place is gone. A restore into a new cluster asks the old one whether the backup is its last, and `test/storage` tests that. See [one-history.md](../one-history.md).

@@ -19,3 +19,5 @@ Two other designs were rejected. If every move asked for `--accept-loss`, operat
 **Test.** `TestTheMoveNoticesAStoreThatWasRestoredElsewhere`, `TestTheMoveNoticesAStaleFolderBesideAStaleBackup` and `TestExternalStorage`, in `test`; `move_test.go` in `internal/store/builtin/server`; and `TestASealFitsOnlyItsBackupAndEndsAllPromises` in `…/state`.
 
 **Cost.** The steps of the move have changed: the stores are stopped after it, and not before. With stopped stores it needs `--accept-loss` even if the backup is their last, because nothing tells that case from the one that loses results. The tests that stopped the stores first, and the first reproduction of X9, now stop them afterwards. The stores' log has a new command, so upgrade every store before a move.
+
+**Since then.** The move in place is gone. A restore into a new cluster asks the old one whether the backup is its last, and `test/storage` tests that. See [one-history.md](../one-history.md).

@@ -11,3 +11,5 @@ An independent review suspected this bug, and a run of real processes confirmed 
 **Test.** "two moves run at once", in `TestExternalStorage`; `TestOnlyOneOfTwoMovesAtOnceSucceeds`, in `internal/store/builtin/server`; and `TestASealHasOneDestination`, in `…/state`.
 
 **Cost.** That of G42.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

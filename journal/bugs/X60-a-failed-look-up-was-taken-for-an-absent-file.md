@@ -17,3 +17,5 @@ An independent review noticed one case in `up`, which [O120](O120-a-copy-with-no
 **Test.** `TestAGatewayWaitsUntilItsDiskSaysWhetherItWasLeftBehind`, `TestASealThatCannotBeLookedUpIsNotTakenForAbsent`, `TestAStoreIsNotOverlookedBecauseAFileCannotBeRead` and `restore.txtar`. The cases of `store replace`, `prover add` and the mistyped name have no test.
 
 **Cost.** `restore` and `store go-on` refuse while a gateway's `node.json` in their folder can't be read.
+
+**Since then.** The gateway's file of a move is gone. The seal's test is in `sealed_test.go`. See [one-history.md](../one-history.md).

@@ -11,3 +11,5 @@ An independent tester suspected this bug.
 **Test.** `TestAMoveWaitsForAnotherChangeOfTheLayout`, in `internal/deploy`.
 
 **Cost.** None.
+
+**Since then.** The move in place is gone, with this fix and most of its tests. See [one-history.md](../one-history.md).

@@ -9,3 +9,5 @@
 **Test.** `TestExternalStorage/the_stores_run_from_another_folder`, in `test`.
 
 **Cost.** A backup of another cluster or incarnation now needs an empty database, if one was loaded before.
+
+**Since then.** The move in place is gone. A restore into a new cluster asks the old one whether the backup is its last, and `test/storage` tests that. See [one-history.md](../one-history.md).

@@ -316,7 +316,7 @@ async def evidence():
     check(57, not (done := audit(backup)).returncode, "an honest archive fails:", done.stdout, done.stderr)
     for flags in ("--checkpoint", scratch / "checkpoint"), ("--acceptances", scratch / "accepted"):
         check(76, audit(backup, "--log-key", cluster.described["log_key"], *flags).returncode == 1, "an archive that lacks an outcome passes with", flags[0])
-    [cluster.kill(name) for name in stores + gateways], operate("restore", backup, "--accept-loss"), cluster.note("a restore undoes what the folder's checkpoint has")
+    [cluster.kill(name) for name in stores + gateways], operate("restore", backup, "--accept-loss", *cluster.stores_flag()), cluster.note("a restore undoes what the folder's checkpoint has")
     [cluster.start(name) for name in stores + gateways], recovers()
     for _ in range(3):  # while the new log is shorter than the checkpoint, as long, and longer
         check(75, (done := submit([clients.new_id("after")])).returncode == 1 and "checkpoint" in done.stderr, "submit goes on after a fork:", done.returncode, done.stderr)

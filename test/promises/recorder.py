@@ -338,7 +338,7 @@ async def main():
     for name in stores:
         check(78, (peak := cluster.peak_mib(name)) <= 2048, name, "had", peak, "MiB")
     end = now() + 120
-    while (checked := cli("fsck", "--dir", cluster.dir, check=False)).returncode and now() < end:
+    while (checked := cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False)).returncode and now() < end:
         await asyncio.sleep(3)
     check(46, not checked.returncode, "fsck goes on finding damage:", checked.stdout[-600:], checked.stderr[-300:])
     while cli("tenant", "add", limited, "--rate", 0, "--dir", cluster.dir, check=False).returncode == 3:

@@ -6,7 +6,7 @@ Usage, in the checkout's root after `make build servers`, as root:   recovery.py
   restore       a backup under load, more load, and a restore; the commands are killed, the power fails, and old disks return
   go-on         `store go-on` that may lose nothing, and then one that must; the store that was left out returns
   old-database  PostgreSQL comes back from an old copy
-  move          the cluster moves from its stores to PostgreSQL and S3
+  move          the cluster moves from its stores to a new one on PostgreSQL and S3
   full          every store's disk fills up
   damage        the files of one store after another are damaged, beside `status` and `fsck`
   no-quorum     two stores of three are lost, beside reads, waits and a revoked token
@@ -104,7 +104,7 @@ async def restore():
             cluster.lose_power(*stores, *gateways)
             return since
         since = await under_load(back_up)
-        check(67, command("restore", backup), "restore undoes requests without --accept-loss")
+        check(67, command("restore", backup, *cluster.stores_flag()), "restore undoes requests without --accept-loss")
         [cluster.start(name) for name in stores + gateways], await thread(recovers), await clients.read_all(), clients.judge()
         check(67, not clients.broken, "a restore that refused has lost something")
         cluster.lose_power(*stores, *gateways)
@@ -177,14 +177,20 @@ async def move():
     def stop():
         command("backup", "--out", backup), time.sleep(2), cluster.activate(versions[1]), time.sleep(2), [cluster.kill(name) for name in gateways]
     await under_load(stop)
-    check(67, command("restore", backup, *cluster.storage.flags), "a move beside stores that are newer is made")
+    old, new, provers = cluster.dir, cluster.dir.with_name("new"), cluster.named("prover")
+    hosts = [word for role in ("gateway", "prover") for word in (f"--{role}-hosts", ",".join(cluster.address[n] for n in cluster.named(role)))]
+    cli("init", "--dir", new, "--from", old, "--provers", len(provers), "--deadline", f"{cluster.deadline}s", "--binary", BINARY, *hosts, *cluster.storage.flags)
+    cluster.dir = new
+    check(67, command("restore", backup), "a move beside stores that are newer is made")
     [cluster.kill(name) for name in stores]
-    check(67, command("restore", backup, *cluster.storage.flags), "a move leaves out requests without --accept-loss")
+    check(67, command("restore", backup), "a move leaves out requests without --accept-loss")
     [cluster.start(name) for name in stores], time.sleep(5)
-    check(47, not command("backup", "--out", backup), "no backup can be taken")
-    check(67, not command("restore", backup, *cluster.storage.flags, interrupted=4), "a sound backup can't be moved")
-    [cluster.kill(name) for name in stores]
-    stores.clear(), [cluster.start(name) for name in gateways]
+    check(47, not cli("backup", "--out", backup, "--dir", old, check=False).returncode, "no backup can be taken")
+    check(67, not command("restore", backup, interrupted=4), "a sound backup can't be moved")
+    [cluster.kill(name) for name in stores + provers]
+    cluster.read_layout(), clients.idle.clear()
+    clients.tls = ssl.create_default_context(cafile=cluster.described["ca"])
+    stores.clear(), [cluster.start(name) for name in gateways + provers]
     await thread(recovers), await under_load(lambda: [cluster.storage.disturb(rng) for _ in range(3)])
 
 
@@ -248,7 +254,7 @@ async def main():
     await {"restore": restore, "go-on": go_on, "old-database": old_database, "move": move, "full": full, "damage": damaged, "no-quorum": no_quorum}[SCENE]()
     await clients.read_all(), await clients.verify_receipts(30), await thread(recovers)
     clients.judge(), clients.audit()
-    check(46, not (done := cli("fsck", "--dir", cluster.dir, check=False)).returncode, done.stdout[-500:], done.stderr[-300:])
+    check(46, not (done := cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False)).returncode, done.stdout[-500:], done.stderr[-300:])
     check(24, not clients.timeliness()["failed"], "requests failed")
     held = clients.verdict()
     print(f"{clients.timeliness()['accepted']} accepted; broken: {sorted(clients.broken) or 'none'}")

@@ -1,9 +1,7 @@
 package external
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,62 +11,29 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
-	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 const loading = "a restore has not finished: run it again"
 
 var (
 	errUsed = errors.New("the database has requests, outcomes, switches or limits that the backup lacks: restore into an empty one")
-	// ErrLost means that the storage has served, and its database has since lost that.
-	ErrLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
+	// errLost means that the storage has served, and its database has since lost that.
+	errLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
 		"bring the database back, or run sliceproof store go-on")
 )
 
-// Load is Stage, and then opens the storage.
+// Load copies another store's contents in. The database serves nobody until Load has begun a new incarnation.
+// It gives up nothing, so it refuses a database that has accepted a request or a switch, or was loaded from contents that
+// these don't include, or whose log is not a beginning of the other's. A second Load copies only the segments that the first did not.
 func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
-	open, err := s.Stage(ctx, c, progress)
-	if err != nil {
+	r := s.newRepair(loading)
+	if err := r.load(ctx, c, progress); err != nil {
 		return err
 	}
-	return open(ctx)
+	return r.finish(ctx, c.Incarnation)
 }
 
-// Stage copies another store's contents in. The database serves nobody until open has begun a new incarnation.
-// Stage gives up nothing, so it refuses a database that has accepted a request or a switch, or was loaded from contents that
-// these don't include, or whose log is not a beginning of the other's. A second Stage copies only the segments that the first did not.
-func (s *Store) Stage(ctx context.Context, c *store.Contents, progress func(done, total int)) (open func(context.Context) error, _ error) {
-	return s.stage(ctx, c, progress, nil)
-}
-
-// StageOnce is Stage, but never closes storage that has been opened with these contents. For that it returns no function.
-func (s *Store) StageOnce(ctx context.Context, c *store.Contents, progress func(done, total int)) (open func(context.Context) error, _ error) {
-	before, err := s.current(ctx)
-	if err != nil {
-		return nil, err
-	}
-	name, err := s.Name(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if loaded, err := s.holds(ctx, before, c.Point); err != nil || loaded && name != "" {
-		return nil, err
-	}
-	return s.stage(ctx, c, progress, &before.Incarnation)
-}
-
-// stage begins only while the database is still in an incarnation, if it is given one.
-func (s *Store) stage(
-	ctx context.Context, c *store.Contents, progress func(done, total int), in *store.Incarnation,
-) (open func(context.Context) error, _ error) {
-	r := s.newRepair(loading)
-	if err := r.load(ctx, c, progress, in); err != nil {
-		return nil, err
-	}
-	return func(ctx context.Context) error { return r.finish(ctx, c.Incarnation) }, nil
-}
-
-func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int), in *store.Incarnation) error {
+func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
 	lastMarked, unknownChange, err := r.survey(ctx)
 	if err != nil {
 		return err
@@ -79,9 +44,6 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 	}
 	var earlier earlierLoad
 	err = r.step(ctx, func(t *txn) error {
-		if in != nil && t.Incarnation != *in {
-			return errors.New("another restore has opened the database meanwhile: run this again")
-		}
 		if t.Sequence != t.Loaded || t.Switched || !c.Point.MayFollow(t.Backup) {
 			return errUsed
 		}
@@ -91,15 +53,12 @@ func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done
 		case !fits:
 			return errUsed
 		case !markersFit || t.changeName() < unknownChange:
-			return ErrLost // which the new incarnation would hide
+			return errLost // which the new incarnation would hide
 		}
-		t.Backup, t.Name = c.Point, cmp.Or(t.Name, rand.Text())
+		t.Backup = c.Point
 		return nil
 	}, earlier.readOpen, earlier.readSwitches)
 	if err != nil {
-		return err
-	}
-	if err := r.bucket.Create(ctx, nameObject, []byte(rand.Text())); err != nil && !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
@@ -169,62 +128,6 @@ func (e *earlierLoad) within(ctx context.Context, c *store.Contents, head store.
 		return false, nil
 	}
 	return store.Decides(ctx, c.Segment, head, c.Head, e.open)
-}
-
-// nameObject holds the bucket's part of the storage's name.
-const nameObject = "name"
-
-// Name returns what tells this database and this bucket from any other two, whatever their URLs. Each gets a random name
-// when it is first loaded, and until both have one the result is empty.
-func (s *Store) Name(ctx context.Context) (string, error) {
-	now, err := s.current(ctx)
-	if err != nil || now.Name == "" {
-		return "", err
-	}
-	name, err := s.bucket.Get(ctx, nameObject)
-	if errors.Is(err, store.ErrNotFound) {
-		return "", nil
-	}
-	return now.Name + " " + string(name), err
-}
-
-// holds reports whether a Load of contents at that point has finished, into this database and this bucket. They may have
-// been used since.
-func (s *Store) holds(ctx context.Context, now state, p store.Point) (bool, error) {
-	if now.Backup != p || now.Old == loading || now.Old == givenUp {
-		return false, nil
-	}
-	last, err := s.lastIncarnation(ctx)
-	return last >= now.Incarnation.Counter, err
-}
-
-// WasOpened reports whether the bucket shows that a Load has finished, into any database.
-func (s *Store) WasOpened(ctx context.Context) (bool, error) {
-	last, err := s.lastIncarnation(ctx)
-	return last > 1, err
-}
-
-const givenUp = "it was given up, and the cluster has moved to other storage: start the gateways from the folders that that move wrote"
-
-// GiveUp stops a database from serving, so that a gateway whose configuration is out of date can confirm nothing there.
-// It spares the database of the storage whose Name is kept.
-func (s *Store) GiveUp(ctx context.Context, kept string) error {
-	now, err := s.current(ctx)
-	if database, _, _ := strings.Cut(kept, " "); err != nil || now.Cluster == "" || now.Name == database {
-		return err
-	}
-	return s.newRepair(givenUp).step(ctx, func(*txn) error { return nil })
-}
-
-// current returns the state, which is zero in an empty database.
-func (s *Store) current(ctx context.Context) (now state, _ error) {
-	err := patiently(ctx, func(ctx context.Context) error {
-		return s.commit(ctx, func(t *txn) error { now = t.state; return nil })
-	})
-	if errors.Is(err, errOld) {
-		return state{}, nil
-	}
-	return now, explain(err)
 }
 
 // survey returns the bucket's last marked head and the marker of a change, if they are beyond the database's.

@@ -3,8 +3,6 @@
 package external_test
 
 import (
-	"net/http"
-	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -75,39 +73,27 @@ func TestGoOnMendsADatabaseFromTheMidstOfARestore(t *testing.T) {
 func TestARestoreThatAnotherHasOvertakenOpensNothing(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
-	openFirst := must(open(t, config).Stage(ctx, &store.Contents{}, func(int, int) {}))
+	begun, overtaken, first := make(chan struct{}), make(chan struct{}), make(chan error)
+	go func() {
+		first <- open(t, config).Load(ctx, &store.Contents{}, func(int, int) { close(begun); <-overtaken })
+	}()
+	<-begun
 	check(open(t, config).Load(ctx, &store.Contents{}, func(int, int) {
-		if openFirst(ctx) == nil {
+		if close(overtaken); <-first == nil {
 			t.Fatal("the database serves in the midst of a restore")
 		}
 	}))
 }
 
-// The first of two moves opens the database just after the second has found it unfinished.
-func TestASecondMoveDoesNotCloseADatabaseThatHasOpened(t *testing.T) {
-	t.Parallel()
-	config, ctx := found(t, shared.Primary), t.Context()
-	backup, first := &store.Contents{Point: store.Point{History: 1}}, open(t, config)
-	opening := must(first.StageOnce(ctx, backup, func(int, int) {}))
-	openFirst := sync.OnceValue(func() error { return opening(ctx) })
-	second := open(t, proxied(t, config, func(http.ResponseWriter, *http.Request) bool { check(openFirst()); return false }))
-	for range 2 {
-		if reopen, _ := second.StageOnce(ctx, backup, func(int, int) {}); reopen != nil {
-			t.Fatal("the database serves nobody again")
-		}
-	}
-	must(first.Head(ctx))
-}
-
+// A move by release 0.1.0 has left it for another.
 func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
 	load := func() error { return s.Load(ctx, &store.Contents{}, func(int, int) {}) }
 	check(load())
-	check(s.GiveUp(ctx, must(s.Name(ctx))))
-	must(s.Head(ctx))
-	check(s.GiveUp(ctx, "another"))
+	execute(t, config, `UPDATE sliceproof.state SET record = record || '{"Old": "it was given up, and the cluster has moved to other storage: `+
+		`start the gateways from the folders that that move wrote"}'`)
 	if load() == nil || goOn(t, config) == nil || s.Health(ctx).Ready {
 		t.Error("it serves again")
 	}

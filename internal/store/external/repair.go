@@ -21,6 +21,9 @@ type repair struct {
 	completes  func(head store.Head, leaf store.Digest) map[string][]byte // may be nil
 }
 
+// givenUp is the state's Old in a database that a move by release 0.1.0 has left for another.
+const givenUp = "it was given up, and the cluster has moved to other storage: start the gateways from the folders that that move wrote"
+
 func (s *Store) newRepair(unfinished string) *repair {
 	r := &repair{Store: s, unfinished: unfinished}
 	if s.subtrees != nil {
@@ -40,7 +43,7 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed || t.Repair != r.now.Repair) {
 			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
 		}
-		if t.Old == givenUp && r.unfinished != givenUp {
+		if t.Old == givenUp {
 			return fmt.Errorf("the database can't be used again: %s", givenUp)
 		}
 		err := f(t)

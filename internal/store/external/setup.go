@@ -31,7 +31,12 @@ var errTaken = errors.New("the database holds another cluster")
 const stepTime = 30 * time.Second
 
 // Found sets up an empty database and a bucket for a new cluster. It refuses any that could not keep the promises.
-func (s *Store) Found(ctx context.Context) error {
+func (s *Store) Found(ctx context.Context) error { return s.found(ctx, "") }
+
+// FoundForRestore is Found for a database that is to serve nobody until a Load has finished.
+func (s *Store) FoundForRestore(ctx context.Context) error { return s.found(ctx, loading) }
+
+func (s *Store) found(ctx context.Context, old string) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
 	conn, err := s.connectForSetup(ctx)
@@ -42,7 +47,7 @@ func (s *Store) Found(ctx context.Context) error {
 	if err := s.foundBucket(ctx); err != nil {
 		return err
 	}
-	if _, err := s.migrate(ctx, conn, state{Incarnation: store.Incarnation{Counter: 1, ID: rand.Uint64()}}); err != nil {
+	if _, err := s.migrate(ctx, conn, state{Old: old, Incarnation: store.Incarnation{Counter: 1, ID: rand.Uint64()}}); err != nil {
 		return err
 	}
 	return outlastLogins(ctx, func() error { return s.commit(ctx, func(*txn) error { return nil }) })

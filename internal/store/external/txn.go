@@ -15,7 +15,6 @@ import (
 // release's would. So none may be omitted when empty, and a new one belongs here, and not in a struct within it.
 type state struct {
 	Cluster     string
-	Name        string // of this database, which no other has; see Store.Name
 	Incarnation store.Incarnation
 	// Old, unless it is empty, says how the database was found to have lost commits. Only a repair clears it.
 	Old string

@@ -64,6 +64,21 @@ func (o *Operator) Run(ctx context.Context, result any, args ...string) error {
 	return json.Unmarshal(out, result)
 }
 
+// Fsck checks the cluster's storage. All stores run from its folder, though each has a network of its own.
+func (o *Operator) Fsck(ctx context.Context) error {
+	l, err := o.Layout()
+	if err != nil {
+		return err
+	}
+	args := []string{"fsck", "--dir", o.Dir}
+	for _, n := range l.Nodes {
+		if n.Role == "store" {
+			args = append(args, "--stores", n.Name)
+		}
+	}
+	return o.Run(ctx, nil, args...)
+}
+
 // exitCode is that of an error of Run. A command that was killed, like one that
 // exits 3, may or may not have had its effect.
 func exitCode(err error) int {

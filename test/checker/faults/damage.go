@@ -4,7 +4,6 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -66,9 +65,7 @@ func damageRunning(h harm) func(*scene) {
 
 func (s *scene) demandRepair() {
 	s.do("demand that fsck finds no damage", func() error {
-		return s.clients.Demand(s.ctx, history.Recovery, "damage is repaired", func(ctx context.Context) error {
-			return s.clients.Run(ctx, nil, "fsck", "--dir", s.clients.Dir)
-		})
+		return s.clients.Demand(s.ctx, history.Recovery, "damage is repaired", s.clients.Fsck)
 	})
 }
 

@@ -53,8 +53,7 @@ func restoreLastBackup(s *scene) {
 	s.takeBackup()
 	s.kill(without(s.all(), s.gateways...)...)
 	s.wipe(s.stores...)
-	// The stores' addresses are in networks of their own, so with their data gone nothing else shows that they run here.
-	s.restore("--stores", strings.Join(s.stores, ","))
+	s.restore()
 	s.start(s.shuffled(s.all())...)
 }
 
@@ -103,9 +102,9 @@ func (s *scene) interruptBackup() {
 }
 
 // restore cuts the power as soon as the command has returned.
-func (s *scene) restore(flags ...string) {
+func (s *scene) restore() {
 	s.demandCommand("a backup passes fsck", "fsck", s.backupFolder())
-	s.demandCommand("a backup is restored", append([]string{"restore", s.backupFolder(), "--dir", s.clients.Dir, "--accept-loss"}, flags...)...)
+	s.demandCommand("a backup is restored", "restore", s.backupFolder(), "--dir", s.clients.Dir, "--accept-loss", "--stores", strings.Join(s.stores, ","))
 	s.powerOff(s.stores...)
 }
 

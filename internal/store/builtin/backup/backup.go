@@ -30,6 +30,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // A Manifest says what a backup holds.
@@ -62,9 +63,12 @@ func Is(dir string) bool {
 // stateFiles matches the names that statePath gives, and nothing else that the folder may hold.
 var stateFiles = "state-" + strings.Repeat("[0-9a-f]", 2*sha256.Size)
 
-func readManifest(dir string) (*Manifest, error) {
+// ReadManifest checks nothing else of the backup.
+func ReadManifest(dir string) (*Manifest, error) {
 	m := Manifest{dir: dir}
-	if err := checksummed.Load(filepath.Join(dir, manifestName), &m); err != nil {
+	if err := checksummed.Load(filepath.Join(dir, manifestName), &m); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if m.Version != version {
@@ -92,7 +96,7 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	previous, err := readManifest(dir)
+	previous, err := ReadManifest(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		previous, err = &Manifest{}, nil
 	}
@@ -150,6 +154,9 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	}
 	if err := m.describe(f.Name()); err != nil {
 		return nil, err
+	}
+	if m.Meta.Sealed { // they lack all that the cluster has confirmed since
+		return nil, voter.ErrSealed
 	}
 	held, err := statesIn(dir, previous)
 	if err != nil {
@@ -241,10 +248,7 @@ func hashFile(path string) (store.Digest, error) {
 
 // Check reads all of a backup. If it finds no problem, the backup can be restored.
 func Check(ctx context.Context, dir string) (*Manifest, *archive.Findings, error) {
-	m, err := readManifest(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%s is not a finished backup: it has no manifest", dir)
-	}
+	m, err := ReadManifest(dir)
 	if err != nil {
 		return nil, nil, err
 	}

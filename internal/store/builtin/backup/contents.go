@@ -6,10 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
@@ -19,22 +17,27 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	snapshot, err := os.Open(m.statePath(dir))
+	c, err := m.contents()
+	return m, c, err
+}
+
+func (m *Manifest) contents() (*store.Contents, error) {
+	snapshot, err := os.Open(m.statePath(m.dir))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer snapshot.Close()
 	c, err := state.SnapshotContents(snapshot)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	history := m.Incarnation
 	if m.Meta.Sealed { // nothing has been confirmed in any later incarnation
 		history.Incarnation = m.Meta.Seal.Incarnation
 	}
-	promised, err := promisedIn(m.statePath(dir))
+	promised, err := promisedIn(m.statePath(m.dir))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	sum := promised.Sum() + binary.BigEndian.Uint64(promised.Head.Hash[:])
 	c.Point, c.Incarnation = store.Point{History: history.ID(), Promises: m.Meta.Promises, Sum: sum}, m.Incarnation.Counter
@@ -42,7 +45,7 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	for _, list := range m.Inventory.Files {
 		c.Files, blobs[list.File] = append(c.Files, list.File), list.Blobs
 	}
-	fetch := archive.FolderSource(filepath.Join(dir, archive.Folder))
+	fetch := archive.FolderSource(filepath.Join(m.dir, archive.Folder))
 	c.Segment = func(ctx context.Context, number uint64) ([]byte, error) {
 		return fetch(ctx, archive.Item{Number: number})
 	}
@@ -56,8 +59,5 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 		}
 		return data, nil
 	}
-	return m, c, nil
+	return c, nil
 }
-
-// Retire keeps a store whose data has moved to external storage from running again.
-func Retire(config *cluster.Config) error { return incarnation.End(config.Data) }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,17 +17,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // ErrNewer means that a restore would undo something that a store holds.
 var ErrNewer = errors.New("holds something newer than the backup")
 
-// ErrMoved means that a restore would start the stores again, beside the storage that has taken their place.
-var ErrMoved = errors.New("the cluster has moved to external storage, and a move can't be taken back: " +
-	"if it was interrupted, run it again with its --database and --blobs")
-
-// A Restore puts a backup in place of some stopped stores' data.
+// A Restore puts a backup in place of some stopped stores' data. The backup is their cluster's, unless they have never run.
 //
 // It begins no incarnation itself, since it runs on each host separately. It marks the stores as
 // restored, and their first round gives them all one new incarnation. Without AcceptLoss the mark never outvotes
@@ -58,26 +56,35 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.Meta.Sealed {
-		return nil, fmt.Errorf("%s is a backup of sealed stores: %w", r.Backup, ErrMoved)
+	record := incarnation.Record{Cluster: r.Stores[0].Cluster, Start: m.Inventory.Head}
+	isOwn := record.Cluster == m.Incarnation.Cluster
+	if isOwn && m.Meta.Sealed {
+		return nil, fmt.Errorf("%s: %w", r.Backup, voter.ErrSealed)
 	}
-	record := incarnation.Record{Cluster: m.Incarnation.Cluster, Start: m.Inventory.Head}
+	snapshot, err := m.stateFor(isOwn)
+	if err != nil {
+		return nil, err
+	}
 	record.Counter, record.MayUndo = max(r.Counter, m.Incarnation.Counter), r.AcceptLoss
 	for _, config := range r.Stores {
 		if config.Cluster != record.Cluster {
-			return nil, fmt.Errorf("%s is a backup of another cluster than that of %s", r.Backup, config.Name)
+			return nil, fmt.Errorf("%s and %s are of different clusters", r.Stores[0].Name, config.Name)
 		}
 		lock, err := durable.LockFolder(config.Data)
 		if err != nil {
 			return nil, err
 		}
 		defer lock.Close()
-		if voter.Sealed(config.Data) || incarnation.CheckNotEnded(config) != nil {
-			return nil, fmt.Errorf("%s is sealed: %w", config.Name, ErrMoved)
+		if !isOwn && !hasNeverRun(config.Data) {
+			return nil, fmt.Errorf("%s is a backup of another cluster than that of %s, which may have run: "+
+				"restore it into a new cluster, before that is first started", r.Backup, config.Name)
+		}
+		if err := voter.CheckNotSealed(config.Data); err != nil {
+			return nil, fmt.Errorf("%s: %w", config.Name, err)
 		}
 		old, _ := incarnation.Load(config.Data) // with no record, only the contents can tell
 		record.Counter = max(record.Counter, old.Counter)
-		if !r.AcceptLoss && newer(ctx, config.Data, old, m) {
+		if isOwn && !r.AcceptLoss && newer(ctx, config.Data, old, m) {
 			return nil, fmt.Errorf("%s %w", config.Name, ErrNewer)
 		}
 		// A generation is the time of its replacement. Later results may be on the replaced machines alone.
@@ -97,7 +104,7 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 	for _, config := range r.Stores {
 		aside, err := moveAside(config.Data)
 		if err == nil {
-			err = r.fill(ctx, config, m, record)
+			err = r.fill(ctx, config, m, snapshot, record)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", config.Name, err)
@@ -115,6 +122,29 @@ func checked(ctx context.Context, dir string) (*Manifest, error) {
 		err = fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
 	}
 	return m, err
+}
+
+// stateFor returns the snapshot for the backup's own cluster, or for a new one.
+func (m *Manifest) stateFor(own bool) ([]byte, error) {
+	if own {
+		return os.ReadFile(m.statePath(m.dir))
+	}
+	c, err := m.contents()
+	if err != nil {
+		return nil, err
+	}
+	c.ForNewCluster()
+	var snapshot bytes.Buffer
+	err = state.WriteContents(&snapshot, c, m.Inventory.Files)
+	return snapshot.Bytes(), err
+}
+
+// hasNeverRun reports whether a store's data is as init left it, or as a restore has since.
+func hasNeverRun(data string) bool {
+	record, _ := incarnation.Load(data)
+	return !record.Begun() && slices.ContainsFunc([]string{cluster.FoundingMarker, cluster.AwaitingMarker}, func(marker string) bool {
+		return len(durable.Glob(data, marker))+len(durable.Glob(data, asidePrefix+"*/"+marker)) > 0
+	})
 }
 
 // newer reports whether a store's data folder holds something that the backup lacks. Data that can't be read
@@ -172,22 +202,17 @@ func moveAside(data string) (aside string, _ error) {
 	return aside, nil
 }
 
-func (r Restore) fill(ctx context.Context, config *cluster.Config, m *Manifest, record incarnation.Record) error {
+func (r Restore) fill(ctx context.Context, config *cluster.Config, m *Manifest, snapshot []byte, record incarnation.Record) error {
 	source := archive.FolderSource(filepath.Join(r.Backup, archive.Folder))
 	err := archive.Copy(ctx, filepath.Join(config.Data, archive.Folder), archive.Item{}, m.Inventory, source)
 	if err != nil {
 		return err
 	}
-	snapshot, err := os.Open(m.statePath(r.Backup))
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
 	disk, err := voter.OpenDisk(config, record.ID(), 0, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
-	seed, err := disk.Download(snapshot)
+	seed, err := disk.Download(bytes.NewReader(snapshot))
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ var (
 )
 
 // ReportCall is answered in any incarnation.
-var ReportCall = rpc.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: StoresOnly}
+var ReportCall = rpc.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: StoresAndAdmin}
 
 var (
 	errNoIncarnation = errors.New("this store is empty or has been restored, and is not yet in an incarnation")

@@ -11,9 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 )
 
 // A snapshot is a whole state as a stream, for a store that joins or for a backup. It is the state's keys
@@ -143,42 +141,4 @@ func InspectSnapshot(r io.Reader) (_ Meta, files []builtin.FileBlobs, _ error) {
 		return codec.Unmarshal(value, &files[len(files)-1])
 	})
 	return meta, files, err
-}
-
-// SnapshotContents returns what a snapshot holds, but for the files and the segments.
-func SnapshotContents(r io.Reader) (*store.Contents, error) {
-	db, err := kv.InMemory()
-	if err != nil {
-		return nil, err
-	}
-	defer db.Close()
-	if _, err := LoadSnapshot(db, r); err != nil {
-		return nil, err
-	}
-	v, err := NewView(db)
-	if err != nil {
-		return nil, err
-	}
-	defer v.Close()
-	c := &store.Contents{Head: v.Meta.Head, Cached: map[store.ModelKey][]byte{}}
-	var errs [6]error
-	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
-	c.Catalog, errs[1] = v.Catalog()
-	c.Tokens, errs[2] = v.Tokens()
-	errs[3] = v.each(cachedTable, func(key, value []byte) error {
-		model := store.Digest(key)
-		c.Cached[store.ModelKey{Model: model, Name: string(key[len(model):])}] = slices.Clone(value)
-		return nil
-	})
-	errs[4] = v.each(switchTable, func(name, verdict []byte) error {
-		if string(verdict) != switchRefused {
-			c.Switches = append(c.Switches, string(name))
-		}
-		return nil
-	})
-	errs[5] = v.each(limitsTable, func(change, _ []byte) error {
-		c.Switches = append(c.Switches, "limits of "+string(change))
-		return nil
-	})
-	return c, errors.Join(errs[:]...)
 }

@@ -163,31 +163,3 @@ func Promised(data string) (p state.Promised, _ error) {
 	})
 	return p, err
 }
-
-// Sealed reports whether a stopped store is seen to have a seal, applied or not. Damage to its state does not hide that.
-func Sealed(data string) bool {
-	noted, err := SealNoted(data)
-	return noted || err != nil || StateSealed(data) // a note that can't be looked up may be there
-}
-
-// StateSealed is Sealed for the state alone, which is all that a store can pass on to the others.
-func StateSealed(data string) (sealed bool) {
-	openToRead(stoppedFolder(data), func(db *kv.DB) error {
-		view, err := state.NewView(db.DB)
-		if err != nil {
-			return err
-		}
-		defer view.Close()
-		sealed = view.Meta.Sealed
-		log, err := consensus.ReadLog(db.DB, view.Meta.Applied)
-		if err != nil {
-			return err
-		}
-		for _, data := range log.After(view.Meta.Applied.Index) {
-			command, _ := state.ParseCommand(data)
-			sealed = sealed || command.Seal != nil && command.Seal.Promises >= view.Meta.Promises
-		}
-		return nil
-	})
-	return sealed
-}

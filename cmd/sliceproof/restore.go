@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Restore restoreCmd `cmd:"" logged:"" group:"operators" help:"Restore a backup to its stopped cluster, or into a new one."`
+	}{})
+}
+
+type restoreCmd struct {
+	Backup  string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
+	Dir     string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder, or on a store's host the one that holds the store's own."`
+	Stores  []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
+	Without []string `placeholder:"NODE" help:"The gateways and other stores that the command asks you to name. Make sure that they are switched off."`
+	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
+	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
+	// and journal/bugs/S2-a-refused-restore-undid-results.md.
+	AcceptLoss bool `help:"Confirm that whatever the cluster did after the backup is to be undone."`
+
+	// These are taken only to say what has replaced them.
+	Database string `hidden:""`
+	Blobs    string `hidden:""`
+	Trial    bool   `hidden:""`
+}
+
+func (c *restoreCmd) Run(ctx context.Context, con *console) error {
+	if c.Database != "" || c.Blobs != "" || c.Trial {
+		return usageError(fmt.Errorf("a cluster no longer moves in place. Lay out a new one with `sliceproof init --dir NEW --from %s "+
+			"--database … --blobs …`, and restore the backup into that", c.Dir))
+	}
+	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
+	var stores []*cluster.Config
+	var err error
+	if operator == nil || operator.External == nil {
+		if stores, err = deploy.Stores(c.Dir, c.Stores); err != nil {
+			return usageError(err)
+		}
+	}
+	m, err := backup.ReadManifest(c.Backup)
+	if err != nil {
+		return err
+	}
+	isOwn := m.Incarnation.Cluster == append(stores, operator)[0].Cluster
+	checkLast := func() error {
+		if isOwn || c.AcceptLoss {
+			return nil
+		}
+		if err := c.checkNothingIsLeftOut(ctx, m); err != nil {
+			return fmt.Errorf("%w, and run this again; or to leave out whatever came after the backup, add --accept-loss", err)
+		}
+		return nil
+	}
+	if err := checkLast(); err != nil {
+		return err
+	}
+	result, next := describeBackup(m), "Start the gateways and the provers."
+	if stores == nil {
+		_, err = restoreExternal(ctx, con, operator, c.Backup)
+	} else {
+		next = "Restore the stores on any other hosts, and then start every node."
+		err = c.toStores(ctx, con, operator, stores, result)
+	}
+	if err != nil {
+		return err
+	}
+	if err := checkLast(); err != nil { // since the copying may take hours
+		return fmt.Errorf("do not start the new cluster yet: %w", err)
+	}
+	if when := m.Time.Format(time.RFC3339); isOwn {
+		con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free, and tokens revoked since then work again unless a gateway has kept its data.", when)
+	} else {
+		con.note("The cluster goes on from another's backup of %s, and takes none of its tokens or certificates. Switch that one off for good. "+
+			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
+	}
+	if last := m.Beyond(); last > 0 {
+		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
+			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)
+	}
+	con.result(result, "Restored %d segments. %s", m.Inventory.Head.Number, next)
+	return nil
+}
+
+// checkNothingIsLeftOut asks the cluster that was named to `init --from`, if there is one.
+func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *backup.Manifest) error {
+	layout, err := deploy.Load(c.Dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && layout.From == "" {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%w: put it back", err)
+	}
+	old, err := deploy.LoadAdmin(layout.From)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("%w: put it back", err)
+	case old.Cluster != m.Incarnation.Cluster:
+		err = fmt.Errorf("%s is not its backup: name one that is", c.Backup)
+	default:
+		err = admin.CheckLast(ctx, old, m)
+	}
+	if err != nil {
+		return fmt.Errorf("the old cluster, in %s: %w", layout.From, err)
+	}
+	return nil
+}
+
+func (c *restoreCmd) toStores(ctx context.Context, con *console, operator *cluster.Config, stores []*cluster.Config, result map[string]any) error {
+	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss, c.Without...)
+	if errors.Is(err, backup.ErrNewer) {
+		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
+	}
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, s := range stores {
+		names = append(names, s.Name)
+		if aside := done.Aside[s.Name]; aside != "" {
+			con.note("Restored %s. Its old data is in %s.", s.Name, aside)
+		} else {
+			con.note("Restored %s.", s.Name)
+		}
+	}
+	if err := deploy.CountRestore(c.Dir, names, done.Aside); err != nil {
+		con.note("warning: `up` may refuse this folder as an old copy: %v", err)
+	}
+	result["stores"], result["old_data"] = names, done.Aside
+	return nil
+}
