@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,11 +20,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
-	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/rig"
-	"github.com/sliceproof/sliceproof/receipt"
 )
 
 func init() {
@@ -81,13 +81,9 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if _, err := prover.ParseFaults(c.Faults); err != nil {
 		return usageError(fmt.Errorf("--faults: %w", err))
 	}
-	onnx, err := c.onnx()
+	listings, err := c.listings()
 	if err != nil {
 		return err
-	}
-	m, err := importer.Import(onnx)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Model, err)
 	}
 
 	if c.Dir == "" {
@@ -127,14 +123,15 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 
 	began := time.Now()
 	published := con.ifSlow(time.Minute, "publishing", func() string { return load.NewMeter(ctx, o.Layout, o.roots).Holdings(ctx) })
-	card, err := modelFile{File: c.Model, Slices: c.Slices, Exact: c.Exact}.publish(ctx, con, admin, benchModel, onnx, m)
-	if err == nil {
-		err = admin.Activate(ctx, benchModel, card.Commitment())
-	}
+	models, err := modelFile{Slices: c.Slices, Exact: c.Exact}.stock(ctx, con, admin, listings)
 	if published(); err != nil {
-		return clientError(err)
+		return err
 	}
 	publishing := time.Since(began)
+	card, err := admin.Card(ctx, slices.Collect(maps.Keys(models[0].Versions))[0])
+	if err != nil {
+		return clientError(err)
+	}
 
 	meter := load.NewMeter(ctx, o.Layout, o.roots)
 	killing, stopKilling := context.WithCancel(ctx)
@@ -146,9 +143,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 			}
 		})
 	}
-	report, err := c.offer(ctx, con, o, meter, load.Config{
-		Traffic: traffic, ModelName: benchModel, Versions: map[receipt.Digest]*model.Model{card.Commitment(): m},
-	})
+	report, err := c.offer(ctx, con, o, meter, load.Config{Traffic: traffic, Models: models})
 	stopKilling()
 	kills.Wait()
 	if err != nil {
@@ -156,14 +151,30 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	}
 	con.result(struct {
 		*load.Report
-		Parameters     int     `json:"parameters"`
+		Models         int     `json:"models"`
+		Parameters     int     `json:"parameters"` // of the first model, as are its slices
 		Slices         int     `json:"slices"`
 		Cores          int     `json:"cores"`
 		PublishSeconds float64 `json:"publish_seconds"`
-	}{report, m.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds()},
-		"model      %d parameters in %d slices, published in %.1f s\ncluster    %d provers of %d cores, on a machine of %d\n%v",
-		m.Parameters, card.Slices, publishing.Seconds(), c.Provers, c.ProverCores, runtime.NumCPU(), report)
+	}{report, len(models), card.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds()},
+		"models     %d, published in %.1f s; the first has %d parameters in %d slices\ncluster    %d provers of %d cores, on a machine of %d\n%v",
+		len(models), publishing.Seconds(), card.Parameters, card.Slices, c.Provers, c.ProverCores, runtime.NumCPU(), report)
 	return report.Err()
+}
+
+// listings are the models to publish. It refuses a file that can't be proved, before any node starts.
+func (c *benchCmd) listings() ([]synth.Listing, error) {
+	if c.Exchange > 0 {
+		return synth.Exchange(c.Exchange, c.Seed), nil
+	}
+	file, err := c.onnx()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := importer.Import(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Model, err)
+	}
+	return []synth.Listing{{Name: benchModel, Share: 1, Generate: func() []byte { return file }}}, nil
 }
 
 func (c *benchCmd) onnx() ([]byte, error) {

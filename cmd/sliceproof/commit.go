@@ -20,6 +20,9 @@ func init() {
 	}{})
 }
 
+// defaultSlices is the default of --slices.
+const defaultSlices = 64
+
 // modelFile is the arguments that name a version of a model.
 type modelFile struct {
 	File   string `arg:"" help:"An ONNX model: trees, or a quantized network."`

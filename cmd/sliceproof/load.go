@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -26,7 +27,8 @@ type trafficFlags struct {
 	Count    int           `placeholder:"N" help:"Stop after this many requests."`
 	Burst    float64       `default:"2" help:"The rate during 5 s of every 30, as a multiple of the mean."`
 	Skew     float64       `default:"1" help:"The k-th tenant sends in proportion to k^-skew."`
-	Seed     uint64        `default:"1" help:"Of the arrivals. Inputs and IDs are always fresh."`
+	Seed     uint64        `default:"1" help:"Of the arrivals, and of an exchange's models. Inputs and IDs are always fresh."`
+	Exchange int           `placeholder:"N" help:"In place of one model, generate and publish N: one of 60M parameters with half of the requests, eleven busy ones, and quiet ones. A national exchange has 200."`
 
 	// NoInclusion saves a call for each result. That saving was not measured by itself. It is off so that a run checks all that a
 	// client would. Turn it on to measure an overload of the gateways, as journal/overloaded-gateways.md did.
@@ -34,8 +36,8 @@ type trafficFlags struct {
 }
 
 func (f trafficFlags) traffic() (load.Traffic, error) {
-	if len(f.Rate) == 0 || !(slices.Min(f.Rate) > 0) || slices.Max(f.Rate) > 1e6 || f.Duration <= 0 || f.Count < 0 || !(f.Skew >= 0) {
-		return load.Traffic{}, usageError(errors.New("--rate and --duration must be positive, and --count and --skew not negative"))
+	if len(f.Rate) == 0 || !(slices.Min(f.Rate) > 0) || slices.Max(f.Rate) > 1e6 || f.Duration <= 0 || f.Count < 0 || f.Exchange < 0 || !(f.Skew >= 0) {
+		return load.Traffic{}, usageError(errors.New("--rate and --duration must be positive, and --count, --exchange and --skew not negative"))
 	}
 	if !(f.Burst >= 1 && f.Burst <= load.MaxBurst) {
 		return load.Traffic{}, usageError(fmt.Errorf("--burst must be from 1 to %.0f", load.MaxBurst))
@@ -44,8 +46,8 @@ func (f trafficFlags) traffic() (load.Traffic, error) {
 }
 
 type loadCmd struct {
-	Files []string `arg:"" help:"The ONNX file of each version that will be active, to compare the scores with."`
-	Name  string   `required:"" help:"The model's name."`
+	Files []string `arg:"" optional:"" help:"The ONNX file of each version that will be active, to compare the scores with."`
+	Name  string   `help:"The model's name."`
 	clusterDir
 	trafficFlags
 }
@@ -55,15 +57,18 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	if named := c.Name != ""; named != (c.Files != nil) || named == (c.Exchange > 0) {
+		return usageError(errors.New("give a model's files and its --name, or else --exchange"))
+	}
 	o, err := c.operator()
 	if err != nil {
 		return err
 	}
-	versions, err := c.versions(ctx, con, o)
+	models, err := c.models(ctx, con, o)
 	if err != nil {
-		return clientError(err)
+		return err
 	}
-	report, err := c.offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), load.Config{Traffic: traffic, ModelName: c.Name, Versions: versions})
+	report, err := c.offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), load.Config{Traffic: traffic, Models: models})
 	if err != nil {
 		return err
 	}
@@ -71,13 +76,21 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	return report.Err()
 }
 
-// versions finds the published versions whose cards carry the files' digests.
-func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[receipt.Digest]*model.Model, error) {
+func (c *loadCmd) models(ctx context.Context, con *console, o *operator) ([]load.Model, error) {
 	admin, err := o.connect()
 	if err != nil {
 		return nil, err
 	}
 	defer admin.Close()
+	if c.Exchange > 0 {
+		return modelFile{Slices: defaultSlices}.stock(ctx, con, admin, synth.Exchange(c.Exchange, c.Seed))
+	}
+	versions, err := c.versions(ctx, con, admin)
+	return []load.Model{{Name: c.Name, Share: 1, Versions: versions}}, clientError(err)
+}
+
+// versions finds the published versions whose cards carry the files' digests.
+func (c *loadCmd) versions(ctx context.Context, con *console, admin *client.Client) (map[receipt.Digest]*model.Model, error) {
 	models, err := admin.Models(ctx)
 	if err != nil {
 		return nil, err
@@ -113,9 +126,9 @@ func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[
 func (f trafficFlags) offer(
 	ctx context.Context, con *console, o *operator, meter *load.Meter, config load.Config,
 ) (*load.Report, error) {
-	settings := client.Config{
-		Gateways: o.Gateways, RootCAs: o.roots, Patience: o.Deadline.Duration,
-		Pinned: client.Pins{config.ModelName: slices.Collect(maps.Keys(config.Versions))},
+	settings := client.Config{Gateways: o.Gateways, RootCAs: o.roots, Patience: o.Deadline.Duration, Pinned: client.Pins{}}
+	for _, m := range config.Models {
+		settings.Pinned[m.Name] = slices.Collect(maps.Keys(m.Versions))
 	}
 	if !f.NoInclusion {
 		settings.LogKey = o.LogKey

@@ -25,21 +25,21 @@ func (r *run) checkScores() {
 	for s := range r.scores {
 		version := s.result.Model
 		if queued[version] = append(queued[version], s); len(queued[version]) == checkRows {
-			r.check(version, queued[version])
+			check(version, queued[version])
 			delete(queued, version)
 		}
 	}
 	for version, scores := range queued {
-		r.check(version, scores)
+		check(version, scores)
 	}
 }
 
-func (r *run) check(version receipt.Digest, scores []score) {
+func check(version receipt.Digest, scores []score) {
 	inputs := make([][]byte, len(scores))
 	for i, s := range scores {
 		inputs[i] = s.claim.Codes
 	}
-	for i, codes := range r.Versions[version].Run(inputs) {
+	for i, codes := range scores[0].record.model.Versions[version].Run(inputs) {
 		s := scores[i]
 		if want := s.card.Dequantize(codes); !sameOutputs(s.result.Outputs, want) {
 			s.record.fate = wrong

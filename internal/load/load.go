@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +25,31 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Config describes one run.
-type Config struct {
-	Traffic
-	// Tenants share one set of connections, and pin every one of Versions.
-	Tenants   []*client.Client
-	ModelName string
+// A Model is a name that requests use.
+type Model struct {
+	Name string
+	// Share is its part of the requests, relative to the other models'.
+	Share float64
+	// Group, if not empty, names the models whose requests are also tallied apart.
+	Group string
 	// Versions are those that may be active during the run, by commitment. They
 	// must all take the same inputs.
 	Versions map[receipt.Digest]*model.Model
+}
+
+func (m *Model) inputs() []receipt.Port {
+	for _, version := range m.Versions {
+		return version.Inputs
+	}
+	return nil
+}
+
+// Config describes one run.
+type Config struct {
+	Traffic
+	// Tenants share one set of connections, and pin every version of Models.
+	Tenants  []*client.Client
+	Models   []Model
 	Deadline time.Duration
 	// Progress, if not nil, is told each second how many requests have ended.
 	Progress func(done, total int)
@@ -54,6 +71,7 @@ const (
 type record struct {
 	arrival, latency time.Duration
 	tenant           int
+	model            *Model
 	fate             fate
 	version          receipt.Digest
 	err              error
@@ -64,7 +82,6 @@ type run struct {
 	start  time.Time
 	prefix string          // of the IDs
 	stages []atomic.Uint32 // by request
-	inputs []receipt.Port
 	scores chan score
 	ended  atomic.Int64
 }
@@ -73,12 +90,11 @@ type run struct {
 // requests in progress are reported as lost.
 func Run(ctx context.Context, config Config) *Report {
 	r := &run{Config: config, prefix: rand.Text()[:10], scores: make(chan score, checkRows)}
-	for _, m := range config.Versions {
-		r.inputs = m.Inputs
-	}
+	models := newLottery(len(config.Models), func(i int) float64 { return config.Models[i].Share })
+	random := mathrand.New(mathrand.NewPCG(config.Seed, 1))
 	var records []record
 	for at, tenant := range config.arrivals(len(config.Tenants)) {
-		records = append(records, record{arrival: at, tenant: tenant})
+		records = append(records, record{arrival: at, tenant: tenant, model: &config.Models[models.draw(random)]})
 	}
 	r.stages = make([]atomic.Uint32, len(records))
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
@@ -118,7 +134,7 @@ func (r *run) request(ctx context.Context, id string, rec *record, stage *atomic
 	// The network must decide by twice the deadline. Only an outage takes longer, and a run does not wait for that to end.
 	ctx, cancel := context.WithTimeout(ctx, 2*r.Deadline+time.Minute)
 	defer cancel()
-	s, err := r.score(ctx, r.Tenants[rec.tenant], id, stage)
+	s, err := rec.model.score(ctx, r.Tenants[rec.tenant], id, stage)
 	rec.latency, rec.err = time.Since(r.start)-rec.arrival, err
 	switch {
 	case err == nil:
@@ -136,8 +152,8 @@ func (r *run) request(ctx context.Context, id string, rec *record, stage *atomic
 	}
 }
 
-func (r *run) score(ctx context.Context, tenant *client.Client, id string, stage *atomic.Uint32) (s score, err error) {
-	request := &receipt.Request{ID: id, Model: r.ModelName, Inputs: freshInputs(r.inputs), Salt: make([]byte, 16)}
+func (m *Model) score(ctx context.Context, tenant *client.Client, id string, stage *atomic.Uint32) (s score, err error) {
+	request := &receipt.Request{ID: id, Model: m.Name, Inputs: freshInputs(m.inputs()), Salt: make([]byte, 16)}
 	rand.Read(request.Salt)
 	stage.Store(submitted)
 	submission, err := tenant.TrySubmit(ctx, request)

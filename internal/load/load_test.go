@@ -45,15 +45,19 @@ func TestTrafficHasItsMeanBurstsAndSkew(t *testing.T) {
 
 func TestFailuresCountAsLateAndRefusalsApart(t *testing.T) {
 	records := make([]record, 100)
+	busy, quiet := &Model{Group: "busy"}, &Model{Group: "quiet"}
 	for i := range records {
-		records[i].latency = time.Second
+		records[i] = record{model: busy, latency: time.Second}
 	}
-	records[0] = record{fate: refused}
-	records[1] = record{fate: failed, err: errors.New("no luck")}
+	records[0] = record{model: quiet, fate: refused}
+	records[1] = record{model: quiet, fate: failed, err: errors.New("no luck")}
 	r := summarize(records, 10*time.Second, 11*time.Second, 90*time.Second)
 	want := Tally{Offered: 100, Verified: 98, Refused: 1, Failed: 1, Late: 1, P50: 1, P99: 180, Worst: 180}
 	if r.Tally != want || r.ResultsPerSecond != 9.8 || r.Err() == nil {
 		t.Errorf("got %+v, %v", r, r.Err())
+	}
+	if b, q := r.Groups["busy"], r.Groups["quiet"]; b != (Tally{Offered: 98, Verified: 98, P50: 1, P99: 1, Worst: 1}) || q.Refused != 1 || q.Late != 1 {
+		t.Errorf("got %+v", r.Groups)
 	}
 }
 
@@ -83,9 +87,10 @@ func TestAScoreUnlikeTheModelsIsWrong(t *testing.T) {
 	card := &receipt.Card{Outputs: []receipt.Port{{Name: "score", Datatype: "UINT8", Shape: []int{1, 1}}}}
 	claim := receipt.Claim{Codes: make([]byte, synth.Demo.Inputs)}
 	truth := m.Run([][]byte{claim.Codes})[0][0]
-	r := &run{Config: Config{Versions: map[receipt.Digest]*model.Model{{}: m}}, scores: make(chan score, 2)}
+	r := &run{scores: make(chan score, 2)}
 	var records [2]record
 	for i := range records {
+		records[i].model = &Model{Versions: map[receipt.Digest]*model.Model{{}: m}}
 		result := &client.Result{Result: receipt.Result{Outputs: card.Dequantize([]byte{truth + byte(i)})}}
 		r.scores <- score{card, claim, result, &records[i]}
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ type Report struct {
 	// Tenants goes from the busiest to the quietest.
 	Tenants  []Tally                `json:"tenants"`
 	Versions map[receipt.Digest]int `json:"versions"`
+	// Groups splits the requests by their models' groups.
+	Groups map[string]Tally `json:"groups,omitempty"`
 	// Errors are the first few behind Failed, Lost and Wrong.
 	Errors []string `json:"errors,omitempty"`
 
@@ -79,12 +82,13 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 	r := &Report{
 		Tally:          tally(records, deadline),
 		OfferedSeconds: offered.Seconds(), ElapsedSeconds: elapsed.Seconds(), DeadlineSeconds: deadline.Seconds(),
-		Versions: map[receipt.Digest]int{}, Timeline: timeline(records),
+		Versions: map[receipt.Digest]int{}, Groups: map[string]Tally{}, Timeline: timeline(records),
 	}
 	// A run shorter than its own latency, such as a lone request, has no steady rate.
 	r.ResultsPerSecond = float64(r.Verified) / max(r.OfferedSeconds, r.P50, 1e-3)
 	var fifths [5][]record
 	var tenants [][]record
+	groups := map[string][]record{}
 	for _, rec := range records {
 		i := min(4, 5*rec.arrival/max(offered, 1))
 		fifths[i] = append(fifths[i], rec)
@@ -92,6 +96,9 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 			tenants = append(tenants, nil)
 		}
 		tenants[rec.tenant] = append(tenants[rec.tenant], rec)
+		if group := rec.model.Group; group != "" {
+			groups[group] = append(groups[group], rec)
+		}
 		if rec.fate == verified {
 			r.Versions[rec.version]++
 		} else if rec.fate != refused && len(r.Errors) < 5 && !slices.Contains(r.Errors, rec.err.Error()) {
@@ -103,6 +110,9 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 	}
 	for _, part := range tenants {
 		r.Tenants = append(r.Tenants, tally(part, deadline))
+	}
+	for name, part := range groups {
+		r.Groups[name] = tally(part, deadline)
 	}
 	return r
 }
@@ -125,6 +135,10 @@ func (r *Report) String() string {
 		r.Offered, r.OfferedSeconds, r.Verified, r.Refused, r.Failed, r.Lost, r.Wrong)
 	line("rate", "%.1f results/s; the last came at %.1f s", r.ResultsPerSecond, r.ElapsedSeconds)
 	line("latency", "p50 %.2f s, p99 %.2f s, worst %.2f s; %d later than %.0f s", r.P50, r.P99, r.Worst, r.Late, r.DeadlineSeconds)
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		g := r.Groups[name]
+		line(name, "%d verified, %d refused; p50 %.2f s, p99 %.2f s, worst %.2f s", g.Verified, g.Refused, g.P50, g.P99, g.Worst)
+	}
 	var trend []string
 	for _, f := range r.Fifths {
 		trend = append(trend, fmt.Sprintf("%.1f/%.1f/%d", f.P50, f.P99, f.Refused))

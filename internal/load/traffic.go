@@ -30,15 +30,27 @@ type Traffic struct {
 	Seed uint64
 }
 
+// A lottery holds the running sums of some weights.
+type lottery []float64
+
+func newLottery(n int, weight func(i int) float64) lottery {
+	l, total := make(lottery, n), 0.0
+	for i := range l {
+		total += weight(i)
+		l[i] = total
+	}
+	return l
+}
+
+func (l lottery) draw(random *rand.Rand) int {
+	i, _ := slices.BinarySearch(l, random.Float64()*l[len(l)-1])
+	return i
+}
+
 // arrivals yields each request's time and tenant: a Poisson process, drawn at the
 // highest rate and thinned to the rate of the moment.
 func (t Traffic) arrivals(tenants int) iter.Seq2[time.Duration, int] {
-	cumulative := make([]float64, tenants)
-	total := 0.0
-	for k := range cumulative {
-		total += math.Pow(float64(k+1), -t.Skew)
-		cumulative[k] = total
-	}
+	senders := newLottery(tenants, func(k int) float64 { return math.Pow(float64(k+1), -t.Skew) })
 	peak := slices.Max(t.Rates) * t.Burst
 	return func(yield func(time.Duration, int) bool) {
 		random := rand.New(rand.NewPCG(t.Seed, 0))
@@ -50,8 +62,7 @@ func (t Traffic) arrivals(tenants int) iter.Seq2[time.Duration, int] {
 			if random.Float64()*peak >= t.rate(at) {
 				continue
 			}
-			tenant, _ := slices.BinarySearch(cumulative, random.Float64()*total)
-			if sent++; !yield(at, tenant) {
+			if sent++; !yield(at, senders.draw(random)) {
 				return
 			}
 		}

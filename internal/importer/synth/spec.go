@@ -1,4 +1,4 @@
-// Package synth generates quantized models of any size, and claims for them,
+// Package synth generates quantized models and forests of any size, and claims for them,
 // for demos, tests and benchmarks.
 //
 // A model is a real ONNX file in QOperator form, which ONNX Runtime runs to the same outputs. Its

@@ -1,0 +1,56 @@
+package synth
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+// A Listing is one of an exchange's models.
+type Listing struct {
+	Name string
+	// Group is "large", "busy" or "quiet".
+	Group string
+	// Share is its part of all requests, if the exchange has all three groups.
+	Share    float64
+	Generate func() []byte
+}
+
+const (
+	busyModels                       = 11
+	largeShare, busyShare, restShare = 0.5, 0.4865, 0.0135
+)
+
+// Exchange lists n models, as a national exchange has 200. One of 60M parameters has half of the requests.
+// Eleven more are busy, and the rest share 1.35%. Within a group the k-th has a share of 1/k. A third are trees, and
+// the others are networks of up to 2M parameters. The seed decides all but the large one's shape.
+func Exchange(n int, seed uint64) []Listing {
+	random := rand.New(rand.NewPCG(seed, 2))
+	large := Large
+	large.Seed = seed
+	listings := []Listing{{Group: "large", Share: largeShare, Generate: func() []byte { return Generate(large) }}}
+	group := func(name string, count int, share float64) {
+		harmonic := 0.0
+		for k := range count {
+			harmonic += 1 / float64(k+1)
+		}
+		for k := range count {
+			listings = append(listings, Listing{Group: name, Share: share / harmonic / float64(k+1), Generate: drawModel(random, len(listings))})
+		}
+	}
+	group("busy", min(n-1, busyModels), busyShare)
+	group("quiet", n-len(listings), restShare)
+	for i := range listings {
+		listings[i].Name = fmt.Sprintf("exchange-%d-%d", seed, i)
+	}
+	return listings
+}
+
+func drawModel(random *rand.Rand, place int) func() []byte {
+	if place%3 == 1 {
+		return Forest{Inputs: 20 + random.IntN(100), Trees: 50 + random.IntN(451), Depth: 4 + random.IntN(4), Seed: random.Uint64()}.Generate
+	}
+	// From 4,000 parameters to 2M, with as many in each doubling.
+	s := Sized((4000+random.IntN(3800))<<random.IntN(9), 3+random.IntN(6))
+	s.Seed = random.Uint64()
+	return func() []byte { return Generate(s) }
+}
