@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/model/portable"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -101,9 +102,9 @@ func (v interval) after(s receipt.Stage, n int) interval {
 		case !isFinite(v.lo) || !isFinite(v.hi):
 			return v.hull(float32(math.NaN()))
 		case s.Op == "Softmax":
-			return interval{float32(exp(float64(v.lo)-float64(v.hi)) / (2 * row)), 1}
+			return interval{float32(portable.Exp(float64(v.lo)-float64(v.hi)) / (2 * row)), 1}
 		}
-		return interval{float32(float64(v.lo) - float64(v.hi) - log(2*row)), 0}
+		return interval{float32(float64(v.lo) - float64(v.hi) - portable.Log(2*row)), 0}
 	}
 	ends := s.Apply([]float64{float64(v.lo), float64(v.hi)}) // the rest are monotone, and have at most one value
 	return interval{float32(slices.Min(ends)), float32(slices.Max(ends))}

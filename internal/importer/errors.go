@@ -15,7 +15,7 @@ const qdqAdvice = "take the float model and quantize it with quantize_static(…
 const prepareAdvice = "give the float model to Python's sliceproof.prepare(model, samples, out)"
 
 // ErrFloatModel is Import's answer to a model that has not been quantized.
-var ErrFloatModel = errors.New("this is a float model, and only quantized ones can be proved: " + prepareAdvice)
+var ErrFloatModel = errors.New("this is a float model, which must be prepared first: " + prepareAdvice)
 
 // An UnsupportedError lists the nodes that keep a model from being imported.
 type UnsupportedError struct {

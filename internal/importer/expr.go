@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/float"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -24,6 +25,7 @@ type expr struct {
 	scales   []float32       // held, accumulated: one, or one for each index of the shape's first axis
 	product  *product        // accumulated
 	lookup   *lookup         // lookedUp
+	float    *float.Float    // floating
 	input    *input          // rawInput
 	stages   []receipt.Stage // ending
 	labels   []string        // ending: what its numbers stand for, if it is of strings
@@ -45,6 +47,7 @@ const (
 	held        exprKind = iota // fl(fl(t + offset)·scale), for a tensor t of the model
 	accumulated                 // fl(fl(acc)·scale), for a product that may yet get a bias
 	lookedUp                    // rows of an embedding table
+	floating                    // a float32 that is proved as such
 	rawInput                    // an input's values, which the client has yet to turn into codes
 	ending                      // what the verifier makes of some proved bytes
 	joined                      // the elements of its arguments, one argument after another

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model/portable"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -72,7 +73,7 @@ func periodic(f func(x float64) float64) family {
 // NaN in between.
 func power(*onnx.Node) function {
 	return function{
-		apply: func(x arguments) float64 { return pow(x[0], x[1]) },
+		apply: func(x arguments) float64 { return portable.Pow(x[0], x[1]) },
 		turns: poles,
 		wild:  func(x arguments, argument int) bool { return argument == 1 && math.Signbit(x[0]) },
 	}
@@ -145,27 +146,27 @@ var functions = map[string]family{
 	"Round":      fixed(unary(math.RoundToEven)),
 	"Reciprocal": fixed(unary(func(x float64) float64 { return 1 / x }, poles...)),
 	"Sqrt":       fixed(unary(math.Sqrt)),
-	"Exp":        fixed(unary(exp)),
-	"Log":        fixed(unary(log)),
-	"Erf":        fixed(unary(erf)),
-	"Tanh":       fixed(unary(tanh)),
-	"Sinh":       fixed(unary(func(x float64) float64 { return (expm1(x) - expm1(-x)) / 2 })),
-	"Cosh":       fixed(unary(func(x float64) float64 { return (exp(x) + exp(-x)) / 2 }, 0)),
-	"Atan":       fixed(unary(atan)),
-	"Sin":        periodic(func(x float64) float64 { return sine(x, 0) }),
-	"Cos":        periodic(func(x float64) float64 { return sine(x, 1) }),
-	"Tan":        periodic(func(x float64) float64 { return sine(x, 0) / sine(x, 1) }),
+	"Exp":        fixed(unary(portable.Exp)),
+	"Log":        fixed(unary(portable.Log)),
+	"Erf":        fixed(unary(portable.Erf)),
+	"Tanh":       fixed(unary(portable.Tanh)),
+	"Sinh":       fixed(unary(func(x float64) float64 { return (portable.Expm1(x) - portable.Expm1(-x)) / 2 })),
+	"Cosh":       fixed(unary(func(x float64) float64 { return (portable.Exp(x) + portable.Exp(-x)) / 2 }, 0)),
+	"Atan":       fixed(unary(portable.Atan)),
+	"Sin":        periodic(func(x float64) float64 { return portable.Sine(x, 0) }),
+	"Cos":        periodic(func(x float64) float64 { return portable.Sine(x, 1) }),
+	"Tan":        periodic(func(x float64) float64 { return portable.Sine(x, 0) / portable.Sine(x, 1) }),
 
 	"Relu":      fixed(unary(func(x float64) float64 { return max(x, 0) })),
 	"Sigmoid":   fixed(unary(sigmoid)),
 	"Softplus":  fixed(unary(softplus)),
 	"Softsign":  fixed(unary(func(x float64) float64 { return x / (1 + math.Abs(x)) })),
-	"Mish":      fixed(unary(func(x float64) float64 { return x * tanh(softplus(x)) }, mishTurn)),
+	"Mish":      fixed(unary(func(x float64) float64 { return x * portable.Tanh(softplus(x)) }, mishTurn)),
 	"HardSwish": fixed(unary(func(x float64) float64 { return x * min(max(x/6+0.5, 0), 1) }, -1.5)),
 	"FastGelu":  fixed(unary(geluTanh, geluTanhTurn)),
 	"LeakyRelu": withAlpha(0.01, leakyRelu),
 	"Elu":       withAlpha(1, elu),
-	"Celu":      withAlpha(1, func(x, alpha float64) float64 { return max(x, 0) + min(float64(alpha*expm1(x/alpha)), 0) }),
+	"Celu":      withAlpha(1, func(x, alpha float64) float64 { return max(x, 0) + min(float64(alpha*portable.Expm1(x/alpha)), 0) }),
 	"Swish":     swish(1),
 	"QuickGelu": swish(1.702),
 	"ThresholdedRelu": {1, func(n *onnx.Node) function {
@@ -177,7 +178,7 @@ var functions = map[string]family{
 		if onnx.Attribute(n, "approximate", "none") == "tanh" {
 			return unary(geluTanh, geluTanhTurn)
 		}
-		return unary(func(x float64) float64 { return x / 2 * (1 + erf(x/math.Sqrt2)) }, geluTurn)
+		return unary(func(x float64) float64 { return x / 2 * (1 + portable.Erf(x/math.Sqrt2)) }, geluTurn)
 	}},
 	"Selu": {1, func(n *onnx.Node) function {
 		alpha, gamma := attribute(n, "alpha", 1.6732632), attribute(n, "gamma", 1.050701)
@@ -219,16 +220,16 @@ func leakyRelu(x, alpha float64) float64 {
 
 func elu(x, alpha float64) float64 {
 	if x < 0 {
-		return alpha * expm1(x)
+		return alpha * portable.Expm1(x)
 	}
 	return x
 }
 
-func sigmoid(x float64) float64 { return 1 / (1 + exp(-x)) }
+func sigmoid(x float64) float64 { return 1 / (1 + portable.Exp(-x)) }
 
-func softplus(x float64) float64 { return max(x, 0) + log1p(exp(-math.Abs(x))) }
+func softplus(x float64) float64 { return max(x, 0) + portable.Log1p(portable.Exp(-math.Abs(x))) }
 
 func geluTanh(x float64) float64 {
 	const sqrt2OverPi = math.Sqrt2 / math.SqrtPi
-	return x / 2 * (1 + tanh(float64(sqrt2OverPi*(x+float64(0.044715*x*x*x)))))
+	return x / 2 * (1 + portable.Tanh(float64(sqrt2OverPi*(x+float64(0.044715*x*x*x)))))
 }

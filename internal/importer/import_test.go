@@ -19,7 +19,7 @@ import (
 func TestImportSaysWhatIsWrong(t *testing.T) {
 	type g = *testGraph
 	for want, build := range map[string]func(g) string{
-		"float model, and only quantized ones can be proved: give the float model to Python's sliceproof.prepare": func(g g) string {
+		"float model, which must be prepared first: give the float model to Python's sliceproof.prepare": func(g g) string {
 			return g.node("Softmax", g.node("MatMul", g.input(onnx.Float, 1, 3), g.tensor(onnx.Float, []int{3, 2}, 1)))
 		},
 		`node "myLRN" (LRN): this operator is not supported: give the float model`: func(g g) string { return g.node("LRN", g.x()) },

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model/portable"
 )
 
 // anyFloat returns a float32 of either sign, from 2^-20 to 2^7.
@@ -27,13 +28,13 @@ func anyFloat(r *rand.PCG) float64 {
 func TestPortableFunctionsAreAccurate(t *testing.T) {
 	type pair struct{ ours, theirs func(float64) float64 }
 	for name, f := range map[string]pair{
-		"exp": {exp, math.Exp}, "expm1": {expm1, math.Expm1}, "log": {log, math.Log}, "tanh": {tanh, math.Tanh},
-		"erf": {erf, math.Erf}, "atan": {atan, math.Atan},
-		"sin":      {func(x float64) float64 { return sine(x, 0) }, math.Sin},
-		"cos":      {func(x float64) float64 { return sine(x, 1) }, math.Cos},
+		"exp": {portable.Exp, math.Exp}, "expm1": {portable.Expm1, math.Expm1}, "log": {portable.Log, math.Log}, "tanh": {portable.Tanh, math.Tanh},
+		"erf": {portable.Erf, math.Erf}, "atan": {portable.Atan, math.Atan},
+		"sin":      {func(x float64) float64 { return portable.Sine(x, 0) }, math.Sin},
+		"cos":      {func(x float64) float64 { return portable.Sine(x, 1) }, math.Cos},
 		"softplus": {softplus, func(x float64) float64 { return math.Log1p(math.Exp(x)) }},
-		"x^-3":     {func(x float64) float64 { return pow(x, -3) }, func(x float64) float64 { return math.Pow(x, -3) }},
-		"x^1.3":    {func(x float64) float64 { return pow(x, 1.3) }, func(x float64) float64 { return math.Pow(x, 1.3) }},
+		"x^-3":     {func(x float64) float64 { return portable.Pow(x, -3) }, func(x float64) float64 { return math.Pow(x, -3) }},
+		"x^1.3":    {func(x float64) float64 { return portable.Pow(x, 1.3) }, func(x float64) float64 { return math.Pow(x, 1.3) }},
 	} {
 		r := rand.NewPCG(1, 2)
 		xs := []float64{0, 1, -1, infinity, -infinity, nan}
@@ -75,7 +76,7 @@ func TestFunctionsGiveTheSameBitsEverywhere(t *testing.T) {
 // The compiler fuses a product with a sum wherever it may on arm64, so its
 // output there shows every place that lacks a conversion.
 func TestNoProductIsFused(t *testing.T) {
-	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../model", "../tensor", "../../receipt")
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../model", "../model/float", "../model/portable", "../tensor", "../../receipt")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "GOOS=linux")
 	assembly, err := build.CombinedOutput()
 	if err != nil || !bytes.Contains(assembly, []byte("\tFMULD\t")) {

@@ -79,7 +79,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 		in.Vocabulary = im.vocabulary(v.Name)
 	}
 	x := &activation{dims, v.Type, &expr{kind: rawInput, size: in.Width(), shape: tensor.Shape{in.Width()}, input: in}}
-	if isByte(v.Type) || v.Type == onnx.Bool {
+	if (isByte(v.Type) || v.Type == onnx.Bool) && im.floats == nil {
 		in.tensors = []model.TensorID{im.b.Input(in.Width())}
 		x.expr = im.held(in.tensors[0], 1)
 		x.offset = int32(limits[v.Type].Lo)
@@ -108,8 +108,8 @@ func (im *importer) finish() (*model.Model, error) {
 	if im.watched < len(im.graph.Watched) {
 		return nil, errWatched
 	}
-	if im.flag != nil && ports[1] != nil {
-		ports[1][len(ports[1])-1].Flag, tensors[1] = true, append(tensors[1], *im.flag)
+	if flag, ok := im.b.Flag(); ok && ports[1] != nil {
+		ports[1][len(ports[1])-1].Flag, tensors[1] = true, append(tensors[1], flag)
 	}
 	for _, in := range im.inputs {
 		if in.tensors == nil {
@@ -146,6 +146,9 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		return port, 0, fmt.Errorf("it is %v, which is not supported, or has more than %d values", x.typ, receipt.MaxWidth)
 	}
 	port = newPort(name, x.typ, x.dims)
+	if im.floats != nil && im.floats.proved[name] {
+		x = im.writeFloats(x)
+	}
 	if x.kind == accumulated && x.product.pooled && x.product.bias == nil {
 		x = &activation{x.dims, x.typ, im.integersOf(x.expr)} // quantize_static leaves a last ReduceSum in floats
 	}

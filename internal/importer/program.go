@@ -53,7 +53,7 @@ func (p *program) add(e *expr) int {
 // sameSource reports whether two leaves read the same integers, however they scale them.
 func (e *expr) sameSource(s *expr) bool {
 	return s.kind == e.kind && s.tensor == e.tensor && s.product == e.product && s.lookup == e.lookup && s.input == e.input &&
-		slices.Equal(s.args, e.args) && slices.Equal(s.from, e.from)
+		s.float == e.float && slices.Equal(s.args, e.args) && slices.Equal(s.from, e.from)
 }
 
 // parameter returns what a leaf's i-th element has of its own: a literal's value, or a source's scale.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/portable"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
@@ -81,7 +82,7 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	below := b.Table(d, func(d int32) int32 { return int32(math.RoundToEven(fineStepsPerNat * min(s*float64(d), farthest))) })
 	z := b.Sum(b.Shape(d), tensor.Times(1, b.Whole(below)), tensor.Times(1, r.across(fineLog(b, sum, one))))
 	y := monotone(b, z, func(z int64) int64 {
-		return min(int64(math.RoundToEven(k*exp(-float64(z)/fineStepsPerNat))), q.codes().Hi)
+		return min(int64(math.RoundToEven(k*portable.Exp(-float64(z)/fineStepsPerNat))), q.codes().Hi)
 	})
 	// S is at most 1/2 + n/4096 under E·Σexp(−s·d), which is less than 2^-11 of it, and the logarithms are off by less than
 	// 2^-20. So the codes add up to at most 1.001·k before they are rounded, leaving out those that are 0 for being farthest.
@@ -93,7 +94,7 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 func (im *importer) watchedSum(r rows, d model.TensorID, s float64, k int64) (sum model.TensorID, one int64) {
 	b := &im.b
 	one = int64(model.MaxSpread) >> bits.Len64(uint64(r.n-1))
-	power := func(d int32) int64 { return int64(4096 * float64(one) * min(exp(-s*float64(d)), 1)) }
+	power := func(d int32) int64 { return int64(4096 * float64(one) * min(portable.Exp(-s*float64(d)), 1)) }
 	whole := b.Table(d, func(d int32) int32 { return int32(power(d) / 4096) })
 	fraction := b.Table(d, func(d int32) int32 { return int32(power(d) % 4096) })
 	carry := b.Divide(b.Sum(r.shape(), r.total(1, fraction), tensor.Times(2048)), 4096)
@@ -106,7 +107,7 @@ func (im *importer) watchedSum(r rows, d model.TensorID, s float64, k int64) (su
 		steps = append(steps, model.Step{From: int32(m*one - near), Value: 1}, model.Step{From: int32(m*one + near + 1), Value: 0})
 	}
 	if len(steps) > 1 {
-		im.raiseFlag(b.Steps(sum, steps))
+		b.Raise(b.Steps(sum, steps))
 	}
 	return sum, one
 }
@@ -128,7 +129,7 @@ func fineLog(b *model.Builder, x model.TensorID, one int64) model.TensorID {
 	gap := func(x int64) int64 { return 1 << (bits.Len64(uint64(x)) - 12) }
 	first := func(x int64) int64 { return x - x%gap(x) }
 	start := monotone(b, x, func(x int64) int64 {
-		return int64(math.RoundToEven(fineStepsPerNat * log(float64(first(x))/float64(one))))
+		return int64(math.RoundToEven(fineStepsPerNat * portable.Log(float64(first(x))/float64(one))))
 	})
 	slope := monotone(b, x, func(x int64) int64 { return fineStepsPerNat << 16 / (first(x) + gap(x)/2) })
 	// The rest is from 0 to gap − 1, and gap is at most first/2^11 ≤ 2^17. The slope is at most 2^39/first, so their product

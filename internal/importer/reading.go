@@ -13,7 +13,7 @@ import (
 )
 
 // read returns the numbers of a reading, which is r once it has the columns and stages of e, a function of an input.
-// from says which number each element of e is, or is nil if they are in order.
+// from says which number each element of e is, or is nil if they are in order. Of a Key it returns the codes.
 func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from order, err error) {
 	// An input that is only reordered, as an image may be, is read in its own order and needs no list of columns.
 	source := compile(e).sources[0]
@@ -33,7 +33,13 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 	if known < 0 {
 		keepList(im.budget, r.Columns)
 		im.budget.keepStages(r.Stages)
-		codes, numbers := im.b.Read(r, e.size)
+		var codes, numbers model.TensorID
+		if r.Key > 0 {
+			codes = im.b.Input(r.Key * e.size)
+			numbers = codes
+		} else {
+			codes, numbers = im.b.Read(r, e.size)
+		}
 		known, in.Readings = len(in.Readings), append(in.Readings, r)
 		in.tensors, in.numbers = append(in.tensors, codes), append(in.numbers, numbers)
 	}

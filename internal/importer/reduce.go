@@ -18,6 +18,11 @@ var reducingOperators = map[string]operator{
 }
 
 func (im *importer) reduce(n *onnx.Node, in []value) (value, error) {
+	return im.reduceBy(n, in, func(axes []int) (value, error) { return im.reduceAxes(n.Op, in[0], axes) })
+}
+
+// reduceBy takes the function that reduces some ascending axes to length one.
+func (im *importer) reduceBy(n *onnx.Node, in []value, reduce func(axes []int) (value, error)) (value, error) {
 	axes, err := listOf(n, "axes", in[1])
 	if err != nil {
 		return nil, err
@@ -37,7 +42,7 @@ func (im *importer) reduce(n *onnx.Node, in []value) (value, error) {
 	}
 	slices.Sort(axes)
 	axes = slices.Compact(axes)
-	y, err := im.reduceAxes(n.Op, in[0], axes)
+	y, err := reduce(axes)
 	if err != nil || keeps {
 		return y, err
 	}

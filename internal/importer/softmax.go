@@ -12,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/portable"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -127,17 +128,17 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 	a := math.Ceil(stepsPerNat * float64(c.scale))
 	u := c.scale / float32(a)
 	one := float64(int64(model.MaxSpread) >> bits.Len64(uint64(r.n-1)))
-	if log(float64(r.n))/float64(u) > model.MaxSpread {
+	if portable.Log(float64(r.n))/float64(u) > model.MaxSpread {
 		return nil, fmt.Errorf("its input has the scale %v, which is too small", c.scale)
 	}
 	d := r.belowMax()
-	e := monotone(b, d, func(d int64) int64 { return round12(one * exp(-float64(u)*a*float64(d))) })
+	e := monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-float64(u)*a*float64(d))) })
 	l := monotone(b, b.Sum(r.shape(), r.total(1, e)), func(sum int64) int64 {
-		steps := math.RoundToEven(stepsPerNat * log(max(float64(sum), one)/one))
+		steps := math.RoundToEven(stepsPerNat * portable.Log(max(float64(sum), one)/one))
 		return int64(math.RoundToEven(steps / (stepsPerNat * float64(u))))
 	})
 	z := b.Sum(b.Shape(d), tensor.Times(int64(a), b.Whole(d)), tensor.Times(1, r.across(l)))
-	f := unary(func(z float64) float64 { return exp(-z) })
+	f := unary(func(z float64) float64 { return portable.Exp(-z) })
 	f.name = "Softmax"
 	f.distribution = &distribution{r.axis, 1 + float64(r.n)/(2*one)}
 	return newCall(&f, im.hold(z, c.dims, r.axes, u).expr)

@@ -45,7 +45,7 @@ func (im *importer) watchCodes(e *expr, ends []int32) {
 	if e.from != nil && e.from.inverse(e.shape.Len()) == nil {
 		t, offset = im.arrange(e, tensor.Shape{e.size}), 0
 	}
-	im.raiseFlag(im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) }))
+	im.b.Raise(im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) }))
 }
 
 // quantizeWatched is quantize, and also sets the flag for a value that is well beyond the range which another program
@@ -131,19 +131,9 @@ func (im *importer) watchDeviation(n *onnx.Node, factor model.TensorID, unit flo
 	im.watched++
 	most := round12(1 / float64(unit) / float64(least[0]))
 	if im.b.Range(factor).Hi > most {
-		im.raiseFlag(monotone(&im.b, factor, func(r int64) int64 { return int64(truth(r > most)) }))
+		im.b.Raise(monotone(&im.b, factor, func(r int64) int64 { return int64(truth(r > most)) }))
 	}
 	return nil
-}
-
-// raiseFlag sets the flag if a tensor of zeros and ones has a one.
-func (im *importer) raiseFlag(ones model.TensorID) {
-	shape := im.b.Shape(ones)
-	terms := []tensor.Term{{Coef: 1, Summed: shape, Factors: []tensor.View{tensor.At(ones, tensor.Count(1, 1+len(shape))...)}}}
-	if im.flag != nil {
-		terms = append(terms, tensor.Times(1, im.b.Whole(*im.flag)))
-	}
-	im.flag = new(im.b.Steps(im.b.Sum(tensor.Shape{1}, terms...), []model.Step{{Value: 0}, {From: 1, Value: 1}}))
 }
 
 var errWatched = errors.New(onnx.WatchKey + " lists a value that no QuantizeLinear or normalization of an activation gives")

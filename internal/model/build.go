@@ -19,6 +19,7 @@ type Builder struct {
 
 	model  Model
 	inputs []TensorID
+	flag   *TensorID
 	err    error
 	failed bool
 	bytes  int
@@ -33,6 +34,9 @@ func (b *Builder) Err() error {
 	b.err = nil
 	return err
 }
+
+// Refuse makes the model fail, for a reason that the caller has found.
+func (b *Builder) Refuse(format string, args ...any) { b.fail(nil, format, args...) }
 
 func (b *Builder) fail(shape tensor.Shape, format string, args ...any) TensorID {
 	if b.err == nil {

@@ -78,7 +78,7 @@ func (f *Forest) ranges(outputs int) []tensor.Range {
 	ranges := make([]tensor.Range, outputs)
 	for _, t := range f.Trees {
 		for w, target := range t.Targets {
-			ranges[target] = plus(ranges[target], tensor.RangeOf(t.Values[w]))
+			ranges[target] = AddRanges(ranges[target], tensor.RangeOf(t.Values[w]))
 		}
 	}
 	return ranges

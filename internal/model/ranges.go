@@ -23,15 +23,16 @@ func saturatingMul(a, b int64) int64 {
 	return a * b
 }
 
-// plus keeps a bound that has saturated as it is, so that no other term can seem to cancel it.
-func plus(a, b tensor.Range) tensor.Range {
+// AddRanges bounds a sum. It keeps a bound that has saturated as it is, so that no other term can seem to cancel it.
+func AddRanges(a, b tensor.Range) tensor.Range {
 	if max(-a.Lo, a.Hi, -b.Lo, b.Hi) >= huge {
 		return tensor.Range{Lo: -huge, Hi: huge}
 	}
 	return tensor.Range{Lo: max(a.Lo+b.Lo, -huge), Hi: min(a.Hi+b.Hi, huge)}
 }
 
-func times(a, b tensor.Range) tensor.Range {
+// MulRanges bounds a product.
+func MulRanges(a, b tensor.Range) tensor.Range {
 	corners := []int64{saturatingMul(a.Lo, b.Lo), saturatingMul(a.Lo, b.Hi), saturatingMul(a.Hi, b.Lo), saturatingMul(a.Hi, b.Hi)}
 	return tensor.Range{Lo: slices.Min(corners), Hi: slices.Max(corners)}
 }
@@ -44,7 +45,7 @@ func (m *Model) sumRanges(shape tensor.Shape, terms []tensor.Term) []tensor.Rang
 	for _, t := range terms {
 		of := m.termRanges(shape, t)
 		for c := range ranges {
-			ranges[c] = plus(ranges[c], times(exactly(t.Coef), of(c)))
+			ranges[c] = AddRanges(ranges[c], MulRanges(exactly(t.Coef), of(c)))
 		}
 	}
 	if !slices.ContainsFunc(ranges, func(r tensor.Range) bool { return r != ranges[0] }) {
@@ -69,11 +70,11 @@ func (m *Model) termRanges(shape tensor.Shape, t tensor.Term) func(channel int) 
 	}
 	square := len(t.Factors) == 2 && reflect.DeepEqual(t.Factors[0], t.Factors[1])
 	return func(c int) tensor.Range {
-		r := times(factors[0](c), factors[1](c))
+		r := MulRanges(factors[0](c), factors[1](c))
 		if square {
 			r.Lo = max(r.Lo, 0)
 		}
-		return times(r, exactly(int64(tensor.Shape(t.Summed).Len())))
+		return MulRanges(r, exactly(int64(tensor.Shape(t.Summed).Len())))
 	}
 }
 
@@ -128,9 +129,9 @@ func (m *Model) weightedRanges(v tensor.View, dims []int, rank int, other func(i
 	over := func(signed [][2]int64, x tensor.Range) tensor.Range {
 		r := tensor.Range{Lo: huge, Hi: -huge}
 		for _, s := range signed {
-			r = r.Hull(plus(times(exactly(s[0]), x), times(exactly(s[1]), x)))
+			r = r.Hull(AddRanges(MulRanges(exactly(s[0]), x), MulRanges(exactly(s[1]), x)))
 		}
-		return times(r, exactly(repeats))
+		return MulRanges(r, exactly(repeats))
 	}
 	if v.Uses(0) {
 		each := rows / dims[0]

@@ -42,6 +42,9 @@ func (g *Graph) Encode() []byte {
 	if g.Calibrated {
 		m.ProducerName = new(calibrator)
 	}
+	if g.Floats {
+		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(FloatsKey), Value: new(floatsVersion)})
+	}
 	if g.Watched != nil {
 		text, _ := json.Marshal(g.Watched)
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(WatchKey), Value: new(string(text))})

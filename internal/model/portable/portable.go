@@ -1,13 +1,14 @@
-package importer
-
-import "math"
-
+// Package portable has the functions from which a model's tables are made. It promises the same bits on every processor.
+//
 // Package math promises accuracy, not bits: it has assembly for some processors,
 // and the compiler fuses its products and sums on others. One bit can move a
 // table's entry, and with it the model commitment. So these functions use only
 // operations that IEEE 754 defines exactly, and convert every product before it
 // is added, here or by a caller. They are accurate to about 1e-15, far beyond
-// the float32 that their results become.
+// the float32 that their results become. The package imports nothing of the project.
+package portable
+
+import "math"
 
 // expm1Near is e^x − 1 for |x| ≤ ln 2 / 2, by Taylor's series.
 func expm1Near(x float64) float64 {
@@ -18,7 +19,8 @@ func expm1Near(x float64) float64 {
 	return sum
 }
 
-func exp(x float64) float64 {
+// Exp is e^x.
+func Exp(x float64) float64 {
 	const ln2Hi = 0x1.62e42feep-1 // short enough for k · ln2Hi to be exact
 	const ln2Lo = math.Ln2 - ln2Hi
 	if math.IsNaN(x) {
@@ -29,11 +31,12 @@ func exp(x float64) float64 {
 	return math.Ldexp(1+expm1Near(x-float64(k*ln2Hi)-float64(k*ln2Lo)), int(k))
 }
 
-func expm1(x float64) float64 {
+// Expm1 is e^x − 1.
+func Expm1(x float64) float64 {
 	if math.Abs(x) <= math.Ln2/2 {
 		return expm1Near(x)
 	}
-	return exp(x) - 1
+	return Exp(x) - 1
 }
 
 // oddSeries is x·(1 + square/3 + square²/5 + …), for |square| ≤ 1/9. That is
@@ -46,13 +49,14 @@ func oddSeries(x, square float64) float64 {
 	return float64(x * sum)
 }
 
-// log1p is ln(1 + x) for x from −1/2 to 1.
-func log1p(x float64) float64 {
+// Log1p is ln(1 + x) for x from −1/2 to 1.
+func Log1p(x float64) float64 {
 	s := x / (2 + x)
 	return oddSeries(2*s, s*s)
 }
 
-func log(x float64) float64 {
+// Log is the natural logarithm.
+func Log(x float64) float64 {
 	if !(x > 0) || math.IsInf(x, 1) {
 		return math.Log(x) // NaN or an infinity
 	}
@@ -60,10 +64,11 @@ func log(x float64) float64 {
 	if fraction < math.Sqrt2/2 {
 		fraction, exponent = fraction+fraction, exponent-1
 	}
-	return float64(float64(exponent)*math.Ln2) + log1p(fraction-1)
+	return float64(float64(exponent)*math.Ln2) + Log1p(fraction-1)
 }
 
-func pow(x, y float64) float64 {
+// Pow is x^y.
+func Pow(x, y float64) float64 {
 	switch {
 	case y == math.Trunc(y) && math.Abs(y) <= 64:
 		power := 1.0
@@ -77,18 +82,19 @@ func pow(x, y float64) float64 {
 	case y == 0.5:
 		return math.Sqrt(x)
 	case x < 0 && y == math.Trunc(y):
-		return math.Copysign(exp(float64(y*log(-x))), 0.5-math.Abs(math.Mod(y, 2)))
+		return math.Copysign(Exp(float64(y*Log(-x))), 0.5-math.Abs(math.Mod(y, 2)))
 	}
-	return exp(float64(y * log(x)))
+	return Exp(float64(y * Log(x)))
 }
 
-func tanh(x float64) float64 {
-	e := expm1(float64(-2 * math.Abs(x)))
+// Tanh is the hyperbolic tangent.
+func Tanh(x float64) float64 {
+	e := Expm1(float64(-2 * math.Abs(x)))
 	return math.Copysign(e/(e+2), x)
 }
 
-// erf sums a series whose terms all have one sign (Abramowitz and Stegun, 7.1.6).
-func erf(x float64) float64 {
+// Erf sums a series whose terms all have one sign (Abramowitz and Stegun, 7.1.6).
+func Erf(x float64) float64 {
 	if math.Abs(x) >= 6 {
 		return math.Copysign(1, x)
 	}
@@ -98,11 +104,11 @@ func erf(x float64) float64 {
 		term = float64(term * (2 * square / n))
 		sum += term
 	}
-	return min(max(float64(2/math.SqrtPi*exp(-square)*sum), -1), 1)
+	return min(max(float64(2/math.SqrtPi*Exp(-square)*sum), -1), 1)
 }
 
-// atan halves the angle three times, which brings it within the series' reach.
-func atan(x float64) float64 {
+// Atan halves the angle three times, which brings it within the series' reach.
+func Atan(x float64) float64 {
 	x = min(max(x, -1e100), 1e100)
 	for range 3 {
 		x /= 1 + math.Sqrt(1+float64(x*x))
@@ -110,8 +116,8 @@ func atan(x float64) float64 {
 	return oddSeries(8*x, -x*x)
 }
 
-// sine is sin(x + quarters·π/2). Beyond |x| = 2^20 it loses accuracy.
-func sine(x, quarters float64) float64 {
+// Sine is sin(x + quarters·π/2). Beyond |x| = 2^20 it loses accuracy.
+func Sine(x, quarters float64) float64 {
 	const halfPiHi = 0x1.921fb544p0
 	const halfPiLo = math.Pi/2 - halfPiHi
 	k := math.RoundToEven(x / (math.Pi / 2))
@@ -133,20 +139,3 @@ func sine(x, quarters float64) float64 {
 	}
 	return sum
 }
-
-// fma32 is a·b + c rounded once to float32.
-//
-// The product is exact in float64. The sum may not be, and rounding it twice
-// can land on the wrong side of a tie, unless the first rounding is to odd.
-func fma32(a, b, c float32) float32 {
-	product, addend := float64(float64(a)*float64(b)), float64(c)
-	sum := product + addend
-	part := sum - product
-	lost := (product - (sum - part)) + (addend - part) // Knuth's two-sum
-	if lost != 0 && !math.IsNaN(lost) && math.Float64bits(sum)&1 == 0 {
-		sum = math.Nextafter(sum, math.Copysign(math.Inf(1), lost))
-	}
-	return float32(sum)
-}
-
-func isFinite(v float32) bool { return -math.MaxFloat32 <= v && v <= math.MaxFloat32 }
