@@ -105,13 +105,13 @@ func (c *loadCmd) versions(ctx context.Context, con *console, admin *client.Clie
 		if err != nil {
 			return nil, err
 		}
-		digest, found := m.Digest(), false
+		found := false
 		for _, commitment := range models[named].Versions {
 			card, err := admin.Card(ctx, commitment)
 			if err != nil {
 				return nil, err
 			}
-			if card.Graph == digest {
+			if m.Matches(card) {
 				versions[commitment], found = m, true
 			}
 		}

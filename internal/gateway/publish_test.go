@@ -61,7 +61,7 @@ func (h *harness) tinyVersion() ([]byte, *proof.Manifest) {
 			continue // it is of an earlier protocol
 		}
 		fields := *other.Card()
-		fields.Graph = m.Digest()
+		fields.Graph, fields.Inputs, fields.Outputs = m.Digest(), m.Inputs, m.Outputs
 		card, err := receipt.NewCard(fields)
 		h.must(err)
 		manifest, err := proof.ParseManifest(bytes.Replace(data, other.Card().Bytes(), card.Bytes(), 1))
@@ -243,6 +243,15 @@ func TestALargeUploadBorrowsOnlyWhatTheOpenRequestsAreNotUsing(t *testing.T) {
 		if got := g.beginUpload(170 << 20)(); !strings.HasPrefix(got, want) {
 			t.Errorf("with %d MiB live: %s", live>>20, got)
 		}
+	}
+}
+
+// Sending it again can't help, since a gateway's heap is never empty.
+func TestAnUploadThatFitsOnlyAnEmptyHeapIsToldTheLimitThatItNeeds(t *testing.T) {
+	g := newHarness(t).start()
+	g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return 20 << 20 }
+	if got := g.beginUpload(236 << 20)(); !strings.HasPrefix(got, "413") || !strings.Contains(got, "GOMEMLIMIT of at least 2161MiB") {
+		t.Error(got)
 	}
 }
 

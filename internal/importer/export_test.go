@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -20,6 +21,11 @@ func CheckPromises(t testing.TB, m *model.Model) {
 	err = m.CheckRanges(programs.Inputs(m, 4, 1))
 	if err != nil {
 		t.Fatal(err)
+	}
+	var compiled bytes.Buffer
+	m.Encode(&compiled)
+	if decoded, err := model.Decode(compiled.Bytes()); err != nil || decoded.Digest() != m.Digest() {
+		t.Fatalf("a prover could not load the model: %v", err)
 	}
 }
 

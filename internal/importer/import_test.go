@@ -238,9 +238,10 @@ func TestDigestFollowsTheOutputsAndNotTheNames(t *testing.T) {
 		if mustImport(t, g.file(outputs...)).Digest() != m.Digest() {
 			t.Error("the nodes' names or order changed the digest")
 		}
-		before := m.Digest()
-		if m.Outputs[0].Scale++; m.Digest() == before {
-			t.Error("a port's scale is not in the digest")
+		card := &receipt.Card{Graph: m.Digest(), Inputs: m.Inputs, Outputs: slices.Clone(m.Outputs)}
+		matched := m.Matches(card)
+		if m.Outputs[0].Scale++; !matched || m.Matches(card) {
+			t.Error("a model must match a card exactly if their ports have one scale")
 		}
 	}
 }

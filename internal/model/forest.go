@@ -116,10 +116,21 @@ func (f *Forest) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 	out.Write(sums, 0)
 }
 
-func (f *Forest) hash(h digester) {
-	for _, t := range f.Trees {
-		h.json("tree", t)
-	}
+func (f *Forest) code(c *coder) {
+	number(c, &f.In)
+	number(c, &f.Depth)
+	number(c, &f.Leaves)
+	number(c, &f.Width)
+	list(c, &f.Trees, func(c *coder, t *Tree) {
+		list(c, &t.Splits, func(c *coder, s *Split) {
+			number(c, &s.Feature)
+			list(c, &s.Set, number)
+			number(c, &s.Children[0])
+			number(c, &s.Children[1])
+		})
+		list(c, &t.Targets, number)
+		list(c, &t.Values, packed)
+	})
 }
 
 func (f *Forest) cost(m *Model, out *Tensor) Cost {

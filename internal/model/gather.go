@@ -46,7 +46,10 @@ func (g *Gather) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 	})
 }
 
-func (g *Gather) hash(h digester) { h.json("gather", nil) }
+func (g *Gather) code(c *coder) {
+	number(c, &g.Table)
+	number(c, &g.Index)
+}
 
 func (g *Gather) cost(m *Model, _ *Tensor) Cost {
 	index := &m.Tensors[g.Index]

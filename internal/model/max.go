@@ -46,7 +46,10 @@ func (f *Max) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 	})
 }
 
-func (f *Max) hash(h digester) { h.json("max", f.Axis) }
+func (f *Max) code(c *coder) {
+	number(c, &f.In)
+	number(c, &f.Axis)
+}
 
 func (f *Max) cost(m *Model, _ *Tensor) Cost {
 	x := &m.Tensors[f.In]

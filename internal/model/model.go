@@ -74,8 +74,8 @@ type Func interface {
 	inputs() []*TensorID
 	// run computes out, on every core.
 	run(out *tensor.Array, array func(TensorID) *tensor.Array)
-	// hash adds everything that decides the result, but for the inputs' names.
-	hash(h digester)
+	// code writes or reads every field.
+	code(c *coder)
 	// cost is roughly what proving it takes.
 	cost(m *Model, out *Tensor) Cost
 }

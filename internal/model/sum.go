@@ -145,7 +145,25 @@ func (s *Sum) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 	tensor.Sum(out, s.Terms, array)
 }
 
-func (s *Sum) hash(h digester) { h.json("sum", s.Terms) }
+func (s *Sum) code(c *coder) {
+	list(c, &s.Terms, func(c *coder, t *tensor.Term) {
+		number(c, &t.Coef)
+		list(c, &t.Summed, number)
+		list(c, &t.Factors, codeView)
+	})
+}
+
+func codeView(c *coder, v *tensor.View) {
+	number(c, &v.Tensor)
+	list(c, &v.Indices, func(c *coder, x *tensor.Index) {
+		number(c, &x.Axes)
+		number(c, &x.Offset)
+		list(c, &x.Steps, func(c *coder, s *tensor.Step) {
+			number(c, &s.Var)
+			number(c, &s.Stride)
+		})
+	})
+}
 
 func (s *Sum) cost(m *Model, out *Tensor) (c Cost) {
 	for _, t := range s.Terms {

@@ -2,10 +2,9 @@ package proof
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -165,17 +164,32 @@ func TestAManifestIsItsCards(t *testing.T) {
 }
 
 func TestAManifestOfAnotherProtocolIsRefused(t *testing.T) {
-	m := published().manifest
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(must(json.Marshal(m.plans[0])), &fields); err != nil {
-		t.Fatal(err)
-	}
-	delete(fields, "protocol") // as in the first
-	card, older := *m.card, must(json.Marshal([]any{fields}))
-	card.Manifest = sha256.Sum256(older)
-	_, err := ParseManifest(slices.Concat(must(receipt.NewCard(card)).Bytes(), []byte{'\n'}, older))
-	if err == nil || !strings.Contains(err.Error(), "publish") {
+	if _, err := ParseManifest(must(os.ReadFile("testdata/protocol-7.manifest"))); err == nil || !strings.Contains(err.Error(), "store migrate") {
 		t.Error(err)
+	}
+	field := func(protocol int) []byte { return fmt.Append(nil, `"protocol":`, protocol) }
+	later := bytes.Replace(published().manifest.Bytes(), field(receipt.Protocol), field(receipt.Protocol+1), 1)
+	if _, err := ParseManifest(later); err == nil || !strings.Contains(err.Error(), "a later release") {
+		t.Error(err)
+	}
+}
+
+func TestOnlyTheCompiledModelThatTheCardNamesIsLoaded(t *testing.T) {
+	p := published()
+	var compiled bytes.Buffer
+	p.model.Encode(&compiled)
+	loaded := must(LoadProver(p.manifest, compiled.Bytes()))
+	// The loaded model compiles to the same keys, so the file has all that a proof depends on.
+	loaded.model.Parameters = p.model.Parameters
+	if card := p.manifest.card; !bytes.Equal(must(compile(t.Context(), loaded.model, p.manifest.Cuts(), p.manifest.Classes(card.Slices), nil)).Bytes(), p.manifest.Bytes()) {
+		t.Error("the loaded model has another manifest")
+	}
+	for at := range compiled.Len() {
+		file := slices.Clone(compiled.Bytes())
+		file[at] ^= 2
+		if _, err := LoadProver(p.manifest, file); err != errOtherModel {
+			t.Fatalf("with byte %d changed: %v", at, err)
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func BenchmarkThousand(b *testing.B) {
 
 	c := storetest.Start(b, deploy.Plan{Provers: *benchProvers, Binary: binary})
 	r := &rig{TB: b, Cluster: c, store: c.Client()}
-	r.check(modelfile.Put(ctx, r.store, commitment, onnx))
+	r.check(modelfile.Put(ctx, r.store, commitment, onnx, m.Encode))
 	r.check(r.store.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
 	r.check(storetest.Switch(ctx, r.store, commitment))

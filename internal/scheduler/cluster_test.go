@@ -46,14 +46,12 @@ func must[T any](v T, err error) T {
 }
 
 type published struct {
-	onnx     []byte
 	model    *model.Model
 	manifest *proof.Manifest
 }
 
 var demo = sync.OnceValue(func() (p published) {
-	p.onnx = synth.Generate(synth.Demo)
-	p.model = must(importer.Import(p.onnx))
+	p.model = must(importer.Import(synth.Generate(synth.Demo)))
 	p.manifest = must(proof.Compile(context.Background(), p.model, proof.Cuts(4), nil))
 	return p
 })
@@ -145,7 +143,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 		}
 		r.log.Unlock()
 	})
-	r.check(modelfile.Put(t.Context(), r.store, r.commitment, demo().onnx))
+	r.check(modelfile.Put(t.Context(), r.store, r.commitment, []byte("a file that no importer takes any more"), demo().model.Encode))
 	r.check(r.store.PutFile(t.Context(), r.commitment, store.ManifestFile, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
 	r.check(storetest.Switch(t.Context(), r.store, r.commitment))

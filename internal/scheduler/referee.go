@@ -1,14 +1,12 @@
 package scheduler
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -17,7 +15,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -52,7 +49,7 @@ type referee struct {
 	waiting atomic.Int32
 
 	version *version
-	model   *model.Model
+	prover  *proof.Prover
 	release func()
 }
 
@@ -60,13 +57,13 @@ func (r *referee) dropModel() {
 	if r.release != nil {
 		r.release()
 	}
-	r.version, r.model, r.release = nil, nil, nil
+	r.version, r.prover, r.release = nil, nil, nil
 }
 
 // refereeChunk runs a chunk on which provers disagree.
 func (t *term) refereeChunk(b *batch, c command.Referee) {
-	t.inTurn(b, false, func(m *model.Model) error {
-		truth := b.run(m, c.Chunk, nil)
+	t.inTurn(b, false, func(prover *proof.Prover) error {
+		truth := b.run(prover.Model(), c.Chunk, nil)
 		t.metrics.refereed.Inc()
 		t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, truth) })
 		return nil
@@ -75,8 +72,8 @@ func (t *term) refereeChunk(b *batch, c command.Referee) {
 
 // arbitrate runs a batch whose leaves disagree, and commits to the tensors in dispute.
 func (t *term) arbitrate(b *batch, c command.Arbitrate) {
-	t.inTurn(b, true, func(m *model.Model) error {
-		v, err := b.verdict(m, c.Tensors, maxCommitted)
+	t.inTurn(b, true, func(prover *proof.Prover) error {
+		v, err := b.verdict(prover, c.Tensors, maxCommitted)
 		if err == nil {
 			t.metrics.refereed.Add(float64(len(v.Chunks)))
 			t.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })
@@ -87,7 +84,7 @@ func (t *term) arbitrate(b *batch, c command.Arbitrate) {
 
 // inTurn calls work with the batch's model until it succeeds or the batch has ended. Work that outlasts
 // its batch is tried once even then, unless other work is waiting.
-func (t *term) inTurn(b *batch, outlasts bool, work func(*model.Model) error) {
+func (t *term) inTurn(b *batch, outlasts bool, work func(*proof.Prover) error) {
 	r := &t.referee
 	try := func() error {
 		r.waiting.Add(1)
@@ -105,10 +102,10 @@ func (t *term) inTurn(b *batch, outlasts bool, work func(*model.Model) error) {
 		if t.ctx.Err() != nil || !wanted && !(outlasts && alone) {
 			return nil
 		}
-		if err := t.importModel(b.version); err != nil {
+		if err := t.loadModel(b.version); err != nil {
 			return err
 		}
-		return work(r.model)
+		return work(r.prover)
 	}
 	for err := try(); err != nil; err = try() {
 		t.Log.Error("can't referee a batch", "batch", b.ID, "error", err)
@@ -117,8 +114,8 @@ func (t *term) inTurn(b *batch, outlasts bool, work func(*model.Model) error) {
 	}
 }
 
-// importModel gives the referee a version's model. It goes on even if no room is made, since accepted requests may wait for it.
-func (t *term) importModel(v *version) error {
+// loadModel gives the referee a version's model. It goes on even if no room is made, since accepted requests may wait for it.
+func (t *term) loadModel(v *version) error {
 	r := &t.referee
 	if r.version == v {
 		return nil
@@ -131,18 +128,14 @@ func (t *term) importModel(v *version) error {
 	if t.MakeRoom != nil {
 		r.release, _ = t.MakeRoom(t.ctx, int64(file.Size))
 	}
-	if r.model, err = importFile(t.ctx, t.files, file); err == nil {
+	compiled, err := t.files.All(t.ctx, file)
+	if err != nil {
+		return err
+	}
+	if r.prover, err = proof.LoadProver(v.manifest, compiled); err == nil {
 		r.version = v
 	}
 	return err
-}
-
-func importFile(ctx context.Context, files *modelfile.Reader, f *modelfile.File) (*model.Model, error) {
-	onnx, err := files.All(ctx, f)
-	if err != nil {
-		return nil, err
-	}
-	return importer.Import(onnx)
 }
 
 // run returns a chunk's true answer, and copies its rows of some tensors into those of the whole batch, in the order of
@@ -179,12 +172,9 @@ func inGroups(tensors []model.TensorID, bytes int64, size func(model.TensorID) i
 }
 
 // verdict commits to all the tensors. It runs the whole batch once for each group of them that fits in so many bytes.
-func (b *batch) verdict(m *model.Model, tensors []int, bytes int64) (dispute.Verdict, error) {
+func (b *batch) verdict(prover *proof.Prover, tensors []int, bytes int64) (dispute.Verdict, error) {
 	v := dispute.Verdict{Chunks: make([]*dispute.Answer, len(b.Chunks)), Links: map[int]shape.Digest{}}
-	prover, err := proof.NewProver(b.version.manifest, m)
-	if err != nil {
-		return v, err
-	}
+	m := prover.Model()
 	var ids []model.TensorID
 	for _, tensor := range tensors {
 		ids = append(ids, model.TensorID(tensor))
@@ -207,9 +197,11 @@ func (b *batch) verdict(m *model.Model, tensors []int, bytes int64) (dispute.Ver
 					channel[row] = slots[min(slot, b.Requests)] // all padding is alike
 				}
 			}
-			if v.Links[int(id)], err = prover.CommitLink(b.Slices, id, x); err != nil {
+			link, err := prover.CommitLink(b.Slices, id, x)
+			if err != nil {
 				return v, err
 			}
+			v.Links[int(id)] = link
 		}
 	}
 	return v, nil

@@ -103,7 +103,7 @@ func TestAsManyHonestReplicasAsAreAllowedAreServed(t *testing.T) {
 				for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 					_, err := proverapi.PollCall.Call(ctx, replica, to, &proverapi.Poll{})
 					if err == nil {
-						_, err = proverapi.FileCall.Call(ctx, replica, to, &proverapi.FileRef{Model: r.commitment, ONNX: true})
+						_, err = proverapi.FileCall.Call(ctx, replica, to, &proverapi.FileRef{Model: r.commitment, Compiled: true})
 					}
 					if err == nil {
 						return

@@ -41,9 +41,9 @@ type version struct {
 	saved   time.Time
 
 	// The weights are needed only to pass to provers, and to referee.
-	weights sync.Mutex
-	onnx    *modelfile.File
-	used    time.Time
+	weights  sync.Mutex
+	compiled *modelfile.File
+	used     time.Time
 }
 
 func newVersion(commitment shape.Digest) *version {
@@ -145,24 +145,26 @@ func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 	return shape.NewModel(classes, receipt.Width(m.Card().Inputs)+receipt.Width(m.Card().Outputs), m.Resident())
 }
 
-// weights opens the version's ONNX file, unless it is open.
-func (t *term) weights(v *version) (_ *modelfile.File, err error) {
+// weights opens the version's compiled model, unless it is open.
+func (t *term) weights(v *version) (*modelfile.File, error) {
 	v.weights.Lock()
 	defer v.weights.Unlock()
-	if v.onnx == nil {
-		if v.onnx, err = t.files.Open(t.ctx, v.commitment); err != nil {
+	if v.compiled == nil {
+		list, err := t.files.Open(t.ctx, v.commitment)
+		if err != nil {
 			return nil, err
 		}
+		v.compiled = &list.Compiled
 	}
 	v.used = time.Now()
-	return v.onnx, nil
+	return v.compiled, nil
 }
 
 func (v *version) dropIdleWeights(now time.Time) {
 	if v.weights.TryLock() {
 		defer v.weights.Unlock()
 		if now.Sub(v.used) > weightsIdleAfter {
-			v.onnx = nil
+			v.compiled = nil
 		}
 	}
 }
@@ -180,20 +182,20 @@ func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileR
 	if v == nil {
 		return nil, errors.New("that version is not one to load")
 	}
-	if !ref.ONNX {
+	if !ref.Compiled {
 		return pieceOf(v.file[min(max(ref.Offset, 0), len(v.file)):], len(v.file)), nil
 	}
 	var rest []byte
-	onnx, err := t.weights(v)
+	compiled, err := t.weights(v)
 	if err == nil {
-		rest, err = t.files.From(ctx, onnx, ref.Offset)
+		rest, err = t.files.From(ctx, compiled, ref.Offset)
 	}
 	if errors.Is(err, store.ErrNotFound) {
 		return &proverapi.FilePiece{}, nil // for the prover to report, as it would any bad file
 	} else if err != nil {
 		return nil, err
 	}
-	return pieceOf(rest, onnx.Size), nil
+	return pieceOf(rest, compiled.Size), nil
 }
 
 func pieceOf(rest []byte, size int) *proverapi.FilePiece {

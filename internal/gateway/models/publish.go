@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -64,7 +65,7 @@ func (h *Handler) checkLength(upload int64) error {
 		return problem.New(http.StatusRequestEntityTooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
 	}
 	need := upload * limit.ImportedPerByte
-	if need <= h.importLimit(limit.IdleBytes) {
+	if need <= h.importLimit(0) || need <= h.importLimit(limit.IdleBytes-min(h.LiveBytes(), limit.RestingBytes)) {
 		return nil
 	}
 	if need > limit.ImportBytes {
@@ -99,17 +100,17 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 		http.NewResponseController(c.W).SetReadDeadline(time.Now())
 	})
 	defer h.yieldWith(nil)
-	manifest, onnx, err := readUpload(c.R, most)
+	u, err := readUpload(c.R, most)
 	if h.yieldWith(nil); brokenOff.Load() {
 		return commitment, false, errNoRoom()
 	}
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return commitment, false, err
 	}
-	card := manifest.Card()
+	card := u.manifest.Card()
 	commitment = card.Commitment()
 
-	patience := limit.StoreTime + time.Duration(len(onnx)>>20)*time.Second
+	patience := limit.StoreTime + time.Duration(len(u.onnx)>>20)*2*time.Second
 	ctx, cancel := context.WithTimeout(c.R.Context(), patience)
 	defer cancel()
 	published, err := h.Catalog.Published(ctx, commitment, store.Limits{}.Allow)
@@ -124,11 +125,11 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since a file that is lost may have used up the time
 	defer cancel()
 	if !has(store.ONNXFile) {
-		if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
+		if err := modelfile.Put(ctx, h.Stores, commitment, u.onnx, u.model.Encode); err != nil {
 			return commitment, false, err
 		}
 	}
-	files := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
+	files := map[string][]byte{store.ManifestFile: u.manifest.Bytes(), store.CardFile: card.Bytes()}
 	for name, data := range files {
 		if has(name) {
 			continue
@@ -145,32 +146,40 @@ func errNoRoom() error {
 		"this gateway's tenants, its open requests or its referee hold the memory that the import needs; send it again, or to another gateway")
 }
 
-// readUpload returns a manifest and the ONNX file of the model that it is for.
-func readUpload(r *http.Request, maxModel int64) (*proof.Manifest, []byte, error) {
+// An upload is a manifest, an ONNX file, and the model that both are of.
+type upload struct {
+	manifest *proof.Manifest
+	onnx     []byte
+	model    *model.Model
+}
+
+// readUpload is the only place where a node imports ONNX. The gateway makes the compiled model itself, so its ranges, on
+// which the proofs' soundness rests, are a Builder's and not the uploader's.
+func readUpload(r *http.Request, maxModel int64) (*upload, error) {
 	form, err := r.MultipartReader()
 	if err != nil {
-		return nil, nil, call.Unreadable(err)
+		return nil, call.Unreadable(err)
 	}
 	data, err := readPart(form, store.ManifestFile, limit.MaxManifest)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	manifest, err := proof.ParseManifest(data)
 	if err != nil {
-		return nil, nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
+		return nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
 	}
 	onnx, err := readPart(form, store.ONNXFile, maxModel)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	m, err := importer.Import(onnx)
-	if err == nil {
-		_, err = proof.NewProver(manifest, m)
+	if err == nil && !m.Matches(manifest.Card()) {
+		err = errors.New("the model is not the one that the manifest was compiled from; compile it with the gateways' release")
 	}
 	if err != nil {
-		return nil, nil, problem.New(http.StatusBadRequest, "onnx: %v", err)
+		return nil, problem.New(http.StatusBadRequest, "onnx: %v", err)
 	}
-	return manifest, onnx, nil
+	return &upload{manifest, onnx, m}, nil
 }
 
 func readPart(form *multipart.Reader, name string, limit int64) ([]byte, error) {

@@ -1,6 +1,7 @@
 package synth
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -64,7 +65,7 @@ func TestLargeIsTheModelOfTheFigures(t *testing.T) {
 // A change here changes model commitments that users may have written down.
 func TestBytesAndDigestArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x", sha256.Sum256(Generate(Demo)), load(t, Demo).Digest())
-	const want = "f1d6c52c8c9f04faa53af1fce5811befc9a94dc8b775960284c3b9dbdb1f4bf3 09a8fa43373127daf79c1d4ee79bc3075d353b90a50f2263832ea2ba3dfc73ef"
+	const want = "f1d6c52c8c9f04faa53af1fce5811befc9a94dc8b775960284c3b9dbdb1f4bf3 151beef821156cf60bf4e5648637abfcbd7d4638027eb8e74503a77b3c72dfd5"
 	if got != want {
 		t.Errorf("got %s", got)
 	}
@@ -90,6 +91,10 @@ func BenchmarkLarge(b *testing.B) {
 	step("Generate", func() { Generate(Large) })
 	step("Import", func() { _, _ = importer.Import(file) })
 	step("Digest", func() { m.Digest() })
+	var compiled bytes.Buffer
+	m.Encode(&compiled)
+	b.Logf("the ONNX file has %d bytes, and the compiled model %d", len(file), compiled.Len())
+	step("Decode", func() { _, _ = model.Decode(compiled.Bytes()) })
 	for _, rows := range []int{1, 16, 1024} {
 		inputs := freshInputs(m, rows)
 		step(fmt.Sprintf("Run/rows=%d", rows), func() { m.Run(inputs) })

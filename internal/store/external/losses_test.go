@@ -5,6 +5,7 @@ package external_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func TestTheStatusShowsThatAnActiveVersionHasLostAFile(t *testing.T) {
 	for _, file := range []string{store.CardFile, store.ONNXFile + "-"} {
 		check(s.PutFile(ctx, v.Model, store.CardFile, nil))
 		check(s.PutFile(ctx, v.Model, store.ManifestFile, nil))
-		check(modelfile.Put(ctx, s, v.Model, []byte("weights")))
+		check(modelfile.Put(ctx, s, v.Model, []byte("weights"), func(io.Writer) error { return nil }))
 		eventually(t, "nothing is lost", func() bool { h := s.Health(ctx); return h.Ready && !h.Stores[1].LostModel })
 		lose(t, config, fmt.Sprintf("models/%x/%s", v.Model, file))
 		eventually(t, "the status shows the loss of "+file, func() bool { return s.Health(ctx).Stores[1].LostModel })

@@ -1,5 +1,5 @@
-// Package modelfile keeps a version's ONNX file in the stores in pieces, so that a gateway can pass a
-// file of any size to provers in a fixed amount of memory.
+// Package modelfile keeps a version's two large files in the stores: the compiled model, which provers load, and the ONNX
+// file that it was made of. They are in pieces, so that one of any size can be passed on in a fixed amount of memory.
 //
 // It promises that a reader sees the whole of one upload, even if another is interrupted or runs at the
 // same time: a piece is named by its hash, and the list of the pieces is written last.
@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -25,26 +26,68 @@ const (
 	loadTime = time.Minute
 )
 
-// A File lists the pieces of one upload.
+// A File lists the pieces of one file.
 type File struct {
 	Model  store.Digest
 	Size   int
 	Pieces []store.Digest
 }
 
+// A List has the files of one upload. Release 0.1.0 stored only the first.
+type List struct {
+	File     // the ONNX file
+	Compiled File
+}
+
+func (l *List) pieces() []store.Digest { return slices.Concat(l.Pieces, l.Compiled.Pieces) }
+
 func pieceName(hash store.Digest) string { return fmt.Sprintf("%s-%x", store.ONNXFile, hash[:]) }
 
-// Put stores a version's file, and replaces any that it had.
-func Put(ctx context.Context, stores store.Models, model store.Digest, data []byte) error {
-	f := File{Model: model, Size: len(data)}
-	for piece := range slices.Chunk(data, pieceSize) {
-		hash := sha256.Sum256(piece)
-		if err := stores.PutFile(ctx, model, pieceName(hash), piece); err != nil {
+// Put stores a version's files, and replaces any that it had. encode writes the compiled model.
+func Put(ctx context.Context, stores store.Models, model store.Digest, onnx []byte, encode func(io.Writer) error) error {
+	source, compiled := &writer{ctx: ctx, stores: stores}, &writer{ctx: ctx, stores: stores}
+	source.file.Model, compiled.file.Model = model, model
+	if _, err := source.Write(onnx); err != nil {
+		return err
+	}
+	if err := encode(compiled); err != nil {
+		return err
+	}
+	for _, w := range []*writer{source, compiled} {
+		if err := w.flush(); err != nil {
 			return err
 		}
-		f.Pieces = append(f.Pieces, hash)
 	}
-	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(f))
+	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(List{source.file, compiled.file}))
+}
+
+// A writer stores each piece of a file once it is full.
+type writer struct {
+	ctx    context.Context
+	stores store.Models
+	file   File
+	piece  []byte
+}
+
+func (w *writer) Write(data []byte) (written int, err error) {
+	for written < len(data) && err == nil {
+		n := min(len(data)-written, pieceSize-len(w.piece))
+		w.piece, written = append(w.piece, data[written:][:n]...), written+n
+		if len(w.piece) == pieceSize {
+			err = w.flush()
+		}
+	}
+	return written, err
+}
+
+func (w *writer) flush() error {
+	if len(w.piece) == 0 {
+		return nil
+	}
+	piece, hash := w.piece, sha256.Sum256(w.piece)
+	w.piece = nil // since a slow store may still be reading it when PutFile returns
+	w.file.Size, w.file.Pieces = w.file.Size+len(piece), append(w.file.Pieces, hash)
+	return w.stores.PutFile(w.ctx, w.file.Model, pieceName(hash), piece)
 }
 
 // Unreadable reads all of a version's files, and returns the error of each that it can't, by its name. No read has longer than patience.
@@ -56,9 +99,13 @@ func Unreadable(ctx context.Context, stores store.Models, model store.Digest, pa
 			failures[name] = err
 		}
 	}
-	f, err := NewReader(stores).Open(ctx, model)
-	for i := 0; err == nil && i < len(f.Pieces); i++ {
-		_, err = stores.File(ctx, model, pieceName(f.Pieces[i]))
+	list, err := NewReader(stores).Open(ctx, model)
+	if err == nil {
+		for _, hash := range list.pieces() {
+			if _, err = stores.File(ctx, model, pieceName(hash)); err != nil {
+				break
+			}
+		}
 	}
 	if err != nil {
 		failures[store.ONNXFile] = err
@@ -71,12 +118,12 @@ func Complete(has func(name string) bool, read func(name string) ([]byte, error)
 	if !has(store.CardFile) || !has(store.ManifestFile) || !has(store.ONNXFile) {
 		return false, nil
 	}
-	var f File
-	list, err := read(store.ONNXFile)
+	var list List
+	data, err := read(store.ONNXFile)
 	if err == nil {
-		err = codec.Unmarshal(list, &f)
+		err = codec.Unmarshal(data, &list)
 	}
-	return err == nil && !slices.ContainsFunc(f.Pieces, func(hash store.Digest) bool { return !has(pieceName(hash)) }), err
+	return err == nil && !slices.ContainsFunc(list.pieces(), func(hash store.Digest) bool { return !has(pieceName(hash)) }), err
 }
 
 // impatient bounds each read of a file, since a store keeps trying one that is damaged.
@@ -103,16 +150,17 @@ func NewReader(stores store.Models) *Reader {
 }
 
 // Open returns the list that Put stored, or store.ErrNotFound.
-func (r *Reader) Open(ctx context.Context, model store.Digest) (*File, error) {
+func (r *Reader) Open(ctx context.Context, model store.Digest) (*List, error) {
 	data, err := r.stores.File(ctx, model, store.ONNXFile)
 	if err != nil {
 		return nil, err
 	}
-	var f File
-	if codec.Unmarshal(data, &f) != nil || f.Size < 0 || len(f.Pieces) != (f.Size+pieceSize-1)/pieceSize {
+	var list List
+	whole := func(f *File) bool { return f.Size >= 0 && len(f.Pieces) == (f.Size+pieceSize-1)/pieceSize }
+	if codec.Unmarshal(data, &list) != nil || !whole(&list.File) || !whole(&list.Compiled) {
 		return nil, fmt.Errorf("%w: the list of the file's pieces is malformed", store.ErrNotFound)
 	}
-	return &f, nil
+	return &list, nil
 }
 
 // From returns the bytes from offset to the end of its piece, or none if offset is outside the file.

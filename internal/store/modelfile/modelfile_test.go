@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -39,6 +43,18 @@ func random(n int) []byte {
 	return data
 }
 
+// inDribs writes data in parts that don't divide a piece.
+func inDribs(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		for part := range slices.Chunk(data, 65521) {
+			if _, err := w.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 func TestAFileOfAnySizeIsReadInBoundedMemory(t *testing.T) {
 	for _, size := range []int{0, 1, pieceSize, pieceSize + 1, CacheBytes + 2*pieceSize} {
 		stores, want := &files{byName: map[string][]byte{}, puts: 100}, random(size)
@@ -46,10 +62,11 @@ func TestAFileOfAnySizeIsReadInBoundedMemory(t *testing.T) {
 		if _, err := r.Open(t.Context(), store.Digest{}); !errors.Is(err, store.ErrNotFound) {
 			t.Fatal("before it is stored:", err)
 		}
-		if err := Put(t.Context(), stores, store.Digest{}, want); err != nil {
+		if err := Put(t.Context(), stores, store.Digest{}, []byte("onnx"), inDribs(want)); err != nil {
 			t.Fatal(err)
 		}
-		f, _ := r.Open(t.Context(), store.Digest{})
+		list, _ := r.Open(t.Context(), store.Digest{})
+		f := &list.Compiled
 		got, err := r.All(t.Context(), f)
 		if err != nil || !bytes.Equal(got, want) || r.pieces.Size() > CacheBytes {
 			t.Errorf("%d bytes came as %d, and %d are held: %v", size, len(got), r.pieces.Size(), err)
@@ -64,13 +81,28 @@ func TestAFileOfAnySizeIsReadInBoundedMemory(t *testing.T) {
 }
 
 func TestAnInterruptedUploadLeavesTheLastOneWhole(t *testing.T) {
-	stores, first := &files{byName: map[string][]byte{}, puts: 3 + 1}, random(2*pieceSize)
-	if Put(t.Context(), stores, store.Digest{}, first) != nil || Put(t.Context(), stores, store.Digest{}, random(2*pieceSize)) == nil {
+	stores, first := &files{byName: map[string][]byte{}, puts: 4 + 3}, random(2*pieceSize)
+	put := func(onnx []byte) error { return Put(t.Context(), stores, store.Digest{}, onnx, inDribs(onnx[:9])) }
+	if put(first) != nil || put(random(2*pieceSize)) == nil {
 		t.Fatal("only the second upload should fail")
 	}
 	r := NewReader(stores)
-	f, _ := r.Open(t.Context(), store.Digest{})
-	if got, err := r.All(t.Context(), f); !bytes.Equal(got, first) {
-		t.Error("the file has changed:", err)
+	list, _ := r.Open(t.Context(), store.Digest{})
+	for f, want := range map[*File][]byte{&list.File: first, &list.Compiled: first[:9]} {
+		if got, err := r.All(t.Context(), f); !bytes.Equal(got, want) {
+			t.Error("a file has changed:", err)
+		}
+	}
+}
+
+func TestAVersionThatLacksAPieceOfItsCompiledModelIsNotComplete(t *testing.T) {
+	stores := &files{byName: map[string][]byte{store.CardFile: {}, store.ManifestFile: {}}, puts: 100}
+	Put(t.Context(), stores, store.Digest{}, []byte("onnx"), inDribs([]byte("compiled")))
+	for _, want := range []bool{true, false} {
+		complete, _ := Complete(func(name string) bool { return stores.byName[name] != nil }, func(name string) ([]byte, error) { return stores.byName[name], nil })
+		if lost := Unreadable(t.Context(), stores, store.Digest{}, time.Minute); complete != want || (len(lost) == 0) != want {
+			t.Errorf("complete is %v, and %v is unreadable", complete, lost)
+		}
+		delete(stores.byName, pieceName(sha256.Sum256([]byte("compiled"))))
 	}
 }

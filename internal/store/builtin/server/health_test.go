@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -31,10 +32,11 @@ func TestHealthNamesAnActiveModelThatLacksAFile(t *testing.T) {
 		})
 	}
 	expect(true)
+	nothing := func(io.Writer) error { return nil }
 	check(d.client.PutFile(d.ctx, d.version.Model, store.ManifestFile, []byte("manifest")))
-	check(modelfile.Put(d.ctx, d.client, d.version.Model, []byte("weights")))
+	check(modelfile.Put(d.ctx, d.client, d.version.Model, []byte("weights"), nothing))
 	expect(false)
-	check(modelfile.Put(d.ctx, withoutPieces{d.client}, d.version.Model, []byte("other weights")))
+	check(modelfile.Put(d.ctx, withoutPieces{d.client}, d.version.Model, []byte("other weights"), nothing))
 	expect(true)
 }
 
