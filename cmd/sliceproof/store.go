@@ -19,8 +19,8 @@ func init() {
 		Store struct {
 			Replace replaceCmd `cmd:"" logged:"" help:"Replace a store that is gone for good."`
 			GoOn    goOnCmd    `cmd:"" logged:"" help:"Restart a waiting cluster without the stores that it waits for, or on a database that was restored. May lose data."`
-			Migrate migrateCmd `cmd:"" logged:"" help:"Bring an external database's tables up to this release."`
-		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with an external database."`
+			Migrate migrateCmd `cmd:"" logged:"" help:"With the nodes stopped, bring a cluster of an earlier release up to this one. Prints the new commitments."`
+		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with upgrades."`
 	}{})
 }
 

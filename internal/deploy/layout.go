@@ -96,6 +96,9 @@ type Node struct {
 	Metrics string       `json:"metrics"`
 }
 
+// OnLoopback reports whether the node can only be on the machine that has the cluster's folder.
+func (n Node) OnLoopback() bool { return isLoopback(n.Host) }
+
 // LayoutFile is the name of the Layout in a cluster's folder.
 const LayoutFile = "cluster.json"
 

@@ -53,7 +53,7 @@ func (s storage) outgrow(t *testing.T) {
 	n.Run(t, 1, nil, "fsck --dir new") // the bucket has lost the model's files
 	n.Run(t, 0, nil, "model publish m.onnx --name fraud --dir new")
 	n.Run(t, 0, nil, "fsck --dir new")
-	n.Run(t, 0, nil, "store migrate --dir new")
+	n.Refused(t, "these nodes are running", "store migrate --dir new")
 	n.Run(t, 1, nil, "backup --dir new --out other")
 	n.Run(t, 1, nil, "restore last --dir new --accept-loss") // it would undo claim-2
 

@@ -66,6 +66,9 @@ func (h *Handler) ModelReady(c *call.Call) error {
 	if p := checkVersion(c, card); p != nil {
 		return p
 	}
+	if err := card.Provable(); err != nil {
+		return problem.New(http.StatusServiceUnavailable, "not ready: %v", err)
+	}
 	if err := h.ready(c); err != nil {
 		return err
 	}

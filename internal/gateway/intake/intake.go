@@ -293,6 +293,9 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 	if err != nil {
 		return store.Request{}, err
 	}
+	if err := card.Provable(); err != nil {
+		return store.Request{}, problem.New(http.StatusServiceUnavailable, "%v; nothing was recorded", err)
+	}
 	if s.Check != nil {
 		if p := s.Check(card); p != nil {
 			return store.Request{}, p

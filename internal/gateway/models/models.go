@@ -161,6 +161,12 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
+	// Without a card the version is not published, or has lost its files. The stores tell which.
+	if card, err := h.Catalog.Card(ctx, v.Commitment); err == nil && card.Provable() != nil {
+		return problem.New(http.StatusUnprocessableEntity, "not activated: %v", card.Provable())
+	} else if errors.Is(err, store.ErrUnavailable) {
+		return err
+	}
 	to := store.Switch{Name: name, Model: v.Commitment, Nonce: cmp.Or(v.Nonce, rand.Text())}
 	if to.After, err = h.follows(ctx, name, v); err != nil {
 		return err

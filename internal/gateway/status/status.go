@@ -75,10 +75,24 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 		defer cancel()
 		if fresh, err := h.Catalog.Fresh(ctx); err == nil {
 			known = fresh
+			status.Refused = append(status.Refused, h.unprovable(ctx, fresh)...)
 		}
 	}
 	status.Models = catalog.List(known)
 	return status, nil
+}
+
+// unprovable lists the active versions that another release compiled. It passes over a card that can't be read in time.
+func (h *Handler) unprovable(ctx context.Context, known *store.Catalog) (refused []api.Refusal) {
+	for _, m := range catalog.List(known) {
+		if m.Active == nil {
+			continue
+		}
+		if card, err := h.Catalog.Card(ctx, *m.Active); err == nil && card.Provable() != nil {
+			refused = append(refused, api.Refusal{Version: *m.Active, Why: card.Provable().Error()})
+		}
+	}
+	return refused
 }
 
 // Summary returns the cluster's state, without its models.

@@ -1,0 +1,157 @@
+package migrate
+
+// This file has the steps that concern the nodes: which may run, and how the stores are reached.
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+)
+
+const (
+	// patience bounds a small call to the stores, and the wait for their quorum.
+	patience = time.Minute
+	dialTime = 3 * time.Second
+)
+
+// checkStopped refuses if a node's port answers. Stores with hosts of their own may run: see reachStores.
+func checkStopped(ctx context.Context, m *migration) error {
+	running := make([]string, len(m.layout.Nodes))
+	var dials sync.WaitGroup
+	for i, n := range m.layout.Nodes {
+		address, err := url.Parse(n.Metrics)
+		if err != nil || n.Role == cluster.Store && !n.OnLoopback() {
+			continue
+		}
+		dials.Go(func() {
+			if conn, err := (&net.Dialer{Timeout: dialTime}).DialContext(ctx, "tcp", address.Host); err == nil {
+				conn.Close()
+				running[i] = n.Name
+			}
+		})
+	}
+	dials.Wait()
+	if running = slices.DeleteFunc(running, func(name string) bool { return name == "" }); len(running) > 0 {
+		return fmt.Errorf("these nodes are running: %s. Let the open requests finish, stop the nodes, and run this again", strings.Join(running, ", "))
+	}
+	return nil
+}
+
+// reachStores waits until the stores can be written to. A migration is made of their ordinary calls, so it needs a
+// quorum as any write does, and a store that misses it catches up later. Stores on loopback are run in this process.
+// Those with hosts of their own are the operator's to run.
+func reachStores(ctx context.Context, m *migration) error {
+	credentials, err := rpc.LoadCredentials(m.admin)
+	if err != nil {
+		return err
+	}
+	stores, closeStores, err := connect.Store(m.admin, credentials)
+	if err != nil {
+		return err
+	}
+	m.stores, m.cleanups = stores, append(m.cleanups, closeStores, credentials.Close)
+	if database, ok := stores.(*external.Store); ok {
+		m.report.Tables, err = database.Migrate(ctx)
+	} else {
+		err = m.runLocalStores(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	var advice string
+	if slices.ContainsFunc(m.layout.Nodes, func(n deploy.Node) bool { return n.Role == cluster.Store && !n.OnLoopback() }) {
+		advice = "Start the stores on their hosts with this release, and no other node. "
+		m.note("%sWaiting for their quorum.", advice)
+	}
+	for start := time.Now(); ; {
+		health := stores.Health(ctx)
+		if health.Ready {
+			return nil
+		}
+		if time.Since(start) > patience || !process.Sleep(ctx, 100*time.Millisecond) {
+			for _, s := range health.Stores {
+				advice += strings.TrimSpace(fmt.Sprintf("%s: %s %s", s.Name, s.Phase, s.Detail)) + ". "
+			}
+			return fmt.Errorf("%w. %sNo version was changed", store.ErrUnavailable, advice)
+		}
+	}
+}
+
+// runLocalStores runs the stores on loopback until ctx ends. One that can't run ends the migration.
+func (m *migration) runLocalStores(ctx context.Context) error {
+	local := slices.DeleteFunc(slices.Clone(m.layout.Nodes), func(n deploy.Node) bool { return n.Role != cluster.Store || !n.OnLoopback() })
+	if err := deploy.Adopt(m.dir, local); err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	m.cleanups = append(m.cleanups, running.Wait)
+	for _, n := range local {
+		config, err := cluster.LoadConfig(n.Config)
+		if err != nil {
+			return err
+		}
+		running.Go(func() {
+			if err := server.Run(ctx, config, slog.New(slog.DiscardHandler)); err != nil {
+				m.fail(fmt.Errorf("%s: %w", n.Name, err))
+			}
+		})
+	}
+	return nil
+}
+
+// checkDrained refuses while any request is open. Each is pinned to its version, which this release may not prove.
+func checkDrained(ctx context.Context, m *migration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	open := -1
+	err := m.stores.Follow(ctx, func(c store.Change) {
+		if open < 0 {
+			open = max(c.Open, len(c.Accepted))
+			cancel()
+		}
+	})
+	switch {
+	case open < 0:
+		return store.Unavailable(err)
+	case open > 0:
+		return fmt.Errorf("requests are open (%d), and no version was changed. Start the nodes with the release that accepted them, "+
+			"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again", open)
+	}
+	return nil
+}
+
+// useThisProgram has the nodes on loopback started with this release. Where the program is on other hosts is the operator's to say.
+func useThisProgram(_ context.Context, m *migration) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	program, err := os.Stat(self)
+	if err != nil {
+		return err
+	}
+	return deploy.Edit(m.dir, func(l *deploy.Layout) error {
+		for _, n := range l.Nodes {
+			if named, _ := os.Stat(n.Argv[0]); n.OnLoopback() && !os.SameFile(named, program) {
+				n.Argv[0] = self
+			}
+		}
+		return nil
+	})
+}
