@@ -120,7 +120,7 @@ run-%: checked .venv/installed
 	$(call checker,run --timed $(RUN_$*))
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
-SCENES ?= cold rollout surge cut clock revoked rows streams replace lost-store outage away forty
+SCENES ?= cold rollout surge cut clock revoked rows streams replace lost-store outage away slow forty
 EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flipped-bit roles evidence
 RECOVERIES ?= restore go-on old-database move full damage no-quorum
 check-promises: build .venv/installed checked servers

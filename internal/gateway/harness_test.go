@@ -61,8 +61,9 @@ type fakePermit struct {
 	network *fakeNetwork
 }
 
-func (t *fakePermit) Spend()  { t.once.Do(func() { t.network.spent.Add(1) }) }
-func (t *fakePermit) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) }
+func (*fakePermit) Expires() time.Duration { return time.Hour }
+func (t *fakePermit) Spend()               { t.once.Do(func() { t.network.spent.Add(1) }) }
+func (t *fakePermit) Refund()              { t.once.Do(func() { t.network.refunded.Add(1) }) }
 
 func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permit, time.Duration) {
 	if n.busy.Load() {

@@ -62,6 +62,9 @@ func (c *Candidate) Status() Status {
 // Spend may be deferred.
 type Permit struct{ permit *admission.Permit }
 
+// Expires is the served time at which the request is to fail.
+func (p *Permit) Expires() time.Duration { return p.permit.Expires }
+
 // Spend says that the request has been recorded, or may have been.
 func (p *Permit) Spend() { p.permit.Spend(time.Now()) }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -239,15 +240,20 @@ func (r *rig) metric(name string) (total float64) {
 	return total
 }
 
+func (r *rig) served() time.Duration {
+	return must(r.store.Elect(r.Context(), store.ElectRequest{})).Served
+}
+
 // accept records requests, as a gateway would.
 func (r *rig) accept(n int) []store.Request { return r.acceptAt(n, time.Now()) }
 
 func (r *rig) acceptAt(n int, accepted time.Time) []store.Request {
 	requests := make([]store.Request, n)
+	expires := r.served() + clock.FailMark*r.Config("gateway-1").Deadline.Duration
 	var wg sync.WaitGroup
 	for i := range requests {
 		q := &requests[i]
-		q.Codes, q.Accepted = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), accepted
+		q.Codes, q.Accepted, q.Expires = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), accepted, expires
 		rand.Read(q.Codes)
 		rand.Read(q.Raw[:])
 		q.Header = store.Header{

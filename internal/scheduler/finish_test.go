@@ -86,7 +86,7 @@ func oneOfGateways(n int, deadline time.Duration) *Candidate {
 
 // termWithSlowSeals starts a term that has three batches to finish.
 func termWithSlowSeals(t *testing.T, c *Candidate, sealTime time.Duration) *term {
-	term := newTerm(t.Context(), c, 1)
+	term := newTerm(t.Context(), c, 1, nil)
 	term.planner = plan.New(time.Now(), plan.Config{Deadline: c.Node.Deadline.Duration}, capacity.Record{})
 	term.makeSeal = func(context.Context, *receipt.Card, *receipt.Batch, receipt.Digest, []byte) ([]byte, error) {
 		time.Sleep(sealTime)

@@ -47,8 +47,6 @@ type Clock struct {
 	compared chan struct{} // closed after the first round of readings
 	doubted  chan struct{} // asks for another round soon, since the peers' clocks may have been set too
 
-	steadiness steadiness
-
 	mu       sync.Mutex
 	readings map[string]reading // by peer
 }
@@ -146,7 +144,6 @@ func (c *Clock) Now(ctx context.Context) (time.Time, error) {
 		return time.Time{}, errUnchecked
 	}
 	now, err := c.agree()
-	c.steadiness.observe(now)
 	if err != nil {
 		select {
 		case c.doubted <- struct{}{}:

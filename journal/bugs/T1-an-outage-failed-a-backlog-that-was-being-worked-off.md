@@ -13,10 +13,10 @@ An independent tester found this bug.
 **Test.** `TestAnOutageDoesNotUseUpTheTimeThatProgressHasGiven` and `TestNorDoesAnElectionWhileItIsWorkedOff`. On real processes none of 253 pending requests failed after the loss of quorum, and none of 108 after the pause.
 
 **Cost.** A request fails two deadlines after the last progress on a late batch, and not one. Earlier progress has counted since [T23](T23-tasks-done-before-the-deadline-did-not-count-as-progress.md). Provers that finish no task at all in two deadlines still fail it: nothing tells them from provers that stall.
-That is open as T1b, and `TestProversThatFinishNoTaskInTwoDeadlinesFailNoRequest` is marked as expected to fail.
+That was T1b. [Served time](../served-time.md) ended it, by giving up the failure at twice the deadline.
 A request whose seal ends every term is now failed at forty deadlines.
 
-**Why T1b stays open.** Between fetching a task's input and delivering its answer, a prover sends the scheduler only heartbeats. A heartbeat (`duty.Offer`) gives its session, its memory and its loaded versions, and nothing of
+**Why T1b stayed open.** Between fetching a task's input and delivering its answer, a prover sends the scheduler only heartbeats. A heartbeat (`duty.Offer`) gives its session, its memory and its loaded versions, and nothing of
 how far a task has got. One that is too slow to send heartbeats on time already stops the count. One that sends them gives the scheduler the very same events as one that stalls, until its answer comes. The planner is a function
 of its events, so at twice the deadline it must fail the request in both cases or in neither. Neither would be safe, since the bound of forty deadlines holds whatever provers do. But it would give up the bound of twice the deadline
 for provers that stall, which [P3](P3-an-outage-failed-the-requests-that-it-held-up.md) keeps and `TestRequestFailsExplicitlyAtTwiceTheDeadline` demands.

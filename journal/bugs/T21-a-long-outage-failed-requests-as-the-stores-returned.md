@@ -1,6 +1,6 @@
 # T21: a long outage failed requests as the stores returned
 
-An independent tester found this bug. A part of it is open.
+An independent tester found this bug.
 
 **How it showed.** The provers were paused for 1.3 deadlines, and then two stores of three for forty. The new scheduler failed all three requests 50 ms after its election, beside two healthy provers.
 With a full backlog the outage of the stores was enough: all 352 open requests failed within a deadline of the return, while their batches were being proved again. After an outage of three deadlines none did.
@@ -20,5 +20,4 @@ None of a full backlog failed either, which took 16 s of a deadline of 20.
 
 **Cost.** Each break can put off a failure by a deadline. Beside stores that often take over 2 s to answer, a request that can't be proved may stay open for fifty deadlines with a quorum. The handover has two more fields.
 
-**What is open.** A backlog that needs more than that one deadline after an outage of forty still fails, by the bound of [P3](P3-an-outage-failed-the-requests-that-it-held-up.md), which takes no notice of progress.
-Those requests must be sent again under new IDs. `TestABacklogOutlastsALongOutageOfTheStores` is marked as expected to fail.
+**What was left.** A backlog that needed more than that one deadline still failed. [Served time](../served-time.md) ended that, and replaced this fix. `TestABacklogOutlastsALongOutageOfTheStores` shows it.

@@ -34,6 +34,8 @@ var (
 
 // A Permit is room for one request. Only the first call of its methods counts.
 type Permit interface {
+	// Expires is the request's store.Request.Expires.
+	Expires() time.Duration
 	Spend()
 	Refund()
 }
@@ -232,6 +234,9 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 		}
 	}()
 
+	for i := range requests {
+		requests[i].Expires = permits[i].Expires()
+	}
 	statuses := make([]store.Status, 1)
 	if len(all) == 1 {
 		statuses[0], err = in.Stores.Accept(ctx, requests[0], version)

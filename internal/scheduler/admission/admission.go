@@ -37,6 +37,8 @@ type Grant struct {
 	Held map[string]float64
 	// Behind is the age of what the scheduler has heard from the stores. It may know of no request that is younger.
 	Behind time.Duration
+	// Expires is the served time at which a request that is accepted now is to fail.
+	Expires time.Duration
 }
 
 // Terms are those on which requests for one version are admitted. The zero value admits none.
@@ -71,6 +73,9 @@ type Controller struct {
 // A Permit allows one request to be accepted. Call Spend or Refund once it is known what became of the request.
 // Only the first call counts.
 type Permit struct {
+	// Expires is the grant's, as if all the time since the scheduler last heard the stores had been served. So it is never early.
+	Expires time.Duration
+
 	controller *Controller
 	tenant     string
 	model      [32]byte
@@ -167,7 +172,7 @@ func (c *Controller) Admit(now time.Time, tenant string, model [32]byte) (*Permi
 	if free < 0 {
 		return nil, max(time.Duration(min(-free, 30)*float64(time.Second)), time.Second)
 	}
-	p := &Permit{controller: c, tenant: tenant, model: model, work: terms.Price * float64(c.grant.Gateways)}
+	p := &Permit{Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: tenant, model: model, work: terms.Price * float64(c.grant.Gateways)}
 	c.permits = append(c.permits, p)
 	c.count(p)
 	return p, 0

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -125,25 +126,32 @@ func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
 func election(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	alive, die := context.WithCancel(ctx)
-	held, first, err := store.Campaign(alive, c, "gateway-1")
+	served := func(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+	held, first, err := store.Campaign(alive, c, "gateway-1", served(time.Hour))
 	check(err)
-	if must(c.Elect(ctx, store.ElectRequest{})).Term != first {
+	if must(c.Elect(ctx, store.ElectRequest{})).Term != first.Term {
 		t.Fatal("the winner is not the scheduler")
 	}
-	if must(c.Elect(ctx, store.ElectRequest{Holder: "gateway-2", Token: "rival"})).Term != first {
+	if must(c.Elect(ctx, store.ElectRequest{Holder: "gateway-2", Token: "rival"})).Term != first.Term {
 		t.Fatal("a rival won with a heartbeat that is out of date")
+	}
+	for must(c.Elect(ctx, store.ElectRequest{})).Served != time.Hour {
+		time.Sleep(50 * time.Millisecond)
 	}
 	die()
 	<-held.Done()
-	held, second, err := store.Campaign(ctx, connect(), "gateway-2")
+	held, second, err := store.Campaign(ctx, connect(), "gateway-2", served(time.Minute))
 	check(err)
-	if second.Holder != "gateway-2" || second.Number <= first.Number {
+	if second.Term.Holder != "gateway-2" || second.Term.Number <= first.Term.Number || second.Served != time.Hour {
 		t.Fatalf("after %v came %v", first, second)
 	}
-	_, _, err = store.Campaign(ctx, connect(), "gateway-2") // as after a restart, with the old process still running
+	_, _, err = store.Campaign(ctx, connect(), "gateway-2", served(time.Minute)) // as after a restart, with the old process still running
 	check(err)
 	<-held.Done()
 	if ctx.Err() != nil {
 		t.Fatal("the deposed scheduler never noticed")
+	}
+	if got := must(c.Elect(ctx, store.ElectRequest{})).Served; got != time.Hour {
+		t.Fatal("the served time has become", got)
 	}
 }

@@ -32,7 +32,7 @@ func TestTheCalmExcusesNothing(t *testing.T) {
 		{"overdue from before it", timely + "1 2 put a 202; 31 32 get a 202; 50 51 get a 200", history.OneOutcome},
 		{"stranded until an election", timely + "11 12 put a 202; 33 34 get a 202; 90 91 get a 200", history.OneOutcome},
 		{"late", timely + "11 12 put a 202; 13 22 get a 200", history.Busy},
-		{"failed", timely + "11 12 put a 202; 13 32 get a 200 failed", history.Busy},
+		{"failed", timely + "11 12 put a 202; 13 412 get a 200 failed", history.Busy},
 		{"nothing accepted", "11 12 put a 429", history.Busy},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -36,7 +36,7 @@ func (c Costs) String() string {
 
 func (t Tally) String() string { return fmt.Sprintf("%d (%d unexplained)", t.All, t.Unexplained) }
 
-// lastResort is the number of deadlines after which a request may fail, whatever has held it up.
+// lastResort is the number of deadlines after which a request may fail.
 const lastResort = 40
 
 // checkCosts is promise 5 throughout a run. It takes the calls as they were made, since a restore voids what was answered, and not that it was.
@@ -101,17 +101,13 @@ func (t *trial) flawInDelay(what string, life history.Span, excuse spans) string
 	return fmt.Sprintf("%s after %.1f s, of which faults explain %.1f s %v", what, took.Seconds(), excused.Seconds(), t.faultsDuring(life))
 }
 
-// flawInFailure holds a failure to promise 2: only the time with a quorum and a prover counts towards it.
+// flawInFailure holds a failure to promise 2: only the time with a quorum counts towards it.
 func (t *trial) flawInFailure(r *request, life history.Span, e excuses) string {
 	life.From = min(life.From, r.firstSent())
-	took := life.To - life.From
-	if took >= lastResort*t.Deadline {
-		return t.flawInDelay("it failed", life, e.delay)
+	if took, outage := life.To-life.From, e.outage.within(life); took-outage < lastResort*t.Deadline {
+		return fmt.Sprintf("it failed after %.1f s, of which at least %.1f s had no quorum", took.Seconds(), outage.Seconds())
 	}
-	if outage := e.outage.within(life); took-outage < 2*t.Deadline {
-		return fmt.Sprintf("it failed after %.1f s, of which at least %.1f s had no quorum or no prover", took.Seconds(), outage.Seconds())
-	}
-	return t.flawInDelay("it failed", life, e.failure)
+	return t.flawInDelay("it failed", life, e.delay)
 }
 
 func flawInSilence(c *history.Call, e excuses) string {

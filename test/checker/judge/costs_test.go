@@ -44,14 +44,11 @@ func TestAFaultExplainsOnlyWhatItCanHaveCost(t *testing.T) {
 		{"pending for long, and never seen decided", "1 2 put a 202; 30 31 get a 202", "", Costs{Late: unexplained}},
 		{"nobody waited for it", "1 2 put a 202; 100 101 get a 200; 102 103 receipt a 200", "", Costs{}},
 
-		{"failed with no fault", "1 2 put a 202; 3 22 get a 200 failed", "", Costs{Failed: unexplained}},
-		{"failed beside a prover that was left", "1 2 put a 202; 3 22 get a 200 failed", "2 50 stopped prover 0", Costs{Failed: unexplained}},
-		{"failed while schedulers came and went", "1 2 put a 202; 3 22 get a 200 failed", "2 20 stopped gateway 1", Costs{Failed: explained}},
-		{"failed for the time with no quorum", "1 2 put a 202; 3 51 get a 200 failed", noQuorum, Costs{Failed: unexplained}},
-		{"failed for the time with no prover", "1 2 put a 202; 3 51 get a 200 failed", noProver + "; 2 50 impaired gateway 0", Costs{Failed: unexplained}},
-		{"a minority is no outage", "1 2 put a 202; 3 51 get a 200 failed", "2 50 stopped store 0; 2 50 stopped store 0", Costs{Failed: explained}},
+		{"failed with no fault", "1 2 put a 202; 3 401 get a 200 failed", "", Costs{Failed: unexplained}},
+		{"failed while schedulers came and went", "1 2 put a 202; 3 401 get a 200 failed", "2 400 stopped gateway 1", Costs{Failed: explained}},
+		{"failed for the time with no quorum", "1 2 put a 202; 3 401 get a 200 failed", noQuorum + "; 2 500 stopped prover 0", Costs{Failed: unexplained}},
+		{"a minority is no outage", "1 2 put a 202; 3 401 get a 200 failed", "2 500 stopped store 0; 2 500 stopped store 0", Costs{Failed: explained}},
 		{"failed at forty deadlines", "1 2 put a 202; 3 401 get a 200 failed", "2 500 stopped prover 0; 2 500 stopped prover 1", Costs{Failed: explained}},
-		{"failed just before them", "1 2 put a 202; 3 400 get a 200 failed", "2 500 stopped prover 0; 2 500 stopped prover 1", Costs{Failed: unexplained}},
 
 		{"a 503 with no fault", "1 2 put a 503", "", Costs{Unavailable: unexplained}},
 		{"a 503 beside a store's fault", "30 31 put a 503", "1 10 stopped store 2", Costs{Unavailable: explained}},

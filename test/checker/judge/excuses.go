@@ -50,17 +50,16 @@ func (u spans) within(s history.Span) (d time.Duration) {
 
 // excuses is what a run's harms can explain, and when.
 type excuses struct {
-	// delay is the time that may have been lost to a request. failure is the part of it that was not lost to provers:
-	// while some are left the work must be finished, and while none is the time does not count.
-	delay, failure spans
+	// delay is the time that may have been lost to a request.
+	delay spans
 	// silence is, for each gateway, when a call may get a 503 or nothing. The key AnyGateway holds for all.
 	silence map[int]spans
-	// outage is when there was certainly no quorum or no prover, and the scheduler had had the time to notice.
+	// outage is when there was certainly no quorum, and the scheduler had had the time to notice.
 	outage spans
 }
 
 func (t *trial) excuses() excuses {
-	var delay, failure []history.Span
+	var delay []history.Span
 	silence := map[int][]history.Span{}
 	for _, h := range t.Harms {
 		cost := history.Span{From: h.From, To: h.To + Recovery}
@@ -74,15 +73,13 @@ func (t *trial) excuses() excuses {
 		if h.Kind == history.Slowed {
 			cost.To = h.From + Recovery
 		}
-		if delay = append(delay, cost); h.Role != history.Prover {
-			failure = append(failure, cost)
-		}
+		delay = append(delay, cost)
 	}
-	e := excuses{delay: union(append(delay, t.Stalls...)), failure: union(failure), silence: map[int]spans{}}
+	e := excuses{delay: union(append(delay, t.Stalls...)), silence: map[int]spans{}}
 	for gateway, all := range silence {
 		e.silence[gateway] = union(all)
 	}
-	for _, s := range union(slices.Concat(t.stopped(history.Store, t.Stores/2+1), t.stopped(history.Prover, t.Provers))) {
+	for _, s := range union(t.stopped(history.Store, t.Stores/2+1)) {
 		if s.From += noticing; s.From < s.To {
 			e.outage = append(e.outage, s)
 		}

@@ -91,7 +91,7 @@ func TestVerdicts(t *testing.T) {
 	}{
 		{"the usual life", "1 2 put a 202; 3 4 get a 200; 5 6 put a 200; 7 8 put a 409 sent=1; 100 101 get a 200; 102 103 receipt a 200", kept},
 		{"a lost submission lands late", "1 2 put a 503; 3 4 get a 404; 5 6 put a 429; 7 8 put a 409 sent=1; 9 10 get a 202", kept},
-		{"a failure at twice the deadline", "1 2 put a 202; 3 22 get a 200 failed; 100 101 get a 200 failed; 102 103 receipt a 410", kept},
+		{"a failure at forty deadlines", "1 2 put a 202; 3 401 get a 200 failed; 500 501 get a 200 failed; 502 503 receipt a 410", kept},
 		{"done before its slow submission is answered", "1 9 put a 200; 2 3 get a 404; 4 5 get a 202", kept},
 		{"either version during a switch", "1 9 activate 1 0; 2 3 put a 202; 4 5 put b 202 v=1", kept},
 		{"a switch of unknown effect lands late", "1 2 activate 1 3; 3 4 put a 202; 5 6 put b 202 v=1", kept},
@@ -117,7 +117,7 @@ func TestVerdicts(t *testing.T) {
 		{"the outcome's bytes change", "1 2 put a 202; 3 4 get a 200; 5 6 put a 200 bytes", history.OneOutcome},
 		{"the receipt's bytes change", "1 2 put a 202; 3 4 receipt a 200; 5 6 receipt a 200 bytes", history.OneOutcome},
 		{"done and failed", "1 2 put a 202; 30 31 get a 200; 32 33 receipt a 410", history.OneOutcome},
-		{"failed too soon", "1 2 put a 202; 3 4 get a 200 failed", history.OneOutcome},
+		{"failed too soon", "1 2 put a 202; 3 400 get a 200 failed", history.OneOutcome},
 		{"pending for ever", "1 2 put a 202; 100 101 get a 202", history.OneOutcome},
 
 		{"done, then pending", "1 2 put a 202; 3 4 get a 200; 5 6 get a 202", history.Retrievable},

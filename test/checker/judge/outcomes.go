@@ -46,8 +46,8 @@ func (t *trial) checkOutcome(r *request) {
 	switch {
 	case done && failed:
 		t.broke(history.OneOutcome, r, "it is both done and failed")
-	case failed && r.decided.To-r.firstSent() < 2*t.Deadline:
-		t.broke(history.OneOutcome, r, "it was failed before twice the deadline")
+	case failed && r.decided.To-r.firstSent() < lastResort*t.Deadline:
+		t.broke(history.OneOutcome, r, "it was failed before forty deadlines")
 	case t.Sweep == 0: // the run was cut short, and says why
 	case done && !(outcomeSwept && proofSwept):
 		t.broke(history.Retrievable, r, "it was reported done, and could not be read at the end")

@@ -217,10 +217,9 @@ var Bugs = []Bug{{
 	Edits: []Edit{{"internal/telemetry/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
 }, {
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
-	Story: "Requests age by the scheduler's wall clock.",
-	Edits: []Edit{{"internal/scheduler/term.go", "Accepted: now.Add(-age)", "Accepted: now.Add(-age).Round(0)"},
-		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"},
-		{"internal/scheduler/plan/expiry.go", "return had.Unbroken >= deadline && had.Served >= clock.FailMark*deadline", "return true"}},
+	Story: "Requests age by the scheduler's wall clock, and fail at two deadlines.",
+	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); !p.noQuorum && passed <= maxTick", "20 * p.clock.Now.Round(0).Sub(p.counted); true"},
+		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",

@@ -12,6 +12,8 @@ type Job struct {
 	Memory int64
 	// Late says that it is more likely stalled than running, and so takes no slot or memory.
 	Late bool
+	// Repeat says that its task has had several attempts already, so it takes none from the start.
+	Repeat bool
 
 	prover  *Prover // nil once it has stopped
 	service float64
@@ -84,11 +86,11 @@ func (p *Prover) Crowding() float64 {
 	return max(1, demand)
 }
 
-// running counts the jobs of some provers that are not late, and their memory.
+// running counts the jobs of some provers that are neither late nor repeats, and their memory.
 func running(provers ...*Prover) (jobs int, memory int64) {
 	for _, p := range provers {
 		for _, j := range p.jobs {
-			if !j.Late {
+			if !j.Late && !j.Repeat {
 				jobs, memory = jobs+1, memory+j.Memory
 			}
 		}
@@ -111,15 +113,15 @@ func (p *Prover) HasSlot(extra int) bool {
 	return float64(all) < float64(p.slots)/p.Share+float64(extra)
 }
 
-// Idle reports whether a task would start on the prover at once, and have it to itself.
+// Idle reports whether a task would start on the prover at once, and have it to itself. Repeats would make way.
 func (p *Prover) Idle() bool {
 	own, _ := running(p)
-	return own == 0 && p.HasSlot(0)
+	return own == 0 && (p.HasSlot(0) || slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.Repeat }))
 }
 
-// FullOfLateJobs reports whether all of a prover's jobs are late, and so many that it has no slot left.
+// FullOfLateJobs reports whether all of a prover's jobs are late or repeats, and so many that it has no slot left.
 func (p *Prover) FullOfLateJobs() bool {
-	return len(p.jobs) >= 2*p.slots && !slices.ContainsFunc(p.jobs, func(j *Job) bool { return !j.Late })
+	return len(p.jobs) >= 2*p.slots && !slices.ContainsFunc(p.jobs, func(j *Job) bool { return !j.Late && !j.Repeat })
 }
 
 // SharedMemory is what a prover's tasks may use together. It keeps its buffers for a while

@@ -36,8 +36,8 @@ type trial struct {
 	batch    *workload.Batch
 	second   bool
 	// ofCosts says that it is the version that is being measured, and not only new provers.
-	ofCosts bool
-	unasked bool
+	ofCosts        bool
+	unasked, probe bool
 }
 
 // A Runner starts, advances and ends the versions' trials.
@@ -51,15 +51,20 @@ type Runner struct {
 	trials map[*catalog.Version]*trial
 	// next has the times before which no trial starts unasked.
 	next map[*catalog.Version]time.Time
+	// probed is when the last probe began.
+	probed time.Time
 }
 
 // New returns a runner with no trials.
 func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, versions *catalog.Catalog, work *workload.Workload) *Runner {
-	return &Runner{clock, out, fleet, versions, work, map[*catalog.Version]*trial{}, map[*catalog.Version]time.Time{}}
+	return &Runner{clock, out, fleet, versions, work, map[*catalog.Version]*trial{}, map[*catalog.Version]time.Time{}, time.Time{}}
 }
 
 // Start begins a trial that measures a version afresh, unless one is under way.
 func (r *Runner) Start(v *catalog.Version) {
+	if t := r.trials[v]; t != nil {
+		t.probe = false // somebody now waits for its end
+	}
 	if r.trials[v] == nil {
 		r.catalog.Remeasure(v)
 		r.begin(v, true)
@@ -83,6 +88,7 @@ func (r *Runner) Tick() {
 	maps.DeleteFunc(r.next, func(v *catalog.Version, _ time.Time) bool { return v.Forgotten })
 	r.retry()
 	for _, v := range r.catalog.Versions {
+		r.probe(v)
 		if t := r.trials[v]; t != nil && v.Shape != nil {
 			r.advance(v, t)
 		}
@@ -116,13 +122,25 @@ func (r *Runner) retry() {
 	r.trials[chosen].unasked = true
 }
 
+// probe keeps a trial going while a version is stalling, to find out whether only one batch is at fault. No request
+// could show that, since none is admitted.
+func (r *Runner) probe(v *catalog.Version) {
+	switch t, stalling := r.trials[v], v.Menu != nil && r.work.Stalling(v); {
+	case t != nil && t.probe && !stalling:
+		r.Cancel(v)
+	case t == nil && stalling && r.clock.Since(r.probed) >= retrialEvery:
+		r.begin(v, false)
+		r.trials[v].probe, r.probed = true, r.clock.Now
+	}
+}
+
 func (r *Runner) needsTrial(v *catalog.Version) (needed, ofCosts bool) {
-	if r.trials[v] != nil || v.Menu == nil || v.Suspended || v.Queue.Open() > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
+	if r.trials[v] != nil || v.Menu == nil || v.Suspended || r.work.Pending(v) > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
 		return false, false
 	}
 	wanted, quickest := r.clock.Since(v.Wanted) < retrialEvery, v.Menu.Quickest
 	ofCosts = wanted && (!v.Costs.Proved || quickest.Latency() > r.clock.Mark(clock.AdmitMark-clock.GrowthMark))
-	return ofCosts || v.Costs.Proved && !quickest.Pool.Measured && len(r.work.Batches) == 0, ofCosts
+	return ofCosts || v.Costs.Proved && !quickest.Pool.Measured && r.work.Idle(), ofCosts
 }
 
 func (r *Runner) advance(v *catalog.Version, t *trial) {

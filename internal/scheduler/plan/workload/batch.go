@@ -30,6 +30,8 @@ type Batch struct {
 	Oldest time.Time
 	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
 	Recovered, Ended bool
+	// Passed says that it is stuck, and that a younger batch has been proved since.
+	Passed bool
 	// As of the last tick, Work remained of it, and the provers needed Before seconds for the more urgent batches.
 	Work, Before float64
 
@@ -38,6 +40,11 @@ type Batch struct {
 	ofCosts  bool
 	closed   time.Time
 	forecast time.Duration
+	// stuckSince is zero unless it is stuck. Its repeats have had so many setbacks since a task was done, and wait until retry.
+	stuckSince, retry time.Time
+	setbacks          int
+	// suspectSince is since when it has been stuck with no batch of its version proved. It is zero once a younger one has been.
+	suspectSince time.Time
 	// capacity is that of the provers that have the memory for the batch. They need left seconds for Work,
 	// which is this fraction of the batch's total.
 	capacity, left, fraction float64
@@ -133,7 +140,15 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group)
 }
 
 func (w *Workload) sort() {
-	slices.SortStableFunc(w.Batches, func(a, b *Batch) int { return a.Oldest.Compare(b.Oldest) })
+	slices.SortStableFunc(w.Batches, func(a, b *Batch) int {
+		switch {
+		case a.Passed == b.Passed:
+			return a.Oldest.Compare(b.Oldest)
+		case a.Passed:
+			return 1
+		}
+		return -1
+	})
 }
 
 // Restart forgets all earlier attempts at the batch's nodes, once its forward pass has been replaced.

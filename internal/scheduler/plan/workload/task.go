@@ -62,7 +62,9 @@ func (t *Task) Stalled() bool {
 }
 
 // Due reports whether another attempt may start.
-func (t *Task) Due(now time.Time) bool { return t.Stalled() && !now.Before(t.retry) }
+func (t *Task) Due(now time.Time) bool {
+	return t.Stalled() && !now.Before(t.retry) && !(t.Repeat() && now.Before(t.Batch.retry))
+}
 
 // Postpone lets no attempt start before the given time.
 func (t *Task) Postpone(until time.Time) { t.retry = until }

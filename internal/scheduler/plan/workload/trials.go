@@ -31,7 +31,7 @@ func (w *Workload) Expect(accepted time.Time, seconds float64) {
 // ExpectClosed calls Expect for each closed batch's oldest request, by the backlog as it was last measured.
 func (w *Workload) ExpectClosed() {
 	for _, b := range slices.Clone(w.Batches) {
-		if !b.Trial() {
+		if !b.Trial() && !b.Passed {
 			w.Expect(b.Oldest, b.Before+b.left)
 		}
 	}
@@ -58,7 +58,7 @@ func (w *Workload) queuedBefore(trial *Batch) bool {
 // stages, and slow its joins. Once any batch is late none counts, or a stream of them that can't be proved would stop all trials.
 func (w *Workload) atRiskBefore(trial *Batch) (atRisk bool) {
 	for _, b := range w.Batches {
-		if b.Trial() || !b.Oldest.Before(trial.Oldest) {
+		if b.Trial() || b.Passed || !b.Oldest.Before(trial.Oldest) {
 			continue
 		}
 		if w.clock.Since(b.Oldest) > w.clock.Deadline {
