@@ -1,0 +1,41 @@
+# Served time: only age fails a request
+
+**The problem.** A failure spends an ID, so it loses work. Release 0.1.0 failed a request at twice the deadline "with a prover that could take it and no progress", and at forty deadlines in any case.
+Each fault that was found to trip that rule got a guard: three times for each request, a roster of provers to await, and a handover of both between schedulers. Two bugs remained. Honest provers that were slow
+failed requests (T1b), and so did an outage of forty deadlines (T21). Nothing tells a slow prover from one that stalls, so no further guard could end the first.
+
+**The rule.** A request fails at forty deadlines of *served time*, and for no other reason.
+
+## Where the age is kept
+
+| Option | Outcome |
+|---|---|
+| Each scheduler counts afresh | The simplest. Nothing ever fails while schedulers keep changing, so the scene `forty` fails |
+| Wall-clock age, less a saved total of outages | Setting all clocks forward fails every request |
+| Saved marks: "all that was accepted before T was open at served time S" | After the clocks are set back, a new request falls under an old mark. Marks by the stores' sequence numbers would be sound, but need a list to prune, and a new field in both stores' listings |
+| The store stamps each request | Exact. But both stores take records that the gateway has already encoded, and would have to open them |
+| **One counter in the leader's record; the gateway stamps the expiry from its grant** | Two optional fields, and no new call. Records of 0.1.0 decode as they are |
+
+The stamp is the time of failure, and not of acceptance, so a shorter deadline after a restart fails nothing that was accepted under a longer one at once.
+
+A backup has the stamps and not the counter. We first meant to raise the counter to the highest stamp, but one stale grant would then age every restored request by the whole lost period.
+So a scheduler only limits each stamp to forty deadlines from its own start. A restored request therefore ends late, or not at all, if no scheduler after the restore ever lasts for forty deadlines.
+
+## A batch that can't be proved
+
+Such a batch used to go after three minutes, and now stays for an hour. On two simulated provers it held up all 3,400 later requests for that hour ([F8](bugs/F8-one-stuck-batch-stopped-a-small-fleet.md)).
+[The design page](../docs/design/scheduling.md#a-batch-that-cant-be-proved) has the rule. These were wrong on the way:
+
+- **Rest the batch, and then try it again for twice as long.** Each try takes the whole fleet, so the later tries make others late. Hence half of the room, all the time.
+- **Busy while no *task* is done.** If only slices hang, new batches' forward passes keep being done. It must be batches.
+- **Busy for all versions.** One broken version then shut the others out for an hour. Busy is for its version, and leaving the backlog goes by any version's proof.
+- **Busy with no probe.** Nothing is admitted, so nothing ever shows that the provers work. A trial does.
+- **Turns that only double.** After provers had hung for five deadlines, their work waited as long again. Spare room now gets a fresh try every half deadline, while the oldest attempts go on.
+- **A prover of one slot** was full of repeats, so it never looked idle, no batch closed, and no repeat was asked to make way.
+
+## What it costs
+
+- A request that can't be proved is pending for an hour, not three minutes, and so are the others in its batch. Its version stays loaded meanwhile.
+- With no prover at all, a request fails at forty deadlines, as before. After an outage it fails that much later.
+- A stored open request is 17 bytes longer. No call is added, and the handover's writes, eight in a deadline while any request was late, are gone.
+- On one simulated prover of one core, a stuck batch had 2 of 3,400 requests answered busy, before the trial had passed. The rest had a p99 of 9.9 s.
