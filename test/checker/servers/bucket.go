@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -71,6 +73,37 @@ func (b Bucket) Delete(ctx context.Context, folder string, pick func(name string
 		}
 	}
 	return nil
+}
+
+// Download writes each object to a file under dir.
+func (b Bucket) Download(ctx context.Context, dir string) error {
+	client, err := b.client()
+	if err != nil {
+		return err
+	}
+	for object := range client.ListObjectsIter(ctx, bucketName, minio.ListObjectsOptions{Recursive: true}) {
+		if err = object.Err; err == nil {
+			err = client.FGetObject(ctx, bucketName, object.Key, filepath.Join(dir, object.Key), minio.GetObjectOptions{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Upload inverts Download.
+func (b Bucket) Upload(ctx context.Context, dir string) error {
+	client, err := b.client()
+	if err != nil {
+		return err
+	}
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			_, err = client.FPutObject(ctx, bucketName, name, filepath.Join(dir, name), minio.PutObjectOptions{})
+		}
+		return err
+	})
 }
 
 // Create waits for the server, makes the bucket, and waits until that takes an object.

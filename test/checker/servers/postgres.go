@@ -117,6 +117,16 @@ func (d Database) Create(ctx context.Context, name string) error {
 	return d.Query(ctx, fmt.Sprintf("CREATE DATABASE %s OWNER sliceproof", name))
 }
 
+// Dump writes one of Create's databases to a file, as SQL.
+func (d Database) Dump(name, file string) error {
+	return run([]string{postgresTool("pg_dump"), "-d", URL(name, d), "--no-owner", "-f", file})
+}
+
+// Load runs what Dump wrote.
+func (d Database) Load(name, file string) error {
+	return run([]string{postgresTool("psql"), "-d", URL(name, d), "-v", "ON_ERROR_STOP=1", "-f", file})
+}
+
 // A Pair is a running primary and its synchronous standby.
 type Pair struct {
 	Primary, Standby         Database

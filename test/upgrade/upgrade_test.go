@@ -1,0 +1,261 @@
+package upgrade
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+const migrate = "store migrate --dir cluster"
+
+// A migration is what the command prints.
+type migration struct {
+	Commitments map[string]string
+	Versions    []migrated
+}
+
+type migrated struct{ Name, Old, New, Flags, Error string }
+
+func TestAClusterOfTheFirstReleaseIsMigrated(t *testing.T) {
+	t.Parallel()
+	// The version that today's importer refuses is active only in the second.
+	for kind, exit := range map[string]int{"builtin": 0, "external": 1} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := unpack(t, kind, "drained")
+			n.startUnmigrated(t)
+			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
+			n.checkOldAnswers(t)
+			n.Refused(t, "these nodes are running: gateway-1", migrate)
+			n.stop(t)
+
+			n.killMigration(t, 2)
+			var first, second migration
+			n.Run(t, exit, &first, migrate)
+			n.start(t)
+			before := n.AwaitProvers(t, 2).Models
+			n.stop(t)
+			layout := n.Read("cluster/cluster.json")
+			if n.Run(t, exit, &second, migrate); !slices.Equal(first.Versions, second.Versions) || !maps.Equal(first.Commitments, second.Commitments) {
+				t.Errorf("the first run says %+v, and the second %+v", first, second)
+			}
+			n.start(t)
+			if after := n.AwaitProvers(t, 2).Models; text(after) != text(before) || !bytes.Equal(n.Read("cluster/cluster.json"), layout) {
+				t.Errorf("the second run changed cluster.json, or the models from %s to %s", text(before), text(after))
+			}
+			n.checkMigrated(t, first)
+		})
+	}
+}
+
+func TestABackupOfTheFirstReleaseIsRestoredAndMigrated(t *testing.T) {
+	t.Parallel()
+	n := unpack(t, "builtin", "drained")
+	for _, node := range e2e.Must(deploy.Load(n.Path("cluster"))).Nodes {
+		e2e.Check(t, os.RemoveAll(node.Data))
+	}
+	n.renew(t)
+	n.restored = true
+	n.Run(t, 0, nil, "fsck old/backup")
+	n.Run(t, 0, nil, "restore old/backup --dir cluster --stores store-1,store-2,store-3")
+	var m migration
+	n.Run(t, 0, &m, migrate)
+	n.start(t)
+	n.checkMigrated(t, m)
+	n.Run(t, 0, nil, "backup --dir cluster --out new")
+	n.Run(t, 0, nil, "fsck new")
+}
+
+func TestOpenRequestsStopTheMigration(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"builtin", "external"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := unpack(t, kind, "open")
+			n.Refused(t, "requests are open (1), and no version was changed. Start the nodes with the release that accepted them", migrate)
+			n.startUnmigrated(t)
+			var open struct{ ID string }
+			e2e.Check(t, json.Unmarshal([]byte(n.Open), &open))
+			n.submit(t, open.ID, n.Open, 202)
+			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
+		})
+	}
+}
+
+// cluster.json says that the stores have other hosts, and their addresses stay on loopback.
+func TestStoresWithHostsOfTheirOwnAreLeftToTheOperator(t *testing.T) {
+	t.Parallel()
+	n := unpack(t, "builtin", "drained")
+	e2e.Check(t, deploy.Edit(n.Path("cluster"), func(l *deploy.Layout) error {
+		for i, node := range l.Nodes {
+			if node.Role == cluster.Store {
+				l.Nodes[i].Host, node.Argv[0] = node.Name+".invalid", e2e.Binary()
+			}
+		}
+		return nil
+	}))
+	n.startUnmigrated(t)
+	for _, node := range slices.Concat(n.Nodes(cluster.Gateway), n.Nodes(cluster.Prover), n.Nodes(cluster.Store)[2:]) {
+		e2e.Check(t, n.Stop(node.Name))
+	}
+	var m migration
+	n.Run(t, 0, &m, migrate) // which store-3 misses
+	n.stop(t)
+	n.start(t)
+	e2e.Check(t, n.Stop("store-1"))
+	n.checkOldAnswers(t)
+	n.checkNewRequest(t, m)
+}
+
+func text(v any) string { return string(e2e.Must(json.Marshal(v))) }
+
+// startUnmigrated starts this release, though cluster.json names the old one.
+func (n *network) startUnmigrated(t *testing.T) {
+	layout := e2e.Must(deploy.Load(n.Path("cluster")))
+	for _, node := range layout.Nodes {
+		node.Argv[0] = e2e.Binary()
+	}
+	n.launch(t, layout)
+}
+
+// killMigration kills the command as it begins to compile so many versions. Package migrate's test stops it at every write.
+func (n *network) killMigration(t *testing.T, versions int) {
+	cmd := n.Command(t.Context(), migrate)
+	lines := bufio.NewScanner(e2e.Must(cmd.StderrPipe()))
+	e2e.Check(t, cmd.Start())
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	for versions > 0 {
+		if !lines.Scan() {
+			t.Fatal("the migration ended before it could be killed")
+		}
+		if strings.HasPrefix(lines.Text(), "compiling") {
+			versions--
+		}
+	}
+}
+
+// newRequest is the body of one of the old requests under a new ID.
+func (n *network) newRequest(id string) string {
+	old := slices.Min(slices.Collect(maps.Keys(n.Requests)))
+	return strings.Replace(n.Requests[old], old, id, 1)
+}
+
+func (n *network) checkRefusesNewRequests(t *testing.T, version string) {
+	const advice = "sliceproof store migrate"
+	if answer := n.submit(t, "early", n.newRequest("early"), 503); !bytes.Contains(answer, []byte(advice)) {
+		t.Errorf("the refusal is %s", answer)
+	}
+	for path, want := range map[string]int{"/v1/requests/early": 404, "/v2/models/fraud/ready": 503} {
+		if code, answer := n.call(t, "GET", path, ""); code != want {
+			t.Errorf("%s: %d %s", path, code, answer)
+		}
+	}
+	var status struct {
+		Refused []struct{ Version, Why string }
+	}
+	n.Run(t, 0, &status, "status --dir cluster")
+	if !slices.ContainsFunc(status.Refused, func(r struct{ Version, Why string }) bool {
+		return r.Version == version && strings.Contains(r.Why, advice)
+	}) {
+		t.Errorf("the status says %+v", status)
+	}
+}
+
+var originAndSignature = regexp.MustCompile(`(?m)/\d+-[0-9a-f]{16}$|^— .*$`)
+
+// checkOldAnswers requires the same cards, outcomes, receipts and inclusion files, and that the old IDs are spent.
+func (n *network) checkOldAnswers(t *testing.T) {
+	if len(n.Answers) != 10 || len(n.Requests) != 3 {
+		t.Fatalf("the test data has %d answers and %d requests", len(n.Answers), len(n.Requests))
+	}
+	for path, want := range n.Answers {
+		if sha256.Sum256(n.get(t, path)) != want {
+			t.Errorf("%s has changed", path)
+		}
+	}
+	for id, body := range n.Requests {
+		got, want := n.get(t, "/v1/requests/"+id+"/inclusion"), n.Read("old/"+id+".inclusion")
+		if n.restored { // which signs the same tree under a new origin
+			got, want = originAndSignature.ReplaceAll(got, nil), originAndSignature.ReplaceAll(want, nil)
+		}
+		if !bytes.Equal(got, want) {
+			t.Errorf("the inclusion file of %s was\n%s\nand is\n%s", id, want, got)
+		}
+		if sha256.Sum256(n.submit(t, id, body, 200)) != n.Answers["/v1/requests/"+id] {
+			t.Errorf("%s gets another outcome when it is sent again", id)
+		}
+		n.submit(t, id, strings.Replace(body, `"fraud"`, `"alias"`, 1), 409)
+	}
+}
+
+// checkNewRequest requires a result of the successor of the version that was active.
+func (n *network) checkNewRequest(t *testing.T, m migration) {
+	n.call(t, "PUT", "/v1/requests/new", n.newRequest("new"))
+	n.outcome(t, "new")
+	write(t, n.Path("new.receipt"), n.get(t, "/v1/requests/new/receipt"))
+	n.Run(t, 0, nil, "verify new.receipt --id new --model", m.Commitments[n.Commitments["first.onnx"]])
+}
+
+func (n *network) checkMigrated(t *testing.T, m migration) {
+	if len(m.Versions) != len(published) || len(m.Commitments) != 3 {
+		t.Fatalf("the migration says %+v", m)
+	}
+	lists := map[string][]string{}
+	for _, model := range n.AwaitProvers(t, 2).Models {
+		for _, version := range model.Versions {
+			lists[model.Name] = append(lists[model.Name], version.String())
+		}
+		if (model.Active == nil) != (model.Name == "alias") {
+			t.Errorf("the active version of %s is %v", model.Name, model.Active)
+		}
+	}
+	for _, v := range published {
+		old := n.Commitments[v.file]
+		i := slices.IndexFunc(m.Versions, func(got migrated) bool {
+			return got.Name == v.name && got.Old == old
+		})
+		got := m.Versions[i]
+		if v.file == "refused.onnx" {
+			if !strings.Contains(got.Error, "sliceproof.columns") || got.New != "" {
+				t.Errorf("of the file that is refused, the migration says %+v", got)
+			}
+			continue
+		}
+		// Anybody can compute the new commitment, with the flags that published the old one or with those that are printed.
+		for _, flags := range slices.Compact([]string{v.flags, got.Flags}) {
+			var computed struct{ Commitment string }
+			if n.Run(t, 0, &computed, "model commit", v.file, flags); computed.Commitment != got.New || got.New != m.Commitments[old] || got.New == old {
+				t.Errorf("%s %s has the commitment %s, and the migration says %+v", v.file, flags, computed.Commitment, got)
+			}
+		}
+		if !slices.Contains(lists[v.name], old) || !slices.Contains(lists[v.name], got.New) {
+			t.Errorf("%s has the versions %v, after %+v", v.name, lists[v.name], got)
+		}
+	}
+	n.Refused(t, "sliceproof store migrate", "model activate fraud", n.Commitments["second.onnx"], "--dir cluster")
+	n.checkNewRequest(t, m)
+	n.checkOldAnswers(t)
+
+	write(t, n.Path("old.receipt"), n.get(t, "/v1/requests/claim-1/receipt"))
+	n.Run(t, 0, nil, "verify old.receipt --inclusion old/claim-1.inclusion --log-key", n.Layout.LogKey, "--model", n.Commitments["first.onnx"])
+	var report audit.Report
+	all := slices.AppendSeq(slices.Collect(maps.Keys(m.Commitments)), maps.Values(m.Commitments))
+	n.Run(t, 0, &report, "audit --dir cluster --checkpoint old/checkpoint --acceptances old/acceptances --model", strings.Join(all, ","))
+	if report.Verified != 3 || report.Acceptances != 3 {
+		t.Errorf("the audit says %+v", report)
+	}
+	n.Run(t, 0, nil, "fsck --dir cluster")
+}
