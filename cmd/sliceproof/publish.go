@@ -41,8 +41,8 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	// Check that the cluster answers before spending minutes on compiling.
-	if _, err := admin.Models(ctx); err != nil {
+	// Check that the cluster answers, and could take the file, before spending minutes on compiling.
+	if err := admin.CheckRoom(ctx, len(onnx)); err != nil {
 		return clientError(err)
 	}
 	card, err := c.publish(ctx, con, admin, c.Name, onnx, m)

@@ -101,9 +101,7 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	fill := strings.NewReplacer("{id}", "a", "{name}", "fraud", "{commitment}", version, "{version}", version)
 	for _, rt := range (handlers{}).routes() {
 		body := ""
-		if rt.path == "/v1/consistency" {
-			rt.path += "?from=1&to=1"
-		}
+		rt.path += map[string]string{"/v1/consistency": "?from=1&to=1", "/v1/admin/room": "?bytes=1"}[rt.path]
 		if strings.HasSuffix(rt.path, "/active") {
 			body = `{"commitment": "` + version + `"}`
 		} else if rt.path == "/v1/receipts" {

@@ -41,6 +41,9 @@ func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("a file of %d bytes got %v, want %q", size, err, want)
 		}
+		if err := admin.CheckRoom(t.Context(), size); (err == nil) != (size < most) || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("asked about %d bytes, the gateway says %v", size, err)
+		}
 	}
 }
 

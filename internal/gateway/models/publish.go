@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,18 @@ func (h *Handler) Publish(c *call.Call) error {
 	}
 	h.Log.Info("published", "model", name, "commitment", commitment)
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: commitment})
+}
+
+// Room gives the refusal that an upload would get for its length, so that a publisher can ask before it compiles.
+func (h *Handler) Room(c *call.Call) error {
+	length, err := strconv.ParseUint(c.R.URL.Query().Get("bytes"), 10, 63)
+	if err != nil {
+		return problem.New(http.StatusBadRequest, "bytes: must be a whole number")
+	}
+	if err := h.checkLength(int64(length)); err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, map[string]bool{"fits": true})
 }
 
 // checkLength refuses, before it is read, an upload whose import could overflow the heap of a busy gateway.
