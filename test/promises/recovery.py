@@ -111,7 +111,7 @@ async def restore():
         copies, missed = {name: keep(name) for name in stores + gateways}, rng.sample(stores, round % 2)
         check(67, not command("restore", backup, "--accept-loss", "--stores", ",".join(n for n in stores if n not in missed), interrupted=2), "a sound backup can't be restored")
         [(disk.cut_power(), disk.restore_power()) for disk in cluster.disks.values()]
-        cluster.switches.append({"version": before, "sent": now(), "acknowledged": now(), "unsure": False})
+        cluster.switches.append({"version": before, "sent": now(), "acknowledged": now()})
         cluster.note("start; not restored are", *missed), [cluster.start(name) for name in stores + gateways]
         await token_is_refused(token), await thread(recovers), await token_is_refused(token), await undo(since)
 

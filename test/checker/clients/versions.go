@@ -167,6 +167,11 @@ func (c *Clients) rollOut(ctx context.Context, v int) error {
 	if err := c.publish(ctx, v); err != nil {
 		return err
 	}
+	return c.DemandSwitch(ctx, v)
+}
+
+// DemandSwitch activates a published version, again and again until that is acknowledged.
+func (c *Clients) DemandSwitch(ctx context.Context, v int) error {
 	return c.Demand(ctx, history.Recovery, "a version is activated", func(ctx context.Context) error { return c.activate(ctx, v) })
 }
 
@@ -202,11 +207,14 @@ func (c *Clients) published() (versions []int) {
 	return versions
 }
 
-func (c *Clients) activate(ctx context.Context, v int) error {
+func (c *Clients) activate(ctx context.Context, v int) error { return c.activateFrom(ctx, c.Dir, v) }
+
+// activateFrom calls the gateways that a folder's cluster.json lists.
+func (c *Clients) activateFrom(ctx context.Context, dir string, v int) error {
 	c.changing.RLock()
 	defer c.changing.RUnlock()
 	s := history.Switch{Span: history.Span{From: c.Now()}, Model: c.setup.Versions[v].Name, Version: c.setup.Versions[v].Commitment}
-	err := c.Run(ctx, nil, "model", "activate", s.Model, s.Version.String(), "--dir", c.Dir)
+	err := c.Run(ctx, nil, "model", "activate", s.Model, s.Version.String(), "--dir", dir)
 	s.To, s.Exit = c.Now(), exitCode(err)
 	c.Edit(func(h *history.History) { h.Switches = append(h.Switches, s) })
 	return err

@@ -46,6 +46,16 @@ func (s *scene) interrupt(command string, run func(context.Context)) {
 	}
 }
 
+// abandonSwitch has the call of an interrupted switch arrive after another switch was acknowledged. It needs --switch-every 0.
+func abandonSwitch(s *scene) {
+	var deliver func(context.Context) error
+	s.do("interrupt a switch whose call is held up", func() (err error) { deliver, err = s.clients.AbandonSwitch(s.ctx, 1); return err })
+	s.do("switch to another version", func() error { return s.clients.DemandSwitch(s.ctx, 0) })
+	s.do("let the call arrive", func() error { return deliver(s.ctx) })
+	s.letWorkHappen()
+	s.demandResult("after an abandoned switch")
+}
+
 // replaceUnheard replaces a store that was only silent, while some others are silent too and so are not told.
 // The old machine and those are a majority, and so are the successor and the rest. Each side then has a turn alone.
 func replaceUnheard(s *scene) {

@@ -115,6 +115,7 @@ func drillsFor(external bool) []fault {
 		{"false-boundaries", workerLane, true, falseBoundaries},
 		{"lose-large-provers", workerLane, true, loseLargeProvers},
 		{"retire-versions", workerLane, true, retireVersions},
+		{"abandon-switch", workerLane, true, abandonSwitch},
 	}
 	if external {
 		return append(drills, fault{"slow-database", storeLane, true, slowDatabase}, fault{"stall-bucket", storeLane, true, stallBucket})

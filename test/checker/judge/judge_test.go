@@ -95,6 +95,9 @@ func TestVerdicts(t *testing.T) {
 		{"done before its slow submission is answered", "1 9 put a 200; 2 3 get a 404; 4 5 get a 202", kept},
 		{"either version during a switch", "1 9 activate 1 0; 2 3 put a 202; 4 5 put b 202 v=1", kept},
 		{"a switch of unknown effect lands late", "1 2 activate 1 3; 3 4 put a 202; 5 6 put b 202 v=1", kept},
+		{"it lands after a switch that it overlapped", "1 4 activate 1 3; 3 5 activate 0 0; 6 7 put a 202; 8 9 put b 202 v=1", kept},
+		{"it lands during a later switch", "1 2 activate 1 3; 3 9 activate 0 0; 4 5 put a 202 v=1; 10 11 put b 202", kept},
+		{"it is overtaken, and never lands", "1 2 activate 1 3; 3 4 activate 0 0; 5 6 put a 202", kept},
 		{"a lost submission keeps its version", "1 2 put a 0; 3 4 activate 1 0; 5 6 put a 202", kept},
 		{"refused until its version is active", "1 2 put a 412 only=1; 3 4 activate 1 0; 5 6 put a 202 only=1 v=1", kept},
 
@@ -128,6 +131,8 @@ func TestVerdicts(t *testing.T) {
 		{"the new version before the switch", "1 2 put a 202 v=1; 3 4 activate 1 0", history.Pinned},
 		{"new, then old, during one switch", "1 9 activate 1 0; 2 3 put a 202 v=1; 4 5 put b 202", history.Pinned},
 		{"the same, in a crowd", "1 20 activate 1 0; 2 3 put a 202; 4 7 put b 202 v=1; 5 9 put c 202; 8 11 put d 202; 10 12 put e 202 v=1", history.Pinned},
+		{"a switch of unknown effect undoes a later one", "1 2 activate 1 3; 3 4 activate 0 0; 5 6 put a 202 v=1", history.Pinned},
+		{"it undoes a later one that was seen to land", "1 2 activate 0 3; 3 4 activate 1 3; 5 6 put a 202 v=1; 7 8 put b 202", history.Pinned},
 		{"a version that it would not take", "1 2 put a 202 only=1", history.Pinned},
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},
 

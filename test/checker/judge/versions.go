@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,13 +19,27 @@ type access struct {
 	history.Span
 	version receipt.Digest
 	reader  *request // nil for a switch
+	// ended is when a switch's command ended. If its effect was unknown then, its span goes on for ever.
+	ended time.Duration
+}
+
+// A register is the active version, and the latest time at which a switch that took effect had begun.
+type register struct {
+	version receipt.Digest
+	begun   time.Duration
 }
 
 var versionModel = porcupine.Model{
-	Init: func() any { return receipt.Digest{} },
+	Init: func() any { return register{begun: math.MinInt64} },
 	Step: func(state, input, _ any) (bool, any) {
-		a := input.(access)
-		return a.reader == nil || a.version == state, a.version
+		r, a := state.(register), input.(access)
+		switch {
+		case a.reader != nil:
+			return a.version == r.version, r
+		case a.ended < r.begun: // a later switch has overtaken it, so it must have no effect
+			return true, r
+		}
+		return true, register{a.version, max(r.begun, a.From)}
 	},
 }
 
@@ -53,9 +68,9 @@ func (t *trial) checkRegister(model string, requests []*request) {
 		}
 		switch s.Exit {
 		case 0:
-			writes = append(writes, access{Span: s.Span, version: s.Version})
+			writes = append(writes, access{Span: s.Span, version: s.Version, ended: s.To})
 		case 3:
-			writes = append(writes, access{Span: history.Span{From: s.From, To: never}, version: s.Version})
+			writes = append(writes, access{Span: history.Span{From: s.From, To: never}, version: s.Version, ended: s.To})
 		default:
 			t.broke(history.Contract, nil, "activating the published version %.6v exited %d at %.1f s", s.Version, s.Exit, s.To.Seconds())
 		}
@@ -68,7 +83,7 @@ func (t *trial) checkRegister(model string, requests []*request) {
 			}
 		}
 		if span.From <= span.To { // or checkAcceptance has complained
-			reads = append(reads, access{span, r.pinned.Answer.Model, r})
+			reads = append(reads, access{Span: span, version: r.pinned.Answer.Model, reader: r})
 		}
 	}
 
@@ -98,10 +113,10 @@ func search(writes, reads []access) porcupine.CheckResult {
 	return porcupine.CheckOperationsTimeout(versionModel, ops, searchLimit)
 }
 
-// couldSupply reports whether a read can have seen a write: no other lies wholly between.
+// couldSupply reports whether a read can have seen a write: no other lies wholly between its command and the read.
 func couldSupply(w, read access, writes []access) bool {
 	return w.version == read.version && w.From <= read.To &&
-		!slices.ContainsFunc(writes, func(between access) bool { return w.To < between.From && between.To < read.From })
+		!slices.ContainsFunc(writes, func(between access) bool { return w.ended < between.From && between.To < read.From })
 }
 
 // extremes keeps, of the reads that only one write can have supplied, the first to end

@@ -21,10 +21,10 @@ func randomAccesses(rng *rand.Rand) (writes, reads []access) {
 	for i := range 4 + rng.IntN(14) {
 		span := history.Span{From: time.Duration(i - rng.IntN(width)), To: time.Duration(i + rng.IntN(width))}
 		if i > 0 && rng.IntN(4) > 0 {
-			reads = append(reads, access{span, active, &request{}})
+			reads = append(reads, access{Span: span, version: active, reader: &request{}})
 			continue
 		}
-		w := access{Span: span, version: anyVersion()}
+		w := access{Span: span, version: anyVersion(), ended: span.To}
 		if rng.IntN(6) == 0 {
 			w.To = never // and it may have had no effect
 		}

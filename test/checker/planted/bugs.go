@@ -127,6 +127,10 @@ var Bugs = []Bug{{
 	},
 }, {
 	// This one was real.
+	Name: "abandoned-switch", Breaks: history.Pinned, Run: "--faults=abandon-switch --switch-every=0",
+	Story: "The stores make a switch that a later one has overtaken.",
+	Edits: []Edit{{builtin + "state/apply.go", "u.After != nil && *u.After != active.Since {", "false {"}},
+}, {
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
