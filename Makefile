@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel release image demo test compiled test-services test-computing test-lint test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -46,8 +46,27 @@ image: build podman
 demo: build
 	@examples/demo.sh
 
-test: lint test-race wasm .venv/installed chromium iproute2 servers prometheus
-	SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
+RUFF := .cache/ruff/bin/ruff
+
+# The first step installs what the stages need, and compiles what they would each compile. The stages then run side by side.
+test:
+	$(MAKE) -j system-packages .venv/installed $(RUFF) compiled
+	$(MAKE) -j -k test-services test-race test-computing test-lint
+
+compiled: build
+	go build ./...
+
+# Tests of nodes mostly wait, and a starved node times out. So tests that only compute get the cores that those leave.
+# Each stage names its longest packages first, since go test starts them in that order. See journal/test-time.md.
+COMPUTING := /(internal/(importer|model|proof|tensor|zk|scheduler/plan|store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
+GO_TEST := SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
+test-services:
+	$(GO_TEST) ./test/checker ./internal/store/builtin/server ./internal/store/external ./test/users ./internal/scheduler \
+		$$(go list ./... | grep -Ev '$(COMPUTING)')
+test-computing:
+	nice env $(GO_TEST) ./internal/importer ./test/python ./internal/scheduler/plan ./internal/proof $$(go list ./... | grep -E '$(COMPUTING)')
+test-lint:
+	nice $(MAKE) lint
 
 # Every package but those whose tests prove, import or simulate at length, or start servers or the built binary.
 SLOW := cmd/sliceproof|test|test/.*|importer|importer/trees|proof|proof/lower|circuit|whir|scheduler|plan|recovery|server|external
@@ -217,6 +236,10 @@ check-bugs: servers
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo)
 install = $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1)
 
+# apt installs one thing at a time.
+system-packages:
+	$(MAKE) -j1 cc chromium iproute2 postgresql prometheus
+
 # The pages are tested in Debian's Chromium.
 chromium:
 	@command -v chromium >/dev/null || { $(call install,chromium fonts-dejavu-core); }
@@ -229,7 +252,8 @@ iproute2:
 	@PATH="$$PATH:/usr/sbin:/sbin" command -v ip >/dev/null || { $(call install,iproute2); }
 
 # External storage is tested on Debian's PostgreSQL. SeaweedFS, Patroni and its etcd come from PyPI.
-servers: .venv/installed
+servers: .venv/installed postgresql
+postgresql:
 	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { $(call install,postgresql); }
 
 prometheus:
@@ -248,7 +272,6 @@ lint-go:
 	GOEXPERIMENT= GOOS=js GOARCH=wasm go vet ./web/wasm
 
 # mypy takes the package, and the files that ruff.toml does not exclude, other than tests.
-RUFF := .cache/ruff/bin/ruff
 MYPY := .venv/bin/mypy --strict --cache-dir .cache/mypy
 lint-python: $(RUFF) .venv/installed
 	$(RUFF) check --quiet
