@@ -139,7 +139,8 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 			return Claim{}, fmt.Errorf("input %q: data has %d values, and shape %v needs %d", p.Name, t.Len(), p.Shape, p.Width())
 		}
 		var err error
-		in.tensors = append(in.tensors, given[i])
+		c.noteUnknown(&claim.Saturated, i, given[i])
+		in.ports, in.tensors = c.Inputs[i-len(in.tensors):], append(in.tensors, given[i])
 		in.data, err = p.appendNumbers(in.data, given[i])
 		if err != nil {
 			return Claim{}, err

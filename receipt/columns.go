@@ -48,6 +48,14 @@ func NameColumns(inputs []Port, names map[string][]string) error {
 	return checkColumns(inputs)
 }
 
+// column names a value, or returns "" if the input has no Columns.
+func (p Port) column(index int) string {
+	if !hasColumns(p) {
+		return ""
+	}
+	return p.Columns[index]
+}
+
 func hasColumns(p Port) bool { return len(p.Columns) > 0 }
 
 // checkColumns returns an error unless each named value has a column of its own.

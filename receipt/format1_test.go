@@ -24,6 +24,9 @@ func TestReceiptsAndCardsOfFormat1StillVerify(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
+		if name == "trees" { // which that release didn't list
+			want.Saturated = Saturations{{Input: "area", Unknown: true}}
+		}
 		if !reflect.DeepEqual(*got, want) {
 			t.Errorf("%s: got %+v, and want %+v", name, *got, want)
 		}

@@ -107,8 +107,8 @@ func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) (
 			return nil, r.refuse(in, column(i), v)
 		}
 		if saturated && noted < MaxSaturations {
-			t, index := in.find(column(i))
-			list.add(Saturation{t.Name, index})
+			t, index, name := in.find(column(i))
+			list.add(Saturation{Input: t.Name, Index: index, Column: name})
 			noted++
 		}
 		for range digits {
@@ -140,7 +140,7 @@ func (r *Reading) number(v float64) (number uint64, saturated, ok bool) {
 
 // refuse says why the value v, which came of a column, has no number.
 func (r Reading) refuse(in *inputValues, column int, v float64) error {
-	t, index := in.find(column)
+	t, index, name := in.find(column)
 	var given any
 	if t.Datatype == "BYTES" {
 		given = fmt.Sprintf("%.80q", t.Text[index])
@@ -162,7 +162,7 @@ func (r Reading) refuse(in *inputValues, column int, v float64) error {
 	default:
 		reason = fmt.Sprintf("%v is not an integer from %d to %d", given, -r.Zero, r.Greatest()-r.Zero)
 	}
-	return &ValueError{t.Name, index, reason}
+	return &ValueError{t.Name, index, reason, name}
 }
 
 // A ValueError names a value of a request that the model has no code for.
@@ -170,23 +170,28 @@ type ValueError struct {
 	Input  string
 	Index  int // in the input's flat data
 	Reason string
+	Column string // if the input has Columns
 }
 
 func (e *ValueError) Error() string {
+	if e.Column != "" {
+		return fmt.Sprintf("input %q: data[%d], the column %.80q: %s", e.Input, e.Index, e.Column, e.Reason)
+	}
 	return fmt.Sprintf("input %q: data[%d]: %s", e.Input, e.Index, e.Reason)
 }
 
 // inputValues are the values that a port's readings take from: those of the joined ports before it, and its own.
 type inputValues struct {
+	ports   []Port
 	tensors []*Tensor
 	data    []float64
 }
 
-// find returns the tensor that a column came from, and its place there.
-func (in *inputValues) find(column int) (_ *Tensor, index int) {
-	tensors := in.tensors
-	for column >= tensors[0].Len() {
-		column, tensors = column-tensors[0].Len(), tensors[1:]
+// find returns the tensor that a column came from, its place there, and its name if it has one.
+func (in *inputValues) find(column int) (_ *Tensor, index int, name string) {
+	i := 0
+	for ; column >= in.tensors[i].Len(); i++ {
+		column -= in.tensors[i].Len()
 	}
-	return tensors[0], column
+	return in.tensors[i], column, in.ports[i].column(column)
 }

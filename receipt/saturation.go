@@ -7,12 +7,16 @@ import (
 	"strings"
 )
 
-// A Saturation names a value that lies outside the range for which the model was
-// quantized. The model saw the nearest value inside that range, so the result is
-// proved, but may be a poor answer to the request.
+// A Saturation names a value that the model was not made for: a number outside its range, which it saw as the nearest
+// one inside, or a string that is none of its categories. The result is proved, but may be a poor answer to the request.
 type Saturation struct {
 	Input string `json:"input"`
 	Index int    `json:"index"` // in the input's flat data
+	// Column is the value's name, if the input has Columns.
+	Column string `json:"column,omitempty"`
+	// Unknown marks a string. Near is a category that differs from it only in case, accents or spaces, if there is one.
+	Unknown bool   `json:"unknown,omitempty"`
+	Near    string `json:"near,omitempty"`
 }
 
 // Activation stands for any value inside the model. Only a result can say that one has saturated.
@@ -41,21 +45,40 @@ type Saturations []Saturation
 // MaxSaturations keeps the list short enough for a header or a warning.
 const MaxSaturations = 16
 
-// String lists the values on one line of ASCII, such as "amount"[0], "x"[4].
+// String lists the values on one line of ASCII, such as "amount"[0], "x"[4] ("age"), "make"[0] (unknown, near "Audi").
 func (list Saturations) String() string {
 	names := make([]string, len(list))
 	for i, s := range list {
-		names[i] = fmt.Sprintf("%+.40q[%d]", s.Input, s.Index)
-		if s == Activation {
-			names[i] = "an activation"
-		}
+		names[i] = s.describe()
 	}
 	return strings.Join(names, ", ")
 }
 
+func (s Saturation) describe() string {
+	if s == Activation {
+		return "an activation"
+	}
+	var notes []string
+	if s.Column != "" {
+		notes = append(notes, fmt.Sprintf("%+.40q", s.Column))
+	}
+	if s.Unknown {
+		notes = append(notes, "unknown")
+	}
+	if s.Near != "" {
+		notes = append(notes, fmt.Sprintf("near %+.40q", s.Near))
+	}
+	text := fmt.Sprintf("%+.40q[%d]", s.Input, s.Index)
+	if notes != nil {
+		text += " (" + strings.Join(notes, ", ") + ")"
+	}
+	return text
+}
+
 // add notes a value once, though several readings may take it.
 func (list *Saturations) add(s Saturation) {
-	if len(*list) < MaxSaturations && !slices.Contains(*list, s) {
+	same := func(noted Saturation) bool { return noted.Input == s.Input && noted.Index == s.Index }
+	if len(*list) < MaxSaturations && !slices.ContainsFunc(*list, same) {
 		*list = append(*list, s)
 	}
 }

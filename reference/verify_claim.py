@@ -143,12 +143,14 @@ def read_value(reading, v):
 
 
 def input_codes(ports, values):
-    """Returns the request's codes, and the names of the inputs in whose readings a value has saturated."""
+    """Returns the request's codes, and the names of the inputs with an unknown string or a saturated value."""
     codes, saturated, given = [], [], []
     for port in ports:
         vocabulary = port.get("vocabulary", [])
         for value in values[port["name"]]:
             if isinstance(value, str):
+                if vocabulary and value not in vocabulary and port["name"] not in saturated:
+                    saturated.append(port["name"])
                 value = vocabulary.index(value) if value in vocabulary else len(vocabulary)
             given.append(value)
         if port.get("joined"):

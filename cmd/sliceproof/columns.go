@@ -6,8 +6,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 )
+
+// tableFlags are what only the user can say of a table.
+type tableFlags struct {
+	// ColumnsInOrder lets a model with no names take tables. It is off because a table in another order then gets wrong scores, with
+	// no warning. Turn it on once you have compared the table's order with the model's. See journal/tables.md.
+	ColumnsInOrder bool   `help:"The table's columns are in the model's order. Needed only if the model has no names for them."`
+	Decimal        string `enum:",point,comma" default:"" placeholder:"point|comma" help:"The table's decimal mark. Needed only if all of its fractions look like 1,234."`
+}
+
+func (f tableFlags) options() csvinput.Options {
+	return csvinput.Options{InOrder: f.ColumnsInOrder, Decimal: map[string]byte{"point": '.', "comma": ','}[f.Decimal]}
+}
 
 type columnsFlag struct {
 	Columns []string `sep:"none" placeholder:"A,B,C" help:"The name of each value that the model takes, in its order, as a line of CSV. Tables are matched by them. They replace any in the file, and are part of the commitment."`

@@ -83,8 +83,19 @@ func (c *console) note(format string, args ...any) {
 
 // noteSaturated warns of a request's values that the model clamps, if it has any.
 func (c *console) noteSaturated(id string, values receipt.Saturations) {
-	if len(values) > 0 {
-		c.note("warning: request %s is outside the model's range at %v; the model saw the nearest value inside it", id, values)
+	var unknown, clamped receipt.Saturations
+	for _, value := range values {
+		if value.Unknown {
+			unknown = append(unknown, value)
+		} else {
+			clamped = append(clamped, value)
+		}
+	}
+	if unknown != nil {
+		c.note("warning: request %s has a category that the model doesn't know at %v; it was scored as none of them", id, unknown)
+	}
+	if clamped != nil {
+		c.note("warning: request %s is outside the model's range at %v; the model saw the nearest value inside it", id, clamped)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,44 +28,62 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	inputs, err := fetchInputs(ctx, config, c.Commitments)
-	if err != nil {
+	versions, err := fetchVersions(ctx, config, c.Commitments)
+	if err := cmp.Or(err, versions.unlike); err != nil {
 		return err
 	}
-	con.result(map[string]any{"inputs": inputs}, "%s", strings.Join(inputLines(inputs), "\n"))
+	inputs := versions.card.Inputs
+	con.result(map[string]any{"inputs": inputs, "versions": versions.alike}, "%s", strings.Join(inputLines(inputs), "\n"))
 	return nil
 }
 
 // otherCardTime bounds the wait for the card of a version that was pinned beside the first, and may not be published yet.
 const otherCardTime = 10 * time.Second
 
-// fetchInputs returns the inputs on the first version's card. It refuses others that take other inputs: a table's rows
-// are the same requests on every run, so those that met such a version could never be scored.
-func fetchInputs(ctx context.Context, config client.Config, versions []receipt.Digest) ([]receipt.Port, error) {
+// tableVersions are the pinned versions to which a table may be sent. A request has its values in the order of one
+// card's columns, so a version that has them in another order would give it a wrong score.
+type tableVersions struct {
+	card   *receipt.Card    // the first version's
+	alike  []receipt.Digest // those that are known to take the same inputs, by the same names
+	unlike error            // set if some version is known not to
+}
+
+func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.Digest) (v tableVersions, _ error) {
 	network, err := client.New(config)
 	if err != nil {
-		return nil, err
+		return v, err
 	}
 	defer network.Close()
-	card, err := network.Card(ctx, versions[0])
-	if err != nil {
-		return nil, clientError(err)
+	if v.card, err = network.Card(ctx, pinned[0]); err != nil {
+		return v, clientError(err)
 	}
+	v.alike = []receipt.Digest{pinned[0]}
 	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
-	for _, version := range versions[1:] {
+	for _, version := range pinned[1:] {
 		soon, cancel := context.WithTimeout(ctx, otherCardTime)
 		other, err := network.Card(soon, version)
 		cancel()
-		if err == nil && !slices.Equal(sorted(card), sorted(other)) {
-			return nil, fmt.Errorf("the versions %v and %v take different inputs, so one table can't be sent to both: pin one at a time", versions[0], version)
+		switch {
+		case err != nil:
+		case slices.Equal(sorted(v.card), sorted(other)):
+			v.alike = append(v.alike, version)
+		default:
+			v.unlike = fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", pinned[0], version)
 		}
 	}
-	return card.Inputs, nil
+	return v, nil
 }
 
 func inputLines(inputs []receipt.Port) (lines []string) {
 	for _, p := range inputs {
-		lines = append(lines, fmt.Sprintf("%q %s %v", p.Name, p.Datatype, p.Shape))
+		line := fmt.Sprintf("%q %s %v", p.Name, p.Datatype, p.Shape)
+		if len(p.Columns) > 0 {
+			line += fmt.Sprintf(" %q", p.Columns)
+		}
+		if missing := p.MissingText(); missing != "" {
+			line += fmt.Sprintf(", %q if missing", missing)
+		}
+		lines = append(lines, line)
 	}
 	return lines
 }

@@ -1,22 +1,16 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -35,13 +29,7 @@ type proveCmd struct {
 	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line, or a .csv file. One without an ID gets its receipt's number."`
 	Out      string `required:"" placeholder:"DIR" help:"Where each <line number from 0>.receipt goes."`
 	Batch    int    `placeholder:"N" help:"Prove at most so many requests together. Smaller batches take less memory, and more time a request."`
-}
-
-// A requestLine is one request of the file, ready to be proved.
-type requestLine struct {
-	number int // from 0
-	id     string
-	claim  receipt.Claim
+	tableFlags
 }
 
 func (c *proveCmd) Run(ctx context.Context, con *console) error {
@@ -56,7 +44,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Read the requests first, so that a bad one is refused before the slow compilation.
-	lines, err := readRequests(c.Requests, &receipt.Card{Inputs: m.Inputs})
+	lines, err := c.readRequests(c.Requests, receipt.PortsCard(m.Inputs, m.Outputs))
 	if err != nil {
 		return err
 	}
@@ -96,13 +84,14 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	saturated := noteSaturatedLines(con, lines)
 	result := struct {
 		cardSummary
-		Requests       int     `json:"requests"`
-		Batches        int     `json:"batches"`
-		Saturated      int     `json:"saturated_requests"`
-		Replaced       bool    `json:"replaced_receipts"`
-		CompileSeconds float64 `json:"compile_seconds"`
-		ProveSeconds   float64 `json:"prove_seconds"`
-	}{summarize(manifest.Card()), len(lines), len(batches), saturated, replaces, compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
+		Requests       int                            `json:"requests"`
+		Batches        int                            `json:"batches"`
+		Saturated      int                            `json:"saturated_requests"`
+		Values         map[string]receipt.Saturations `json:"saturated,omitempty"` // by ID
+		Replaced       bool                           `json:"replaced_receipts"`
+		CompileSeconds float64                        `json:"compile_seconds"`
+		ProveSeconds   float64                        `json:"prove_seconds"`
+	}{summarize(manifest.Card()), len(lines), len(batches), len(saturated), saturated, replaces, compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
 	if !con.json {
 		con.note("%d proved in %.1f s, with receipts in %s, for the model commitment", result.Requests, result.ProveSeconds, c.Out)
 	}
@@ -121,8 +110,9 @@ func repeatedID(lines []requestLine) (id string, found bool) {
 	return "", false
 }
 
-// noteSaturatedLines warns of the first request that saturates, and counts them all.
-func noteSaturatedLines(con *console, lines []requestLine) (count int) {
+// noteSaturatedLines warns of the first request that saturates, and returns them all by ID.
+func noteSaturatedLines(con *console, lines []requestLine) map[string]receipt.Saturations {
+	byID, count := map[string]receipt.Saturations{}, 0
 	for _, line := range lines {
 		if len(line.claim.Saturated) == 0 {
 			continue
@@ -130,61 +120,13 @@ func noteSaturatedLines(con *console, lines []requestLine) (count int) {
 		if count == 0 {
 			con.noteSaturated(line.id, line.claim.Saturated)
 		}
+		byID[line.id] = line.claim.Saturated
 		count++
 	}
 	if count > 1 {
 		con.note("warning: %d of the %d requests have such values", count, len(lines))
 	}
-	return count
-}
-
-// readRequests quantizes the requests. A blank line has a number, and no receipt.
-func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var requests io.Reader = file
-	if csvinput.Named(path) {
-		rows := csvinput.Requests(file, card.Inputs)
-		defer rows.Close()
-		requests = rows
-	}
-	var lines []requestLine
-	scanner := bufio.NewScanner(requests)
-	scanner.Buffer(nil, maxRequestFile)
-	for number := 0; scanner.Scan(); number++ {
-		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
-			continue
-		}
-		var claim receipt.Claim
-		request, err := receipt.ParseRequest(scanner.Bytes())
-		if err != nil && lines == nil { // perhaps it is one request, laid out over many lines
-			if whole, _ := readAtMost(path, maxRequestFile); json.Valid(whole) {
-				request, err = receipt.ParseRequest(whole)
-				scanner = bufio.NewScanner(bytes.NewReader(nil))
-			}
-		}
-		if err == nil {
-			claim, err = card.Quantize(request)
-		}
-		if err != nil {
-			line := number + 1 // as editors count
-			if csvinput.Named(path) {
-				line++ // for the header
-			}
-			return nil, fmt.Errorf("%s:%d: %w", path, line, err)
-		}
-		lines = append(lines, requestLine{number, cmp.Or(request.ID, strconv.Itoa(number)), claim})
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if lines == nil {
-		return nil, fmt.Errorf("%s holds no request", path)
-	}
-	return lines, nil
+	return byID
 }
 
 // prove proves one batch, in the smallest class that holds it, and writes its receipts. It notes in

@@ -18,6 +18,7 @@ type runCmd struct {
 	File     string `arg:"" help:"An ONNX model."`
 	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line, or a .csv file."`
 	columnsFlag
+	tableFlags
 }
 
 // An unprovedResult has the fields of a receipt's result that don't depend on a proof.
@@ -33,8 +34,8 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
-	lines, err := readRequests(c.Requests, card)
+	card := receipt.PortsCard(m.Inputs, m.Outputs)
+	lines, err := c.readRequests(c.Requests, card)
 	if err != nil {
 		return err
 	}

@@ -90,9 +90,10 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 		return nil, err
 	}
 	defer file.Close()
-	requests := json.NewDecoder(file)
+	requests := json.NewDecoder(csvinput.Text(file))
 	if csvinput.Named(c.Request) {
-		rows := csvinput.Requests(file, r.Card.Inputs)
+		// The input commitment shows whether the columns were in order.
+		rows := csvinput.Requests(file, r.Card, csvinput.Options{InOrder: true})
 		defer rows.Close()
 		requests = json.NewDecoder(rows)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -51,6 +50,10 @@ type submitCmd struct {
 	// journal/bugs/Y1-a-false-signature-line-hid-a-fork.md.
 	AcceptNewLog bool `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint or acceptances."`
 
+	// Only is for the Python package, which reads a data frame by the inputs of some of the pinned versions.
+	Only []receipt.Digest `hidden:""`
+
+	tableFlags
 	tenantFlags
 }
 
@@ -109,31 +112,31 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		}
 		return key, err
 	}
-	var requests io.Reader = input
+	requests, only := csvinput.Text(input), c.Only
 	if csvinput.Named(c.File) {
 		if len(config.Pinned[c.Name]) == 0 {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
-		// A job that has begun can't change its pins, from which its IDs may be derived.
-		versions := config.Pinned[c.Name]
-		if _, err := os.Stat(filepath.Join(c.Out, receiptdir.ListFile)); err == nil {
-			versions = versions[:1]
-		}
-		inputs, err := fetchInputs(ctx, config, versions)
+		versions, err := fetchVersions(ctx, config, config.Pinned[c.Name])
 		if ctx.Err() != nil {
 			return errSubmitInterrupted
 		}
 		if err != nil {
 			return err
 		}
-		rows := csvinput.Requests(input, inputs)
+		// A job that has begun can't change its pins, from which its IDs may be derived.
+		if _, err := os.Stat(filepath.Join(c.Out, receiptdir.ListFile)); err != nil && versions.unlike != nil {
+			return versions.unlike
+		}
+		only = versions.alike
+		rows := csvinput.Requests(input, versions.card, c.options())
 		defer rows.Close()
 		requests = rows
 	}
 
 	bar := con.bar("verified")
 	report.Summary, err = submit.Job{
-		Config: config, Input: requests, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
+		Config: config, Input: requests, Model: c.Name, Only: only, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
 		ReadSaltKey: readSaltKey, NewSaltKey: newSaltKey, WaitLimit: c.WaitLimit,
 		AcceptNewLog: c.AcceptNewLog, BusyLimit: c.BusyLimit, Busy: func(note string) { bar.Close(); con.note("%s", note) },
 		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },

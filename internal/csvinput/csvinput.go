@@ -1,145 +1,233 @@
-// Package csvinput turns a CSV file into requests for a model.
+// Package csvinput turns a table, as people save one, into requests for a model (docs/guides/clients.md, "Tables").
 //
-// The first line names the columns. An input of one value takes the column of its name.
-// The other inputs take the other columns, in order, and if there are no such inputs those columns are ignored.
-// A column named "id" gives the requests' IDs, unless an input has that name.
-//
-// It promises that no row is skipped, that no column is taken against its name, and that a value which can't be
-// read is reported with its line and its column. It may import receipt.
+// It promises that no claim is skipped, that no column is taken against its name, and that whatever could be read in
+// two ways is refused with its line. Some of that shows only at the end, so a caller must read the whole table before
+// it acts on any row. The package may import receipt.
 package csvinput
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
-	"strconv"
+	"regexp"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/transform"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Named reports whether a file's name says that it is CSV.
-func Named(path string) bool { return strings.EqualFold(filepath.Ext(path), ".csv") }
+// Named reports whether a file's name says that it is a table.
+func Named(path string) bool {
+	return slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(path)))
+}
 
-// Requests returns the rows of a CSV file as request files, one a line. Reading fails at the first
-// bad cell, with an error that names its line and column. The caller must close the result.
-func Requests(file io.Reader, inputs []receipt.Port) io.ReadCloser {
+// Options are what only the user can say of a table.
+type Options struct {
+	// InOrder lets the inputs whose columns have no names take the spare columns, in order.
+	InOrder bool
+	// Decimal is the decimal mark, or 0 if the numbers must show it.
+	Decimal byte
+}
+
+// Requests returns a table's rows as request files, one a line. The caller must close the result.
+func Requests(file io.Reader, card *receipt.Card, options Options) io.ReadCloser {
 	r, w := io.Pipe()
 	go func() {
-		text := bufio.NewReader(file)
-		if start, _ := text.Peek(3); string(start) == "\ufeff" { // spreadsheets write a byte order mark
-			text.Discard(len(start))
-		}
-		w.CloseWithError(convert(w, csv.NewReader(text), inputs))
+		w.CloseWithError(Read(file, card, options, func(_ int, request *receipt.Request) error { return json.NewEncoder(w).Encode(request) }))
 	}()
 	return r
 }
 
-func convert(w io.Writer, table *csv.Reader, inputs []receipt.Port) error {
-	header, err := table.Read()
+// Read yields each row's request, with the line on which it begins, until yield or the table has an error.
+func Read(file io.Reader, card *receipt.Card, options Options, yield func(line int, request *receipt.Request) error) error {
+	nameless := slices.IndexFunc(card.Inputs, func(p receipt.Port) bool { return p.Names() == nil })
+	if nameless >= 0 && !options.InOrder {
+		return fmt.Errorf("the model has no names for the columns of its input %q, so their order can't be checked: "+
+			"if the table has them in the model's order, add --columns-in-order; or compile the model with --columns", card.Inputs[nameless].Name)
+	}
+	h, text, err := findHeader(transform.NewReader(Text(file), new(lineEnds)), card.Inputs)
 	if err == io.EOF {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	id, columns, err := match(header, inputs)
-	if err != nil {
+	t := &table{card: card, layout: h.layout, reader: newReader(text, h.separator), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	if err := t.passHeading(h); err != nil {
 		return err
 	}
-	for cells := header; ; {
-		cells, err = nextRow(table, cells)
+	for {
+		row, err := t.next()
 		if err == io.EOF {
-			return nil
+			return t.finish()
 		}
 		if err != nil {
 			return err
 		}
-		refuse := func(column int, reason error) error {
-			line, _ := table.FieldPos(column)
-			return fmt.Errorf("line %d, column %q: %w", line, header[column], reason)
+		request, err := t.request(row)
+		if err == nil {
+			err = yield(row.line, request)
 		}
-		var request receipt.Request
-		if id >= 0 {
-			request.ID = cells[id]
-			err = receipt.CheckID(request.ID)
-		}
-		if err != nil {
-			return refuse(id, err)
-		}
-		rest := columns
-		for _, p := range inputs {
-			t := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
-			for _, column := range rest[:p.Width()] {
-				err = appendValue(&t, cells[column])
-				if err != nil {
-					return refuse(column, err)
-				}
-			}
-			request.Inputs, rest = append(request.Inputs, t), rest[p.Width():]
-		}
-		err = json.NewEncoder(w).Encode(&request)
 		if err != nil {
 			return err
 		}
 	}
 }
 
-// nextRow reads the row after the given one. The reader skips blank lines, but in a table of one column
-// such a line may be a claim whose value is missing.
-func nextRow(table *csv.Reader, previous []string) ([]string, error) {
-	if len(previous) > 1 {
-		return table.Read()
-	}
-	line, _ := table.FieldPos(0)
-	line += strings.Count(previous[0], "\n") + 1
-	offset := table.InputOffset()
-	cells, err := table.Read()
-	skipped := err == io.EOF && table.InputOffset() > offset
-	if err == nil {
-		found, _ := table.FieldPos(0)
-		skipped = found > line
-	}
-	if skipped {
-		return nil, fmt.Errorf(`line %d is blank: remove it, or write "" there if it is a claim whose value is missing`, line)
-	}
-	return cells, err
+// A table is a file whose header has been matched to a model.
+type table struct {
+	*layout
+	card    *receipt.Card
+	reader  *csv.Reader
+	numbers numbers
+
+	last     record // the latest row that is not empty, or the header
+	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
+	doubt    error  // about the first number whose decimal mark may group thousands
 }
 
-// appendValue adds a cell to a tensor. An empty cell is a missing float.
-func appendValue(t *receipt.Tensor, cell string) error {
-	if t.Datatype == "BYTES" {
-		t.Text = append(t.Text, cell)
-		return nil
+// passHeading reads up to the first row. It refuses a claim above the header, as in a file that was sorted.
+func (t *table) passHeading(h *heading) error {
+	for _, title := range h.titles {
+		trial := *t
+		if _, err := trial.request(title); err == nil && filled(title.cells) >= min(2, len(t.header)) {
+			return fmt.Errorf("line %d stands above the header, on line %d, and may be a claim: remove it, or move it down", title.line, h.header.line)
+		}
 	}
-	value, err := parseNumber(t.Datatype, strings.TrimSpace(cell))
-	if err != nil || math.IsInf(value, 0) {
-		return fmt.Errorf("%.40q is not a value of type %s", cell, t.Datatype)
+	for t.last.line < h.header.line {
+		cells, err := t.reader.Read()
+		if _, malformed := errors.AsType[*csv.ParseError](err); malformed {
+			continue // a title
+		}
+		if err != nil {
+			return err
+		}
+		line, _ := t.reader.FieldPos(0)
+		t.last = record{line, cells}
 	}
-	t.Data = append(t.Data, value)
 	return nil
 }
 
-func parseNumber(datatype, text string) (float64, error) {
-	switch datatype {
-	case "FP32", "FP64":
-		if text == "" {
-			return math.NaN(), nil
+// next returns the next row that is not empty. In a table with no IDs, a row's place is all that tells which claim it is. So
+// a row of empty cells is refused there, as a blank line is if there is one column.
+func (t *table) next() (record, error) {
+	for {
+		offset := t.reader.InputOffset()
+		cells, err := t.reader.Read()
+		row := record{cells: cells}
+		if err == nil {
+			row.line, _ = t.reader.FieldPos(0)
 		}
-		return strconv.ParseFloat(text, 64)
-	case "BOOL":
-		yes, err := strconv.ParseBool(text)
-		if yes {
-			return 1, err
+		if len(t.header) == 1 {
+			want := t.last.line + strings.Count(t.last.cells[0], "\n") + 1
+			if row.line > want || err == io.EOF && t.reader.InputOffset() > offset {
+				return row, fmt.Errorf(`line %d is blank: remove it, or write "" there if it is a claim whose value is missing`, want)
+			}
 		}
-		return 0, err
-	default:
-		const exactBits = 54 // a float64 holds every signed integer of so many
-		n, err := strconv.ParseInt(text, 10, exactBits)
-		return float64(n), err
+		switch {
+		case err != nil:
+			return row, err
+		case len(t.header) == 1 || filled(cells) > 0 && t.emptyRow == 0:
+			t.last = row
+			return row, nil
+		case filled(cells) > 0:
+			return row, t.refuseEmptyRow()
+		case t.id < 0 && len(cells) == len(t.header):
+			t.emptyRow = cmp.Or(t.emptyRow, row.line)
+		}
 	}
+}
+
+func (t *table) refuseEmptyRow() error {
+	return fmt.Errorf(`line %d has only empty cells: remove it, or add a column "id" if it is a claim whose values are all missing`, t.emptyRow)
+}
+
+// finish refuses what shows only at the table's end.
+func (t *table) finish() error {
+	if t.emptyRow > 0 { // which shifts no other row, so it matters only if the model could score it
+		if request, err := t.request(record{t.emptyRow, make([]string, len(t.header))}); err == nil {
+			if _, err := t.card.Quantize(request); err == nil {
+				return t.refuseEmptyRow()
+			}
+		}
+	}
+	label := t.last.cells[max(0, slices.IndexFunc(t.last.cells, func(cell string) bool { return !isBlank(cell) }))]
+	isCategory := slices.ContainsFunc(t.card.Inputs, func(p receipt.Port) bool { return slices.Contains(p.Vocabulary, label) })
+	if totals.MatchString(label) && !isCategory && !slices.Equal(t.last.cells, t.header) {
+		return fmt.Errorf("line %d: %w", t.last.line, errTotals)
+	}
+	if t.numbers.sure || t.numbers.mark == '.' && t.reader.Comma == ',' {
+		return nil
+	}
+	return t.doubt
+}
+
+var (
+	totals    = regexp.MustCompile(`(?i)^\s*((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal)\s*:?\s*$`)
+	errTotals = errors.New("it looks like a row of totals, and not a claim: remove it")
+)
+
+func (t *table) request(row record) (*receipt.Request, error) {
+	if len(row.cells) != len(t.header) {
+		return nil, fmt.Errorf("line %d has %d cells, and the header has %d", row.line, len(row.cells), len(t.header))
+	}
+	if slices.Equal(row.cells, t.header) {
+		return nil, fmt.Errorf("line %d repeats the header: remove it", row.line)
+	}
+	refuse := func(column int, reason error) error {
+		if totals.MatchString(row.cells[column]) {
+			reason = errTotals
+		}
+		return fmt.Errorf("line %d, column %.80q: %w", row.line, t.header[column], reason)
+	}
+	for column, name := range t.header {
+		if isBlank(name) && !isBlank(row.cells[column]) {
+			return nil, fmt.Errorf("line %d: column %d has no name: name it, or remove it, as to_csv(index=False) does in pandas", row.line, column+1)
+		}
+	}
+	request := new(receipt.Request)
+	if t.id >= 0 {
+		request.ID = strings.TrimSpace(row.cells[t.id])
+		if err := receipt.CheckID(request.ID); err != nil || totals.MatchString(request.ID) {
+			return nil, refuse(t.id, err)
+		}
+	}
+	columns := t.values
+	for _, p := range t.card.Inputs {
+		tensor := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
+		for _, column := range columns[:p.Width()] {
+			cell := row.cells[column]
+			if err := t.appendValue(&tensor, p, cell); err != nil {
+				return nil, refuse(column, err)
+			}
+			if t.doubt == nil && t.numbers.mark != 0 && !t.numbers.sure {
+				t.doubt = refuse(column, fmt.Errorf("%.40q may be in thousands, and no other number shows the decimal mark: %s", cell, decimalAdvice))
+			}
+		}
+		request.Inputs, columns = append(request.Inputs, tensor), columns[p.Width():]
+	}
+	return request, nil
+}
+
+// appendValue adds a cell to a tensor. A string is taken as it is, and an empty cell is a missing value.
+func (t *table) appendValue(tensor *receipt.Tensor, p receipt.Port, cell string) error {
+	if p.Datatype != "BYTES" {
+		value, err := t.numbers.parse(p.Datatype, cell)
+		tensor.Data = append(tensor.Data, value)
+		return err
+	}
+	if !isText(cell) {
+		return errEncoding
+	}
+	if cell == "" && t.card.Format != 1 { // those cards' receipts are for the empty string
+		cell = p.MissingText()
+	}
+	tensor.Text = append(tensor.Text, cell)
+	return nil
 }

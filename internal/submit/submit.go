@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -49,6 +50,8 @@ type Job struct {
 	Input io.Reader
 	// Model names the model of the requests that don't.
 	Model string
+	// Only, if not empty, are the only pinned versions of Model that may score the input. Unlike the pins, it changes no derived ID.
+	Only []receipt.Digest
 	// Out is the folder of receipts. Neither claims nor salts are written to it.
 	Out string
 	// Results is the file that gets a Line for each request. The default is ResultsFile in Out.
@@ -148,7 +151,12 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.readCheckpoint(ctx); err != nil {
 		return err
 	}
-	r.client, err = client.New(r.Config)
+	config := r.Config
+	if len(r.Only) > 0 {
+		config.Pinned = maps.Clone(config.Pinned)
+		config.Pinned[r.Model] = slices.DeleteFunc(slices.Clone(config.Pinned[r.Model]), func(version receipt.Digest) bool { return !slices.Contains(r.Only, version) })
+	}
+	r.client, err = client.New(config)
 	if err != nil {
 		return err
 	}

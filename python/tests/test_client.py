@@ -152,7 +152,7 @@ class TestClient(unittest.TestCase):
     def test_bad_inputs_are_named(self):
         with self.assertRaisesRegex(ValueError, r"claim\[0, 1\]"):
             client.score({"claim": [[0, np.inf]]})
-        with self.assertRaisesRegex(TypeError, r"make\[1\] is nan"):
+        with self.assertRaisesRegex(sliceproof.Refused, "no input 'make'"):
             client.score({"make": ["Audi", np.nan]})
         with self.assertRaisesRegex(sliceproof.Refused, r"data\[0\]: it is missing"):
             client.score({"claim": x[:1] * np.nan})

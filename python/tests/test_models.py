@@ -51,59 +51,33 @@ class TestModels(unittest.TestCase):
 
     def test_a_data_frame_is_the_values_of_the_only_input(self):
         frame = pandas.DataFrame(x.astype(np.float64), index=[9, 7, 5, 3, 1]).add_prefix("column ")
-        np.testing.assert_array_equal(sliceproof.run(onnx, frame)["score"], expected, strict=True)
+        np.testing.assert_array_equal(sliceproof.run(onnx, frame, columns_in_order=True)["score"], expected, strict=True)
         client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="fraud", commitments=[commitment])
-        np.testing.assert_array_equal(client.score(frame)["score"], expected, strict=True)
-        proofs = sliceproof.prove(onnx, frame, self.folder, slices=3)
+        np.testing.assert_array_equal(client.score(frame, columns_in_order=True)["score"], expected, strict=True)
+        with self.assertRaisesRegex(ValueError, "columns_in_order=True"):
+            client.score(frame)
+        proofs = sliceproof.prove(onnx, frame, self.folder, slices=3, columns_in_order=True)
         for inputs in frame.iloc[[2]], {"claim": x[2:3]}:
             sliceproof.verify(proofs.receipts[2], commitment, inputs=inputs, salt=proofs.salts[2])
         for receipt in proofs.receipts[2], b"no receipt":
             with self.assertRaises(sliceproof.Refused):
                 sliceproof.verify(receipt, commitment, inputs=frame.iloc[[3]], salt=proofs.salts[2])
-        with self.assertRaisesRegex(ValueError, "takes 43 values, and the data frame has 44 columns"):
-            sliceproof.run(onnx, frame.assign(label=1))
+        with self.assertRaisesRegex(ValueError, "takes 43 values in order, and the data frame has 44 columns"):
+            sliceproof.run(onnx, frame.assign(label=1), columns_in_order=True)
         with self.assertRaisesRegex(TypeError, "'column 3' .* takes numbers"):
-            sliceproof.run(onnx, frame.astype({"column 3": str}))
+            sliceproof.run(onnx, frame.astype({"column 3": str}), columns_in_order=True)
 
-    def test_the_columns_of_a_pipeline_go_by_name_and_keep_their_values(self):
-        ports = [{"name": name, "datatype": kind, "shape": [1, 1]} for name, kind in (("age", "INT64"), ("sum", "FP64"))]
-        frame = pandas.DataFrame({"spare": ["x"], "sum": [0.1], "age": [30.0]})
-
-        def read(frame):
-            return sliceproof._tensors.check_inputs(frame, False, lambda: ports)[0]
-
-        np.testing.assert_array_equal(read(frame)["age"], np.array([[30]]), strict=True)
-        np.testing.assert_array_equal(read(frame)["sum"], np.array([[0.1]]), strict=True)
-        for wrong, reason in (
-            (frame[["spare", "age"]], "no column for the input 'sum'"),
-            (frame[["sum", "age", "age"]], "same name"),
-            (frame.assign(age=30.5), "30.5, which is not a value of type INT64"),
-            (frame.assign(age=np.nan), "nan, which is not"),
-        ):
-            with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
-                read(wrong)
-
-    def test_no_column_is_taken_against_its_name(self):
-        def read(widths, **columns):
-            ports = [{"name": name, "datatype": "FP32", "shape": [1, width]} for name, width in widths.items()]
-            arrays = sliceproof._tensors.check_inputs(pandas.DataFrame([columns]), False, lambda: ports)[0]
-            return {name: array.ravel().tolist() for name, array in arrays.items()}
-
-        pair, vectors = {"amount": 1, "age": 1}, {"paid": 2, "owed": 2}
-        self.assertEqual(read(pair | {"past": 2}, p=7, age=1, amount=5, q=8), {"amount": [5], "age": [1], "past": [7, 8]})
-        self.assertEqual(read(vectors, paid_1=1, paid_2=2, owed_1=3, owed_2=4), {"paid": [1, 2], "owed": [3, 4]})
-        for widths, columns, reason in (
-            ({"amount": 1}, dict(age=5), "no column for the input 'amount'"),
-            ({"x": 2}, dict(X_1=1, X_0=2), "numbered out of order"),
-            ({"x": 2}, dict(ID=17, a=5), "'ID' is where the model takes 'x'"),
-            ({"x": 2}, dict(id=17, a=5), "'id' is where the model takes 'x'"),
-            (pair, dict(AGE=1, AMOUNT=5), "no column for the input 'amount'"),
-            (pair, dict(claim_number=1, Amount=5), "no column for the input 'amount'"),
-            (pair | {"past": 2}, dict(AGE=1, AMOUNT=5, p=7, q=8), "no column for the input 'amount'"),
-            (vectors, dict(Owed_1=3, Owed_2=4, paid_1=1, paid_2=2), "'Owed_1' is where the model takes 'paid'"),
-        ):
-            with self.subTest(columns), self.assertRaisesRegex(ValueError, reason):
-                read(widths, **columns)
+    def test_a_data_frame_goes_by_the_names_on_the_card(self):
+        names = [f'"a", {i}' for i in range(x.shape[1])]
+        frame = pandas.DataFrame(x, columns=names).iloc[:, ::-1].assign(label=1)
+        published = sliceproof.publish(onnx, "named", cluster, slices=2, columns=names, activate=True)
+        self.assertEqual(published, sliceproof.commit(onnx, slices=2, columns=names))
+        client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="named", commitments=[published])
+        for outputs in sliceproof.run(onnx, frame, columns=names), client.score(frame):
+            np.testing.assert_array_equal(outputs["score"], expected, strict=True)
+        proofs = sliceproof.prove(onnx, frame, self.folder, slices=2, columns=names)
+        proved = sliceproof.verify(proofs.receipts[2], published, inputs=frame.iloc[[2]], salt=proofs.salts[2])
+        np.testing.assert_array_equal(proved.outputs["score"], expected[2:3])
 
     def test_each_claim_has_a_row_whatever_the_shape_of_its_output(self):
         for shape, want in ([1, 2], (3, 2)), ([2], (3, 2)), ([2, 1], (3, 2, 1)):

@@ -46,6 +46,8 @@ func TestUsers(t *testing.T) {
 	t.Run("AuditTheArchive", u.auditArchive)
 	t.Run("TransparencyLog", u.transparencyLog)
 	t.Run("VerifierPage", u.verifierPage)
+	t.Run("VerifierPageAndFormat1", u.verifierPageAndFormat1)
+	t.Run("ColumnsByName", u.columnsByName)
 	t.Run("SubmitATable", u.submitTable)
 	t.Run("PythonClient", u.pythonClient)
 	t.Run("Tokens", u.tokens)
@@ -174,15 +176,16 @@ func (u *users) submitTable(t *testing.T) {
 	}
 	u.Run(t, 1, nil, "model inputs --dir cluster --tenant insurer-02", receipt.Digest{1})
 	u.write(t, "claims.csv", []byte("id"+strings.Repeat(",x", values)+"\nfrom-a-table"+strings.Repeat(",0.25", values)+"\n"))
-	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
+	u.Run(t, 0, nil, "submit claims.csv --columns-in-order --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
+	u.Run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
 	// No ID is spent on a table that only one of the pinned versions could take. A version that is not yet published is no obstacle.
 	var narrow struct{ Commitment receipt.Digest }
 	u.Run(t, 0, nil, "model generate narrow.onnx --layers 1 --width 4 --inputs", values-1)
 	u.Run(t, 0, &narrow, "model publish narrow.onnx --name narrow --slices 1 --dir cluster")
-	u.Run(t, 1, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
-	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", receipt.Digest{1})
+	u.Run(t, 1, nil, "submit claims.csv --columns-in-order --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
+	u.Run(t, 0, nil, "submit claims.csv --columns-in-order --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", receipt.Digest{1})
 	// A job that has begun is resumed, whatever has been published since.
-	u.Run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
+	u.Run(t, 0, nil, "submit claims.csv --columns-in-order --name fraud --dir cluster --tenant insurer-02 --out table-2 --model", u.v2, "--model", narrow.Commitment)
 	u.Run(t, 0, nil, "extract table from-a-table --out table.receipt")
 	row := `{"name": "claim", "shape": [1, 43], "datatype": "FP32", "data": [0.25` + strings.Repeat(",0.25", values-1) + `]}`
 	u.write(t, "row.json", []byte(`{"inputs": [`+row+`]}`))

@@ -3,16 +3,16 @@
 import json
 import os
 import tempfile
-import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_id, check_inputs, stack, with_shapes, write_requests
+from ._tensors import Arrays, Inputs, Shapes, check_id, check_inputs, stack, warn_if_saturated, with_shapes, write_requests
 
 
 @dataclass(frozen=True)
@@ -23,7 +23,7 @@ class Scores:
     ids: list[str]
     #: The version that scored each claim.
     commitments: list[str]
-    #: By ID, the values that lay outside the model's range and were clamped, as an input's name and a flat index.
+    #: By ID, the values that lay outside the model's range and were clamped, or are unknown categories, as an input's name and a flat index.
     saturated: dict[str, list[tuple[str, int]]]
 
     def __getitem__(self, name: str) -> NDArray[Any]:
@@ -94,6 +94,9 @@ class Client:
         ids: Sequence[str | int] | None = None,
         salts: Sequence[bytes] | None = None,
         receipts: str | os.PathLike[str] | None = None,
+        # columns_in_order lets a model that has no names for its columns take a data frame. It is off because a frame in another
+        # order then gets wrong scores. Turn it on once you have compared its order with the model's. See journal/tables.md.
+        columns_in_order: bool = False,
         progress: bool = False,
     ) -> Scores:
         """Scores each row of the inputs, and verifies each receipt.
@@ -104,8 +107,13 @@ class Client:
         ``salts`` those are derived from the salt key. ``receipts`` is a folder in which
         to keep the receipts, and calls that share one take turns.
         """
-        arrays, count = check_inputs(inputs, self.doubles, self._ports)
-        return with_shapes(lambda shapes: self._score(arrays, shapes, count, ids, salts, receipts, progress), arrays, self._ports)
+        described = cache(self._describe)
+        arrays, count = check_inputs(inputs, self.doubles, lambda: described()["inputs"], columns_in_order)
+        # Inputs that were read by a card may go only to the versions that are known to read them alike.
+        only = described()["versions"] if described.cache_info().currsize else []
+        return with_shapes(
+            lambda shapes: self._score(arrays, shapes, count, ids, salts, receipts, only, progress), arrays, lambda: described()["inputs"]
+        )
 
     def _score(
         self,
@@ -115,6 +123,7 @@ class Client:
         ids: Sequence[str | int] | None,
         salts: Sequence[bytes] | None,
         receipts: str | os.PathLike[str] | None,
+        only: Sequence[str],
         progress: bool,
     ) -> Scores:
         # The requests' file has no name, so not even a kill leaves claims on the disk.
@@ -122,7 +131,7 @@ class Client:
             write_requests(requests, arrays, shapes, count, ids, salts)
             requests.seek(0)
             results = Path(scratch, "results.jsonl")
-            args = ["submit", "-", f"--results={results}", *self._flags()]
+            args = ["submit", "-", f"--results={results}", *self._flags(), *(f"--only={version}" for version in only)]
             args += [f"--out={scratch}", "--no-receipts"] if receipts is None else [f"--out={os.fspath(receipts)}"]
             # The token is not among the arguments, which other users of the machine can read.
             try:
@@ -147,9 +156,8 @@ class Client:
                 for id, values in answer.get("saturated", {}).items()
             },
         )
-        if scores.saturated:
-            message = f"{len(scores.saturated)} of {count} claims have values outside the model's range: see Scores.saturated"
-            warnings.warn(message, stacklevel=5)  # the caller of score
+        marked = answer.get("saturated", {}).values()
+        warn_if_saturated(f"{len(marked)} of {count} claims have", marked, 5, ": see Scores.saturated")  # at the caller of score
         if len(verified) < count:
             raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores
@@ -161,13 +169,13 @@ class Client:
             raise Error(answer["error"])
         return bytes.fromhex(answer["salt"])
 
-    def _ports(self) -> Ports:
-        """Asks the network for the inputs of the pinned versions, which must be the same."""
+    def _describe(self) -> dict[str, Any]:
+        """Asks the network for the "inputs" of the pinned versions, which must be the same, and for the "versions" that it has."""
         args = ["model", "inputs", *self._tenant_flags(), *_several(self.commitments)]
         answer = run(args, {"SLICEPROOF_TOKEN": self.token})
         if "error" in answer:
             raise Refused(answer["error"])
-        return list(answer["inputs"])
+        return answer
 
     def _flags(self) -> list[str]:
         flags = [f"--name={self.model}", *self._tenant_flags(), *self._key_flags()]

@@ -7,12 +7,13 @@ import tempfile
 import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 from . import _program
 from ._program import Refused
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, with_shapes, write_requests
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, warn_if_saturated, with_shapes, write_requests
 
 File = str | os.PathLike[str]
 
@@ -25,6 +26,13 @@ class Proofs:
     receipts: list[Path]
     #: A receipt can be tied to its inputs only with its salt. They are stored nowhere else.
     salts: list[bytes] = field(repr=False)
+
+
+def _naming(columns: Sequence[str] | None) -> list[str]:
+    """Returns the flags that name a model's columns, each as a line of CSV."""
+    if isinstance(columns, str):
+        raise TypeError("columns must be a list of names")
+    return [] if columns is None else ['--columns="' + str(name).replace('"', '""') + '"' for name in columns]
 
 
 def _answer(args: Sequence[str], model: File, progress: bool = False) -> dict[str, Any]:
@@ -43,49 +51,63 @@ def _answer_for_rows(args: Sequence[str], model: File, requests: str, progress: 
         raise Refused(message) from None
 
 
-def inspect(model: File, *, slices: int = 64) -> dict[str, Any]:
+def inspect(model: File, *, slices: int = 64, columns: Sequence[str] | None = None) -> dict[str, Any]:
     """Returns a model's inputs, outputs and layers, and under "costs" what a batch of each size would cost.
 
     Raises Refused, naming every node that is in the way, if the model can't be proved.
     """
-    return _answer(["model", "inspect", f"--slices={slices}"], model)
+    return _answer(["model", "inspect", f"--slices={slices}", *_naming(columns)], model)
 
 
 # progress draws a bar on standard error. It changes no result, and has no measured gain. It is off because a library
 # should be silent. Turn it on for a long call that someone watches. It has no journal entry.
-def commit(model: File, *, slices: int = 64, progress: bool = False) -> str:
-    """Returns a model's commitment. It depends on ``slices``, the most slices that the model is cut into."""
-    return str(_answer(["model", "commit", f"--slices={slices}"], model, progress)["commitment"])
+def commit(model: File, *, slices: int = 64, columns: Sequence[str] | None = None, progress: bool = False) -> str:
+    """Returns a model's commitment. It depends on ``slices``, the most slices that the model is cut into.
+
+    It also depends on ``columns``, a name for each value that the model takes, in its order. They replace any in the file.
+    """
+    return str(_answer(["model", "commit", f"--slices={slices}", *_naming(columns)], model, progress)["commitment"])
 
 
 # activate saves a second step, and nothing that was measured. It is off because tenants must pin a version before it is
 # made active. Turn it on for a name's first version, or once they have. It has no journal entry. progress is as for
 # commit.
 def publish(
-    model: File, name: str, cluster: File, *, slices: int = 64, activate: bool = False, progress: bool = False
+    model: File,
+    name: str,
+    cluster: File,
+    *,
+    slices: int = 64,
+    columns: Sequence[str] | None = None,
+    activate: bool = False,
+    progress: bool = False,
 ) -> str:
     """Publishes a version under a name, in the cluster whose folder is given, and returns its commitment."""
-    args = ["model", "publish", f"--name={name}", f"--dir={os.fspath(cluster)}", f"--slices={slices}"]
+    args = ["model", "publish", f"--name={name}", f"--dir={os.fspath(cluster)}", f"--slices={slices}", *_naming(columns)]
     return str(_answer([*args, "--activate"] if activate else args, model, progress)["commitment"])
 
 
 # doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take
-# float32. Turn it on if the model has an FP64 input. See journal/trees.md.
-def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
+# float32. Turn it on if the model has an FP64 input. See journal/trees.md. columns_in_order is as for Client.score.
+def run(
+    model: File, inputs: Inputs, *, columns: Sequence[str] | None = None, columns_in_order: bool = False, doubles: bool = False
+) -> Arrays:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
 
+    @cache
     def ports() -> Ports:
-        return list(inspect(model)["inputs"])
+        return list(inspect(model, columns=columns)["inputs"])
 
     def attempt(shapes: Shapes) -> dict[str, Any]:
         with tempfile.NamedTemporaryFile("w") as requests:
             write_requests(requests, arrays, shapes, count, None, None)
             requests.flush()
-            return _answer_for_rows(["model", "run"], model, requests.name)
+            return _answer_for_rows(["model", "run", *_naming(columns)], model, requests.name)
 
-    arrays, count = check_inputs(inputs, doubles, ports)
+    arrays, count = check_inputs(inputs, doubles, ports, columns_in_order)
     results = with_shapes(attempt, arrays, ports)["results"]
-    _warn_if_saturated(sum("saturated" in result for result in results), len(results))
+    marked = [result["saturated"] for result in results if "saturated" in result]
+    warn_if_saturated(f"{len(marked)} of {count} rows have", marked, 2)
     return stack([result["outputs"] for result in results])
 
 
@@ -97,7 +119,9 @@ def prove(
     ids: Sequence[str | int] | None = None,
     tenant: str = "local",
     slices: int = 64,
-    # doubles is as for run, and progress as for commit.
+    columns: Sequence[str] | None = None,
+    # columns_in_order and doubles are as for run, and progress as for commit.
+    columns_in_order: bool = False,
     doubles: bool = False,
     progress: bool = False,
 ) -> Proofs:
@@ -107,25 +131,21 @@ def prove(
     Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
     """
 
+    @cache
     def ports() -> Ports:
-        return list(inspect(model, slices=slices)["inputs"])
+        return list(inspect(model, slices=slices, columns=columns)["inputs"])
 
     def attempt(shapes: Shapes) -> dict[str, Any]:
         with tempfile.NamedTemporaryFile("w") as requests:
             write_requests(requests, arrays, shapes, count, ids, salts)
             requests.flush()
-            args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
+            args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}", *_naming(columns)]
             return _answer_for_rows(args, model, requests.name, progress)
 
-    arrays, count = check_inputs(inputs, doubles, ports)
+    arrays, count = check_inputs(inputs, doubles, ports, columns_in_order)
     salts = [secrets.token_bytes(16) for _ in range(count)]
     answer = with_shapes(attempt, arrays, ports)
-    _warn_if_saturated(answer["saturated_requests"], len(salts))
+    warn_if_saturated(f"{answer['saturated_requests']} of {count} rows have", answer.get("saturated", {}).values(), 2)
     if answer["replaced_receipts"]:
         warnings.warn(f"{out} already had receipts, and those with the same numbers were replaced", stacklevel=2)
     return Proofs(answer["commitment"], [Path(out, f"{row}.receipt") for row in range(len(salts))], salts)
-
-
-def _warn_if_saturated(saturated: int, rows: int) -> None:
-    if saturated:
-        warnings.warn(f"{saturated} of {rows} rows have values outside the model's range, which were clamped, or too near a tie", stacklevel=3)

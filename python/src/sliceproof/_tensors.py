@@ -4,29 +4,20 @@ import json
 import math
 import warnings
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import IO, Any, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._frames import DTYPES, Port, convert, from_frame
 from ._program import Refused
 
 Arrays = dict[str, NDArray[Any]]
 Shapes = Mapping[str, Sequence[int]]  # of the inputs whose first dimension is not the batch
 T = TypeVar("T")
 
-_DTYPES = {
-    "FP32": "float32",
-    "FP64": "float64",
-    "INT8": "int8",
-    "UINT8": "uint8",
-    "INT32": "int32",
-    "INT64": "int64",
-    "BOOL": "bool",
-    "BYTES": "object",
-}
-_DATATYPES = {dtype: datatype for datatype, dtype in _DTYPES.items()}
+_DATATYPES = {dtype: datatype for datatype, dtype in DTYPES.items()}
 
 
 class Frame(Protocol):
@@ -40,8 +31,7 @@ class Frame(Protocol):
 
 Inputs = Mapping[str, ArrayLike] | Frame
 
-#: A model's inputs as its card lists them, each with a "name", a "datatype" and a "shape".
-Ports = Sequence[Mapping[str, Any]]
+Ports = Sequence[Port]
 
 
 def _unmasked(name: str, values: ArrayLike) -> Any:
@@ -56,16 +46,18 @@ def _unmasked(name: str, values: ArrayLike) -> Any:
     return masked.filled(np.nan)
 
 
-def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
+def _typed(name: str, values: ArrayLike, doubles: bool, ports: Callable[[], Ports]) -> NDArray[Any]:
     """Returns values as an array of one of the protocol's types."""
     values = _unmasked(name, values)
     array = np.asarray(values)
     # NumPy would make a string of a NaN that is in a list of strings.
     if array.dtype.kind in "UTO":
         array = np.asarray(values, object)
-        for index, value in np.ndenumerate(array):
-            if not isinstance(value, str):
-                raise TypeError(f"{name}{list(index)} is {value!r}, and must be a string: only a float can be missing")
+        if not all(isinstance(value, str) for value in array.flat):
+            port = next((port for port in ports() if port["name"] == name), None)
+            if port is None:
+                raise Refused(f"the model has no input {name!r}")
+            array, doubles = convert(name, array, port), True
     if array.dtype.kind == "f":
         with np.errstate(over="ignore"):
             array = array.astype(np.float64 if doubles and array.itemsize >= 8 else np.float32, copy=False)
@@ -74,42 +66,6 @@ def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
     if array.dtype.name not in _DATATYPES:
         raise TypeError(f"{name} is {array.dtype}, and must be a float, a string, bool, int8, uint8, int32 or int64")
     return array
-
-
-def _from_frame(frame: Any, ports: Ports) -> Arrays:
-    """Shares a data frame's columns among a model's inputs, by the rule for CSV files in docs/guides/clients.md."""
-    labels = list(frame.columns)
-    if len(set(labels)) < len(labels):
-        raise ValueError("two columns of the data frame have the same name")
-    widths = [math.prod(port["shape"]) for port in ports]
-    named = [port["name"] for port, width in zip(ports, widths) if width == 1]
-    for name in named:
-        if name not in labels:
-            raise ValueError(f"the data frame has no column for the input {name!r}")
-    if len(named) < len(ports) and len(labels) != sum(widths):
-        raise ValueError(
-            f"the model takes {sum(widths)} values, and the data frame has {len(labels)} columns: "
-            "give only the model's columns, in the order in which it was trained on them"
-        )
-    rest = [label for label in labels if label not in named]
-    vectors = [port["name"] for port, width in zip(ports, widths) if width > 1]
-    arrays = {}
-    for port, width in zip(ports, widths):
-        name = port["name"]
-        taken, rest = ([name], rest) if name in named else (rest[:width], rest[width:])
-        for label in taken:
-            if not _named_for(label, name) and (str(label).lower() == "id" or any(_named_for(label, other) for other in vectors)):
-                raise ValueError(f"the column {label!r} is where the model takes {name!r}")
-        numbers = [int(m[1]) for label in taken if (m := re.fullmatch(re.escape(name) + "[ ._]?([0-9]+)", str(label), re.I))]
-        if numbers != sorted(numbers):
-            raise ValueError(f"the columns of {name!r} are numbered out of order: put them in the model's order, and number them so")
-        columns = [_column(label, frame[label], port["datatype"]) for label in taken]
-        arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][_is_batch_first(port) :])
-    return arrays
-
-
-def _is_batch_first(port: Mapping[str, Any]) -> bool:
-    return list(port["shape"][:1]) == [1]
 
 
 def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[[], Ports]) -> T:
@@ -129,35 +85,15 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
     return attempt(shapes)
 
 
-def _named_for(label: Any, name: str) -> bool:
-    """Reports whether a column's label is an input's name in any case, alone or with a suffix such as "_1"."""
-    label, name = str(label).lower(), name.lower()
-    return label.startswith(name) and not label[len(name) : len(name) + 1].isalpha()
-
-
-def _column(label: Any, values: ArrayLike, datatype: str) -> NDArray[Any]:
-    """Converts a column to an input's type. Only a float may be rounded."""
-    given = np.asarray(values)
-    if datatype == "BYTES":
-        return given.astype(object)
-    if given.dtype.kind not in "fiub":
-        raise TypeError(f"the column {label!r} is {given.dtype}, and the model takes numbers there")
-    with np.errstate(over="ignore", invalid="ignore"):
-        converted = given.astype(_DTYPES[datatype])
-    if converted.dtype.kind != "f" and (converted != given).any():
-        raise ValueError(f"the column {label!r} has {given[converted != given][0]}, which is not a value of type {datatype}")
-    return converted
-
-
-def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports]) -> tuple[Arrays, int]:
-    """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame calls ports."""
+def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_order: bool = False) -> tuple[Arrays, int]:
+    """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame, or an array of objects, calls ports."""
     if hasattr(inputs, "columns"):
-        inputs, doubles = _from_frame(inputs, ports()), True  # the model's own types need no rounding
+        inputs, doubles = from_frame(inputs, ports(), in_order), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     arrays: Arrays = {}
     for name, values in inputs.items():
-        array = _typed(name, values, doubles)
+        array = _typed(name, values, doubles, ports)
         if array.ndim == 0 or len(array) == 0:
             raise ValueError(f"{name} must have a row for each claim")
         arrays[name] = array
@@ -185,7 +121,7 @@ def request(arrays: Arrays, shapes: Shapes, row: int, salt: bytes) -> dict[str, 
 
 
 def from_tensors(tensors: Sequence[Mapping[str, Any]]) -> Arrays:
-    return {t["name"]: np.array(t["data"], _DTYPES[t["datatype"]]).reshape(t["shape"]) for t in tensors}
+    return {t["name"]: np.array(t["data"], DTYPES[t["datatype"]]).reshape(t["shape"]) for t in tensors}
 
 
 def stack(results: Sequence[Sequence[Mapping[str, Any]]]) -> Arrays:
@@ -213,6 +149,18 @@ def to_tensors(arrays: Arrays) -> list[dict[str, Any]]:
         {"name": name, "shape": a.shape or [1], "datatype": _DATATYPES[a.dtype.name], "data": _data(a)}
         for name, a in arrays.items()
     ]
+
+
+def warn_if_saturated(subject: str, lists: Iterable[Sequence[Mapping[str, Any]]], stacklevel: int, see: str = "") -> None:
+    """Warns if any claim's list has a value that the model was not made for, and names the first unknown category."""
+    values = [value for listed in lists for value in listed]
+    if not values:
+        return
+    detail = "which were clamped, or too near a tie"
+    if unknown := next((value for value in values if value.get("unknown")), None):
+        detail = f"such as an unknown category in {unknown.get('column', unknown['input'])!r}"
+        detail += f", which is near {unknown['near']!r}" if "near" in unknown else ""
+    warnings.warn(f"{subject} values outside the model's range, {detail}{see}", stacklevel=stacklevel + 1)
 
 
 def check_id(given: str | int) -> str:

@@ -3,13 +3,12 @@
 import json
 import os
 import tempfile
-import warnings
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from ._program import Refused, run
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, with_shapes
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, warn_if_saturated, with_shapes
 
 
 @dataclass(frozen=True)
@@ -63,7 +62,7 @@ def verify(
             return _verify(receipt, commitment, [*args, f"--request={folder}/request.json"])
 
     if inputs is not None:
-        arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment))
+        arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment), in_order=True)  # or else it is rejected
         if count != 1:
             raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
         a = with_shapes(attempt, arrays, lambda: _ports(receipt, commitment))
@@ -72,8 +71,7 @@ def verify(
     else:
         a = _verify(receipt, commitment, args)
     saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
-    if saturated:
-        warnings.warn("the claim has values outside the model's range, which were clamped, or too near a tie: see Proved.saturated", stacklevel=2)
+    warn_if_saturated("the claim has", [a.get("saturated", [])], 2, ": see Proved.saturated")
     return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated)
 
 

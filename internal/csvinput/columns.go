@@ -1,0 +1,157 @@
+package csvinput
+
+// This file matches a header to a model's inputs. The Python package has the same rule for data frames.
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A layout says where a row has each part of a request.
+type layout struct {
+	header []string
+	id     int   // or -1
+	values []int // the column of each value of each input
+}
+
+// fold drops what people don't mean by a name: its case, and how its spaces and accents are written.
+func fold(name string) string {
+	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(name), " ")))
+}
+
+func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
+
+// match finds the column of each of the inputs' values. If it can't, it still says how many of the model's names it found.
+func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ error) {
+	var names []string
+	nameless := 0
+	for _, p := range inputs {
+		names = append(names, p.Names()...)
+		nameless += p.Width() - len(p.Names())
+	}
+	columns, err := find(header, append(names, "id"))
+	id, named := columns[len(names)], columns[:len(names)]
+	var missing []string
+	for i, column := range named {
+		if column < 0 {
+			missing = append(missing, names[i])
+		}
+	}
+	found = len(names) - len(missing)
+	if err != nil {
+		return nil, found, err
+	}
+	if missing != nil {
+		return nil, found, fmt.Errorf("no column is named %s; the columns are %s", brief(missing), brief(header))
+	}
+
+	taken := make([]bool, len(header))
+	for _, column := range columns {
+		if column >= 0 {
+			taken[column] = true
+		}
+	}
+	var rest []int
+	for column, name := range header {
+		if !taken[column] && !isBlank(name) {
+			rest = append(rest, column)
+		}
+	}
+	if nameless > 0 && len(rest) != nameless {
+		return nil, found, fmt.Errorf("the model takes %d values, and the table has %d columns of them; the columns are %s",
+			found+nameless, found+len(rest), brief(header))
+	}
+	l := &layout{header: header, id: id}
+	for _, p := range inputs {
+		from := &named
+		if p.Names() == nil {
+			from = &rest
+		}
+		l.values, *from = append(l.values, (*from)[:p.Width()]...), (*from)[p.Width():]
+	}
+	if found == 0 && id < 0 && l.mayBeAClaim(inputs) {
+		return nil, 0, errNoHeader
+	}
+	return l, found, nil
+}
+
+// find returns the column of each name, or -1. A column that is spelled exactly as a name goes to that name, and the
+// others are compared when folded. The last name is optional, and so gets no column that another name could take.
+func find(header, names []string) (columns []int, err error) {
+	columns = slices.Repeat([]int{-1}, len(names))
+	taken := make([]bool, len(header))
+	pass := func(first, end int, spell func(string) string) {
+		free := map[string][]int{}
+		for column, name := range header {
+			if key := spell(name); !taken[column] {
+				free[key] = append(free[key], column)
+			}
+		}
+		for i := first; i < end; i++ {
+			matches := free[spell(names[i])]
+			switch {
+			case columns[i] >= 0 || matches == nil:
+				continue
+			case len(matches) > 1:
+				err = fmt.Errorf("two columns are named %q", names[i])
+			case taken[matches[0]]:
+				err = fmt.Errorf("the column %q could be either of two of the model's: spell it as the model does", header[matches[0]])
+			}
+			columns[i], taken[matches[0]] = matches[0], true
+		}
+	}
+	exactly, last := func(name string) string { return name }, len(names)-1
+	pass(0, last, exactly)
+	pass(0, last, fold)
+	pass(last, len(names), exactly)
+	pass(last, len(names), fold)
+	return columns, err
+}
+
+// brief quotes the first few names.
+func brief(names []string) string {
+	const most = 8
+	text := strings.Trim(fmt.Sprintf("%.40q", names[:min(len(names), most)]), "[]")
+	if len(names) > most {
+		text += fmt.Sprintf(" and %d more", len(names)-most)
+	}
+	return text
+}
+
+var errNoHeader = errors.New(`the first line must name the columns, and it may be a claim: name them for the inputs, as in x_1, or add a column "id"`)
+
+// mayBeAClaim reports whether the header, of a model with no names, could be the first claim of a file that has no header.
+// One cell that has no letter, or stands for a number or a missing one, is enough, since the others may be mistakes.
+// Any cell reads as a string, so a line of strings passes only if each is its input's name and a number.
+func (l *layout) mayBeAClaim(inputs []receipt.Port) bool {
+	onlyStrings, numbered, columns := true, true, l.values
+	for _, p := range inputs {
+		for _, column := range columns[:p.Width()] {
+			cell := fold(l.header[column])
+			if p.Datatype == "BYTES" {
+				suffix, ok := strings.CutPrefix(cell, fold(p.Name))
+				numbered = numbered && ok && numberedAs.MatchString(suffix)
+				continue
+			}
+			if _, err := new(numbers).parse(p.Datatype, l.header[column]); err == nil || noName.MatchString(cell) || !strings.ContainsFunc(cell, unicode.IsLetter) {
+				return true
+			}
+			onlyStrings = false
+		}
+		columns = columns[p.Width():]
+	}
+	return onlyStrings && !numbered
+}
+
+var (
+	numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)
+	noName     = regexp.MustCompile(`^(#?n/?a|<na>|\\n|nan|null|none|nil|[+-]?inf(inity)?)$`)
+)

@@ -1,0 +1,138 @@
+"""A data frame's columns as a model's inputs, by the rule for tables in docs/guides/clients.md."""
+
+import math
+import numbers
+import re
+import unicodedata
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+#: One of a model's inputs as its card lists it, with a "name", a "datatype" and a "shape".
+Port = Mapping[str, Any]
+
+DTYPES = {
+    "FP32": "float32",
+    "FP64": "float64",
+    "INT8": "int8",
+    "UINT8": "uint8",
+    "INT32": "int32",
+    "INT64": "int64",
+    "BOOL": "bool",
+    "BYTES": "object",
+}
+
+
+def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, NDArray[Any]]:
+    """Shares a data frame's columns among a model's inputs."""
+    labels = list(frame.columns)
+    names = [name for port in ports for name in _names(port)]
+    found = _find(labels, names)
+    if missing := [name for name in names if name not in found]:
+        raise ValueError(f"the data frame has no column named {_brief(missing)}; its columns are {_brief(labels)}")
+    taken = set(found.values())
+    rest = [label for label in labels if label not in taken and _fold(str(label)) != "id"]
+    if nameless := [port for port in ports if not _names(port)]:
+        # A frame that was made of an array has no names either.
+        _check_spare(rest, nameless, in_order or labels == list(range(len(labels))))
+    arrays = {}
+    for port in ports:
+        own = [found[name] for name in _names(port)]
+        if not own:
+            own, rest = rest[: _width(port)], rest[_width(port) :]
+        columns = [convert(f"the column {label!r}", frame[label], port) for label in own]
+        batch_first = list(port["shape"][:1]) == [1]
+        arrays[port["name"]] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][batch_first:])
+    return arrays
+
+
+def _width(port: Port) -> int:
+    return int(math.prod(port["shape"]))
+
+
+def _names(port: Port) -> list[str]:
+    return port.get("columns") or ([port["name"]] if _width(port) == 1 else [])
+
+
+def _fold(name: str) -> str:
+    return unicodedata.normalize("NFC", " ".join(name.split())).lower()
+
+
+def _find(labels: list[Any], names: list[str]) -> dict[str, Any]:
+    """Returns each name's label. One that is spelled exactly as a name goes to it, and the others are compared when folded."""
+    found: dict[str, Any] = {}
+    spellings: list[Callable[[str], str]] = [str, _fold]
+    for spell in spellings:
+        taken = set(found.values())
+        free = defaultdict(list)
+        for label in labels:
+            if label not in taken:
+                free[spell(str(label))].append(label)
+        for name in names:
+            if name in found or not (matches := free[spell(name)]):
+                continue
+            if len(matches) > 1:
+                raise ValueError(f"two columns of the data frame are named {name!r}")
+            if matches[0] in taken:
+                raise ValueError(f"the column {matches[0]!r} could be either of two of the model's: spell it as the model does")
+            found[name] = matches[0]
+            taken.add(matches[0])
+    return found
+
+
+def _check_spare(labels: list[Any], nameless: list[Port], in_order: bool) -> None:
+    """Raises ValueError unless the columns that no name took can be the values of the inputs that have no names."""
+    if not in_order:
+        raise ValueError(
+            f"the model has no names for the columns of its input {nameless[0]['name']!r}, so their order can't be checked: "
+            "if the data frame has them in the model's order, give columns_in_order=True; or compile the model with columns="
+        )
+    if unnamed := [label for label in labels if re.fullmatch(r"\s*|Unnamed: \d+", str(label))]:
+        raise ValueError(f"the column {unnamed[0]!r} has no name, and may be an index: name it, or drop it")
+    if len(set(labels)) < len(labels):
+        raise ValueError(f"two columns of the data frame are named {next(label for label in labels if labels.count(label) > 1)!r}")
+    if len(labels) != (values := sum(map(_width, nameless))):
+        raise ValueError(f"the model takes {values} values in order, and the data frame has {len(labels)} columns for them: {_brief(labels)}")
+
+
+def _brief(names: list[Any]) -> str:
+    return ", ".join(map(repr, names[:8])) + (f" and {len(names) - 8} more" if len(names) > 8 else "")
+
+
+def _is_missing(value: Any) -> bool:
+    """Knows None, NaN, NaT and pandas.NA, without importing pandas."""
+    try:
+        return value is None or bool(value != value)
+    except TypeError:  # pandas.NA is neither equal to itself nor not
+        return True
+
+
+def convert(what: str, values: Any, port: Port) -> NDArray[Any]:
+    """Converts values to an input's type. Only a float may be rounded, and only a float or a string may be missing."""
+    datatype = port["datatype"]
+    given = np.asarray(values, object if datatype == "BYTES" else None)
+    if given.dtype.kind in "mM" and np.isnat(given).all():
+        given = np.full(given.shape, np.nan)
+    if given.dtype.kind == "O":
+        kinds = str if datatype == "BYTES" else (numbers.Real, Decimal, np.bool_)
+        gaps = np.vectorize(_is_missing, [bool])(given)
+        for value in given[~gaps]:
+            if not isinstance(value, kinds):
+                raise TypeError(f"{what} has {value!r}, and the model takes {'strings' if kinds is str else 'numbers'} there")
+        if datatype == "BYTES":
+            # As Port.MissingText in package receipt.
+            known = port.get("vocabulary", [])
+            return np.where(gaps, "nan" if "nan" in known and "" not in known else "", given)
+        given = np.where(gaps, np.nan, given).astype(np.float64)
+    if given.dtype.kind not in "fiub":
+        raise TypeError(f"{what} is {given.dtype}, and the model takes numbers there")
+    with np.errstate(over="ignore", invalid="ignore"):
+        converted = given.astype(DTYPES[datatype])
+    if converted.dtype.kind != "f" and (converted != given).any():
+        wrong = given[converted != given][0]
+        raise ValueError(f"{what} has {'a missing value' if np.isnan(wrong) else wrong}, which is not a value of type {datatype}")
+    return converted

@@ -1,0 +1,27 @@
+package receipt
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnUnknownCategoryIsListedWithItsNearMatch(t *testing.T) {
+	port := Port{Name: "region", Datatype: "BYTES", Shape: []int{1}, Vocabulary: []string{"", "São Paulo", "north"}, Readings: []Reading{{Max: 3}}}
+	listed := func(port Port, text string) string {
+		request := &Request{Inputs: []Tensor{{Name: port.Name, Datatype: port.Datatype, Shape: port.Shape, Text: []string{text}}}}
+		return must(PortsCard([]Port{port}, nil).Quantize(request)).Saturated.String()
+	}
+	const near, far = `"region"[0] (unknown, near "S\u00e3o Paulo")`, `"region"[0] (unknown)`
+	for text, want := range map[string]string{
+		"São Paulo": "", "": "", "south": far, strings.Repeat("x", 1000): far,
+		" São Paulo": near, "São\u00a0Paulo": near, "Sa\u0303o Paulo": near, "SAO PAULO\u200b": near,
+	} {
+		if got := listed(port, text); got != want {
+			t.Errorf("%+q: got %s, want %s", text, got, want)
+		}
+	}
+	port.Vocabulary = nil
+	if got := listed(port, "south"); got != "" {
+		t.Errorf("a model that compares no string lists %s", got)
+	}
+}
