@@ -2,10 +2,12 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 )
@@ -29,16 +31,14 @@ const MaxSalt = 1024
 type requestJSON[T any] struct {
 	ID          string          `json:"id,omitempty"`
 	Model       string          `json:"model,omitempty"`
+	ModelName   json.RawMessage `json:"model_name,omitempty"`
 	Commitments json.RawMessage `json:"commitments,omitempty"`
 	Inputs      []T             `json:"inputs"`
 	Parameters  struct {
 		Salt string `json:"salt,omitempty"`
+		// Commitments are joined by commas here, since the protocol allows no list among the parameters.
+		Commitments json.RawMessage `json:"commitments,omitempty"`
 	} `json:"parameters,omitzero"`
-}
-
-var requestFields = []string{
-	"id", "model", "commitments", "parameters", "parameters.salt",
-	"inputs", "inputs.name", "inputs.shape", "inputs.datatype", "inputs.data",
 }
 
 // MarshalJSON writes a request file.
@@ -58,19 +58,52 @@ func (r *Request) MarshalJSON() ([]byte, error) {
 	return json.Marshal(j)
 }
 
-// ParseRequest reads a request file. Its errors say which field is wrong, and why.
+// ParseRequest reads a request file that is to be scored. Its errors say which field is wrong, and why. A field
+// that it doesn't know is wrong, since that may be a misspelt salt or pin.
 func ParseRequest(b []byte) (*Request, error) {
-	if r, err := parseRequest(strictjson.Lift(b, "data")); err == nil {
-		return r, nil
-	}
-	return parseRequest(b, nil) // so that the error speaks of the file as it is
-}
-
-func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
-	var j requestJSON[tensorJSON[json.RawMessage]]
-	if err := strictjson.Unmarshal(b, &j, requestFields); err != nil {
+	r, j, err := parseLifted(b, strictjson.Unmarshal)
+	if err != nil {
 		return nil, err
 	}
+	var name string
+	if j.ModelName != nil && (json.Unmarshal(j.ModelName, &name) != nil || name != "" && r.Model != "" && name != r.Model) {
+		return nil, errors.New("model_name: must be a string, and the same as any model")
+	}
+	r.Model = cmp.Or(r.Model, name)
+	if joined := j.Parameters.Commitments; joined != nil {
+		if r.Commitments != nil {
+			return nil, errors.New("commitments: is given twice, at the top and in parameters")
+		}
+		if r.Commitments, err = parseJoinedCommitments(joined); err != nil {
+			return nil, fmt.Errorf("parameters.commitments: %w", err)
+		}
+	}
+	return r, nil
+}
+
+// ParseScoredRequest reads a request file that is to be compared with a receipt (protocol.md, section 3). It ignores the
+// fields that are no part of the claim, so that a file which any release has scored can be checked for ever.
+func ParseScoredRequest(b []byte) (*Request, error) {
+	r, _, err := parseLifted(b, strictjson.UnmarshalClaim)
+	return r, err
+}
+
+type rawRequest = requestJSON[tensorJSON[json.RawMessage]]
+
+func parseLifted(b []byte, unmarshal func([]byte, any) error) (r *Request, j rawRequest, err error) {
+	parse := func(text []byte, lifted strictjson.Arrays) {
+		j = rawRequest{}
+		if err = unmarshal(text, &j); err == nil {
+			r, err = parseRequest(&j, lifted)
+		}
+	}
+	if parse(strictjson.Lift(b, "data")); err != nil {
+		parse(b, nil) // so that the error speaks of the file as it is
+	}
+	return r, j, err
+}
+
+func parseRequest(j *rawRequest, lifted strictjson.Arrays) (*Request, error) {
 	r := &Request{ID: j.ID, Model: j.Model}
 	var err error
 	if r.ID != "" {
@@ -102,17 +135,30 @@ func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
 	return r, nil
 }
 
+const maxCommitments = 256
+
 // parseCommitments refuses an empty list and null, since a caller who meant to pin
 // some versions would otherwise take any.
 func parseCommitments(raw json.RawMessage) ([]Digest, error) {
-	const most = 256
 	if raw == nil {
 		return nil, nil
 	}
 	var texts []string
-	if bytes.Count(raw, []byte{','}) >= most || json.Unmarshal(raw, &texts) != nil || len(texts) == 0 {
-		return nil, fmt.Errorf("must be a list of 1 to %d model commitments", most)
+	if bytes.Count(raw, []byte{','}) >= maxCommitments || json.Unmarshal(raw, &texts) != nil || len(texts) == 0 {
+		return nil, fmt.Errorf("must be a list of 1 to %d model commitments", maxCommitments)
 	}
+	return parseDigests(texts)
+}
+
+func parseJoinedCommitments(raw json.RawMessage) ([]Digest, error) {
+	var joined string
+	if bytes.Count(raw, []byte{','}) >= maxCommitments || json.Unmarshal(raw, &joined) != nil || joined == "" {
+		return nil, fmt.Errorf("must be a string of 1 to %d model commitments, joined by commas", maxCommitments)
+	}
+	return parseDigests(strings.SplitN(strings.ReplaceAll(joined, " ", ""), ",", maxCommitments))
+}
+
+func parseDigests(texts []string) ([]Digest, error) {
 	commitments := make([]Digest, len(texts))
 	for i, text := range texts {
 		var err error

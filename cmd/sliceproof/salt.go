@@ -117,7 +117,7 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 
 // parseSalted adds the salt unless the request has its own, as submit does.
 func (c *saltCmd) parseSalted(file, salt []byte) (*receipt.Request, error) {
-	request, err := receipt.ParseRequest(file)
+	request, err := receipt.ParseScoredRequest(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Request, err)
 	}

@@ -133,7 +133,7 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		if err != nil {
 			return e, err
 		}
-		if e.Request, err = receipt.ParseRequest(file); err != nil {
+		if e.Request, err = receipt.ParseScoredRequest(file); err != nil {
 			return e, fmt.Errorf("%s: %w", *c.Request, err)
 		}
 	}

@@ -187,7 +187,7 @@ func agreeOnPorts(t *testing.T, r *rand.Rand, cards []*receipt.Card, requests []
 			output[i] = byte(r.IntN(oneOf(r, 3, 256)))
 		}
 		a := answer{Outputs: card.Dequantize(output), Flag: card.Saturated(output)}
-		if request, err := receipt.ParseRequest(requests[n]); err == nil && cmp.Or(request.ID, "claim") == "claim" {
+		if request, err := receipt.ParseScoredRequest(requests[n]); err == nil && cmp.Or(request.ID, "claim") == "claim" {
 			if claim, err := card.Quantize(request); err == nil {
 				a.Codes, a.Raw, a.Saturated = hex.EncodeToString(claim.Codes), claim.Raw.String(), len(claim.Saturated) > 0
 				accepted++

@@ -64,7 +64,7 @@ func (c trial) inGo() (*receipt.Result, error) {
 	expect := receipt.Expect{Model: c.model, Tenant: c.tenant}
 	var fingerprint *receipt.Digest
 	if c.request != nil {
-		request, err := receipt.ParseRequest(c.request)
+		request, err := receipt.ParseScoredRequest(c.request)
 		if err != nil {
 			return nil, err
 		}

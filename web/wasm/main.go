@@ -62,7 +62,7 @@ func verify(file []byte, model string, request []byte) verdict {
 		}
 	}
 	if request != nil {
-		if expect.Request, err = receipt.ParseRequest(request); err != nil {
+		if expect.Request, err = receipt.ParseScoredRequest(request); err != nil {
 			return verdict{Kind: "bad-request", Detail: err.Error()}
 		}
 	}
@@ -90,7 +90,7 @@ func verifyInclusion(v verdict, file, request, inclusion []byte, logKey string) 
 	}
 	var fingerprint *receipt.Digest
 	if request != nil {
-		parsed, _ := receipt.ParseRequest(request)
+		parsed, _ := receipt.ParseScoredRequest(request)
 		fingerprint = new(parsed.Fingerprint())
 	}
 	v.Logged, err = key.VerifyReceipt(inclusion, file, fingerprint)

@@ -97,7 +97,7 @@ func (c *Call) SendProblem(p *problem.Problem) {
 		defer io.CopyN(io.Discard, c.R.Body, limit.MaxModel)
 	}
 	c.write(p.Status, "application/problem+json", Encode(api.Problem{
-		Type: "about:blank", Title: http.StatusText(p.Status), Status: p.Status, Detail: p.Detail, Error: p.Detail,
+		Type: "about:blank", Title: http.StatusText(p.Status), Status: p.Status, Code: p.Code, Detail: p.Detail, Error: p.Detail,
 	}))
 }
 

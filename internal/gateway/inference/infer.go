@@ -58,8 +58,12 @@ func (h *Handler) readRows(c *call.Call) (in *inference, _ []*intake.Submission,
 		if err != nil {
 			return problem.Malformed(err)
 		}
+		name := c.R.PathValue("name")
+		if request.Model != "" && request.Model != name {
+			return problem.New(http.StatusBadRequest, "model: the body says %.128q and the path %q", request.Model, name)
+		}
 		in.ID = cmp.Or(request.ID, rand.Text())
-		request.ID, request.Model = in.ID, c.R.PathValue("name")
+		request.ID, request.Model = in.ID, name
 		s = intake.NewSubmission(c.Tenant, request, &c.BodyCharge)
 		return nil
 	})
@@ -111,7 +115,7 @@ func (h *Handler) awaitRow(c *call.Call, in *inference, r *row, until time.Time)
 	}
 	if err != nil || r.status.State != store.Decided {
 		return problem.New(http.StatusServiceUnavailable,
-			"request %s was accepted and has no outcome yet; send the call again with the id %s", key.ID, in.ID)
+			"request %s was accepted and has no outcome yet; send the call again with the id %s", key.ID, in.ID).WithCode("still_pending")
 	}
 	if r.status.Failure != "" {
 		return problem.Failed(r.status)

@@ -7,7 +7,6 @@ package inference
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -31,29 +30,22 @@ type wireTensor struct {
 }
 
 type wireParameters struct {
-	Salt             *string `json:"salt,omitempty"`
-	BinaryDataSize   *int    `json:"binary_data_size,omitempty"`
-	BinaryData       *bool   `json:"binary_data,omitempty"`
-	BinaryDataOutput bool    `json:"binary_data_output,omitempty"`
-	// These ask for the best classes in place of an output's values, and for shared memory. They are read only to be refused.
-	Classification     int    `json:"classification,omitempty"`
-	SharedMemoryRegion string `json:"shared_memory_region,omitempty"`
+	Salt             *string         `json:"salt,omitempty"`
+	Commitments      json.RawMessage `json:"commitments,omitempty"`
+	BinaryDataSize   *int            `json:"binary_data_size,omitempty"`
+	BinaryData       *bool           `json:"binary_data,omitempty"`
+	BinaryDataOutput bool            `json:"binary_data_output,omitempty"`
 }
 
 // An inference is the JSON of an infer call.
 type inference struct {
-	ID         string         `json:"id,omitempty"`
-	Inputs     []wireTensor   `json:"inputs"`
-	Outputs    []wireTensor   `json:"outputs,omitempty"`
-	Parameters wireParameters `json:"parameters,omitzero"`
-}
-
-var inferenceFields = []string{
-	"id", "parameters", "parameters.salt", "parameters.binary_data_output",
-	"inputs", "inputs.name", "inputs.shape", "inputs.datatype", "inputs.data",
-	"inputs.parameters", "inputs.parameters.binary_data_size",
-	"outputs", "outputs.name", "outputs.parameters", "outputs.parameters.binary_data",
-	"outputs.parameters.classification", "outputs.parameters.shared_memory_region",
+	ID          string          `json:"id,omitempty"`
+	Model       string          `json:"model,omitempty"`
+	ModelName   string          `json:"model_name,omitempty"`
+	Commitments json.RawMessage `json:"commitments,omitempty"`
+	Inputs      []wireTensor    `json:"inputs"`
+	Outputs     []wireTensor    `json:"outputs,omitempty"`
+	Parameters  wireParameters  `json:"parameters,omitzero"`
 }
 
 // parseInference rewrites the body as a request file and parses that, so that
@@ -77,18 +69,11 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		return nil, nil, err
 	}
 	var in inference
-	if err := strictjson.Unmarshal(body, &in, inferenceFields); err != nil {
+	if err := strictjson.Unmarshal(body, &in); err != nil {
 		return nil, nil, err
 	}
-	for _, t := range in.Outputs {
-		if t.Parameters.Classification != 0 {
-			return nil, nil, errors.New("outputs.parameters.classification: is not offered, since only an output's own values are proved; leave out class_count")
-		}
-		if t.Parameters.SharedMemoryRegion != "" {
-			return nil, nil, errors.New("outputs.parameters.shared_memory_region: is not offered")
-		}
-	}
-	file := inference{ID: in.ID, Parameters: wireParameters{Salt: in.Parameters.Salt}}
+	file := in
+	file.Inputs, file.Outputs = nil, nil
 	binary := map[int][]byte{} // by input
 	for i, t := range in.Inputs {
 		if size := t.Parameters.BinaryDataSize; size != nil {
@@ -124,7 +109,7 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		}
 	}
 	// The rest is not to be held through the wait.
-	in.Inputs, in.Parameters.Salt = nil, nil
+	in = inference{ID: in.ID, Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}
 	for i, t := range in.Outputs {
 		in.Outputs[i] = wireTensor{Name: t.Name, Parameters: wireParameters{BinaryData: t.Parameters.BinaryData}}
 	}

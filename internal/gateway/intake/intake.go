@@ -29,7 +29,7 @@ var (
 	errKnown  = problem.New(http.StatusServiceUnavailable,
 		"that ID was accepted, but this gateway had no room to answer; send it again")
 	errConflict = problem.New(http.StatusConflict,
-		"that ID was accepted with other values, another salt or another model name; the first request stands")
+		"that ID was accepted with other values, another salt or another model name; the first request stands").WithCode("id_conflict")
 )
 
 // A Permit is room for one request. Only the first call of its methods counts.
@@ -317,5 +317,5 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 
 // NoModel refuses a name that has no active version.
 func NoModel(name string) *problem.Problem {
-	return problem.New(http.StatusNotFound, "model: none named %q is active", name)
+	return problem.New(http.StatusNotFound, "model: none named %q is active", name).WithCode("no_such_model")
 }

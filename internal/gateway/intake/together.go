@@ -131,7 +131,7 @@ func EachRow(n int, f func(i int) error) error {
 			}()
 			err = f(i)
 			if p, ok := errors.AsType[*problem.Problem](err); ok {
-				return problem.New(p.Status, "row %d: %v", i, p)
+				return problem.New(p.Status, "row %d: %v", i, p).WithCode(p.Code)
 			}
 			return err
 		})

@@ -4,6 +4,7 @@
 package problem
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 // A Problem is an error that is fit to be shown to the caller.
 type Problem struct {
 	Status     int
+	Code       string // for programs: it never changes, as Detail may
 	Detail     string
 	RetryAfter time.Duration
 }
@@ -29,7 +31,30 @@ func New(status int, format string, args ...any) *Problem {
 	if len(detail) > maxDetail {
 		detail = detail[:maxDetail] + "…"
 	}
-	return &Problem{Status: status, Detail: detail}
+	return &Problem{Status: status, Code: cmp.Or(codes[status], "error"), Detail: detail}
+}
+
+// codes has the code of each status, for the problems that are given none of their own (docs/reference/api.md, "Errors").
+var codes = map[int]string{
+	http.StatusBadRequest:            "malformed",
+	http.StatusUnauthorized:          "no_valid_token",
+	http.StatusForbidden:             "forbidden",
+	http.StatusNotFound:              "not_found",
+	http.StatusMethodNotAllowed:      "method_not_allowed",
+	http.StatusRequestTimeout:        "body_too_slow",
+	http.StatusConflict:              "conflict",
+	http.StatusGone:                  "request_failed",
+	http.StatusPreconditionFailed:    "version_not_listed",
+	http.StatusRequestEntityTooLarge: "too_large",
+	http.StatusUnprocessableEntity:   "unprovable",
+	http.StatusTooManyRequests:       "busy",
+	http.StatusServiceUnavailable:    "unavailable",
+}
+
+// WithCode tells a new problem from others of its status, where a caller would act differently.
+func (p *Problem) WithCode(code string) *Problem {
+	p.Code = code
+	return p
 }
 
 // Malformed is a 400 that quotes err.
@@ -55,7 +80,7 @@ func Explain(err error) *Problem {
 	}
 	switch {
 	case errors.Is(err, store.ErrFull):
-		return New(http.StatusServiceUnavailable, "the stores have no room for new work; send it again later")
+		return New(http.StatusServiceUnavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return New(http.StatusServiceUnavailable, "the stores could not be reached in time; send it again")
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-var errNoRequest = problem.New(http.StatusNotFound, "you have no request with that ID")
+var errNoRequest = problem.New(http.StatusNotFound, "you have no request with that ID").WithCode("no_such_request")
 
 // A Handler answers the calls about requests.
 type Handler struct {

@@ -42,6 +42,21 @@ session = onnxruntime.InferenceSession(model_file)
 np.testing.assert_array_equal(result.as_numpy(output), [session.run(None, {tensor["name"]: row[None]})[0][0] for row in rows])
 assert result.get_response()["parameters"]["ids"] == "rows.0,rows.1,rows.2"
 
+active = result.get_response()["model_version"]
+for status, options in (
+    ("412", {"parameters": {"commitments": "0" * 64}}),
+    ("400", {"parameters": {"commitment": active}}),
+    ("400", {"timeout": 1000}),
+    ("400", {"priority": 1}),
+    ("400", {"sequence_id": 7}),
+):
+    try:
+        client.infer("fraud", [several], request_id="pinned", headers=dict(headers), **options)
+        sys.exit(f"{options} was ignored")
+    except triton.InferenceServerException as refusal:
+        assert refusal.status() == status, refusal
+client.infer("fraud", [several], request_id="rows", headers=dict(headers), parameters=claim["parameters"] | {"commitments": active})
+
 try:
     client.infer("fraud", [given])
     sys.exit("a call without a token was served")
