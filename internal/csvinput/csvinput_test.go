@@ -171,6 +171,7 @@ func TestValues(t *testing.T) {
 		"gaps":                    {pair, "amount,age\nNA,NaN\n,1\n", "[NaN NaN] [NaN 1]"},
 		"a missing string":        {[]receipt.Port{one("a", "BYTES", "nan"), one("b", "BYTES", "", "nan"), one("x", "FP32")}, "a,b,x\n,,1\n", `["nan"][""][1]`},
 		"spaces":                  {pipeline, "id, amount, região\n c , 1 , north\n", `c[1][" north"]`},
+		"a minus sign":            {pair, "amount,age\n\u22121,2\n", "[-1 2]"},
 		"a word":                  {pair, "amount,age\n1,2\n3,four\n", `refused: line 3, column "age": "four" is not`},
 		"an infinity":             {pair, "amount,age\ninf,2\n", `refused: line 2, column "amount"`},
 		"an integer with a point": {count, "n,x\n3.0,1\n", "[3][1]"},

@@ -26,7 +26,7 @@ var (
 )
 
 func (n *numbers) parse(datatype, cell string) (value float64, err error) {
-	text := strings.TrimSpace(cell)
+	text := strings.Replace(strings.TrimSpace(cell), "\u2212", "-", 1) // the minus sign of some locales
 	switch datatype {
 	case "FP32", "FP64":
 		value, err = n.parseFloat(text)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -44,7 +45,7 @@ func TestInferGetsOnlyAVersionThatItLists(t *testing.T) {
 	for rows, ids := range map[int][]string{1: {"call-1"}, 2: {"call-2.0", "call-2.1"}} {
 		infer := func(pin string, versions ...any) reply {
 			data := strings.Repeat(", 1, 2, 3", rows)[1:]
-			return g.call(alice, "POST /v2/models/fraud/infer?wait=0.01", fmt.Sprintf(`{"id": "call-%d", %s,
+			return g.call(alice, "POST /v2/models/fraud/infer", fmt.Sprintf(`{"id": "call-%d", %s,
 				"inputs": [{"name": "x", "shape": [%[1]d, 3], "datatype": "FP32", "data": [%[3]s]}]}`, rows, fmt.Sprintf(pin, versions...), data))
 		}
 		infer(`"commitments": ["%v"]`, other).is(412, active.String(), `"code":"version_not_listed"`)
@@ -55,8 +56,13 @@ func TestInferGetsOnlyAVersionThatItLists(t *testing.T) {
 		for _, id := range ids {
 			g.call(alice, "GET /v1/requests/"+id, "").is(404)
 		}
-		infer(`"parameters": {"commitments": "%v, %v"}`, other, active).is(503, `"code":"still_pending"`)
+		listed := make(chan reply)
+		go func() { listed <- infer(`"parameters": {"commitments": "%v, %v"}`, other, active) }()
+		for !h.status(ids[0]).Known() {
+			time.Sleep(time.Millisecond)
+		}
 		h.finish(card, nil, ids...)
+		(<-listed).is(200, active.String())
 		infer(`"commitments": ["%v"]`, other).is(200, active.String())
 	}
 }

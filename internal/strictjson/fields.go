@@ -29,7 +29,7 @@ var requestFields = slices.Concat(claimFields, []field{
 	// Triton's extensions.
 	{path: "parameters.binary_data_output"}, {path: "inputs.parameters.binary_data_size"}, {path: "outputs.parameters.binary_data"},
 	{"outputs.parameters.classification", []string{"0"}, "only an output's own values are proved; leave out class_count"},
-	{"parameters.timeout", []string{"0"}, "an accepted request is always finished; ?wait=SECONDS bounds the call"},
+	{"parameters.timeout", []string{"0"}, "an accepted request is always finished, so bound the wait in your client"},
 	{"parameters.priority", []string{"0"}, "all requests have the same"},
 
 	// MLServer's. The other content types have the server decode the values.
