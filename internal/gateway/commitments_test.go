@@ -87,7 +87,7 @@ func TestNothingThatARequestAsksForIsIgnored(t *testing.T) {
 		} {
 			send(fields).is(400, want)
 		}
-		const standard = `"model_name": "fraud", "outputs": null, "parameters": {"binary_data_output": false, "content_type": "np", "priority" : 0 }`
+		const standard = `"model_name": "fraud", "parameters": {"binary_data_output": false, "content_type": "np", "priority" : 0 }`
 		if strings.HasPrefix(call, "PUT") {
 			g.call(alice, "GET /v1/requests/a", "").is(404, `"code":"no_such_request"`)
 			send(standard).is(202)
