@@ -63,14 +63,15 @@ func TestBadRequestsGetOneClearLine(t *testing.T) {
 		{`"x"`, `"n"`, `"n" is given twice`},
 		// Each of these shows another program one claim, and package json another.
 		{`"data"`, `"data": [9, 9, 9], "DATA"`, "data: is given twice"},
-		{`"data"`, `"d\u0061ta": [9, 9, 9], "x": {"\"}": []}, "data" `, "data: is given twice"},
+		{`"data"`, `"d\u0061ta": ["\"}", {}], "data" `, "data: is given twice"},
 		{`]}]}`, `]}], "inputſ": [{"data": [9, 9, 9]}, {}]}`, "inputs: is given twice"},
 		{`"claim-17"`, `"claim-18", "Id": ""`, "id: is given twice"},
 		{`{"name": "x", "shape": [1, 3], "datatype": "FP32", "data": [0.5, -1, 2]},`, ``, `"x" is missing`},
 		{`"data"`, `"DATA"`, `inputs.data: is misspelled as "DATA"`},
 		{`"inputs"`, `"inputſ"`, "inputs: is misspelled"},
 		{`"parameters": {"salt": "9f"}`, `"salt": "9f"`, "salt: belongs in"},
-		{`"parameters"`, `"parameter"`, "salt: belongs in"},
+		{`"parameters"`, `"parameter"`, `"parameter": is an unknown field`},
+		{`"salt"`, `"sallt"`, `"parameters.sallt": is an unknown field`},
 		{`"name"`, `"parameters": {"salt": "00"}, "name"`, "salt: belongs in"},
 		{`-128`, `null`, "only a float can be null"},
 		{`-128`, `true`, "data[0]"},
@@ -149,10 +150,17 @@ func code(p Port, v float64) (byte, error) {
 	return claim.Codes[0], nil
 }
 
-func TestOnlyARequestsOwnFieldsMustNotRepeat(t *testing.T) {
+func TestOnlyAVerifierPassesOverUnknownFields(t *testing.T) {
 	for _, extra := range []string{`"a": 1, "A": 2`, `"note": "salt", "tags": ["salt", "salt"]`, `"x": {"id": 1, "id": 2}, "ID": "\\ud800\ud83d\ude00"`} {
-		if _, err := quantize([]byte(strings.Replace(sampleRequest, `"salt"`, extra+`, "salt"`, 1))); err != nil {
+		file := []byte(strings.Replace(sampleRequest, `"salt"`, extra+`, "salt"`, 1))
+		if _, err := ParseScoredRequest(file); err != nil {
 			t.Errorf("with %s: %v", extra, err)
 		}
+		if _, err := ParseRequest(file); err == nil {
+			t.Errorf("with %s it would be scored", extra)
+		}
+	}
+	if _, err := ParseScoredRequest([]byte(strings.Replace(sampleRequest, `"parameters"`, `"parameter"`, 1))); err == nil {
+		t.Error("a verifier passes over a misplaced salt")
 	}
 }

@@ -110,9 +110,6 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	}
 	// The rest is not to be held through the wait.
 	in = inference{ID: in.ID, Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}
-	for i, t := range in.Outputs {
-		in.Outputs[i] = wireTensor{Name: t.Name, Parameters: wireParameters{BinaryData: t.Parameters.BinaryData}}
-	}
 	return request, &in, nil
 }
 

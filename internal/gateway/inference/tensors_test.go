@@ -83,7 +83,7 @@ func FuzzParseInference(f *testing.F) {
 }
 
 func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
-	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y", "shape": [1], "data": [1], "datatype": "FP32", "parameters": {"binary_data_size": 10}}],
+	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y"}], "model": "F", "model_name": "F",
 		"parameters": {"salt": "00"}, `+inputs(`"data": [1, 1]`)+`}`), "")
 	if got := call.Encode(in); err != nil || bytes.ContainsAny(got, "01F") {
 		t.Errorf("it holds %s, %v", got, err)
