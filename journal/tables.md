@@ -39,6 +39,8 @@ The encoding is one call of `golang.org/x/text`: a byte order mark, or else UTF-
 
 Turning lone carriage returns into line feeds first counted quotes. A title with `5"` in it then changed a string further down, so a quote now opens only at a cell's start.
 
+`model run` of 400,000 rows took 3.4 core-seconds against 9.5 in release 0.1.0 (one run each), since rows no longer pass through JSON.
+
 Of 69 and 44 variants of two tables, and 48 of a file of requests, none crashed, and none gave another score without a warning. Numbers with units, brackets or separators of thousands are refused with their line and column.
 A category that is a number, such as an agent's code, is not listed when it is unknown: the card has no vocabulary for it.
 

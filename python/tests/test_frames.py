@@ -3,6 +3,7 @@
 import tempfile
 import unittest
 import warnings
+from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 
@@ -14,26 +15,27 @@ from sklearn import compose, ensemble, pipeline, preprocessing
 
 import sliceproof
 from sliceproof._columns import write_columns
-from sliceproof._tensors import check_inputs
+from sliceproof._tensors import Inputs, Ports, check_inputs
 
 
-def port(name, datatype="FP32", width=1, **more):
+def port(name: str, datatype: str = "FP32", width: int = 1, **more: object) -> dict[str, object]:
     return {"name": name, "datatype": datatype, "shape": [1, width], **more}
 
 
-def read(ports, inputs, in_order=False):
+def read(ports: Ports, inputs: Inputs, in_order: bool = False) -> dict[str, list[object]]:
     return {name: array.ravel().tolist() for name, array in check_inputs(inputs, False, lambda: ports, in_order)[0].items()}
 
 
-def row(**columns):
+def row(**columns: object) -> pd.DataFrame:
     return pd.DataFrame([columns])
 
 
 class TestColumns(unittest.TestCase):
-    def test_columns_go_by_name(self):
+    def test_columns_go_by_name(self) -> None:
         named = [port("x", width=2, columns=["amount", "age"])]
         self.assertEqual(read(named, row(AGE=1, spare="x", **{" amount": 5})), {"x": [5, 1]})
         self.assertEqual(read([port("x", width=2, columns=["a", "A"])], row(A=1, a=2)), {"x": [2, 1]})
+        self.assertEqual(read(named, {"x": row(age=1, amount=5)}), {"x": [5, 1]})
         for frame, reason in (
             (row(amount=1, days=2), "no column named 'age'; its columns are 'amount', 'days'"),
             (row(amount=1, age=2)[["age", "amount", "age"]], "two columns .* 'age'"),
@@ -43,12 +45,13 @@ class TestColumns(unittest.TestCase):
             with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
                 read(named, frame, in_order=True)
 
-    def test_only_the_user_can_say_that_nameless_columns_are_in_order(self):
+    def test_only_the_user_can_say_that_nameless_columns_are_in_order(self) -> None:
         mixed = [port("amount"), port("past", width=2)]
         self.assertEqual(read(mixed, row(p=7, ID=3, amount=5, q=8), in_order=True), {"amount": [5], "past": [7, 8]})
         self.assertEqual(read(mixed[1:], pd.DataFrame([[7, 8]])), {"past": [7, 8]})
         for frame, in_order, reason in (
             (row(p=7, q=8), False, "columns_in_order=True"),
+            ({"past": row(p=7, q=8)}, False, "columns_in_order=True"),
             (pd.DataFrame([[7, 8]])[[1, 0]], False, "columns_in_order=True"),
             (row(id=17, p=7), True, "takes 2 values in order, and the data frame has 1"),
             (row(**{"Unnamed: 0": 0, "p": 7}), True, "'Unnamed: 0' has no name"),
@@ -57,7 +60,7 @@ class TestColumns(unittest.TestCase):
             with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
                 read(mixed[1:], frame, in_order)
 
-    def test_values_are_kept_or_refused(self):
+    def test_values_are_kept_or_refused(self) -> None:
         ports = [port("age", "INT64"), port("sum", "FP64")]
         self.assertEqual(read(ports, row(sum=0.1, age=30.0)), {"age": [30], "sum": [0.1]})
         self.assertEqual(read(ports, row(sum=Decimal("0.1"), age=30).astype({"age": "Int64"})), {"age": [30], "sum": [0.1]})
@@ -70,8 +73,8 @@ class TestColumns(unittest.TestCase):
             with self.subTest(reason), self.assertRaisesRegex(error, reason):
                 read(ports, row(sum=0.1, age=age))
 
-    def test_every_missing_value_of_pandas_is_one(self):
-        def column(value, dtypes):
+    def test_every_missing_value_of_pandas_is_one(self) -> None:
+        def column(value: object, dtypes: list[str]) -> Iterator[pd.Series]:
             yield from (pd.Series([value, gap], dtype=object) for gap in (None, np.nan, pd.NA, pd.NaT))
             yield from (pd.Series([value, None], dtype=dtype) for dtype in dtypes)
 
@@ -89,11 +92,11 @@ class TestColumns(unittest.TestCase):
 
 
 class TestModels(unittest.TestCase):
-    def setUp(self):
+    def setUp(self) -> None:
         self.model = Path(self.enterContext(tempfile.TemporaryDirectory()), "model.onnx")
         self.random = np.random.default_rng(0)
 
-    def test_trees_get_names_from_the_file_or_the_option(self):
+    def test_trees_get_names_from_the_file_or_the_option(self) -> None:
         x = self.random.normal(size=(200, 3)).astype(np.float32)
         fitted = ensemble.GradientBoostingRegressor(n_estimators=10, random_state=0).fit(x, x @ [3, 1, -1])
         proto, names = to_onnx(fitted, x[:1]), ["amount", "age", "days"]
@@ -107,7 +110,7 @@ class TestModels(unittest.TestCase):
         np.testing.assert_allclose(sliceproof.run(self.model, frame)["variable"].ravel(), fitted.predict(x), atol=1e-4)
         self.assertEqual(sliceproof.commit(self.model, slices=1), by_option)
 
-    def test_a_pipeline_scores_gaps_as_it_was_fitted_and_reports_unknown_categories(self):
+    def test_a_pipeline_scores_gaps_as_it_was_fitted_and_reports_unknown_categories(self) -> None:
         region = pd.Series(["north", "São Paulo", np.nan] * 20, dtype=object)
         rows = pd.DataFrame({"amount": self.random.normal(size=60).astype(np.float32), "region": region})
         encoder = compose.make_column_transformer((preprocessing.OneHotEncoder(handle_unknown="ignore"), ["region"]), remainder="passthrough")

@@ -106,7 +106,7 @@ def _brief(names: list[Any]) -> str:
 def _is_missing(value: Any) -> bool:
     """Knows None, NaN, NaT and pandas.NA, without importing pandas."""
     try:
-        return value is None or bool(value != value)
+        return value is None or bool(value != value)  # noqa: PLR0124
     except TypeError:  # pandas.NA is neither equal to itself nor not
         return True
 

@@ -46,6 +46,13 @@ def _unmasked(name: str, values: ArrayLike) -> Any:
     return masked.filled(np.nan)
 
 
+def _port(name: str, ports: Ports) -> Port:
+    for port in ports:
+        if port["name"] == name:
+            return port
+    raise Refused(f"the model has no input {name!r}")
+
+
 def _typed(name: str, values: ArrayLike, doubles: bool, ports: Callable[[], Ports]) -> NDArray[Any]:
     """Returns values as an array of one of the protocol's types."""
     values = _unmasked(name, values)
@@ -54,10 +61,7 @@ def _typed(name: str, values: ArrayLike, doubles: bool, ports: Callable[[], Port
     if array.dtype.kind in "UTO":
         array = np.asarray(values, object)
         if not all(isinstance(value, str) for value in array.flat):
-            port = next((port for port in ports() if port["name"] == name), None)
-            if port is None:
-                raise Refused(f"the model has no input {name!r}")
-            array, doubles = convert(name, array, port), True
+            array, doubles = convert(name, array, _port(name, ports())), True
     if array.dtype.kind == "f":
         with np.errstate(over="ignore"):
             array = array.astype(np.float64 if doubles and array.itemsize >= 8 else np.float32, copy=False)
@@ -93,7 +97,10 @@ def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_o
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     arrays: Arrays = {}
     for name, values in inputs.items():
-        array = _typed(name, values, doubles, ports)
+        if len(getattr(values, "columns", [])) > 1:  # one input's own data frame
+            array = _typed(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
+        else:
+            array = _typed(name, values, doubles, ports)
         if array.ndim == 0 or len(array) == 0:
             raise ValueError(f"{name} must have a row for each claim")
         arrays[name] = array
