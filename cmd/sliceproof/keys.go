@@ -80,6 +80,10 @@ func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
 	if len(untold) > 0 {
 		return reportKey(con, c.Dir, c.Kind, untold, "The old one is retired at the nodes that answered.")
 	}
+	if err := access.RevokeRetiredKeys(ctx, c.Dir); err != nil {
+		return unreachableError(fmt.Errorf("every node has retired the old one, but a gateway that starts from an old folder may not hear of that: %w\n"+
+			"Once every store runs, run 'keys retire %s'", err, c.Kind))
+	}
 	if !slices.Contains(unretired, c.Kind) {
 		con.result(map[string]any{"kind": c.Kind}, "No earlier %s was left to retire. The nodes have only the present one.", c.Kind)
 		return nil

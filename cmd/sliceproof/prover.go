@@ -53,7 +53,7 @@ type revokeProverCmd struct {
 func (c *revokeProverCmd) Run(ctx context.Context, con *console) error {
 	err := accessError(access.RevokeProver(ctx, c.Dir, c.Name))
 	if err == nil {
-		con.result(map[string]any{"prover": c.Name}, "Revoked the certificate of %s. Gateways that reach the stores refuse it within a second.", c.Name)
+		con.result(map[string]any{"prover": c.Name}, "Revoked the certificate of %s. No scheduler gives it work again.", c.Name)
 	}
 	return err
 }

@@ -23,7 +23,7 @@ type restoreCmd struct {
 	Backup  string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
 	Dir     string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder, or on a store's host the one that holds the store's own."`
 	Stores  []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
-	Without []string `placeholder:"NODE" help:"The gateways and other stores that the command asks you to name. Make sure that they are switched off."`
+	Without []string `placeholder:"NODE" help:"The other stores that the command asks you to name. Make sure that they are switched off."`
 	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
 	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
 	// and journal/bugs/S2-a-refused-restore-undid-results.md.

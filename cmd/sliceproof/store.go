@@ -18,7 +18,7 @@ func init() {
 	commands = append(commands, &struct {
 		Store struct {
 			Replace replaceCmd `cmd:"" logged:"" help:"Replace a store that is gone for good."`
-			GoOn    goOnCmd    `cmd:"" logged:"" help:"Restart a waiting cluster without the stores that it waits for, or on a database that was restored. May lose data."`
+			GoOn    goOnCmd    `cmd:"" logged:"" help:"Restart a waiting cluster without the stores that it waits for, or on stores or a database that have gone back. May lose data."`
 			Migrate migrateCmd `cmd:"" logged:"" help:"With the nodes stopped, bring a cluster of an earlier release up to this one. Prints the new commitments."`
 		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with upgrades."`
 	}{})
@@ -65,7 +65,7 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 
 type goOnCmd struct {
 	Dir     string   `required:"" type:"path" help:"The cluster's folder."`
-	Without []string `placeholder:"NODE" help:"The stores that don't answer, and any gateway that the command asks you to name. Make sure that they are switched off."`
+	Without []string `placeholder:"NODE" help:"The stores that don't answer."`
 	// AcceptLoss brings back a cluster that can't regain its quorum, which is a gain that has no figure. It is off because what only
 	// the missing stores knew is lost. Turn it on once those stores are gone for good, and switched off. See journal/incarnations.md
 	// and journal/bugs/S3-go-on-left-the-longest-archive-out.md.
@@ -87,9 +87,6 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 		return unreachableError(err)
 	} else if err != nil {
 		return fmt.Errorf("the stores have not gone on: %w", err)
-	}
-	if len(c.Without) > 0 {
-		con.note("If a store that was left out is still running, stop or restart it: until it hears from the others, it serves what was undone to any gateway that you named, or that starts from an old disk.")
 	}
 	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
 	return nil

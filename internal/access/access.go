@@ -1,13 +1,15 @@
 // Package access changes who may use a running cluster: tenants by their tokens, and provers
 // by their certificates. The stores hold the hashes, which the gateways follow.
 //
-// It promises that a token or a revocation is durable in the stores before it is reported. It may import store,
+// It promises that a token is durable in the stores before it is reported, and a revocation final. It may import store,
 // deploy and the packages below those.
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/connect"
@@ -110,17 +113,20 @@ func (c Change) apply(limits store.Limits) store.Limits {
 	return limits
 }
 
-// RevokeTenant revokes every token of a tenant. It returns one whose refusal shows that a gateway has heard of that, if
-// cluster.json had one.
-func RevokeTenant(ctx context.Context, dir, tenant string) (witness string, err error) {
-	err = deploy.Edit(dir, func(l *deploy.Layout) error {
+// RevokeTenant revokes every token of a tenant, and returns nil once that is final: no gateway takes one again, whatever
+// it is cut off from, and whichever minority of the stores come back with old disks. After an error it may be run again.
+func RevokeTenant(ctx context.Context, dir, tenant string) error {
+	var verdict error
+	err := deploy.Edit(dir, func(l *deploy.Layout) error {
 		known, err := knownTokens(ctx, dir)
 		if err != nil {
 			return err
 		}
-		hashes := liveTokens(known, tenant)
-		if token := l.Tenants[tenant]; len(hashes) == 0 || hashes[cluster.HashToken(token)] {
-			witness = token
+		hashes := map[string]bool{}
+		for hash, owner := range known.Issued {
+			if owner == tenant { // revoked or not, since an earlier run may not have finished
+				hashes[hash] = true
+			}
 		}
 		for _, token := range []string{l.Tenants[tenant], l.Unconfirmed[tenant]} {
 			if token != "" {
@@ -132,10 +138,44 @@ func RevokeTenant(ctx context.Context, dir, tenant string) (witness string, err 
 		}
 		delete(l.Tenants, tenant)
 		delete(l.Unconfirmed, tenant)
-		_, err = tellStores(ctx, dir, store.Tokens{Revoked: hashes})
-		return err
+		verdict = revoke(ctx, dir, hashes)
+		return unlessInForce(verdict)
 	})
-	return witness, err
+	if err != nil || verdict != nil {
+		return cmp.Or(err, verdict)
+	}
+	return waitOut(ctx, store.LeaseEnd)
+}
+
+// revoke is store.Store.Revoke, with the operator's certificate.
+func revoke(ctx context.Context, dir string, entries map[string]bool) error {
+	return withStores(ctx, dir, func(ctx context.Context, stores store.Store) error { return stores.Revoke(ctx, entries) })
+}
+
+// unlessInForce returns nil if a majority have the revocation, since cluster.json must then say so too.
+func unlessInForce(verdict error) error {
+	if _, ok := errors.AsType[*store.NotFinal](verdict); ok {
+		return nil
+	}
+	return verdict
+}
+
+// waitOut waits for the end of the leases that were granted before a revocation.
+func waitOut(ctx context.Context, leases time.Duration) error {
+	if !process.Sleep(ctx, leases) {
+		return store.Unavailable(context.Cause(ctx))
+	}
+	return nil
+}
+
+// RevokeRetiredKeys makes the retirements that the operator's folder knows of final, as RevokeTenant does a revocation.
+// A gateway that starts from an old folder then learns of them with its first lease.
+func RevokeRetiredKeys(ctx context.Context, dir string) error {
+	notices, err := deploy.RetiredNotices(dir)
+	if err != nil || len(notices) == 0 {
+		return err
+	}
+	return revoke(ctx, dir, store.Retiring(notices))
 }
 
 // Strays returns the tenants that have a token which works, and which cluster.json does not list as theirs.
@@ -178,12 +218,17 @@ func AddProver(ctx context.Context, dir, host string, port int) (n deploy.Node, 
 	return n, unchecked, err
 }
 
-// RevokeProver revokes every certificate that a prover has had, and takes it out of the layout.
+// RevokeProver revokes every certificate that a prover has had, and takes it out of the layout. It returns as RevokeTenant does.
 func RevokeProver(ctx context.Context, dir, name string) error {
-	return deploy.RemoveProver(dir, name, func() error {
-		_, err := tellStores(ctx, dir, store.Tokens{Revoked: map[string]bool{store.RevokedProver(name): true}})
-		return err
+	var verdict error
+	err := deploy.RemoveProver(dir, name, func() error {
+		verdict = revoke(ctx, dir, map[string]bool{store.RevokedProver(name): true})
+		return unlessInForce(verdict)
 	})
+	if err != nil || verdict != nil {
+		return cmp.Or(err, verdict)
+	}
+	return waitOut(ctx, store.ProverLeaseEnd)
 }
 
 // knownTokens returns what the stores know, with the tokens that the cluster was laid out with. cluster.json is not
@@ -217,22 +262,31 @@ func liveTokens(known *store.Tokens, tenant string) map[string]bool {
 }
 
 // tellStores is store.Store.Tokens, with the operator's certificate.
-func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
+func tellStores(ctx context.Context, dir string, changes store.Tokens) (all *store.Tokens, err error) {
+	err = withStores(ctx, dir, func(ctx context.Context, stores store.Store) error {
+		all, err = stores.Tokens(ctx, changes)
+		return err
+	})
+	return all, err
+}
+
+// withStores gives f a client with the operator's certificate, and a deadline.
+func withStores(ctx context.Context, dir string, f func(context.Context, store.Store) error) error {
 	admin, err := deploy.LoadAdmin(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer credentials.Close()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	stores, closeStores, err := connect.Store(admin, credentials)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer closeStores()
-	return stores.Tokens(ctx, changes)
+	return f(ctx, stores)
 }

@@ -2,10 +2,12 @@ package access
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -69,7 +71,7 @@ func TestANameWithAnUnknownTokenGetsNoOther(t *testing.T) {
 	if strays := must(Strays(t.Context(), c.Dir)); len(strays) != 1 || strays[0] != "next" {
 		t.Errorf("the tenants with unknown tokens are %v", strays)
 	}
-	must(RevokeTenant(t.Context(), c.Dir, "next"))
+	must(0, RevokeTenant(t.Context(), c.Dir, "next"))
 	must(add(t, c.Dir, "next", Change{}))
 	if strays := must(Strays(t.Context(), c.Dir)); len(strays) > 0 {
 		t.Errorf("after the revocation they are %v", strays)
@@ -94,14 +96,30 @@ func TestAnInterruptedAdditionCanBeRunAgain(t *testing.T) {
 func TestAnOldCopyHandsOutNoRevokedToken(t *testing.T) {
 	c := start(t)
 	old, older := copyOf(t, c.Dir), copyOf(t, c.Dir)
-	revoked := must(RevokeTenant(t.Context(), c.Dir, "insurer-01"))
+	revoked := c.Tenants["insurer-01"]
+	must(0, RevokeTenant(t.Context(), c.Dir, "insurer-01"))
 	if must(add(t, old, "insurer-01", Change{Rate: new(5)})) == revoked {
 		t.Error("the revoked token was given as the tenant's")
 	}
-	// That the gateways refuse the revoked token would not show that they have heard of this revocation.
-	if must(RevokeTenant(t.Context(), older, "insurer-01")) == revoked || len(tokensOf(t, c.Dir, "insurer-01")) > 0 {
-		t.Error("the revocation is to be confirmed with a token that was revoked before, or has left one")
+	if must(0, RevokeTenant(t.Context(), older, "insurer-01")); len(tokensOf(t, c.Dir, "insurer-01")) > 0 {
+		t.Error("the revocation has left a token")
 	}
+}
+
+func TestARevocationIsFinalOnlyOnceEveryStoreHasIt(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 1})
+	c.StopStore("store-2")
+	err := RevokeTenant(t.Context(), c.Dir, "insurer-01")
+	if lacking, ok := errors.AsType[*store.NotFinal](err); !ok || !slices.Equal(lacking.Missing, []string{"store-2"}) {
+		t.Fatalf("with a store stopped: %v", err)
+	}
+	if len(tokensOf(t, c.Dir, "insurer-01")) > 0 || must(deploy.Load(c.Dir)).Tenants["insurer-01"] != "" {
+		t.Error("the revocation is not in force")
+	}
+	c.StartStore("store-2")
+	c.WaitRedundant()
+	must(0, RevokeTenant(t.Context(), c.Dir, "insurer-01"))
 }
 
 func TestLimitsThatDidNotTakeAreNotConfirmed(t *testing.T) {

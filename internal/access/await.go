@@ -12,9 +12,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// Await waits a few seconds for every gateway to answer a token with the wanted status, and to report limits with
+// Await waits a few seconds for every gateway to answer a token with 200, and to report limits with
 // at least the given serial number. It returns the gateways that did not.
-func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, want int, serial uint64) []string {
+func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, serial uint64) []string {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
@@ -31,7 +31,7 @@ func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token s
 		defer response.Body.Close()
 		var answer struct{ Limits store.Limits }
 		json.NewDecoder(response.Body).Decode(&answer)
-		return response.StatusCode == want && answer.Limits.Serial >= serial
+		return response.StatusCode == http.StatusOK && answer.Limits.Serial >= serial
 	}
 	untold := []string{}
 	var mu sync.Mutex

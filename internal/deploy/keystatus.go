@@ -92,6 +92,15 @@ func Unretired(dir string) ([]KeyKind, error) {
 	return k.unretired(), nil
 }
 
+// RetiredNotices returns those of the keys that have been retired from this folder.
+func RetiredNotices(dir string) ([]string, error) {
+	k, err := loadKeyring(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	return k.secrets.Retired, nil
+}
+
 func (k *keyring) unretired() []KeyKind {
 	counts := map[KeyKind]int{
 		Authority: len(k.authority.Trusted), LogKey: len(k.secrets.LogKeys),

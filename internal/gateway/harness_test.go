@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -196,13 +197,18 @@ func (h *harness) newGateway() *gateway {
 	return g
 }
 
-// readTokensUntil also waits until all is saved. On a slow disk the write outlasts readTokens.
-func (h *harness) readTokensUntil(g *gateway, holds func() bool) {
-	// The first Save may only take the result of an earlier write.
-	until(func() bool {
-		g.readTokens(h.t.Context())
-		return holds() && g.tokens.Save() == nil && g.tokens.Save() == nil
-	})
+// renew gets a lease for a gateway that is not running.
+func (h *harness) renew(g *gateway) {
+	until(func() bool { return g.lease.Renew(h.t.Context()) == nil })
+}
+
+func (h *harness) change(changes store.Tokens) {
+	_, err := h.stores.Tokens(h.t.Context(), changes)
+	h.must(err)
+}
+
+func (h *harness) revoke(tenant string) {
+	h.change(store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[tenant]): true}})
 }
 
 // start starts a gateway that remembers nothing.
@@ -224,9 +230,9 @@ func (h *harness) startOn(l net.Listener) *front {
 		}
 	})}
 	h.t.Cleanup(f.stop)
-	// It rightly answers tenants with 503 until a store has answered, which on a busy disk takes seconds.
+	// It rightly answers tenants with 503 until the stores have answered, which on a busy disk takes seconds.
 	if h.AllRunning() {
-		until(g.tokens.Heard)
+		until(func() bool { return !g.lease.Lost() })
 	}
 	return f
 }

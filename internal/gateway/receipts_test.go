@@ -124,7 +124,7 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	var log strings.Builder
 	quiet := h.newGateway()
 	h.must(quiet.results.AskHead(t.Context()))
-	h.readTokensUntil(quiet, quiet.tokens.Heard) // which may warn of a slow disk
+	h.renew(quiet)
 	quiet.log.Logger, quiet.log.sometimes = slog.New(slog.NewTextHandler(&log, nil)), rate.Sometimes{Interval: time.Hour}
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
@@ -150,11 +150,13 @@ func TestAGatewayThatHasJustStartedKnowsTheLogsHead(t *testing.T) {
 	h.activate(2)
 	first := h.start()
 	first.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
-	first.stop() // which leaves its file of tokens
+	first.stop()
 	h.fail("a")
 
 	// Its follower has yet to hear from a store.
-	server := httptest.NewServer(h.newGateway().handler())
+	second := h.newGateway()
+	h.renew(second)
+	server := httptest.NewServer(second.handler())
 	defer server.Close()
 	g := &front{h: h, addr: server.Listener.Addr().String()}
 	if after := g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202).header.Get(api.HeaderAfter); after != "1" {
@@ -173,7 +175,10 @@ func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
 	h.WaitRedundant()
 	h.StopStore("store-1")
 	h.StopStore("store-2")
-	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
+	h.StartStore("store-2") // which can't vote without the first, and still confirms a lease
+	g = h.start()
+	until(func() bool { return !g.lease.Lost() })
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
 }
 
 // An errandContext calls ended whenever a context that was derived from it is cancelled.

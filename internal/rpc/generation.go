@@ -25,19 +25,17 @@ var ErrSuperseded error = &Error{Code: "superseded", Message: "a later replaceme
 var storesCall = Method[struct{}, []cluster.Peer]{Path: "/cluster/stores", Callers: []cluster.Role{cluster.Gateway}, MaxRequest: 16, MaxReply: 64 << 10}
 
 // AskOfReplacements takes the replacements that another node knows of and this one has missed, if the operator has signed them.
-// It reports whether there were any. Only a gateway may ask. One that can't be saved is asked for again after a restart.
-func (c *Credentials) AskOfReplacements(ctx context.Context, other cluster.Peer) (missed bool) {
+// Only a gateway may ask. One that can't be saved is asked for again after a restart.
+func (c *Credentials) AskOfReplacements(ctx context.Context, other cluster.Peer) {
 	stores, err := storesCall.Call(ctx, c, other, &struct{}{})
 	if err != nil {
-		return false
+		return
 	}
 	for _, p := range *stores {
 		if known := c.Stores(); !slices.Equal(cluster.WithStore(known, p), known) && c.Keys().SignedSuccessor(p) {
 			c.replaced(ctx, pki.Identity{}, &p)
-			missed = true
 		}
 	}
-	return missed
 }
 
 // Stores returns the stores as this node now knows them, in their fixed order.

@@ -46,6 +46,15 @@ const NoTenant = "no tenant"
 // RetiredKey stands for a key in Tokens.Revoked, given the operator's notice of its retirement.
 func RetiredKey(notice string) string { return "key " + notice }
 
+// Retiring returns the entries of Tokens.Revoked for some notices.
+func Retiring(notices []string) map[string]bool {
+	entries := map[string]bool{}
+	for _, notice := range notices {
+		entries[RetiredKey(notice)] = true
+	}
+	return entries
+}
+
 // RetiredKeys returns the notices that are in t.Revoked.
 func (t *Tokens) RetiredKeys() (notices []string) {
 	for entry := range t.Revoked {
@@ -61,6 +70,18 @@ func (t *Tokens) Fits(tenant string, serial uint64) bool {
 	after, given := t.After[tenant]
 	return !given || after == serial
 }
+
+// Beyond returns the changes in t that other lacks.
+func (t *Tokens) Beyond(other Tokens) Tokens {
+	rest := Tokens{Issued: maps.Clone(t.Issued), Revoked: maps.Clone(t.Revoked), Limits: maps.Clone(t.Limits)}
+	maps.DeleteFunc(rest.Issued, func(hash, _ string) bool { return other.Issued[hash] != "" })
+	maps.DeleteFunc(rest.Revoked, func(entry string, _ bool) bool { return other.Revoked[entry] })
+	maps.DeleteFunc(rest.Limits, func(tenant string, l Limits) bool { return l.Serial <= other.Limits[tenant].Serial })
+	return rest
+}
+
+// Empty reports whether t changes nothing.
+func (t *Tokens) Empty() bool { return len(t.Issued)+len(t.Revoked)+len(t.Limits) == 0 }
 
 // Merge adds other's changes to t, and reports whether any was new.
 func (t *Tokens) Merge(other Tokens) bool {
@@ -86,3 +107,13 @@ func (t *Tokens) Merge(other Tokens) bool {
 	}
 	return changed
 }
+
+// NotFinal is the error of a revocation that a majority have committed, and that some stores lack. It is an ErrUnavailable.
+type NotFinal struct{ Missing []string }
+
+func (e *NotFinal) Error() string {
+	return "the revocation is in force, but it is not final until every store has it, and there is no word of that from " +
+		strings.Join(e.Missing, ", ")
+}
+
+func (*NotFinal) Unwrap() error { return ErrUnavailable }

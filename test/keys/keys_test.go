@@ -311,8 +311,8 @@ func TestEachRoleAsksWhetherItsAuthorityIsRetired(t *testing.T) {
 	}
 }
 
-// Behind a load balancer the command sees one gateway's answer. Here the other has not even started.
-func TestARevocationIsNotConfirmedForTheGatewaysBehindABalancer(t *testing.T) {
+// Behind a load balancer the command can't see each gateway's answer. Here the second has not even started.
+func TestARevocationHoldsAtTheGatewaysBehindABalancer(t *testing.T) {
 	t.Parallel()
 	n := &e2e.Network{Dir: t.TempDir(), HTTP: &http.Client{}}
 	n.Run(t, 0, nil, "init --dir cluster --stores 1 --gateways 2 --provers 0 --tenants 1 --base-port", e2e.Must(deploy.FreeBlock()))
@@ -323,7 +323,19 @@ func TestARevocationIsNotConfirmedForTheGatewaysBehindABalancer(t *testing.T) {
 	e2e.Check(t, n.Start("gateway-1"))
 	n.AwaitProvers(t, 0)
 	var answer struct{ Untold []string }
-	if n.Run(t, 0, &answer, "tenant revoke insurer-01 --dir cluster"); len(answer.Untold) == 0 {
-		t.Error("every gateway was said to have confirmed the revocation")
+	if n.Run(t, 0, &answer, "tenant add guest --dir cluster"); len(answer.Untold) == 0 {
+		t.Error("every gateway was said to have confirmed the new token")
+	}
+	token := n.Layout.Tenants["insurer-01"]
+	n.Run(t, 0, nil, "tenant revoke insurer-01 --dir cluster")
+	e2e.Check(t, n.Start("gateway-2"))
+	for _, node := range n.Nodes(cluster.Gateway) {
+		e2e.Eventually(t, func() bool {
+			code, _ := n.Call(token, "GET", node.URL+"/v1/models", "")
+			if code == http.StatusOK {
+				t.Fatalf("%s takes the token", node.Name)
+			}
+			return code == http.StatusUnauthorized
+		})
 	}
 }

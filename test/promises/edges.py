@@ -251,7 +251,7 @@ async def roles():
         return connection.getresponse().status
     if post(cluster.scheduler(), "/scheduler/term") != 200:
         raise RuntimeError("the rig failed: a prover's own call is refused")
-    paths = "/store/accept /store/read /store/tokens /store/finish /store/activate /store/segment /peer/fetch /peer/stage /peer/round /peer/inventory /revoked /gateway/rate /gateway/begun " \
+    paths = "/store/accept /store/read /store/tokens /store/finish /store/activate /store/segment /peer/fetch /peer/stage /peer/round /peer/inventory /store/confirm /gateway/rate /gateway/met " \
             "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot"
     for name, path in itertools.product(stores + gateways + provers, paths.split()):
         check(65, (status := post(name, path)) in (403, 404, 421), "a prover's call of", path, "at", name, "is answered", status)

@@ -9,7 +9,7 @@ Usage, in the checkout's root after `make build servers`, as root:   recovery.py
   move          the cluster moves from its stores to a new one on PostgreSQL and S3
   full          every store's disk fills up
   damage        the files of one store after another are damaged, beside `status` and `fsck`
-  no-quorum     two stores of three are lost, beside reads, waits and a revoked token
+  no-quorum     two stores of three are lost and one returns, beside reads, waits and a revoked token
 """
 from rig import *
 
@@ -240,11 +240,15 @@ async def no_quorum():
     await asyncio.sleep(1)
     cluster.lose_power(*(lost := rng.sample(stores, 2)), gateways[0]), cluster.note("lost are", *lost), cluster.start(gateways[0]), time.sleep(2)
 
+    async def refused(key):
+        check(82, (s := await clients.get(*key))["status"] == 503 and s["to"] < s["from"] + 1, "with one store of three:", key, s)
+
     async def read(key):
-        check(44, (s := await clients.insist(lambda: clients.get(*key), 30))["status"] == 200, key, s)
-    await clients.each(done, read), await token_is_refused(token)
+        check(8, (s := await clients.insist(lambda: clients.get(*key), 30))["status"] == 200, key, s)
+    await asyncio.sleep(3), await clients.each(done, refused), await token_is_refused(token)
+    cluster.start(lost[0]), await clients.each(done, read), await token_is_refused(token)
     began, last = now(), next(name for name in stores if name not in lost)
-    cluster.lose_power(last)
+    cluster.lose_power(last, lost[0])
     check(25, (s := (await waits)[1])["status"] == 503 and s["to"] < began + 20, "a wait at a gateway with no stores ends", s["to"] - began, "s later:", s)
     await token_is_refused(token)
     [cluster.start(name) for name in stores], [cluster.resume(name) for name in cluster.named("prover")], await thread(recovers)

@@ -35,7 +35,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a cluster outgrows its stores", s.outgrow)
 	t.Run("a new database waits for its backup", s.awaitRestore)
 	t.Run("the old cluster goes on during a restore", s.changeDuringRestore)
-	t.Run("a go-on waits for a silent gateway", s.goOnBesideASilentGateway)
+	t.Run("a go-on does not need a silent gateway", s.goOnBesideASilentGateway)
 	t.Run("a go-on uses no counter again", s.goOnAboveAForgottenCounter)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
 }
@@ -144,7 +144,7 @@ func (s storage) goOnBesideASilentGateway(t *testing.T) {
 	n.Run(t, 0, nil, "init --dir cluster --gateways 1 --provers 0 --base-port", e2e.Must(deploy.FreeBlock()), s.Flags(t, "silent"))
 	silent := e2e.Must(net.Listen("tcp", e2e.Must(deploy.LoadAdmin(n.Path("cluster"))).Gateways[0].Addr))
 	defer silent.Close()
-	n.Refused(t, "gateway-1 can't be told", "store go-on --dir cluster --accept-loss")
+	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss")
 	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss --without gateway-1")
 }
 

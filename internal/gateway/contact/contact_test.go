@@ -120,7 +120,11 @@ func TestTheBucketAloneIsNoMajority(t *testing.T) {
 	expectAnEarlyEnd(t, bucketAlone, func(ctx context.Context, s *Stores) { s.Head(ctx) })
 }
 
-var minority = []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Unreachable}, {Phase: store.Unreachable}}
+var (
+	minority = []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Unreachable}, {Phase: store.Unreachable}}
+	// noQuorum is a majority, which grants a lease, though one of them has restarted and can't vote.
+	noQuorum = []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Waiting}, {Phase: store.Unreachable}}
+)
 
 func TestASubmissionThatReachesOnlyAMinorityEndsEarly(t *testing.T) {
 	expectAnEarlyEnd(t, minority, func(ctx context.Context, s *Stores) { s.Accept(ctx, store.Request{}, store.Version{}) })
@@ -147,9 +151,10 @@ func TestWithNoQuorumACallAboutARequestFindsItsOutcomeOrFailsSoon(t *testing.T) 
 		found  bool
 		within time.Duration
 	}{
-		{minority, "open", false, time.Second},
-		{minority, "decided", true, time.Second},
-		{minority, "starting", true, 5 * time.Second},
+		{noQuorum, "open", false, time.Second},
+		{noQuorum, "decided", true, time.Second},
+		{noQuorum, "starting", true, 5 * time.Second},
+		{minority, "decided", false, grace},
 		{bucketAlone, "decided", false, grace},
 	} {
 		key := store.Key{ID: c.id}
@@ -168,26 +173,4 @@ func TestWithNoQuorumACallAboutARequestFindsItsOutcomeOrFailsSoon(t *testing.T) 
 			})
 		}
 	}
-}
-
-// withNoStandby is a database that answers reads, though its health calls it unreachable. Its bucket is slow.
-type withNoStandby struct{ cutOff }
-
-func (*withNoStandby) Revoked(context.Context) (map[string]bool, error) { return nil, nil }
-
-func (*withNoStandby) Archived(ctx context.Context, _ store.Key) (store.Status, error) {
-	return store.Status{State: store.Decided}, answer(ctx, 3*grace)
-}
-
-func TestAnOutcomeIsAwaitedFromADatabaseThatStillAnswersReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fake := &withNoStandby{cutOff{health: bucketAlone}}
-		fake.Pointer.Store(&state{never, never})
-		s := New(fake)
-		go s.Watch(t.Context())
-		time.Sleep(5 * time.Second)
-		if status, err := s.Read(t.Context(), store.Key{}); err != nil || status.State != store.Decided {
-			t.Errorf("the read gave %v and %v", status.State, err)
-		}
-	})
 }

@@ -25,7 +25,7 @@ type Handler struct {
 	Results *results.Reader
 	Catalog *catalog.Catalog
 	Limits  func(tenant string) store.Limits
-	Status  func(context.Context) (api.Status, error)
+	Ready   func(context.Context) bool
 }
 
 // ServerMetadata names the server and its extensions.
@@ -49,12 +49,11 @@ func (h *Handler) ServerReady(c *call.Call) error {
 }
 
 func (h *Handler) ready(c *call.Call) error {
-	status, err := h.Status(c.R.Context())
-	if err == nil && !status.Ready {
+	if !h.Ready(c.R.Context()) {
 		return problem.New(http.StatusServiceUnavailable,
 			"not ready: it takes a majority of the stores, a scheduler, a prover and a right clock")
 	}
-	return err
+	return nil
 }
 
 // ModelReady succeeds if the server is ready and the version is active.

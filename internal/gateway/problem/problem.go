@@ -79,6 +79,8 @@ func Explain(err error) *Problem {
 		return p
 	}
 	switch {
+	case errors.Is(err, store.ErrWentBack):
+		return New(http.StatusServiceUnavailable, "%v; send it again later", store.ErrWentBack)
 	case errors.Is(err, store.ErrFull):
 		return New(http.StatusServiceUnavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):

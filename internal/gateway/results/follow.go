@@ -28,7 +28,7 @@ func (r *Reader) Follow(ctx context.Context) {
 	var seen uint64
 	for ctx.Err() == nil {
 		head, err := r.nextHead(ctx, seen)
-		if err != nil {
+		if err != nil || head < seen { // stores that have gone back are about to stop
 			// Their own reads will fail too, and send the callers to another gateway.
 			if ctx.Err() == nil {
 				r.announce(true)
@@ -36,23 +36,12 @@ func (r *Reader) Follow(ctx context.Context) {
 			process.Sleep(ctx, time.Second)
 			continue
 		}
-		if head < seen {
-			r.forget(head)
-		}
 		r.noteHead(head)
 		if head > seen {
 			r.announce(false)
 		}
 		seen = head
 	}
-}
-
-// forget is for a log that has gone back to head, as when the stores are restored from a
-// backup. The later segments' numbers, and their requests' IDs, will be used again.
-func (r *Reader) forget(head uint64) {
-	r.Log.Warn("the stores have gone back to an older log", "segments", head, "had", r.head.Swap(head))
-	r.DropCaches()
-	r.announce(true)
 }
 
 func (r *Reader) noteHead(head uint64) {

@@ -9,7 +9,7 @@ import (
 )
 
 // WaitAny waits for a segment later than after that decides any of a tenant's IDs. It returns how far it
-// searched, and what that segment decides. It ends early if it is too far behind to catch up, or the log goes back.
+// searched, and what that segment decides. It ends early if it is too far behind to catch up.
 //
 // Every wait is one of these. Each new segment wakes them all, and they share one reading of it,
 // so a wait costs the stores nothing, however long it lasts.
@@ -42,7 +42,7 @@ func (r *Reader) WaitAny(
 			return after, nil, nil
 		}
 		if next.lost {
-			if err := r.AskHead(ctx); err != nil || r.head.Load() < head {
+			if err := r.AskHead(ctx); err != nil {
 				return after, nil, err
 			}
 		}

@@ -69,7 +69,6 @@ func TestAWaitForOneRequest(t *testing.T) {
 	}{
 		"shares the segments":       {[]uint64{1001, 1002, 1003}, 1003, store.Decided, 1, 3},
 		"reads if it is far behind": {[]uint64{9000}, 8000, store.Decided, 2, MaxSearch},
-		"reads if the log shrinks":  {[]uint64{0}, 8000, store.Absent, 2, 0},
 		"runs out of time":          {[]uint64{1001}, 8000, store.Open, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

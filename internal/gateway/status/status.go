@@ -32,12 +32,12 @@ type Scheduler interface {
 type Config struct {
 	Node      *cluster.Config
 	Dialer    rpc.Dialer // for the other gateways
-	Health    func(context.Context) store.Health
+	Stores    store.Store
 	Scheduler Scheduler
 	Catalog   *catalog.Catalog
 	Clock     *wallclock.Clock
-	// TokensHeard reports whether the gateway has read the tokens from the stores, and has a key for the log.
-	TokensHeard func() bool
+	// MayAnswer reports whether the gateway has a lease, and a key for the log.
+	MayAnswer func() bool
 	// Activity returns this gateway's recent submissions, in steps counted back from now.
 	Activity func(now time.Time) *metrics.Activity
 }
@@ -46,12 +46,27 @@ type Config struct {
 type Handler struct {
 	Config
 	health *latest.Value[store.Health]
+	ready  *latest.Value[bool]
 }
 
 // New returns a Handler whose callers share each reading of the stores' health.
 func New(config Config) *Handler {
-	read := func(ctx context.Context) (store.Health, error) { return config.Health(ctx), nil }
-	return &Handler{Config: config, health: latest.New(100*time.Millisecond, read)}
+	health := func(ctx context.Context) (store.Health, error) { return config.Stores.Health(ctx), nil }
+	ready := func(ctx context.Context) (bool, error) { return config.Stores.Ready(ctx), nil }
+	return &Handler{Config: config, health: latest.New(100*time.Millisecond, health), ready: latest.New(100*time.Millisecond, ready)}
+}
+
+// Ready reports whether a request could be accepted and proved. Unlike Status, it waits for no store that a majority can do without.
+func (h *Handler) Ready(ctx context.Context) bool {
+	if _, err := h.Clock.Now(ctx); err != nil || !h.mayWork(h.Scheduler.Status()) {
+		return false
+	}
+	ready, _ := h.ready.Fresh(ctx)
+	return ready
+}
+
+func (h *Handler) mayWork(network scheduler.Status) bool {
+	return h.MayAnswer() && network.Scheduler != "" && network.Provers > 0
 }
 
 // Status sends the cluster's state and its models.
@@ -64,7 +79,7 @@ func (h *Handler) Status(c *call.Call) error {
 }
 
 func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
-	status, err := h.Summary(ctx)
+	status, err := h.summary(ctx)
 	if err != nil {
 		return status, err
 	}
@@ -95,8 +110,8 @@ func (h *Handler) unprovable(ctx context.Context, known *store.Catalog) (refused
 	return refused
 }
 
-// Summary returns the cluster's state, without its models.
-func (h *Handler) Summary(ctx context.Context) (api.Status, error) {
+// summary returns the cluster's state, without its models.
+func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 	health, err := h.health.Fresh(ctx)
 	if err != nil {
 		return api.Status{}, err
@@ -114,7 +129,7 @@ func (h *Handler) Summary(ctx context.Context) (api.Status, error) {
 	if _, err := h.Clock.Now(ctx); err != nil {
 		s.Clock = err.Error()
 	}
-	s.Ready = health.Ready && h.TokensHeard() && s.Clock == "" && s.Scheduler != "" && s.Provers > 0
+	s.Ready = health.Ready && s.Clock == "" && h.mayWork(network)
 	for _, st := range health.Stores {
 		s.Redundant = s.Redundant && !st.LostModel
 		s.Stores = append(s.Stores, api.Store{

@@ -28,6 +28,7 @@ var (
 	CachedCall   = call[CachedValue, []byte]("cached", 0, 0)
 	CatalogCall  = call[CatalogUpdate, store.Catalog]("catalog", 0, 16<<20)
 	TokensCall   = call[store.Tokens, store.Tokens]("tokens", 0, 16<<20)
+	ConfirmCall  = call[uint64, Confirmation]("confirm", 0, 16<<20)
 	ElectCall    = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
 	HealthCall   = call[None, store.StoreHealth]("health", 0, 0)
 )
@@ -102,6 +103,13 @@ type FileBlobs struct {
 type CachedValue struct {
 	Name store.ModelKey
 	Data []byte
+}
+
+// A Confirmation is one store's part of a store.Lease. The call gives the Sum of the last one, and the tokens are left
+// out if that still holds.
+type Confirmation struct {
+	Sum             uint64
+	Tokens, Pending store.Tokens
 }
 
 // A CatalogUpdate publishes Model under Name, or with a Switch activates it.

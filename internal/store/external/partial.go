@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
@@ -55,4 +57,33 @@ func (s *Store) checkTables(ctx context.Context) error {
 			"restore it again, or give them up with sliceproof store go-on", empty[0])
 	}
 	return nil
+}
+
+// snapshot reads from one snapshot that may not be durable.
+func (s *Store) snapshot(ctx context.Context, read read) error {
+	conn, err := s.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`)
+	if err != nil {
+		return err
+	}
+	defer rollBack(ctx, conn)
+	var now state
+	b := batch{new(pgx.Batch), func(set func()) { set() }}
+	readValue(&now, `SELECT record FROM state`)(b)
+	read(b)
+	switch err := conn.SendBatch(ctx, b.Batch).Close(); {
+	case err != nil:
+		return err
+	case now.Cluster != s.cluster:
+		return errTaken
+	case now.Old != "":
+		return fmt.Errorf("%w: %s", errOld, now.Old)
+	}
+	// That binds the process to this incarnation, as any other answer does.
+	return s.seen.committed(&txn{state: now})
 }

@@ -32,6 +32,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"an abandoned switch undoes nothing":    anAbandonedSwitchUndoesNothing,
 		"files and cached values":               filesAndCachedValues,
 		"tokens only grow":                      tokensOnlyGrow,
+		"a lease has every revocation":          aLeaseHasEveryRevocation,
 		"the election":                          election,
 	} {
 		t.Run(name, func(t *testing.T) {

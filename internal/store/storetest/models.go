@@ -123,6 +123,18 @@ func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
 	}
 }
 
+func aLeaseHasEveryRevocation(ctx context.Context, t *testing.T, connect Connect) {
+	gateway, operator := connect(), connect()
+	var seen store.Mark
+	for _, token := range []string{"a", "b"} {
+		check(operator.Revoke(ctx, map[string]bool{token: true}))
+		lease := must(gateway.Confirm(ctx, seen))
+		if seen = lease.Mark; !lease.Tokens.Revoked[token] || seen.Incarnation != must(gateway.Incarnation(ctx)) {
+			t.Errorf("after %s was revoked, the lease is %+v", token, lease)
+		}
+	}
+}
+
 func election(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	alive, die := context.WithCancel(ctx)

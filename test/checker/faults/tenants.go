@@ -9,7 +9,7 @@ import (
 )
 
 // restartGatewaysInOutage takes the gateways' power just after they have confirmed two changes. They start while no store
-// answers, and must take the new token and refuse the revoked one by their own files. A 503 is not enough.
+// answers, and must go back on neither. Once the stores answer, a 503 is not enough.
 func restartGatewaysInOutage(s *scene) {
 	var kept, expelled clients.Guest
 	s.do("add a tenant", func() (err error) { expelled, err = s.clients.Invite(s.ctx); return err })
@@ -18,8 +18,11 @@ func restartGatewaysInOutage(s *scene) {
 	heal := s.isolate(s.stores...)
 	s.powerOff(s.gateways...)
 	s.start(s.gateways...)
-	s.do("try both tokens", func() error { return s.clients.DemandRemembered(kept, expelled) })
+	for _, guest := range []clients.Guest{expelled, kept} {
+		s.do("try a token", func() error { s.clients.KnockFor(s.ctx, guest, 4*time.Second); return nil })
+	}
 	heal()
+	s.do("try both tokens", func() error { return s.clients.DemandRemembered(kept, expelled) })
 }
 
 // limitTenant gives a tenant a rate, which it then exceeds. The gateways may lose their power in between.

@@ -166,23 +166,25 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Shows: "refuses a revoked token", Run: "--faults=none --revoke-every=2s",
 	Story: "A gateway learns of a revocation, and goes on taking the token.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.holders[hash], tenants[tenant] = tenant, true\n"}},
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.holders[hash], v.tenants[tenant] = tenant, true\n"}},
 }, {
-	Name: "tokens-forgotten", Breaks: history.Revocation, Shows: "remembers a new token", Run: "--faults=restart-gateways-in-outage",
-	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
+	Name: "no-lease", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
+	Story: "A gateway that reaches no store answers by the tokens on its disk.",
+	Edits: []Edit{{"internal/gateway/routes.go", "c.Lease = g.lease.Check", ""}, {"internal/gateway/lease/memory.go", "readFile[store.Tokens](h.path(\"tokens\"))", "store.Tokens{}"}},
 }, {
-	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=blackout --rounds=4 --revoke-every=4s",
+	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=restart-gateways-in-outage",
 	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
 	Edits: []Edit{
-		{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""},
-		{"internal/gateway/tokens/tokens.go", "\t\tv.other = Unsure\n", ""},
+		{"internal/gateway/lease/memory.go", "readFile[store.Tokens](h.path(\"tokens\"))", "store.Tokens{}"},
+		{"internal/gateway/routes.go", " && g.lease.Lost()", " && false"},
 	},
 }, {
 	Name: "models-forgotten", Breaks: history.Contract, Shows: "only its own models", Run: "--faults=kill-gateways --rounds=2",
-	Story: "A gateway that restarts puts no limits into force until one of them changes.",
+	Story: "A gateway that restarts puts no limits into force.",
 	Edits: []Edit{
-		{"internal/gateway/tokens/tokens.go", "limits: maps.Clone(t.changes.Limits)}\n", "limits: maps.Clone(t.changes.Limits)}\nif t.loaded { v.limits = nil }\n"},
+		{"internal/gateway/lease/memory.go", "\th.mark = readFile", "h.Tokens.Restarted = !h.Tokens.All().Empty()\n\th.mark = readFile"},
+		{"internal/gateway/tokens/tokens.go", "type Table struct {", "type Table struct {\nRestarted bool"},
+		{"internal/gateway/tokens/tokens.go", "{ return t.All().Limits[tenant] }", "{ if t.Restarted { return store.Limits{} }; return t.All().Limits[tenant] }"},
 	},
 }, {
 	Name: "rate-per-gateway", Breaks: history.Contract, Shows: "held to its rate", Run: "--faults=limit-tenant",
@@ -206,16 +208,9 @@ var Bugs = []Bug{{
 }, {
 	Name: "stop-hangs", Breaks: history.Recovery, Shows: "stops cleanly", Run: "--faults=stop-workers",
 	Story: "A gateway that is told to stop waits for a loop that never ends.",
-	Edits: []Edit{{"internal/gateway/serve.go", "g.followTokens(ctx)", "g.followTokens(context.Background())"}},
+	Edits: []Edit{{"internal/gateway/serve.go", "g.lease.Run(ctx)", "g.lease.Run(context.Background())"}},
 }, {
 	// This one and all that follow were real.
-	Name: "token-not-saved", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
-	Story: "A gateway that can't save a revocation never tries again, and keeps its old file.",
-	Edits: []Edit{
-		{"internal/gateway/tokens/tokens.go", "t.unsaved || w.err != nil", "t.unsaved"},
-		{"internal/gateway/tokens/tokens.go", "w.err != nil && t.remove()", "true"},
-	},
-}, {
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
 	Story: "A node waits for the reader of its log.",
 	Edits: []Edit{{"internal/telemetry/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
@@ -254,6 +249,10 @@ var Bugs = []Bug{{
 		{builtin + "peers/peers.go", "case !s.confirmed:", "case false:"},
 		// Or a gateway that has met the new incarnation would not believe it.
 		{builtin + "incarnation/incarnation.go", "err = confirm(r.Context(), record.Incarnation, lastMet.Counter)", ""},
+		// Nor would it have a lease from one store, or from stores that are behind its mark.
+		{builtin + "lease.go", "2*confirmed <= len(stores)", "confirmed == 0"},
+		{builtin + "lease.go", "2*len(failures) >= len(stores)", "len(failures) == len(stores)"},
+		{"internal/gateway/lease/memory.go", "h.mark = readFile[store.Mark](h.path(\"mark\"))", ""},
 	},
 }, {
 	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",

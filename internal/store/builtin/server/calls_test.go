@@ -33,7 +33,7 @@ func TestOnlyStoresReachRaftAndProversReachNothing(t *testing.T) {
 	peer := stores.Config("store-1").Self()
 	internal := []string{
 		"/peer/raft", "/peer/snapshot", "/peer/round", "/peer/report", "/peer/digest", "/peer/inventory",
-		"/peer/stage", "/peer/hold", "/peer/fetch", "/peer/find", "/peer/seal", "/cluster/replaced",
+		"/peer/stage", "/peer/hold", "/peer/fetch", "/peer/find", "/cluster/replaced",
 	}
 	public := []string{builtin.AcceptCall.Path, builtin.ReadCall.Path, builtin.FollowCall.Path, builtin.SegmentCall.Path, builtin.GetBlobCall.Path}
 	for name, paths := range map[string][]string{"gateway-1": internal, "prover-1": append(public, internal...)} {

@@ -56,6 +56,9 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 	} else if h.Quorum && !(h.Sound && h.CaughtUp) {
 		h.Detail = cmp.Or(h.Detail, s.syncer.Obstacle())
 	}
+	if stopped := s.stopped(); stopped != nil {
+		h.Phase, h.Quorum, h.Detail = store.Waiting, false, stopped.Error()
+	}
 	head, _ := s.archive.Head()
 	h.Segments = head.Number
 	return h, nil

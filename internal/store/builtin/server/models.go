@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -89,19 +88,12 @@ func (s *server) catalog(ctx context.Context, u builtin.CatalogUpdate) (store.Ca
 }
 
 func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens, error) {
-	if len(changes.Issued)+len(changes.Revoked)+len(changes.Limits) > 0 {
+	if !changes.Empty() {
 		if _, err := s.propose(ctx, state.Command{Tokens: &changes}); err != nil {
 			return store.Tokens{}, err
 		}
 	}
 	return query(ctx, s, (*state.View).Tokens)
-}
-
-// revoked needs no voter, since a store that is not voting serves outcomes too.
-func (s *server) revoked(context.Context, struct{}) (rpc.Revocations, error) {
-	_, standing := s.peers.Standing()
-	revoked, known := s.member.Disk.Revoked()
-	return rpc.Revocations{Revoked: revoked, Serves: known && standing == nil}, nil
 }
 
 // elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.

@@ -52,6 +52,8 @@ type Meta struct {
 	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see Promised.
 	Promises uint64
 	Sum      uint64
+	// Stop is zero unless one has been applied in this incarnation.
+	Stop Stop `cbor:",omitzero"`
 	// Sealed says that the cluster has moved to other storage, by that Seal.
 	Sealed bool `cbor:",omitempty"`
 	Seal   Seal `cbor:",omitzero"`

@@ -46,7 +46,7 @@ type Disk struct {
 	known       recovery.Position // the log's end when it was last read or written
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
-	revoked     atomic.Pointer[map[string]bool]
+	notebook    notebook
 	memTable    uint64
 	log         *slog.Logger
 }
@@ -137,7 +137,7 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 		err = d.inspect(func(c *contents) error {
 			last, term = c.log.Last(), c.log.Vote.Term
 			carried = c.owner.Incarnations[0] != d.incarnation
-			return d.noteRevoked(c.view, c.log)
+			return d.notebook.noteDisk(c.view, c.log)
 		})
 	}
 	d.carried.Store(carried)

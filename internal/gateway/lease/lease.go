@@ -1,0 +1,217 @@
+// Package lease lets a gateway answer only while a majority of the stores have lately confirmed it.
+//
+// It promises that a call which passes Check began before store.LeaseEnd had passed since any revocation that the tokens
+// lack, and before any gateway had answered from a later incarnation. Clocks may be wrong, but must run at about the
+// right rate. A gateway that is cut off refuses at once, so that its callers can try another. It may import tokens and limit.
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+const (
+	// renewEvery leaves room for two renewals to fail. They overlap, so that one which hangs holds up no other.
+	renewEvery    = store.LeaseTime * 3 / 10
+	usualPatience = 2 * time.Second
+)
+
+// Config is what a Holder needs.
+type Config struct {
+	Node        *cluster.Config
+	Credentials *rpc.Credentials
+	Stores      store.Store
+	Log         *slog.Logger
+	// Slack, if it is not nil, returns how much longer than usual the stores may take.
+	Slack func() time.Duration
+	// OnTokens, if it is not nil, is called when the tokens have changed.
+	OnTokens func()
+}
+
+// A Holder keeps a node's lease, and the tokens that come with it. It is safe for concurrent use.
+type Holder struct {
+	Config
+	Tokens *tokens.Table
+
+	taking sync.Mutex // held while a lease's tokens are put into force
+	heard  bool       // whether any has been
+
+	mu   sync.Mutex
+	mark store.Mark   // the latest state that has been seen, by this process or before it
+	met  time.Time    // when the first renewal in this incarnation ended
+	held store.Tokens // as of the last renewal
+	term
+}
+
+// A term is what a call needs to know of the lease.
+type term struct {
+	began   time.Time     // when the renewal that granted it did
+	silent  time.Time     // since when the renewals have gone unanswered, or zero
+	failure error         // of the last renewal
+	renewed chan struct{} // closed when there is a later term
+}
+
+// New returns a Holder that has no lease yet, and knows what the node has saved.
+func New(config Config) *Holder {
+	h := &Holder{Config: config, Tokens: tokens.New(config.Node, config.Credentials.Keys)}
+	h.renewed = make(chan struct{})
+	h.load()
+	h.Credentials.HearOfRetired(h.Tokens.All().RetiredKeys(), false)
+	return h
+}
+
+// Run renews the lease until ctx ends.
+func (h *Holder) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { h.keepSaving(ctx) })
+	running.Go(func() { h.keepGivingBack(ctx) })
+	for ok := true; ok; ok = process.Sleep(ctx, renewEvery) {
+		running.Go(func() { h.Renew(ctx) })
+	}
+}
+
+// Renew makes one attempt.
+func (h *Holder) Renew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	h.mu.Lock()
+	began, seen := time.Now(), h.mark
+	if h.silent.IsZero() {
+		h.silent = began
+	}
+	h.mu.Unlock()
+
+	lease, err := h.Stores.Confirm(ctx, seen)
+	if err == nil {
+		h.take(lease.Tokens, lease.Pending)
+	}
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.failure = err; err != nil {
+		return err
+	}
+	h.silent, h.held = time.Time{}, lease.Tokens
+	// Another gateway may still have a lease from the incarnation before. The first has none before it, and one
+	// that is in the saved mark has been waited out already.
+	if in := lease.Mark.Incarnation; in != h.mark.Incarnation && in.Counter > 1 {
+		if h.met.IsZero() {
+			h.met = time.Now()
+		}
+		if time.Since(h.met) < store.LeaseEnd {
+			return errors.New("the leases of an earlier incarnation may not have ended")
+		}
+	}
+	h.mark = h.mark.Later(lease.Mark)
+	if began.After(h.began) {
+		close(h.renewed)
+		h.began, h.renewed = began, make(chan struct{})
+	}
+	return nil
+}
+
+// take returns once the changes are in force, and the keys that they retire are out of use.
+func (h *Holder) take(committed, pending store.Tokens) {
+	h.taking.Lock()
+	defer h.taking.Unlock()
+	if !h.Tokens.Merge(committed, pending) && h.heard {
+		return
+	}
+	h.heard = true
+	h.Credentials.HearOfRetired(h.Tokens.All().RetiredKeys(), true)
+	h.Log.Info("read the tokens", "tenants", h.Tokens.Tenants())
+	if h.OnTokens != nil {
+		h.OnTokens()
+	}
+}
+
+func (h *Holder) current() term {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.term
+}
+
+// covers reports whether the term began less than length before an instant. Both clocks must say so, since the monotonic
+// one may stand still while a machine is suspended.
+func (t term) covers(instant time.Time, length time.Duration) bool {
+	return t.began.After(instant) || instant.Sub(t.began) < length && instant.Round(0).Sub(t.began.Round(0)) < length
+}
+
+func (t term) silence() time.Duration {
+	if t.silent.IsZero() {
+		return 0
+	}
+	return time.Since(t.silent)
+}
+
+// patience is how long the renewals may go unanswered before calls stop waiting for one.
+func (h *Holder) patience() time.Duration {
+	if h.Slack == nil {
+		return usualPatience
+	}
+	return usualPatience + h.Slack()
+}
+
+// Check returns nil if the lease covers the start of the call. On slow stores every lease is over by the time that it
+// comes, so Check waits for a renewal that began late enough.
+func (h *Holder) Check(ctx context.Context) error {
+	for start := time.Now(); ; {
+		t := h.current()
+		if t.covers(start, store.LeaseTime) {
+			return nil
+		}
+		left := h.patience() - max(time.Since(start), t.silence())
+		if left <= 0 {
+			return errors.Join(fmt.Errorf("%w, so this gateway has no lease", store.ErrUnavailable), t.failure)
+		}
+		select {
+		case <-t.renewed:
+		case <-time.After(left):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Lost reports whether there has been no lease yet, or Check has stopped waiting for the next. It never waits.
+func (h *Holder) Lost() bool {
+	t := h.current()
+	return t.began.IsZero() || t.silence() >= h.patience()
+}
+
+// Met returns the highest counter of an incarnation that the node has seen.
+func (h *Holder) Met() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return max(h.mark.Incarnation.Counter, h.Stores.LastMet())
+}
+
+// UnlessRevoked keeps revoked provers from next. They need nothing else taken away: the
+// stores refuse every prover, and a boundary is served only to one that knows its hash.
+func (h *Holder) UnlessRevoked(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch from := rpc.Caller(r); {
+		case from.Role != cluster.Prover:
+			next.ServeHTTP(w, r)
+		case !h.current().covers(time.Now(), store.ProverLeaseTime):
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case h.Tokens.All().Revoked[store.RevokedProver(from.Name)]:
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package lease
+
+// A gateway remembers two things for the day when the stores go back: the latest state that it has seen, so that it can
+// stop them, and the changes to the tokens, so that a restore undoes no revocation. No lease rests on either file, and no
+// call waits for the disk.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// lastSaveTime is how long a disk that hangs may hold up a stop.
+const lastSaveTime = 5 * time.Second
+
+// path is this cluster's own, or a new one laid out in the same place would take over the old one's tokens.
+func (h *Holder) path(name string) string {
+	return filepath.Join(h.Node.Data, name+"-"+h.Node.Cluster+".json")
+}
+
+// load passes over a file that is missing or damaged.
+func (h *Holder) load() {
+	h.Tokens.Merge(readFile[store.Tokens](h.path("tokens")), store.Tokens{})
+	h.mark = readFile[store.Mark](h.path("mark"))
+}
+
+// keepSaving writes each file when it has changed, until ctx ends, and then once more.
+func (h *Holder) keepSaving(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		var savedTokens *store.Tokens
+		var savedMark store.Mark
+		for more, failing := true, false; more; {
+			more = process.Sleep(ctx, renewEvery)
+			h.mu.Lock()
+			mark := h.mark
+			h.mu.Unlock()
+			err := errors.Join(update(h.path("tokens"), &savedTokens, h.Tokens.Committed()), update(h.path("mark"), &savedMark, mark))
+			if err != nil && !failing {
+				h.Log.Warn("the tokens, or the state of the stores, could not be saved", "error", err)
+			}
+			failing = err != nil
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(lastSaveTime):
+	}
+}
+
+// keepGivingBack has the stores commit what only this gateway, or only a minority of them, knows of. That is how
+// they learn of retired keys, too.
+func (h *Holder) keepGivingBack(ctx context.Context) {
+	for process.Sleep(ctx, renewEvery) {
+		h.mu.Lock()
+		held := h.held
+		h.mu.Unlock()
+		if lacking := h.Tokens.All().Beyond(held); !lacking.Empty() && !h.Lost() {
+			soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+			if all, err := h.Stores.Tokens(soon, lacking); err == nil {
+				h.take(*all, store.Tokens{})
+			}
+			cancel()
+		}
+	}
+}
+
+// A file has a hash of its contents, since a gateway hands them to the stores, and so to the whole cluster for good.
+type file struct {
+	Contents json.RawMessage `json:"changes"`
+	SHA256   receipt.Digest  `json:"sha256"`
+}
+
+// update writes a value, unless it is the one that was last saved.
+func update[T comparable](path string, saved *T, value T) error {
+	if value == *saved {
+		return nil
+	}
+	contents, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(file{contents, sha256.Sum256(contents)})
+	if err != nil {
+		return err
+	}
+	if err = durable.WriteFile(path, data); err == nil {
+		*saved = value
+	}
+	return err
+}
+
+// readFile returns the zero value unless the file is sound.
+func readFile[T any](path string) (none T) {
+	var f file
+	var value T
+	data, err := os.ReadFile(path)
+	if err != nil || json.Unmarshal(data, &f) != nil || f.SHA256 != sha256.Sum256(f.Contents) || json.Unmarshal(f.Contents, &value) != nil {
+		return none
+	}
+	return value
+}

@@ -1,0 +1,130 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+)
+
+// seen returns the mark of a gateway that has just read the stores' head.
+func (d *drill) seen() store.Mark {
+	gateway := d.startGateway()
+	d.awaitLease(gateway)
+	must(gateway.Head(d.ctx))
+	return d.awaitLease(gateway).Mark
+}
+
+// show starts a gateway that has saved a mark, and returns how its first call for a quorum ends.
+func (d *drill) show(seen store.Mark) error {
+	gateway := d.startGateway()
+	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+	defer cancel()
+	gateway.Confirm(ctx, seen)
+	_, err := gateway.Catalog(ctx)
+	return err
+}
+
+func TestAnyMajorityGrantsALeaseThoughNoStoreVotes(t *testing.T) {
+	t.Parallel()
+	d := withResults(t, "x")
+	d.kill(0)
+	must(d.client.Tokens(d.ctx, store.Tokens{Issued: map[string]string{"new": "acme"}, Revoked: map[string]bool{"old": true}}))
+	d.kill(1, 2)
+	d.start(0)
+	d.expectNoLease(d.startGateway())
+	d.start(1)
+	lease := d.awaitLease(d.startGateway())
+	lease.Tokens.Merge(lease.Pending)
+	if lease.Tokens.Issued["new"] != "acme" || !lease.Tokens.Revoked["old"] {
+		t.Errorf("the lease has %+v", lease.Tokens)
+	}
+	d.expect("x", "proof")
+}
+
+func TestStoresThatHaveGoneBackStopUntilAnOperatorDecides(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lost, meanwhile func(*drill) }{
+		"an acceptance": {func(d *drill) { d.expectAcceptance("x", patience) }, func(*drill) {}},
+		"an outcome":    {func(d *drill) { d.decide("x", "before") }, func(*drill) {}},
+		"a log that has grown again": {
+			func(d *drill) { d.decide("x", "before") },
+			func(d *drill) { d.decide("y", "after"); d.decide("z", "after"); d.awaitRedundant() },
+		},
+		"an incarnation": {func(d *drill) { d.kill(d.all()...); d.start(0, 1); d.goOn("store-3") }, func(*drill) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := withResults(t, "kept")
+			rollBacks := []func(){d.backUp(0), d.backUp(1), d.backUp(2)}
+			c.lost(d)
+			seen := d.seen()
+			d.kill(d.all()...)
+			for _, rollBack := range rollBacks {
+				rollBack()
+			}
+			d.start(d.all()...)
+			d.awaitRedundant()
+			c.meanwhile(d)
+
+			eventually(t, "they stop", func() bool { return d.show(seen) != nil && !d.client.Health(d.ctx).Ready })
+			for _, restarted := range [][]int{{0, 1, 2}, {1, 2}, {0, 1, 2}} {
+				d.kill(d.all()...)
+				d.start(restarted...)
+				d.await("they say why", func(h store.Health) bool {
+					return strings.Contains(h.Stores[1].Detail+h.Stores[2].Detail, "gateway-1 had seen")
+				})
+				d.expectNoLease(d.startGateway())
+			}
+			if _, err := d.startGateway().Confirm(d.ctx, store.Mark{}); !errors.Is(err, store.ErrWentBack) {
+				t.Errorf("a gateway that has seen nothing is told: %v", err)
+			}
+
+			d.goOn()
+			d.client = d.startGateway()
+			d.awaitRedundant()
+			check(d.show(seen))
+			d.expect("kept", "proof")
+			d.decide("x", "after")
+		})
+	}
+}
+
+func TestAMinorityThatLagsOrGoesBackStopsNobody(t *testing.T) {
+	t.Parallel()
+	d := withResults(t)
+	for i := range 3 {
+		rollBack := d.backUp(i)
+		d.pause(i)
+		d.decide(d.nodes[i].Name, "proof")
+		seen := d.seen()
+		// This gateway can ask only the store that is behind.
+		config := d.config("gateway-1")
+		for j := range config.Stores {
+			config.Stores[j] = config.Stores[i]
+		}
+		gateway := builtin.NewClient(config, must(rpc.LoadCredentials(config)))
+		for _, comeBack := range []func(){func() { d.resume(i) }, func() { rollBack(); d.start(i) }} {
+			comeBack()
+			gateway.Confirm(d.ctx, seen)
+			must(gateway.Catalog(d.ctx))
+			d.awaitRedundant()
+		}
+	}
+}
+
+func TestReadinessWaitsForNoStoreThatAMajorityCanDoWithout(t *testing.T) {
+	t.Parallel()
+	d := withResults(t)
+	d.pause((d.leader() + 1) % 3)
+	eventually(t, "the answer comes before the paused store is given up", func() bool {
+		ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+		defer cancel()
+		return d.client.Ready(ctx) && ctx.Err() == nil
+	})
+}

@@ -1,0 +1,83 @@
+package voter
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// Notes are what a store must know to confirm a lease. They are kept in memory, since it confirms leases while it is
+// not voting, and while its disk is slow or can't be read. They cover the entries that have yet to be applied, since one
+// of those may have been acknowledged.
+type Notes struct {
+	builtin.Confirmation
+	Stop state.Stop // zero unless the disk has one
+}
+
+// Notes returns nil until a state has been read. The caller must not change them.
+func (d *Disk) Notes() *Notes { return d.notebook.notes.Load() }
+
+type notebook struct {
+	notes atomic.Pointer[Notes]
+
+	mu      sync.Mutex
+	applied store.Tokens
+	logged  store.Tokens // every token and revocation that has been on the disk since the store started
+	stop    state.Stop
+}
+
+// noteDisk takes in a state, and the log that follows it.
+func (n *notebook) noteDisk(view *state.View, log *consensus.Log) error {
+	return n.noteState(view, log.After(view.Meta.Applied.Index)...)
+}
+
+func (n *notebook) noteState(view *state.View, later ...[]byte) error {
+	tokens, err := view.Tokens()
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.applied, n.stop = tokens, view.Meta.Stop
+	n.add(state.Command{Tokens: &tokens})
+	for _, data := range later {
+		if c, ok := state.ParseForLease(data); ok {
+			n.add(c)
+		}
+	}
+	n.publish()
+	return nil
+}
+
+// noteCommand takes in an entry that is about to be appended to the log.
+func (n *notebook) noteCommand(data []byte) {
+	if c, ok := state.ParseForLease(data); ok {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.add(c)
+		n.publish()
+	}
+}
+
+// add leaves out a command's limits, since the state may yet refuse them.
+func (n *notebook) add(c state.Command) {
+	if c.Tokens != nil {
+		n.logged.Merge(store.Tokens{Issued: c.Tokens.Issued, Revoked: c.Tokens.Revoked})
+	}
+	if c.Stop != nil {
+		n.stop = *c.Stop
+	}
+}
+
+func (n *notebook) publish() {
+	c := builtin.Confirmation{Tokens: n.applied, Pending: n.logged.Beyond(n.applied)}
+	c.Sum = xxhash.Sum64(codec.Marshal(c))
+	n.notes.Store(&Notes{c, n.stop})
+}

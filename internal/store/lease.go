@@ -1,0 +1,52 @@
+package store
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// LeaseTime is how long a gateway may answer after it has begun a Confirm that succeeded. Whoever must be sure that
+	// all earlier leases are over waits for LeaseEnd, which allows for a clock that runs a fifth slow.
+	LeaseTime = time.Second
+	LeaseEnd  = LeaseTime * 5 / 4
+	// ProverLeaseTime and ProverLeaseEnd are the same for a scheduler's answers to provers. They are longer, so that a short
+	// outage of the stores throws no work away.
+	ProverLeaseTime = resignAfter
+	ProverLeaseEnd  = ProverLeaseTime * 5 / 4
+)
+
+// A Lease is what a majority of the stores have told one caller of Confirm. The caller must not change it.
+type Lease struct {
+	// Mark is the latest state that the Store has seen, and is of the incarnation that the majority are in.
+	Mark Mark
+	// Tokens are committed. Pending has the tokens and revocations that some store has been sent, and is not known to
+	// have committed. Between them they have all that were committed before the call.
+	Tokens, Pending Tokens
+}
+
+// A Mark names a committed state. Stores that have not reached it have lost something that they had acknowledged.
+type Mark struct {
+	Incarnation Incarnation
+	// Changes grows with each acceptance, publication, switch and change of tokens.
+	Changes uint64
+	Head    Head
+}
+
+// Later returns whichever of two marks is the later. Of two incarnations with one counter, that is the other's.
+func (m Mark) Later(other Mark) Mark {
+	if other.Incarnation.Counter < m.Incarnation.Counter || other.Incarnation == m.Incarnation && !other.Exceeds(m) {
+		return m
+	}
+	return other
+}
+
+// Exceeds reports whether m counts anything that another mark does not.
+func (m Mark) Exceeds(other Mark) bool {
+	return m.Incarnation.Counter > other.Incarnation.Counter ||
+		m.Incarnation == other.Incarnation && (m.Changes > other.Changes || m.Head.Number > other.Head.Number)
+}
+
+func (m Mark) String() string {
+	return fmt.Sprintf("%d changes and %d segments in incarnation %d", m.Changes, m.Head.Number, m.Incarnation.Counter)
+}
