@@ -142,12 +142,14 @@ run-%: checked .venv/installed
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
 SCENES ?= cold rollout surge cut clock revoked rows streams replace lost-store outage away slow forty
 EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flipped-bit roles evidence
+LEFT_BEHIND ?= switch revoked old-disk old-store go-on snapshots minority
 RECOVERIES ?= restore go-on old-database move full damage no-quorum
 check-promises: build .venv/installed checked servers
 	@# This scene is expected to fail, since it shows the known issue T70.
 	test/promises/scenes.py strangers || test -z "$$SLICEPROOF_KNOWN_BUGS_FAIL"
 	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
-		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py; do \
+		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py \
+		$(LEFT_BEHIND:%='left-behind.py %') $(patsubst %,'left-behind.py % external',$(filter-out old-store,$(LEFT_BEHIND))); do \
 		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \
 		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }
 
