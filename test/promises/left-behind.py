@@ -18,7 +18,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -112,7 +111,8 @@ async def switch() -> None:
     for seconds in 0.5, 1, 1, 3:
         recovers()
         show, heal = hide(["gateway-2"]), cluster.cut(["gateway-1"], stores or Storage.NAMES)
-        subprocess.run(["timeout", "-s", "INT", str(seconds), BINARY, "model", "activate", "fraud", second, "--dir", cluster.dir], capture_output=True)
+        interrupted = ["timeout", "-s", "INT", str(seconds), BINARY, "model", "activate", "fraud", second, "--dir", cluster.dir]
+        await asyncio.to_thread(subprocess.run, interrupted, capture_output=True)
         show()
         show = hide(["gateway-1"])
         cluster.activate(second)
@@ -176,7 +176,7 @@ async def go_on() -> None:
     else:
         restart("store-1", old=True)
         cluster.start("store-2")
-        time.sleep(2)
+        await asyncio.sleep(2)
     check(40, command("store", "go-on", "--accept-loss", *(["--without", "store-3"] if stores else [])).returncode == 0, "go-on fails")
     show()
     after, aside = await score("x"), await clients.get(TENANT, "x", gateway="gateway-2")
