@@ -20,6 +20,9 @@ import (
 
 const migrate = "store migrate --dir cluster"
 
+// exits has the command's exit code by the kind of storage. The version that today's importer refuses is active only in the second.
+var exits = map[string]int{"builtin": 0, "external": 1}
+
 // A migration is what the command prints.
 type migration struct {
 	Commitments map[string]string
@@ -30,12 +33,11 @@ type migrated struct{ Name, Old, New, Flags, Error string }
 
 func TestAClusterOfTheFirstReleaseIsMigrated(t *testing.T) {
 	t.Parallel()
-	// The version that today's importer refuses is active only in the second.
-	for kind, exit := range map[string]int{"builtin": 0, "external": 1} {
+	for kind, exit := range exits {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "drained")
-			n.startUnmigrated(t)
+			n.startWith(t, e2e.Binary())
 			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
 			n.checkOldAnswers(t)
 			n.Refused(t, "these nodes are running: gateway-1", migrate)
@@ -80,16 +82,27 @@ func TestABackupOfTheFirstReleaseIsRestoredAndMigrated(t *testing.T) {
 
 func TestOpenRequestsStopTheMigration(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"builtin", "external"} {
+	for kind, exit := range exits {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "open")
 			n.Refused(t, "requests are open (1), and no version was changed. Start the nodes with the release that accepted them", migrate)
-			n.startUnmigrated(t)
+			n.startWith(t, e2e.Binary())
 			var open struct{ ID string }
 			e2e.Check(t, json.Unmarshal([]byte(n.Open), &open))
 			n.submit(t, open.ID, n.Open, 202)
 			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
+			if *oldBinary == "" {
+				return
+			}
+			// The refusal's advice works: the old release still runs on that data.
+			n.stop(t)
+			n.startWith(t, *oldBinary)
+			if outcome := n.outcome(t, open.ID); !bytes.Contains(outcome, []byte(`"done"`)) {
+				t.Errorf("%s", outcome)
+			}
+			n.stop(t)
+			n.Run(t, exit, nil, migrate)
 		})
 	}
 }
@@ -106,7 +119,7 @@ func TestStoresWithHostsOfTheirOwnAreLeftToTheOperator(t *testing.T) {
 		}
 		return nil
 	}))
-	n.startUnmigrated(t)
+	n.startWith(t, e2e.Binary())
 	for _, node := range slices.Concat(n.Nodes(cluster.Gateway), n.Nodes(cluster.Prover), n.Nodes(cluster.Store)[2:]) {
 		e2e.Check(t, n.Stop(node.Name))
 	}
@@ -121,11 +134,11 @@ func TestStoresWithHostsOfTheirOwnAreLeftToTheOperator(t *testing.T) {
 
 func text(v any) string { return string(e2e.Must(json.Marshal(v))) }
 
-// startUnmigrated starts this release, though cluster.json names the old one.
-func (n *network) startUnmigrated(t *testing.T) {
+// startWith starts the nodes with a binary that cluster.json does not name.
+func (n *network) startWith(t *testing.T, binary string) {
 	layout := e2e.Must(deploy.Load(n.Path("cluster")))
 	for _, node := range layout.Nodes {
-		node.Argv[0] = e2e.Binary()
+		node.Argv[0] = binary
 	}
 	n.launch(t, layout)
 }
