@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -138,12 +137,12 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 		return nil, fmt.Errorf("its trial batch: %w", err)
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(len(onnx)>>20)*2*time.Second)
-	defer cancel()
 	commitment := card.Commitment()
 	if err := modelfile.Put(ctx, m.stores, commitment, onnx, imported.Encode); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	err = errors.Join(
 		m.stores.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()),
 		m.stores.PutFile(ctx, commitment, store.CardFile, card.Bytes()))

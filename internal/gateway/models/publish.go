@@ -123,7 +123,7 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	card := u.manifest.Card()
 	commitment = card.Commitment()
 
-	patience := limit.StoreTime + time.Duration(len(u.onnx)>>20)*2*time.Second
+	patience := limit.StoreTime + time.Duration(len(u.manifest.Bytes())>>20)*time.Second
 	ctx, cancel := context.WithTimeout(c.R.Context(), patience)
 	defer cancel()
 	published, err := h.Catalog.Published(ctx, commitment, store.Limits{}.Allow)
@@ -135,13 +135,13 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 		lost = modelfile.Unreadable(c.R.Context(), h.Stores, commitment, limit.StoreTime)
 	}
 	has := func(name string) bool { return published && lost[name] == nil }
-	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since a file that is lost may have used up the time
-	defer cancel()
 	if !has(store.ONNXFile) {
-		if err := modelfile.Put(ctx, h.Stores, commitment, u.onnx, u.model.Encode); err != nil {
+		if err := modelfile.Put(c.R.Context(), h.Stores, commitment, u.onnx, u.model.Encode); err != nil {
 			return commitment, false, err
 		}
 	}
+	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since those may have used up the time
+	defer cancel()
 	files := map[string][]byte{store.ManifestFile: u.manifest.Bytes(), store.CardFile: card.Bytes()}
 	for name, data := range files {
 		if has(name) {

@@ -24,6 +24,7 @@ const (
 	CacheBytes = 64 << 20
 
 	loadTime = time.Minute
+	putTime  = 20 * time.Second
 )
 
 // A File lists the pieces of one file.
@@ -44,7 +45,9 @@ func (l *List) pieces() []store.Digest { return slices.Concat(l.Pieces, l.Compil
 func pieceName(hash store.Digest) string { return fmt.Sprintf("%s-%x", store.ONNXFile, hash[:]) }
 
 // Put stores a version's files, and replaces any that it had. encode writes the compiled model.
+// It bounds the time for each piece, since a small ONNX file may compile to large tables.
 func Put(ctx context.Context, stores store.Models, model store.Digest, onnx []byte, encode func(io.Writer) error) error {
+	stores = impatient{stores, putTime}
 	source, compiled := &writer{ctx: ctx, stores: stores}, &writer{ctx: ctx, stores: stores}
 	source.file.Model, compiled.file.Model = model, model
 	if _, err := source.Write(onnx); err != nil {
@@ -126,7 +129,7 @@ func Complete(has func(name string) bool, read func(name string) ([]byte, error)
 	return err == nil && !slices.ContainsFunc(list.pieces(), func(hash store.Digest) bool { return !has(pieceName(hash)) }), err
 }
 
-// impatient bounds each read of a file, since a store keeps trying one that is damaged.
+// impatient bounds each call about a file, since a store keeps trying.
 type impatient struct {
 	store.Models
 	patience time.Duration
@@ -136,6 +139,12 @@ func (s impatient) File(ctx context.Context, model store.Digest, name string) ([
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	return s.Models.File(ctx, model, name)
+}
+
+func (s impatient) PutFile(ctx context.Context, model store.Digest, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	return s.Models.PutFile(ctx, model, name, data)
 }
 
 // A Reader reads files through one cache of pieces. It is safe for concurrent use.
