@@ -67,6 +67,9 @@ func (m *migration) list(ctx context.Context, name string, version store.Digest,
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if !slices.Contains(catalog.Published[name], version) {
+		if err := m.stores.PutFile(ctx, version, store.NameFile(name), []byte(name)); err != nil {
+			return err
+		}
 		if err := m.stores.Publish(ctx, name, version); err != nil {
 			return err
 		}

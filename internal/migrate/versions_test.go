@@ -93,7 +93,7 @@ func TestAMigrationMayBeKilledAtEveryWriteAndFollowAnother(t *testing.T) {
 		return run.report.Versions, err == nil && !slices.ContainsFunc(run.report.Versions, func(v Version) bool { return v.Err != nil })
 	}
 	// Each run gets one write further: through the successor's files, which are written together, and then from where the last one was.
-	for _, writes := range []int{1, 2, 3, 4, 5, 6, 1} {
+	for _, writes := range []int{1, 2, 3, 4, 5, 6, 1, 2} {
 		if _, done := run(writes); done || s.active != old[1] {
 			t.Fatalf("a run that was killed after %d writes has finished", writes)
 		}
@@ -105,6 +105,7 @@ func TestAMigrationMayBeKilledAtEveryWriteAndFollowAnother(t *testing.T) {
 	if second, done := run(0); !done || !reflect.DeepEqual(first, second) {
 		t.Errorf("a second run writes, or reports %+v after %+v", second, first)
 	}
+	must(s.File(t.Context(), s.active, store.NameFile("fraud")))
 	files := modelfile.NewReader(s)
 	manifest := must(proof.ParseManifest(must(s.File(t.Context(), s.active, store.ManifestFile))))
 	must(proof.LoadProver(manifest, must(files.All(t.Context(), &must(files.Open(t.Context(), s.active)).Compiled))))

@@ -195,8 +195,10 @@ func (n *network) checkOldAnswers(t *testing.T) {
 		t.Fatalf("the test data has %d answers and %d requests", len(n.Answers), len(n.Requests))
 	}
 	for path, want := range n.Answers {
-		if sha256.Sum256(n.get(t, path)) != want {
-			t.Errorf("%s has changed", path)
+		code, answer := n.call(t, "GET", path, "")
+		// The failed request has no receipt. Its problem is not stored, and may gain fields.
+		if failed := path == "/v1/requests/claim-2/receipt"; failed && code != 410 || !failed && sha256.Sum256(answer) != want {
+			t.Errorf("%s has changed: %d %.200q", path, code, answer)
 		}
 	}
 	for id, body := range n.Requests {

@@ -102,10 +102,6 @@ func (h *Handler) Card(c *call.Call) error {
 	return c.Send(http.StatusOK, "application/json", card.Bytes())
 }
 
-// nameFile is stored beside a version's other files when it is published under a name. Unlike the catalog, it can be
-// read with no quorum.
-func nameFile(name string) string { return "name-" + name }
-
 // mayRead reports whether a version is published under a name that a tenant may use. With no quorum there is no
 // catalog, and clients still need the cards of finished results. A tenant that may use any model is then given any card.
 func (h *Handler) mayRead(ctx context.Context, commitment receipt.Digest, limits store.Limits) (bool, error) {
@@ -121,7 +117,7 @@ func (h *Handler) mayRead(ctx context.Context, commitment receipt.Digest, limits
 	var named atomic.Bool
 	for _, name := range limits.Models {
 		go func() {
-			if _, err := h.Stores.File(ctx, commitment, nameFile(name)); err == nil {
+			if _, err := h.Stores.File(ctx, commitment, store.NameFile(name)); err == nil {
 				named.Store(true)
 				cancel()
 			}

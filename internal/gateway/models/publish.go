@@ -49,7 +49,7 @@ func (h *Handler) Publish(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if err := h.Stores.PutFile(ctx, commitment, nameFile(name), []byte(name)); err != nil {
+	if err := h.Stores.PutFile(ctx, commitment, store.NameFile(name), []byte(name)); err != nil {
 		return err
 	}
 	if err := h.Stores.Publish(ctx, name, commitment); err != nil {
