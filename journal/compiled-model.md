@@ -26,6 +26,7 @@ Loading the 60M model, from the file in memory to a model that is checked agains
 A prover still takes 7 s to offer that version, since it warms up for 6.
 
 The cost is that the stores hold a network twice, since the ONNX file is kept to be compiled again. Encoding it takes 0.8 s. A forest of 16 KB compiles to 2.4 KB.
+Three small float32 models, of 6 to 29 KB, compile to 1.8 to 2.8 MB, and load in 5 to 10 ms where importing takes 110 to 200. So the time allowed for an upload goes by the piece, and not by the ONNX file.
 
 ## What the card's digest covers
 
