@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 )
 
 func init() {
 	commands = append(commands, &struct {
-		Backup backupCmd `cmd:"" logged:"" group:"operators" help:"Write or update a backup of the stores, while they run."`
+		Backup backupCmd `cmd:"" logged:"" group:"operators" help:"Write or update a backup, while the cluster runs."`
 	}{})
 }
 
@@ -27,10 +30,11 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	if operator.External != nil {
-		return errors.New("this cluster has no stores: back up its database and its bucket with their own tools")
-	}
-	m, err := admin.Backup(ctx, operator, c.Out)
+	var m *history.Manifest
+	err = withStorage(operator, func(storage history.Storage, _ *rpc.Credentials) (err error) {
+		m, err = history.Take(ctx, c.Out, storage)
+		return err
+	})
 	if errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	}
@@ -42,7 +46,20 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-func describeBackup(m *backup.Manifest) map[string]any {
+// withStorage reads a running cluster, on either kind of storage.
+func withStorage(operator *cluster.Config, use func(history.Storage, *rpc.Credentials) error) error {
+	credentials, err := rpc.LoadCredentials(operator)
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	if operator.External == nil {
+		return use(admin.NewRunning(operator, credentials), credentials)
+	}
+	return withExternal(operator, func(s *external.Store) error { return use(external.NewReader(s), credentials) })
+}
+
+func describeBackup(m *history.Manifest) map[string]any {
 	head := m.Inventory.Head
 	return map[string]any{
 		"cluster": m.Incarnation.Cluster, "incarnation": m.Incarnation.Counter, "time": m.Time,

@@ -12,7 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 )
 
 func init() {
@@ -56,11 +57,11 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		return usageError(errors.New("name a store's data folder or a backup, or with --dir a cluster"))
 	}
 
-	archives := map[string]*archive.Findings{}
+	archives := map[string]*fsck.Findings{}
 	var lines, problems []string
 	var unsure []error
 	for _, data := range c.Data {
-		f, err := admin.FsckAgainst(ctx, data, func(inUse bool) (_ archive.Inventory, err error) {
+		f, err := checkFolder(ctx, data, func(inUse bool) (_ archive.Inventory, err error) {
 			if answered || !inUse {
 				return want, nil
 			}
@@ -74,7 +75,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
-		if !f.IndexChecked && len(f.Problems) == 0 && !backup.Is(data) {
+		if !f.IndexChecked && len(f.Problems) == 0 && !history.Is(data) {
 			line += "; running, so it checks its own index and state"
 		}
 		archives[data], lines = f, append(lines, line)
@@ -92,6 +93,14 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
 	return nil
+}
+
+// checkFolder checks a backup or a store's data.
+func checkFolder(ctx context.Context, dir string, wanted func(inUse bool) (archive.Inventory, error)) (*fsck.Findings, error) {
+	if history.Is(dir) {
+		return history.Fsck(ctx, dir)
+	}
+	return admin.FsckAgainst(ctx, dir, wanted)
 }
 
 // committedFor asks the cluster as the store whose folder holds data.

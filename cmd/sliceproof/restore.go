@@ -9,8 +9,10 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 )
 
 func init() {
@@ -48,11 +50,12 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			return usageError(err)
 		}
 	}
-	m, err := backup.ReadManifest(c.Backup)
+	m, err := history.Open(c.Backup)
 	if err != nil {
 		return err
 	}
-	isOwn := m.Incarnation.Cluster == append(stores, operator)[0].Cluster
+	identity := append(stores, operator)[0].Cluster
+	isOwn := m.Incarnation.Cluster == identity
 	checkLast := func() error {
 		if isOwn || c.AcceptLoss {
 			return nil
@@ -67,10 +70,15 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	}
 	result, next := describeBackup(m), "Start the gateways and the provers."
 	if stores == nil {
-		_, err = restoreExternal(ctx, con, operator, c.Backup)
+		err = withExternal(operator, func(s *external.Store) error {
+			bar := con.bar("loaded")
+			defer bar.Close()
+			// Other storage may have been loaded from this backup too, and must be seen to be behind.
+			return m.Restore(ctx, identity, external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}, c.AcceptLoss)
+		})
 	} else {
 		next = "Restore the stores on any other hosts, and then start every node."
-		err = c.toStores(ctx, con, operator, stores, result)
+		err = c.toStores(ctx, con, m, operator, stores, result)
 	}
 	if err != nil {
 		return err
@@ -93,7 +101,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 }
 
 // checkNothingIsLeftOut asks the cluster that was named to `init --from`, if there is one.
-func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *backup.Manifest) error {
+func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *history.Manifest) error {
 	layout, err := deploy.Load(c.Dir)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && layout.From == "" {
 		return nil
@@ -107,7 +115,12 @@ func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *backup.Manife
 	case old.Cluster != m.Incarnation.Cluster:
 		err = fmt.Errorf("%s is not its backup: name one that is", c.Backup)
 	default:
-		err = admin.CheckLast(ctx, old, m)
+		err = withStorage(old, func(storage history.Storage, credentials *rpc.Credentials) error {
+			if err := admin.CheckGatewaysOff(ctx, old, credentials); err != nil {
+				return err
+			}
+			return m.CheckLast(ctx, storage)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("the old cluster, in %s: %w", layout.From, err)
@@ -115,12 +128,14 @@ func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *backup.Manife
 	return nil
 }
 
-func (c *restoreCmd) toStores(ctx context.Context, con *console, operator *cluster.Config, stores []*cluster.Config, result map[string]any) error {
-	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss, c.Without...)
-	if errors.Is(err, backup.ErrNewer) {
-		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
-	}
+func (c *restoreCmd) toStores(
+	ctx context.Context, con *console, m *history.Manifest, operator *cluster.Config, stores []*cluster.Config, result map[string]any,
+) error {
+	done, err := admin.NewStopped(operator, stores, c.Without...)
 	if err != nil {
+		return err
+	}
+	if err := m.Restore(ctx, stores[0].Cluster, done, c.AcceptLoss); err != nil {
 		return err
 	}
 	var names []string

@@ -1,74 +1,156 @@
 package store
 
+// Either kind of storage is a ledger, which decides, and blobs, which keep immutable bytes. This file is how an operator's
+// commands see the two, so that each command is written once. Whatever must outlast a restore is in Contents, or is a blob that they name.
+
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 )
 
-// Contents is what a Store held at one instant, as it passes from one implementation to another. It leaves
-// out the leader and the recorded batches, which a new scheduler can do without.
+// A Ledger is the Raft log of the built-in stores, or PostgreSQL.
+type Ledger interface {
+	// Contents returns the ledger at one instant, with all that was acknowledged before the call.
+	Contents(ctx context.Context) (*Contents, error)
+}
+
+// Blobs are the built-in stores' archives, a bucket, or a backup's folder.
+type Blobs interface {
+	// Get returns a blob that a ledger names. If it fails with ErrUnavailable, the blob may yet be sound.
+	Get(ctx context.Context, blob Blob) ([]byte, error)
+}
+
+// A Blob names a committed segment by its Number, and then needs no Hash. If its Number is zero it names other bytes by their SHA-256.
+type Blob = Head
+
+// A Target is storage that a backup can be restored to.
+type Target interface {
+	// Load puts the contents and their blobs in place, for a new incarnation. It may be called again after an interruption.
+	// Unless acceptLoss is set, it returns ErrNewer if it holds something that the contents lack.
+	Load(ctx context.Context, c *Contents, blobs Blobs, acceptLoss bool) error
+}
+
+// ErrNewer means that a restore would undo something.
+var ErrNewer = errors.New("holds something newer than the backup")
+
+// Contents are what a ledger held at one instant. They leave out the leader and the recorded batches, which a new scheduler can do without.
 type Contents struct {
-	Point       Point
-	Incarnation uint64 // its counter
-	Head        Head
-	Time        time.Time // of the head's segment
-	Open        []Request // oldest first
-	Catalog     Catalog
-	Switches    []string // names each switch that was ever made, and each change of a tenant's limits
-	Tokens      Tokens
-	Cached      map[ModelKey][]byte
-	Files       []ModelKey
+	Cluster string
+	// Incarnation has the ledger's own counter and random value.
+	Incarnation Incarnation
+	// Term and Index order the instants of one incarnation, and Promises counts the changes that had been confirmed by this one.
+	// Only Includes can show that one follows another, since stores that all go back to old disks count again from there.
+	Term, Index, Promises uint64
+	// Taken is when a backup of them began.
+	Taken time.Time
+	// Sealed says that release 0.1.0 had moved the cluster away from this ledger.
+	Sealed bool
 
-	// Segment returns an encoded segment, up to the head. File returns the contents of one of Files.
-	Segment func(ctx context.Context, number uint64) ([]byte, error)
-	File    func(context.Context, ModelKey) ([]byte, error)
-}
-
-// ForNewCluster takes out all that names the old cluster's tokens, keys and provers. The tenants' limits stay.
-func (c *Contents) ForNewCluster() { c.Tokens = Tokens{Limits: c.Tokens.Limits} }
-
-// A Point is a place in one Store's history. The zero Point is the beginning of every history.
-type Point struct {
-	History  uint64 // names the cluster and its incarnation
-	Promises uint64 // how many changes had been confirmed
-	Sum      uint64 // a digest of those changes
-}
-
-// MayFollow reports whether p could be a later point than another. Only their contents can show that it is, since stores
-// that all go back to old disks count again from there.
-func (p Point) MayFollow(other Point) bool {
-	return other == Point{} || p.History == other.History && p.Promises >= other.Promises
-}
-
-// Decides reports whether a log leads from one head to another, and decides some requests on the way.
-// It deletes those that it finds.
-func Decides(
-	ctx context.Context, log func(ctx context.Context, number uint64) ([]byte, error), first, last Head, requests map[Header]bool,
-) (bool, error) {
-	if last.Number <= first.Number {
-		return last == first && len(requests) == 0, nil
-	}
-	for number := first.Number + 1; number <= last.Number; number++ {
-		data, err := log(ctx, number)
-		if err != nil {
-			return false, err
-		}
-		segment, err := ParseSegment(data)
-		if err != nil || number == first.Number+1 && segment.Parent != first.Hash {
-			return false, err
-		}
-		for _, o := range segment.Outcomes {
-			delete(requests, o.Header)
-		}
-		if len(requests) == 0 {
-			break
-		}
-	}
-	return len(requests) == 0, nil
+	Head    Head
+	Time    time.Time // of the head's segment
+	Open    []Request // oldest first
+	Catalog Catalog
+	Changes []string // names each switch that was ever made, and each LimitsChange
+	Tokens  Tokens
+	Cached  map[ModelKey][]byte
+	Files   []FileBlobs
 }
 
 // A ModelKey names a model file or a cached value.
 type ModelKey struct {
 	Model Digest
 	Name  string
+}
+
+// FileBlobs lists the blobs of a model's file, in order.
+type FileBlobs struct {
+	File  ModelKey
+	Blobs []Digest
+}
+
+// MaxBlob is the size of the blobs in which a model's file is stored and sent.
+const MaxBlob = 8 << 20
+
+// LimitsChange names one change of a tenant's limits.
+func LimitsChange(tenant string, serial uint64) string {
+	return fmt.Sprintf("limits of %s %d", tenant, serial)
+}
+
+// Includes reports whether c, whose segments are in blobs, has all that other has confirmed.
+// Every command that would put one state in another's place asks this.
+func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (bool, error) {
+	lasting := c.lasting()
+	for change := range other.lasting() {
+		if !lasting[change] {
+			return false, nil
+		}
+	}
+	for tenant, limits := range other.Tokens.Limits {
+		own := c.Tokens.Limits[tenant]
+		if own.Serial < limits.Serial || own.Serial == limits.Serial && (own.Rate != limits.Rate || !slices.Equal(own.Models, limits.Models)) {
+			return false, nil
+		}
+	}
+	if extends, err := c.Extends(ctx, blobs, other.Head); !extends {
+		return false, err
+	}
+	// Each open request must be open still, or in a later segment.
+	open := map[Header]bool{}
+	for _, r := range other.Open {
+		open[r.Header] = true
+	}
+	for _, r := range c.Open {
+		delete(open, r.Header)
+	}
+	for number := other.Head.Number + 1; number <= c.Head.Number && len(open) > 0; number++ {
+		data, err := blobs.Get(ctx, Blob{Number: number})
+		if err != nil {
+			return false, err
+		}
+		segment, err := ParseSegment(data)
+		if err != nil {
+			return false, err
+		}
+		for _, o := range segment.Outcomes {
+			delete(open, o.Header)
+		}
+	}
+	return len(open) == 0, nil
+}
+
+// Extends reports whether c's log has had a head.
+func (c *Contents) Extends(ctx context.Context, blobs Blobs, head Head) (bool, error) {
+	if head.Number == 0 || head.Number >= c.Head.Number {
+		return head.Number == 0 || head == c.Head, nil
+	}
+	data, err := blobs.Get(ctx, Blob{Number: head.Number})
+	return err == nil && sha256.Sum256(data) == head.Hash, err
+}
+
+// lasting names all that every later state has too.
+func (c *Contents) lasting() map[string]bool {
+	all := map[string]bool{}
+	add := func(parts ...any) { all[fmt.Sprintf("%q", parts)] = true }
+	for _, file := range c.Files { // which may be put again, in other blobs
+		add("file", file.File.Model, file.File.Name)
+	}
+	for name, models := range c.Catalog.Published {
+		for _, model := range models {
+			add("published", name, model)
+		}
+	}
+	for _, name := range c.Changes {
+		add("change", name)
+	}
+	for hash, tenant := range c.Tokens.Issued {
+		add("issued", hash, tenant)
+	}
+	for entry := range c.Tokens.Revoked {
+		add("revoked", entry)
+	}
+	return all
 }

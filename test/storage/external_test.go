@@ -33,6 +33,8 @@ func TestExternalStorage(t *testing.T) {
 	t.Parallel()
 	s := storage{e2e.StartStorage(t)}
 	t.Run("a cluster outgrows its stores", s.outgrow)
+	t.Run("a cluster returns to stores", func(t *testing.T) { move(t, s.Flags(t, "former"), "--stores 3") })
+	t.Run("a cluster changes its database", func(t *testing.T) { move(t, s.Flags(t, "first"), s.Flags(t, "second")) })
 	t.Run("a new database waits for its backup", s.awaitRestore)
 	t.Run("the old cluster goes on during a restore", s.changeDuringRestore)
 	t.Run("a go-on does not need a silent gateway", s.goOnBesideASilentGateway)
@@ -54,7 +56,8 @@ func (s storage) outgrow(t *testing.T) {
 	n.Run(t, 0, nil, "model publish m.onnx --name fraud --dir new")
 	n.Run(t, 0, nil, "fsck --dir new")
 	n.Refused(t, "these nodes are running", "store migrate --dir new")
-	n.Run(t, 1, nil, "backup --dir new --out other")
+	n.Run(t, 0, nil, "backup --dir new --out other")
+	n.Run(t, 0, nil, "fsck other")
 	n.Run(t, 1, nil, "restore last --dir new --accept-loss") // it would undo claim-2
 
 	// The bucket loses a segment that the move brought, and a later result keeps its place in the log.

@@ -42,7 +42,7 @@ func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Metho
 
 const (
 	// MaxBlob is the size of the pieces in which a model is stored and sent.
-	MaxBlob = 8 << 20
+	MaxBlob = store.MaxBlob
 	// MaxGroup bounds the requests in one ReadCall, and MaxAccepts those in one AcceptCall.
 	MaxGroup   = coalesce.MaxGroup
 	MaxAccepts = MaxGroup + store.MaxTogether
@@ -94,10 +94,7 @@ type BatchUpdate struct {
 }
 
 // FileBlobs says which blobs make up a model file.
-type FileBlobs struct {
-	File  store.ModelKey
-	Blobs []store.Digest
-}
+type FileBlobs = store.FileBlobs
 
 // A CachedValue is an argument of PutCached. With no Data it asks for the last one.
 type CachedValue struct {

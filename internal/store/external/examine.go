@@ -37,7 +37,7 @@ func examine(ctx context.Context, what string, check func() error) error {
 type Examiner struct{ *Store }
 
 func (e Examiner) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
-	err := examine(ctx, fmt.Sprint("segment ", number), func() (err error) { segment, err = e.readNumbered(ctx, number); return err })
+	err := examine(ctx, fmt.Sprint("segment ", number), func() (err error) { segment, err = parsed(e.readNumbered(ctx, number)); return err })
 	return segment, err
 }
 

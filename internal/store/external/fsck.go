@@ -6,31 +6,13 @@ import (
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/fsck"
 )
-
-// Findings are the result of Fsck.
-type Findings struct {
-	Segments uint64   `json:"segments"`
-	Outcomes int      `json:"outcomes"`
-	Problems []string `json:"problems"`
-}
-
-// StopEarly ends a check that an outage has cut short. That must not hide the problems that have been found.
-func (f *Findings) StopEarly(outage error) (*Findings, error) {
-	if len(f.Problems) == 0 {
-		return nil, outage
-	}
-	f.Problems = append(f.Problems, "stopped early: "+outage.Error())
-	return f, nil
-}
-
-// maxProblems ends a check that has found enough.
-const maxProblems = 20
 
 // Fsck reads every segment up to the head. It checks that they form a chain, and that the database sends each
 // of their requests to its outcome. It makes lost markers again, and either of the incarnation's objects.
 // The cluster may be running.
-func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Findings, error) {
+func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*fsck.Findings, error) {
 	var head store.Head
 	err := patiently(ctx, func(ctx context.Context) (err error) { head, err = s.Committed(ctx); return err })
 	if err != nil {
@@ -40,49 +22,17 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	if err := patiently(ctx, func(ctx context.Context) error { return s.look(ctx, func(t *txn) { now = t.state }) }); err != nil {
 		return nil, err
 	}
-	f, unnamed, counter := &Findings{Segments: head.Number}, now.Unnamed, now.Incarnation.Counter
+	f, unnamed, counter := fsck.New(head.Number), now.Unnamed, now.Incarnation.Counter
+	f.IndexChecked = true
 	err = examine(ctx, incarnationName(counter), func() error { _, err := s.readIncarnation(ctx, counter); return err })
-	if errors.Is(err, store.ErrUnavailable) {
-		return f.StopEarly(err)
+	if err = f.Note("the incarnation", err); err == nil {
+		err = f.CheckLog(ctx, markedLog{s, f}, head, func(segment *store.Segment, _ store.Head) error {
+			progress(int(head.Number-segment.Number+1), int(head.Number))
+			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
+		})
 	}
 	if err != nil {
-		f.Problems = append(f.Problems, err.Error())
-	}
-	// From the head down, so that each segment is checked against the hash that its child has.
-	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
-		progress(int(head.Number-want.Number), int(head.Number))
-		err := examine(ctx, markerName(want.Number), func() error { return s.checkMarker(ctx, want) })
-		if errors.Is(err, store.ErrUnavailable) {
-			return f.StopEarly(err)
-		}
-		if err != nil {
-			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
-		}
-		var segment *store.Segment
-		err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
-			segment, err = s.readSegment(ctx, want)
-			s.reportLoss(ctx, segmentName(want), err)
-			return err
-		})
-		if errors.Is(err, store.ErrUnavailable) {
-			return f.StopEarly(err)
-		}
-		if err != nil {
-			f.Problems = append(f.Problems, fmt.Sprintf("segment %d: %v", want.Number, err))
-			if want, err = s.before(ctx, want); err != nil {
-				return f.StopEarly(err)
-			}
-			continue
-		}
-		f.Outcomes += len(segment.Outcomes)
-		err = patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
-		if errors.Is(err, store.ErrUnavailable) {
-			return f.StopEarly(err)
-		}
-		if err != nil {
-			f.Problems = append(f.Problems, err.Error())
-		}
-		want = store.Head{Number: want.Number - 1, Hash: segment.Parent}
+		return f.End(err)
 	}
 	if unnamed != 0 && len(f.Problems) == 0 { // a check of the models' files comes next, and names any that are lost
 		patiently(ctx, func(ctx context.Context) error {
@@ -96,24 +46,41 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	return f, nil
 }
 
-// before returns the parent of a segment that can't be read, as the database has it, or else the bucket's marker.
-func (s *Store) before(ctx context.Context, child store.Head) (parent store.Head, _ error) {
-	number := child.Number - 1
-	if number == 0 {
-		return parent, nil
+// A markedLog is the bucket's segments. It checks each one's marker as it is read.
+type markedLog struct {
+	*Store
+	findings *fsck.Findings
+}
+
+func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err error) {
+	if want.Hash == (store.Digest{}) {
+		if want, err = l.headAt(ctx, want.Number); err != nil {
+			return nil, err
+		}
 	}
+	err = examine(ctx, markerName(want.Number), func() error { return l.checkMarker(ctx, want) })
+	if err := l.findings.Note(fmt.Sprint("the marker of segment ", want.Number), err); err != nil {
+		return nil, err
+	}
+	err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
+		data, err = l.readSegment(ctx, want)
+		l.reportLoss(ctx, segmentName(want), err)
+		return err
+	})
+	return data, err
+}
+
+// headAt is for a segment whose child can't be read. It asks the database, or else the bucket's marker.
+func (s *Store) headAt(ctx context.Context, number uint64) (head store.Head, _ error) {
 	err := patiently(ctx, func(ctx context.Context) error {
 		summaries, err := s.Summaries(ctx, number, number)
-		parent = store.Head{Number: number, Hash: summaries[number].Hash}
+		head = store.Head{Number: number, Hash: summaries[number].Hash}
 		if err == nil && len(summaries) == 0 { // the segment is older than the table
-			parent, err = s.readMarker(ctx, number)
+			err = examine(ctx, markerName(number), func() (err error) { head, err = s.readMarker(ctx, number); return err })
 		}
 		return err
 	})
-	if err != nil {
-		err = fmt.Errorf("the hash of segment %d: %w", number, err)
-	}
-	return parent, err
+	return head, err
 }
 
 // checkMarker makes a head's marker again if it is lost.
@@ -138,7 +105,7 @@ func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
 	}
 	for i, o := range segment.Outcomes {
 		if (*statuses)[i] != o.Status(segment.Number) {
-			return fmt.Errorf("the database does not have %s of %s as segment %d does", o.Header.Key.ID, o.Header.Key.Tenant, segment.Number)
+			return fmt.Errorf("the database has another outcome for %s of %s, or none", o.Header.Key.ID, o.Header.Key.Tenant)
 		}
 	}
 	return nil

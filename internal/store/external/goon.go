@@ -172,7 +172,7 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 	if !errors.Is(err, errForked) {
 		return err
 	}
-	segment, err := r.readSegment(ctx, r.now.Head)
+	segment, err := parsed(r.readSegment(ctx, r.now.Head))
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 		if err != nil || len(heads) != 1 {
 			return len(heads), err
 		}
-		segment, err := r.readSegment(ctx, heads[0])
+		segment, err := parsed(r.readSegment(ctx, heads[0]))
 		if errors.Is(err, store.ErrNotFound) {
 			return 0, cmp.Or(r.checkEnd(ctx, heads[0].Number), err)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -16,122 +15,121 @@ import (
 const loading = "a restore has not finished: run it again"
 
 var (
-	errUsed = errors.New("the database has requests, outcomes, switches or limits that the backup lacks: restore into an empty one")
-	// errLost means that the storage has served, and its database has since lost that.
+	errUsed = fmt.Errorf("the database %w. A restore undoes nothing there: restore into a new cluster", store.ErrNewer)
 	errLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
-		"bring the database back, or run sliceproof store go-on")
+		"bring the database back, or add --accept-loss to keep the bucket's results and give up the rest")
 )
 
-// Load copies another store's contents in. The database serves nobody until Load has begun a new incarnation.
-// It gives up nothing, so it refuses a database that has accepted a request or a switch, or was loaded from contents that
-// these don't include, or whose log is not a beginning of the other's. A second Load copies only the segments that the first did not.
-func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
-	r := s.newRepair(loading)
-	if err := r.load(ctx, c, progress); err != nil {
-		return err
-	}
-	return r.finish(ctx, c.Incarnation)
+// A Loader is a store.Target. It gives up nothing that the database or the bucket has, whatever loss is accepted, so it needs
+// a database that is empty or behind the backup. A second Load copies only the segments that the first did not.
+type Loader struct {
+	Store *Store
+	// Above is a counter that the new incarnation's must exceed.
+	Above uint64
+	// Progress may be nil.
+	Progress func(done, total int)
 }
 
-func (r *repair) load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
-	lastMarked, unknownChange, err := r.survey(ctx)
-	if err != nil {
+// Load lets the database serve nobody until it has begun a new incarnation. With acceptLoss it takes a bucket that has gone on
+// since the backup, and indexes its later segments.
+func (l Loader) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {
+	if err := l.Store.found(ctx, emptied); err != nil {
 		return err
 	}
-	markersFit, err := includes(ctx, c, lastMarked)
-	if err != nil {
-		return err
-	}
-	var earlier earlierLoad
-	err = r.step(ctx, func(t *txn) error {
-		if t.Sequence != t.Loaded || t.Switched || !c.Point.MayFollow(t.Backup) {
-			return errUsed
-		}
-		switch fits, err := earlier.within(ctx, c, t.Head); {
-		case err != nil:
-			return err
-		case !fits:
-			return errUsed
-		case !markersFit || t.changeName() < unknownChange:
-			return errLost // which the new incarnation would hide
-		}
-		t.Backup = c.Point
-		return nil
-	}, earlier.readOpen, earlier.readSwitches)
-	if err != nil {
+	r := l.Store.newRepair(loading)
+	if err := r.beginLoad(ctx, c, blobs, acceptLoss); err != nil {
 		return err
 	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
-	if err := r.loadFiles(ctx, c); err != nil { // first, since a segment's leaf needs its model's card
+	if err := r.loadFiles(ctx, c, blobs); err != nil { // first, since a segment's leaf needs its model's card
 		return err
 	}
 	for {
-		progress(int(r.now.Head.Number), int(c.Head.Number))
-		if r.now.Head.Number == c.Head.Number {
+		if l.Progress != nil {
+			l.Progress(int(r.now.Head.Number), int(c.Head.Number))
+		}
+		if r.now.Head.Number >= c.Head.Number {
 			break
 		}
-		if err := r.loadSegment(ctx, c, r.now.Head.Number+1); err != nil {
+		if err := r.loadSegment(ctx, blobs, r.now.Head.Number+1); err != nil {
 			return err
 		}
 	}
-	for _, load := range []func(context.Context, *store.Contents) error{r.loadCatalog, r.loadOpen} {
-		if err := load(ctx, c); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// loadedSwitch begins the name, among the database's switches, of one that a backup had.
-const loadedSwitch = "loaded "
-
-// An earlierLoad is what an earlier backup has put in the database, and a new one would replace.
-type earlierLoad struct {
-	open     map[store.Header]bool
-	switches map[string]bool
-}
-
-func (e *earlierLoad) readOpen(b batch) {
-	e.open = map[store.Header]bool{}
-	var tenant, id, header []byte
-	each(b, `SELECT tenant, id, header FROM open_requests`, nil, []any{&tenant, &id, &header}, func() error {
-		var h store.Header
-		err := codec.Unmarshal(header, &h)
-		h.Key = store.Key{Tenant: string(tenant), ID: string(id)}
-		e.open[h] = true
+	if err := r.loadCatalog(ctx, c); err != nil {
 		return err
-	})
-}
-
-func (e *earlierLoad) readSwitches(b batch) {
-	e.switches = map[string]bool{}
-	var id []byte
-	each(b, `SELECT id FROM switches`, nil, []any{&id}, func() error {
-		if name, loaded := strings.CutPrefix(string(id), loadedSwitch); loaded {
-			e.switches[name] = true
+	}
+	if err := r.loadOpen(ctx, c.Open); err != nil {
+		return err
+	}
+	if acceptLoss {
+		if _, err := r.catchUp(ctx); err != nil {
+			return err
 		}
+	}
+	return r.finish(ctx, max(l.Above, c.Incarnation.Counter))
+}
+
+// beginLoad takes the repair's first step, unless the load would undo or hide something.
+func (r *repair) beginLoad(ctx context.Context, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {
+	lastMarked, unknownChange, err := r.survey(ctx, c.Head)
+	if err != nil {
+		return err
+	}
+	markersFit, err := c.Extends(ctx, blobs, lastMarked)
+	if err != nil {
+		return err
+	}
+	bucketGoesOn := false
+	if lastMarked.Number > c.Head.Number {
+		marked, err := r.readMarker(ctx, c.Head.Number)
+		bucketGoesOn = c.Head.Number == 0 || marked == c.Head
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+	}
+	var backedUp string // the marker of the backup's last change, if it was taken from this bucket's cluster
+	if c.Cluster == r.cluster {
+		backedUp = state{Incarnation: c.Incarnation, Changes: int64(c.Promises)}.changeName()
+	}
+	// The tokens, the publications and the files are only added to, so they need no comparing.
+	var held store.Contents
+	return r.step(ctx, func(t *txn) error {
+		held.Head = t.Head
+		if t.Old == loading && acceptLoss && bucketGoesOn && t.Head.Number > c.Head.Number { // an earlier Load had begun to catch up
+			held.Head = c.Head
+		}
+		switch includes, err := c.Includes(ctx, blobs, &held); {
+		case err != nil:
+			return err
+		case !includes, !markersFit && !bucketGoesOn:
+			return errUsed
+		case !acceptLoss && (!markersFit || max(t.changeName(), backedUp) < unknownChange):
+			return errLost // which the new incarnation would hide
+		}
+		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
 		return nil
-	})
+	}, readHeaders(&held.Open), readChanges(&held.Changes))
 }
 
-// within reports whether the contents have all of it, and the log that ends in head.
-func (e *earlierLoad) within(ctx context.Context, c *store.Contents, head store.Head) (bool, error) {
-	for _, name := range c.Switches {
-		delete(e.switches, name)
+// readHeaders reads the open requests without their inputs.
+func readHeaders(into *[]store.Request) read {
+	return func(b batch) {
+		*into = nil
+		var tenant, id, header []byte
+		each(b, `SELECT tenant, id, header FROM open_requests`, nil, []any{&tenant, &id, &header}, func() error {
+			var r store.Request
+			err := codec.Unmarshal(header, &r.Header)
+			r.Header.Key = store.Key{Tenant: string(tenant), ID: string(id)}
+			*into = append(*into, r)
+			return err
+		})
 	}
-	for _, request := range c.Open {
-		delete(e.open, request.Header)
-	}
-	if len(e.switches) > 0 {
-		return false, nil
-	}
-	return store.Decides(ctx, c.Segment, head, c.Head, e.open)
 }
 
-// survey returns the bucket's last marked head and the marker of a change, if they are beyond the database's.
-func (s *Store) survey(ctx context.Context) (last store.Head, change string, _ error) {
+// survey returns the bucket's last marked head and its last marker of a change, unless the database and the backup both have them.
+func (s *Store) survey(ctx context.Context, backup store.Head) (last store.Head, change string, _ error) {
 	var now state
 	err := patiently(ctx, func(ctx context.Context) error {
 		return explain(s.commit(ctx, func(t *txn) error { now = t.state; return nil }))
@@ -139,29 +137,18 @@ func (s *Store) survey(ctx context.Context) (last store.Head, change string, _ e
 	if err != nil {
 		return last, "", err
 	}
-	var marker string
-	for marker, err = range s.bucket.List(ctx, markerFolder, markerName(now.Head.Number)) {
-	}
+	marker, err := s.bucket.Last(ctx, markerFolder, markerName(min(now.Head.Number, backup.Number)))
 	if err == nil && marker != "" {
 		last, err = s.readListedMarker(ctx, marker)
 	}
 	if err == nil {
-		change, err = s.bucket.Next(ctx, changeFolder, now.changeName())
+		change, err = s.bucket.Last(ctx, changeFolder, now.changeName())
 	}
 	return last, change, err
 }
 
-// includes reports whether the log that ends in a head is a beginning of the contents' log.
-func includes(ctx context.Context, c *store.Contents, head store.Head) (bool, error) {
-	if head.Number == 0 || head.Number > c.Head.Number {
-		return head.Number == 0, nil
-	}
-	data, err := c.Segment(ctx, head.Number)
-	return sha256.Sum256(data) == head.Hash, err
-}
-
-func (r *repair) loadSegment(ctx context.Context, c *store.Contents, number uint64) error {
-	data, err := c.Segment(ctx, number)
+func (r *repair) loadSegment(ctx context.Context, blobs store.Blobs, number uint64) error {
+	data, err := blobs.Get(ctx, store.Blob{Number: number})
 	if err != nil {
 		return err
 	}
@@ -176,13 +163,17 @@ func (r *repair) loadSegment(ctx context.Context, c *store.Contents, number uint
 	return r.extend(ctx, segment, head)
 }
 
-func (r *repair) loadFiles(ctx context.Context, c *store.Contents) error {
-	for _, name := range c.Files {
-		data, err := c.File(ctx, name)
-		if err == nil {
-			err = r.bucket.Put(ctx, fileName(name.Model, name.Name), data)
+func (r *repair) loadFiles(ctx context.Context, c *store.Contents, blobs store.Blobs) error {
+	for _, list := range c.Files {
+		var data []byte
+		for _, hash := range list.Blobs {
+			blob, err := blobs.Get(ctx, store.Blob{Hash: hash})
+			if err != nil {
+				return err
+			}
+			data = append(data, blob...)
 		}
-		if err != nil {
+		if err := r.bucket.Put(ctx, fileName(list.File.Model, list.File.Name), data); err != nil {
 			return err
 		}
 	}
@@ -206,27 +197,37 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	var saved []store.Tokens
 	return r.step(ctx, func(t *txn) error {
 		for name, version := range c.Catalog.Active {
-			t.activate(store.Switch{Name: name, Model: version.Model, Nonce: fmt.Sprint("load ", t.counter)})
+			t.setActive(name, version.Model)
 		}
-		for _, name := range c.Switches {
-			t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(loadedSwitch+name))
+		for _, name := range c.Changes {
+			t.noteChange(name)
 		}
 		t.mergeTokens(saved, c.Tokens)
 		return nil
 	}, readTokens(&saved))
 }
 
-func (r *repair) loadOpen(ctx context.Context, c *store.Contents) error {
-	err := r.step(ctx, func(t *txn) error { t.queue(`DELETE FROM open_requests`); return nil })
-	for requests := range slices.Chunk(c.Open, coalesce.MaxGroup) {
-		if err != nil {
-			break
-		}
-		var group []submission
+// loadOpen records the requests that the database does not know yet.
+func (r *repair) loadOpen(ctx context.Context, open []store.Request) error {
+	for requests := range slices.Chunk(open, coalesce.MaxGroup) {
+		var keys []store.Key
 		for _, request := range requests {
-			group = append(group, submission{request: request, record: codec.Marshal(request)})
+			keys = append(keys, request.Header.Key)
 		}
-		err = r.step(ctx, func(t *txn) error { t.open(group); t.Loaded = t.Sequence; return nil })
+		var statuses []store.Status
+		err := r.step(ctx, func(t *txn) error {
+			var fresh []submission
+			for i, request := range requests {
+				if !statuses[i].Known() {
+					fresh = append(fresh, submission{request: request, record: codec.Marshal(request)})
+				}
+			}
+			t.open(fresh)
+			return nil
+		}, readStatuses(&statuses, keys))
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

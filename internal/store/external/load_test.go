@@ -3,11 +3,119 @@
 package external_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
+
+// load restores contents that name no blob.
+func load(ctx context.Context, s *external.Store, c *store.Contents, progress func(done, total int)) error {
+	return external.Loader{Store: s, Progress: progress}.Load(ctx, c, nil, false)
+}
+
+func backUp(t *testing.T, s *external.Store, dir string) (*history.Manifest, error) {
+	return history.Take(t.Context(), dir, external.NewReader(s))
+}
+
+func TestABackupFollowsTheDatabaseAndRestoresIt(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	large := bytes.Repeat([]byte("three"), store.MaxBlob/4)
+	check(s.PutFile(ctx, v.Model, "a large/file", large))
+	check(s.PutCached(ctx, v.Model, "value", []byte("a value")))
+	var m *history.Manifest
+	for i := 1; i <= 3; i++ { // each update must be seen to have all that the one before had
+		decide(t, s, v, i)
+		must(s.Accept(ctx, storetest.Request(10+i, v), v))
+		must(s.Tokens(ctx, store.Tokens{Issued: map[string]string{fmt.Sprint(i): "acme"}, Limits: map[string]store.Limits{"acme": {Serial: uint64(i)}}}))
+		v = storetest.Activate(ctx, s, fmt.Sprint("v", i+1))
+		m = must(backUp(t, s, dir))
+	}
+	if f := must(history.Fsck(ctx, dir)); len(f.Problems) > 0 || f.Results != 3 {
+		t.Fatalf("fsck says %+v", f)
+	}
+	restore := func(to *cluster.Config) *external.Store {
+		check(m.Restore(ctx, to.Cluster, external.Loader{Store: open(t, to)}, false))
+		s := open(t, to)
+		first := storetest.Request(11, store.Version{}).Header.Key
+		if stateOf(t, s, 3) != store.Decided || must(s.Read(ctx, first)).State != store.Open || must(s.Catalog(ctx)).Active["fraud"].Model != v.Model {
+			t.Fatal("an outcome, a request or the active version is lost")
+		}
+		model := must(s.Read(ctx, first)).Header.Model
+		if !bytes.Equal(must(s.File(ctx, model, "a large/file")), large) || string(must(s.Cached(ctx, model, "value"))) != "a value" {
+			t.Fatal("a file or a cached value has changed")
+		}
+		return s
+	}
+	if tokens := must(restore(found(t, shared.Primary)).Tokens(ctx, store.Tokens{})); len(tokens.Issued) > 0 || tokens.Limits["acme"].Serial != 3 {
+		t.Errorf("a new cluster has the tokens %+v", tokens)
+	}
+	restore(config) // which has nothing more
+	m = must(backUp(t, open(t, config), dir))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	s = restore(config)
+	if tokens := must(s.Tokens(ctx, store.Tokens{})); len(tokens.Issued) != 3 {
+		t.Errorf("its own cluster has the tokens %+v", tokens)
+	}
+	must(backUp(t, s, dir))
+}
+
+func TestARestoreGivesUpNothingThatTheDatabaseOrTheBucketHas(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	decide(t, s, v, 1)
+	must(s.Accept(ctx, storetest.Request(2, v), v))
+	m := must(backUp(t, s, dir))
+	decide(t, s, v, 2)
+	decide(t, s, v, 3)
+	restore := func(acceptLoss bool) error {
+		return m.Restore(ctx, config.Cluster, external.Loader{Store: open(t, config)}, acceptLoss)
+	}
+	if err := restore(true); !errors.Is(err, store.ErrNewer) || stateOf(t, s, 3) != store.Decided {
+		t.Fatalf("over a later database: %v", err)
+	}
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	if restore(false) == nil {
+		t.Fatal("the bucket's later changes were given up unasked")
+	}
+	check(restore(true))
+	s = open(t, config)
+	if stateOf(t, s, 2) != store.Decided || stateOf(t, s, 3) != store.Decided || must(s.Catalog(ctx)).Active["fraud"].Model != v.Model {
+		t.Error("a later result, or the active version, is lost")
+	}
+}
+
+func TestABackupIsNotReplacedByThatOfAnOlderDatabase(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	goBack := snapshot(t, config)
+	must(s.Accept(ctx, storetest.Request(1, v), v))
+	must(backUp(t, s, dir))
+	goBack()
+	check(goOn(t, config))
+	s = open(t, config)
+	for i := 2; i < 5; i++ { // so that it has counted more changes
+		must(s.Accept(ctx, storetest.Request(i, v), v))
+	}
+	if _, err := backUp(t, s, dir); err == nil || !strings.Contains(err.Error(), "keep it") {
+		t.Errorf("the update says %v", err)
+	}
+}
 
 // An operator may run a restore again after it has succeeded, while the gateways are running.
 func TestASecondRestoreUndoesNoSwitch(t *testing.T) {
@@ -17,7 +125,7 @@ func TestASecondRestoreUndoesNoSwitch(t *testing.T) {
 	var backup store.Contents
 	backup.Catalog.Published = map[string][]store.Digest{"fraud": {old, later}}
 	backup.Catalog.Active = map[string]store.Version{"fraud": {Model: old, Since: 1}}
-	restore := func() error { return s.Load(ctx, &backup, func(int, int) {}) }
+	restore := func() error { return load(ctx, s, &backup, nil) }
 	check(restore())
 	check(restore())
 
@@ -34,7 +142,7 @@ func TestARestoreHidesNoLossOfTheDatabases(t *testing.T) {
 	restore := func() error {
 		s := open(t, config)
 		check(s.Found(ctx))
-		return s.Load(ctx, &store.Contents{}, func(int, int) {})
+		return load(ctx, s, &store.Contents{}, nil)
 	}
 	check(restore())
 	s := open(t, config)
@@ -53,7 +161,7 @@ func TestGoOnMendsADatabaseFromTheMidstOfARestore(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	var goBack func()
-	check(open(t, config).Load(ctx, &store.Contents{}, func(int, int) {
+	check(load(ctx, open(t, config), &store.Contents{}, func(int, int) {
 		if goBack = snapshot(t, config); goOn(t, config) == nil {
 			t.Error("go-on cut the restore short")
 		}
@@ -75,10 +183,10 @@ func TestARestoreThatAnotherHasOvertakenOpensNothing(t *testing.T) {
 	config, ctx := found(t, shared.Primary), t.Context()
 	begun, overtaken, first := make(chan struct{}), make(chan struct{}), make(chan error)
 	go func() {
-		first <- open(t, config).Load(ctx, &store.Contents{}, func(int, int) { close(begun); <-overtaken })
+		first <- load(ctx, open(t, config), &store.Contents{}, func(int, int) { close(begun); <-overtaken })
 	}()
 	<-begun
-	check(open(t, config).Load(ctx, &store.Contents{}, func(int, int) {
+	check(load(ctx, open(t, config), &store.Contents{}, func(int, int) {
 		if close(overtaken); <-first == nil {
 			t.Fatal("the database serves in the midst of a restore")
 		}
@@ -90,11 +198,11 @@ func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
-	load := func() error { return s.Load(ctx, &store.Contents{}, func(int, int) {}) }
-	check(load())
+	restore := func() error { return load(ctx, s, &store.Contents{}, nil) }
+	check(restore())
 	execute(t, config, `UPDATE sliceproof.state SET record = record || '{"Old": "it was given up, and the cluster has moved to other storage: `+
 		`start the gateways from the folders that that move wrote"}'`)
-	if load() == nil || goOn(t, config) == nil || s.Health(ctx).Ready {
+	if restore() == nil || goOn(t, config) == nil || s.Health(ctx).Ready {
 		t.Error("it serves again")
 	}
 }
@@ -103,16 +211,16 @@ func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
 func TestASecondRestoreUndoesNothingThatTheFirstBrought(t *testing.T) {
 	t.Parallel()
 	request := storetest.Request(1, store.Version{Model: store.Digest{1}, Since: 1})
-	for name, first := range map[string]store.Contents{"a switch": {Switches: []string{"one"}}, "a request": {Open: []store.Request{request}}} {
+	for name, first := range map[string]store.Contents{"a switch": {Changes: []string{"one"}}, "a request": {Open: []store.Request{request}}} {
 		s := open(t, found(t, shared.Primary))
-		load := func(c store.Contents, promises uint64) error {
-			c.Point = store.Point{History: 1, Promises: promises}
-			return s.Load(t.Context(), &c, func(int, int) {})
+		restore := func(c store.Contents, promises uint64) error {
+			c.Promises = promises
+			return load(t.Context(), s, &c, nil)
 		}
-		check(load(first, 1))
-		if load(store.Contents{}, 2) == nil {
+		check(restore(first, 1))
+		if restore(store.Contents{}, 2) == nil {
 			t.Errorf("%s was undone", name)
 		}
-		check(load(first, 2))
+		check(restore(first, 2))
 	}
 }

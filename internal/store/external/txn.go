@@ -28,12 +28,9 @@ type state struct {
 	Server, Since int64
 
 	Head     store.Head
-	Time     time.Time   // of the head's segment
-	Sequence int64       // of the last request that was accepted
-	Loaded   int64       // the same, of those that a restore brought
-	Backup   store.Point // of that restore's backup
-	Switched bool        // whether an admin has made a switch here
-	Changes  int64       // how many transactions have made one; see changes.go
+	Time     time.Time // of the head's segment
+	Sequence int64     // of the last request that was accepted
+	Changes  int64     // how many transactions have made one; see changes.go
 	Open     int
 	Filled   []string // tables that must have rows; see partial.go
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -13,77 +11,78 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
-// Backup writes a backup of a running cluster to dir, or brings the one there up to date.
-func Backup(ctx context.Context, admin *cluster.Config, dir string) (*backup.Manifest, error) {
-	credentials, err := rpc.LoadCredentials(admin)
-	if err != nil {
-		return nil, err
-	}
-	defer credentials.Close()
-	return backup.Take(ctx, dir, running{credentials, builtin.NewClient(admin, credentials)})
-}
-
-// running is a cluster as a backup sees it.
-type running struct {
+// Running stores are a store.Ledger and its store.Blobs.
+type Running struct {
 	credentials *rpc.Credentials
 	client      *builtin.Client
+}
+
+// NewRunning makes no call.
+func NewRunning(admin *cluster.Config, credentials *rpc.Credentials) Running {
+	return Running{credentials, builtin.NewClient(admin, credentials)}
 }
 
 // backupPatience outlasts an election among the stores.
 const backupPatience = 15 * time.Second
 
-func (r running) Snapshot(ctx context.Context, f *os.File) (record incarnation.Record, err error) {
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < backupPatience; {
+// Contents asks another store if one's snapshot is cut short or damaged.
+func (r Running) Contents(ctx context.Context) (c *store.Contents, err error) {
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < backupPatience; process.Sleep(ctx, 200*time.Millisecond) {
 		for _, peer := range r.credentials.Stores() {
-			if record, err = r.snapshotFrom(ctx, peer, f); err == nil || errors.Is(err, errWriting) {
-				return record, err
+			if c, err = r.contentsOf(ctx, peer); err == nil && c.Sealed { // they lack all that the cluster has confirmed since
+				return nil, voter.ErrSealed
+			} else if err == nil {
+				return c, nil
 			}
 		}
-		process.Sleep(ctx, 200*time.Millisecond)
 	}
-	return record, fmt.Errorf("%w: %v", store.ErrUnavailable, errors.Join(err, ctx.Err()))
+	return nil, fmt.Errorf("%w: %v", store.ErrUnavailable, errors.Join(err, ctx.Err()))
 }
 
-var errWriting = errors.New("the backup can't be written")
-
-func (r running) snapshotFrom(ctx context.Context, peer cluster.Peer, f *os.File) (none incarnation.Record, _ error) {
+func (r Running) contentsOf(ctx context.Context, peer cluster.Peer) (*store.Contents, error) {
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	committed, err := member.InventoryCall.Call(asking, r.credentials, peer, &builtin.None{})
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	body, stamp, err := member.RequestSnapshot(ctx, r.credentials, peer, member.SnapshotRequest{Barrier: true})
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	defer body.Close()
 	if stamp != committed.Incarnation.Stamp() {
-		return none, store.ErrNewIncarnation
+		return nil, store.ErrNewIncarnation
 	}
-	if err := f.Truncate(0); err != nil {
-		return none, err
-	}
-	// Checked as it comes, so that another store is asked if this one's is cut short or damaged.
-	_, _, err = state.InspectSnapshot(io.TeeReader(body, io.NewOffsetWriter(f, 0)))
-	if _, local := errors.AsType[*os.PathError](err); local {
-		err = fmt.Errorf("%w: %v", errWriting, err)
-	}
-	return committed.Incarnation, err
+	c, err := state.ReadContents(body, true)
+	in := committed.Incarnation
+	c.Cluster, c.Incarnation = in.Cluster, store.Incarnation{Counter: in.Counter, ID: in.Value}
+	return c, err
 }
 
-func (r running) Fetch(ctx context.Context, item archive.Item) ([]byte, error) {
+// Get implements store.Blobs.
+func (r Running) Get(ctx context.Context, item store.Blob) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if item.Number == 0 {
 		return r.client.Blob(ctx, item.Hash)
 	}
 	return r.client.EncodedSegment(ctx, item.Number)
+}
+
+// CheckGatewaysOff succeeds only if each gateway's host says that it is not running, since one that is silent may be cut off.
+func CheckGatewaysOff(ctx context.Context, admin *cluster.Config, credentials *rpc.Credentials) error {
+	return onEach(admin.Gateways, func(gateway cluster.Peer) error {
+		ctx, cancel := context.WithTimeout(ctx, answerPatience)
+		defer cancel()
+		if _, err := rpc.PingCall.Call(ctx, credentials, gateway, &struct{}{}); !isOff(err) {
+			return fmt.Errorf("its %s may be running: stop it, and bring the backup up to date", gateway.Name)
+		}
+		return nil
+	})
 }

@@ -14,31 +14,24 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/store/fsck"
 )
 
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
 // checks its own index and replicated state.
-func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+func Fsck(ctx context.Context, data string, want archive.Inventory) (*fsck.Findings, error) {
 	return FsckAgainst(ctx, data, func(bool) (archive.Inventory, error) { return want, nil })
 }
 
 // FsckAgainst is Fsck for a caller that finds out what the archive should hold once it knows whether the folder is in use.
-func FsckAgainst(ctx context.Context, data string, wanted func(inUse bool) (archive.Inventory, error)) (*archive.Findings, error) {
+func FsckAgainst(ctx context.Context, data string, wanted func(inUse bool) (archive.Inventory, error)) (*fsck.Findings, error) {
 	dir := filepath.Join(data, archive.Folder)
-	if backup.Is(data) {
-		_, findings, err := backup.Check(ctx, data)
-		if err != nil {
-			return nil, err
-		}
-		return findings, findings.FindSecondOutcomes(ctx, dir)
-	}
 	if _, err := os.Stat(dir); err != nil {
-		return &archive.Findings{Problems: []string{"there is no archive: " + err.Error()}}, nil
+		return &fsck.Findings{Problems: []string{"there is no archive: " + err.Error()}}, nil
 	}
 	// Checks take turns, or one would take the other for a running store.
 	if unlock, err := durable.LockDir(dir); err == nil {
@@ -69,7 +62,7 @@ func FsckAgainst(ctx context.Context, data string, wanted func(inUse bool) (arch
 	}
 	err = voter.Check(data, func(view *state.View) error {
 		files, err := view.Files()
-		findings.FindLacking(dir, archive.Inventory{Head: view.Meta.Head, Files: files})
+		archive.FindLacking(findings, dir, archive.Inventory{Head: view.Meta.Head, Files: files})
 		return err
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ type Archive struct {
 const Folder = "archive"
 
 // An Item is a segment or, if its Number is zero, a blob.
-type Item = store.Head
+type Item = store.Blob
 
 // Open opens or creates the archive in dir. Call Advance until it returns false.
 func Open(dir string, log *slog.Logger) (*Archive, error) {

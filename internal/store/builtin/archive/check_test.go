@@ -126,20 +126,6 @@ func TestADamagedIndexNeverSaysAbsent(t *testing.T) {
 	}
 }
 
-func TestASecondOutcomeIsFoundInAnyShareOfTheHashes(t *testing.T) {
-	a, heads := filled(t)
-	head := heads[3]
-	for i := range 3 {
-		var data []byte
-		data, head = segment(head, fmt.Sprint(i))
-		a.Put(head.Number, data)
-	}
-	f := Findings{Segments: 6, Results: 6}
-	if err := f.findSecondOutcomes(t.Context(), a.dir, 1); err != nil || len(f.Problems) != 3 {
-		t.Errorf("found %q: %v", f.Problems, err)
-	}
-}
-
 func TestAReadErrorLeavesNoMark(t *testing.T) {
 	a, heads := filled(t)
 	data, staged := segment(heads[3], "staged")

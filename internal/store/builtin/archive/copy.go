@@ -17,6 +17,9 @@ import (
 // A Source returns a blob by its hash, or a committed segment by its number alone.
 type Source func(context.Context, Item) ([]byte, error)
 
+// Get makes a Source a store.Blobs.
+func (s Source) Get(ctx context.Context, item Item) ([]byte, error) { return s(ctx, item) }
+
 // ErrOtherHistory means that a log does not extend the one that a copy already holds.
 var ErrOtherHistory = errors.New("the log does not extend the one that is already there")
 

@@ -50,12 +50,6 @@ func (f folder) lastSound(after uint64) (store.Head, error) {
 	return store.Head{}, err
 }
 
-// Holds reports whether the log in dir has had a head.
-func Holds(dir string, head store.Head) bool {
-	_, err := readExactly(folder(dir).segment(head.Number), head.Hash)
-	return head.Number == 0 || err == nil
-}
-
 // Segment returns a segment whose file matches its own hash.
 func (r *Reader) Segment(_ context.Context, number uint64) (*store.Segment, error) {
 	s, _, err := r.dir.readSegment(number)

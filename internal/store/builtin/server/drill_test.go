@@ -27,6 +27,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
+	"github.com/sliceproof/sliceproof/internal/store/fsck"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
@@ -196,7 +197,7 @@ func (d *drill) backUp(i int) (restore func()) {
 	}
 }
 
-func (d *drill) fsck(i int, want archive.Inventory) *archive.Findings {
+func (d *drill) fsck(i int, want archive.Inventory) *fsck.Findings {
 	defer storetest.NoForks()()
 	return must(admin.Fsck(d.ctx, d.nodes[i].Data, want))
 }

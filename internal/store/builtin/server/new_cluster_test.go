@@ -7,15 +7,18 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // checkLast is what a restore into a new cluster asks of the old one.
 func (d *drill) checkLast(dir string) error {
-	return admin.CheckLast(d.ctx, d.config("admin"), must(backup.ReadManifest(dir)))
+	credentials := must(rpc.LoadCredentials(d.config("admin")))
+	defer credentials.Close()
+	return must(history.Open(dir)).CheckLast(d.ctx, admin.NewRunning(d.config("admin"), credentials))
 }
 
 // succeed lays out a cluster that is to take d's backup.

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -341,9 +342,9 @@ func TestACopyOfTheStateRefusesNoCommit(t *testing.T) {
 		body, _, err := member.RequestSnapshot(d.ctx, operator, operator.Stores()[0], member.SnapshotRequest{Barrier: true})
 		check(err)
 		defer body.Close()
-		meta, _, err := state.InspectSnapshot(body)
-		check(err)
-		return meta
+		db := must(kv.InMemory())
+		defer db.Close()
+		return must(state.LoadSnapshot(db, body))
 	}
 	first, second := copyState(), copyState()
 	if second.Applied.Index <= first.Applied.Index {

@@ -1,9 +1,10 @@
 package state
 
-// This file turns a snapshot into store.Contents, which any kind of storage can take, and back.
+// This file turns a state into store.Contents, which any kind of storage can take, and back.
 
 import (
-	"errors"
+	"bytes"
+	"cmp"
 	"io"
 	"maps"
 	"slices"
@@ -13,104 +14,152 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
-// limitsChange begins the name, among the contents' switches, of a change of a tenant's limits.
-const limitsChange = "limits of "
-
-// SnapshotContents returns what a snapshot holds, but for the files and the segments.
-func SnapshotContents(r io.Reader) (*store.Contents, error) {
-	db, err := kv.InMemory()
-	if err != nil {
-		return nil, err
-	}
-	defer db.Close()
-	if _, err := LoadSnapshot(db, r); err != nil {
-		return nil, err
-	}
-	v, err := NewView(db)
-	if err != nil {
-		return nil, err
-	}
-	defer v.Close()
-	c := &store.Contents{Head: v.Meta.Head, Time: v.Meta.Time, Cached: map[store.ModelKey][]byte{}}
-	var errs [6]error
-	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
-	c.Catalog, errs[1] = v.Catalog()
-	c.Tokens, errs[2] = v.Tokens()
-	errs[3] = v.each(cachedTable, func(key, value []byte) error {
-		model := store.Digest(key)
-		c.Cached[store.ModelKey{Model: model, Name: string(key[len(model):])}] = slices.Clone(value)
-		return nil
-	})
-	errs[4] = v.each(switchTable, func(name, verdict []byte) error {
-		if string(verdict) != switchRefused {
-			c.Switches = append(c.Switches, string(name))
-		}
-		return nil
-	})
-	errs[5] = v.each(limitsTable, func(change, _ []byte) error {
-		c.Switches = append(c.Switches, limitsChange+string(change))
-		return nil
-	})
-	return c, errors.Join(errs[:]...)
+// A collector gathers a state's contents from its keys and values.
+type collector struct {
+	store.Contents
+	inputs       bool // whether to keep those of the open requests, which may take 1 GiB
+	publications []publication
 }
 
-// WriteContents writes the snapshot of a state that holds c, and whose models' files are in those blobs. Its bytes depend on
-// nothing else, so stores that are restored on different hosts agree.
-func WriteContents(to io.Writer, c *store.Contents, files []builtin.FileBlobs) error {
+func newCollector(inputs bool) *collector {
+	c := &collector{inputs: inputs}
+	c.Catalog.Active, c.Cached = map[string]store.Version{}, map[store.ModelKey][]byte{}
+	c.Tokens.Merge(store.Tokens{})
+	return c
+}
+
+func appendDecoded[T any](all *[]T, value []byte) error {
+	*all = append(*all, *new(T))
+	return codec.Unmarshal(value, &(*all)[len(*all)-1])
+}
+
+func (c *collector) add(key, value []byte) (err error) {
+	switch name := string(key[1:]); table(key[0]) {
+	case recordTable:
+		if err = appendDecoded(&c.Open, value); !c.inputs {
+			c.Open[len(c.Open)-1].Codes = nil
+		}
+	case fileTable:
+		err = appendDecoded(&c.Files, value)
+	case publishedTable:
+		err = appendDecoded(&c.publications, value)
+	case activeTable:
+		var active store.Version
+		err = codec.Unmarshal(value, &active)
+		c.Catalog.Active[name] = active
+	case switchTable:
+		if string(value) != switchRefused {
+			c.Changes = append(c.Changes, name)
+		}
+	case cachedTable:
+		var model store.Digest
+		name = name[copy(model[:], name):]
+		c.Cached[store.ModelKey{Model: model, Name: name}] = bytes.Clone(value)
+	case issuedTable:
+		c.Tokens.Issued[name] = string(value)
+	case revokedTable:
+		c.Tokens.Revoked[name] = true
+	case limitsTable:
+		var limits store.Limits
+		tenant, _, _ := strings.Cut(name, " ")
+		err = codec.Unmarshal(value, &limits)
+		c.Tokens.Merge(store.Tokens{Limits: map[string]store.Limits{tenant: limits}})
+		c.Changes = append(c.Changes, store.LimitsChange(tenant, limits.Serial))
+	}
+	return err
+}
+
+func (c *collector) finish(m Meta) *store.Contents {
+	c.Term, c.Index, c.Promises, c.Sealed, c.Head, c.Time = m.Applied.Term, m.Applied.Index, m.Promises, m.Sealed, m.Head, m.Time
+	c.Catalog.Published = inOrder(c.publications)
+	return &c.Contents
+}
+
+// ReadContents checks a snapshot, and returns what it holds. That does not include its cluster and its incarnation.
+func ReadContents(r io.Reader, inputs bool) (*store.Contents, error) {
+	c := newCollector(inputs)
+	meta, err := readSnapshot(r, c.add)
+	return c.finish(meta), err
+}
+
+// ContentsAfter returns what the state will hold once it has applied the next entries, with no inputs. It writes nothing.
+func (v *View) ContentsAfter(next []Entry) (*store.Contents, error) {
+	t, c := &txn{view: v, written: map[string]write{}, meta: v.Meta}, newCollector(false)
+	for _, e := range next {
+		t.applyEntry(e)
+	}
+	err := v.scan(firstKey, afterLastKey, func(key, value []byte) error {
+		if _, changed := t.written[string(key)]; changed {
+			return nil
+		}
+		return c.add(key, value)
+	})
+	t.drain(c.add)
+	return c.finish(t.meta), cmp.Or(t.err, err)
+}
+
+// drain passes on the keys that the transaction has set, in order, and forgets them.
+func (t *txn) drain(f func(key, value []byte) error) {
+	for _, key := range slices.Sorted(maps.Keys(t.written)) {
+		if w := t.written[key]; !w.deleted {
+			t.fail(f([]byte(key), w.value))
+		}
+	}
+	clear(t.written)
+}
+
+// WriteContents writes the snapshot of a state that holds c, and returns its Meta. The bytes depend on nothing else, so
+// stores that are restored on different hosts agree.
+func WriteContents(to io.Writer, c *store.Contents) (Meta, error) {
 	db, err := kv.InMemory()
 	if err != nil {
-		return err
+		return Meta{}, err
 	}
 	defer db.Close()
 	if err := Found(db); err != nil {
-		return err
+		return Meta{}, err
 	}
 	empty, err := NewView(db)
 	if err != nil {
-		return err
+		return Meta{}, err
 	}
 	defer empty.Close()
-	t := &txn{view: empty, written: map[string]write{}, meta: empty.Meta}
-	t.load(c, files)
-	if err := t.save(db); err != nil {
-		return err
+	t, w := &txn{view: empty, written: map[string]write{}, meta: empty.Meta}, newSnapshotWriter(to)
+	t.load(c)
+	t.drain(w.add)
+	for _, r := range c.Open {
+		t.record(NewCandidate(&builtin.Submission{Request: r}))
+		t.drain(w.add)
 	}
-	full, err := NewView(db)
-	if err != nil {
-		return err
-	}
-	defer full.Close()
-	return full.WriteSnapshot(to)
+	t.meta.Promises = c.Promises
+	t.fail(w.add(metaTable.key(""), codec.Marshal(t.meta)))
+	return t.meta, cmp.Or(t.err, w.end(t.meta))
 }
 
-// load leaves every decided request to the archives, and its last entry after every publication and switch.
-func (t *txn) load(c *store.Contents, files []builtin.FileBlobs) {
-	t.meta.Head, t.meta.Time, t.meta.Horizon, t.meta.Promises = c.Head, c.Time, c.Head.Number, c.Head.Number
-	for _, list := range files {
+// load sets all but the open requests. It leaves every decided one to the archives.
+func (t *txn) load(c *store.Contents) {
+	t.meta.Head, t.meta.Time, t.meta.Horizon = c.Head, c.Time, c.Head.Number
+	for _, name := range slices.Sorted(maps.Keys(c.Catalog.Published)) {
+		for _, model := range c.Catalog.Published[name] {
+			t.meta.Applied.Index++ // which orders the publications
+			t.publish(&builtin.CatalogUpdate{Name: name, Model: model})
+		}
+	}
+	t.meta.Applied = recovery.Position{Term: max(c.Term, 1), Index: max(c.Index, t.meta.Applied.Index)}
+	for name, version := range c.Catalog.Active {
+		t.set(activeTable.key(name), codec.Marshal(version))
+	}
+	for _, list := range c.Files {
 		t.link(&Link{List: list})
 	}
 	for name, data := range c.Cached {
 		t.set(cachedTable.ofModel(name.Model, name.Name), data)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Catalog.Published)) {
-		for _, model := range c.Catalog.Published[name] {
-			t.meta.Applied.Index++
-			t.publish(&builtin.CatalogUpdate{Name: name, Model: model})
-		}
-	}
-	for name, version := range c.Catalog.Active {
-		t.set(activeTable.key(name), codec.Marshal(version))
-		t.meta.Applied.Index = max(t.meta.Applied.Index, uint64(version.Since))
-	}
-	for _, name := range c.Switches {
-		if !strings.HasPrefix(name, limitsChange) {
-			t.promise(switchTable.key(name), nil)
-		}
+	for _, name := range c.Changes {
+		t.promise(switchTable.key(name), nil)
 	}
 	t.changeTokens(&c.Tokens)
-	for _, r := range c.Open {
-		t.record(NewCandidate(&builtin.Submission{Request: r}))
-	}
 }

@@ -11,11 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // A snapshot is a whole state as a stream, for a store that joins or for a backup. It is the state's keys
-// and values in order, each after its length, then an empty key whose value is the state's digest.
+// and values, each after its length, then an empty key whose value is the state's digest.
 
 // maxField bounds a key or a value, so that a damaged length can't exhaust the memory.
 const maxField = 256 << 20
@@ -54,19 +53,30 @@ func (v *View) Verify() error {
 
 // WriteSnapshot writes the whole state. It leaves the checking to the reader.
 func (v *View) WriteSnapshot(to io.Writer) error {
-	w := bufio.NewWriterSize(to, 256<<10)
-	write := func(key, value []byte) error {
-		var length [binary.MaxVarintLen64]byte
-		w.Write(binary.AppendUvarint(length[:0], uint64(len(key))))
-		w.Write(key)
-		w.Write(binary.AppendUvarint(length[:0], uint64(len(value))))
-		_, err := w.Write(value) // which returns any earlier error too
+	w := newSnapshotWriter(to)
+	if err := v.scan(firstKey, afterLastKey, w.add); err != nil {
 		return err
 	}
-	if err := v.scan(firstKey, afterLastKey, write); err != nil {
-		return err
-	}
-	return errors.Join(write(nil, binary.BigEndian.AppendUint64(nil, uint64(v.Meta.digest()))), w.Flush())
+	return w.end(v.Meta)
+}
+
+type snapshotWriter struct{ *bufio.Writer }
+
+func newSnapshotWriter(to io.Writer) snapshotWriter {
+	return snapshotWriter{bufio.NewWriterSize(to, 256<<10)}
+}
+
+func (w snapshotWriter) add(key, value []byte) error {
+	var length [binary.MaxVarintLen64]byte
+	w.Write(binary.AppendUvarint(length[:0], uint64(len(key))))
+	w.Write(key)
+	w.Write(binary.AppendUvarint(length[:0], uint64(len(value))))
+	_, err := w.Write(value) // which returns any earlier error too
+	return err
+}
+
+func (w snapshotWriter) end(m Meta) error {
+	return errors.Join(w.add(nil, binary.BigEndian.AppendUint64(nil, uint64(m.digest()))), w.Flush())
 }
 
 // readSnapshot calls f with each key and value. Those can be believed only once it has returned no error.
@@ -129,16 +139,4 @@ func LoadSnapshot(db *pebble.DB, r io.Reader) (Meta, error) {
 		return meta, err
 	}
 	return meta, batch.Commit(pebble.NoSync)
-}
-
-// InspectSnapshot checks a snapshot, and returns its Meta and the files that it names.
-func InspectSnapshot(r io.Reader) (_ Meta, files []builtin.FileBlobs, _ error) {
-	meta, err := readSnapshot(r, func(key, value []byte) error {
-		if table(key[0]) != fileTable {
-			return nil
-		}
-		files = append(files, builtin.FileBlobs{})
-		return codec.Unmarshal(value, &files[len(files)-1])
-	})
-	return meta, files, err
 }

@@ -49,7 +49,7 @@ type Meta struct {
 	Open, OpenBytes int64
 	// Files is the index of the entry that last changed the models' files.
 	Files uint64
-	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see Promised.
+	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see store.Contents.Includes.
 	Promises uint64
 	Sum      uint64
 	// Stop is zero unless one has been applied in this incarnation.

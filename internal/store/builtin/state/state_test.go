@@ -6,11 +6,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -261,16 +263,17 @@ func snapshot(m *Machine) []byte {
 
 func TestADamagedSnapshotIsRefused(t *testing.T) {
 	sound := snapshot(everyKind(t, 1, 11).Machine)
-	meta, _, err := InspectSnapshot(bytes.NewReader(sound))
+	inspect := func(data []byte) (Meta, error) { return readSnapshot(bytes.NewReader(data), newCollector(true).add) }
+	meta, err := inspect(sound)
 	check(err)
 	for i := range sound {
-		if _, _, err := InspectSnapshot(bytes.NewReader(sound[:i])); err == nil {
+		if _, err := inspect(sound[:i]); err == nil {
 			t.Fatalf("it passes when cut to %d bytes", i)
 		}
 		flipped := bytes.Clone(sound)
 		flipped[i] ^= 1 << (i % 8)
 		// The names of Meta's own fields are not values, and their case does not matter.
-		if got, _, err := InspectSnapshot(bytes.NewReader(flipped)); err == nil && got.digest() != meta.digest() {
+		if got, err := inspect(flipped); err == nil && got.digest() != meta.digest() {
 			t.Fatalf("it passes with byte %d flipped", i)
 		}
 	}
@@ -308,12 +311,12 @@ func TestFrequentReadsDoNotWalkOverDecidedRequests(t *testing.T) {
 }
 
 // Pebble's default logger writes to standard error, where an operator who restores a backup would see it.
-func TestReadingASnapshotLogsNothing(t *testing.T) {
+func TestWritingASnapshotLogsNothing(t *testing.T) {
 	sound := snapshot(everyKind(t, 1, 11).Machine)
 	var logged bytes.Buffer
 	defer log.SetOutput(log.Writer())
 	log.SetOutput(&logged)
-	must(SnapshotContents(bytes.NewReader(sound)))
+	must(WriteContents(io.Discard, must(ReadContents(bytes.NewReader(sound), true))))
 	if logged.Len() > 0 {
 		t.Errorf("it logged %q", &logged)
 	}
@@ -356,6 +359,36 @@ func TestASwitchWithAConditionIsOfVersionTwo(t *testing.T) {
 		c := Command{Catalog: &builtin.CatalogUpdate{Name: "fraud", Model: store.Digest{1}, Switch: fmt.Sprint("switch ", i), After: &s.version.Since}}
 		if got := s.do(c); c.Encode()[0] != 2 || !reflect.DeepEqual(got, want) {
 			t.Errorf("switch %d is of version %d, and gave %+v", i, c.Encode()[0], got)
+		}
+	}
+}
+
+// Every backup and restore goes through store.Contents. A table that they leave out is lost, so each one must be named here.
+func TestContentsKeepEveryTableThatMustLast(t *testing.T) {
+	tables := func(snapshot []byte) map[table]int {
+		counts := map[table]int{}
+		must(readSnapshot(bytes.NewReader(snapshot), func(key, _ []byte) error { counts[table(key[0])]++; return nil }))
+		return counts
+	}
+	first := snapshot(everyKind(t, 1, 11).Machine)
+	before := must(ReadContents(bytes.NewReader(first), true))
+	var second, third bytes.Buffer
+	must(WriteContents(&second, before))
+	after := must(ReadContents(bytes.NewReader(second.Bytes()), true))
+	must(WriteContents(&third, after))
+	if !bytes.Equal(second.Bytes(), third.Bytes()) {
+		t.Error("a restore of a restore is another state")
+	}
+	for _, c := range []*store.Contents{before, after} {
+		c.Changes = slices.Compact(slices.Sorted(slices.Values(c.Changes)))
+	}
+	if !reflect.DeepEqual(before, after) {
+		t.Errorf("%+v became %+v", before, after)
+	}
+	kept := tables(second.Bytes())
+	for name := range tables(first) {
+		if kept[name] == 0 && !slices.Contains([]table{batchTable, leaderTable, recentTable, entryTable}, name) {
+			t.Errorf("the table %c is lost", name)
 		}
 	}
 }

@@ -90,10 +90,7 @@ func (v *View) each(t table, f func(name, value []byte) error) error {
 }
 
 func decodeAll[T any](v *View, t table) (all []T, _ error) {
-	err := v.each(t, func(_, value []byte) error {
-		all = append(all, *new(T))
-		return codec.Unmarshal(value, &all[len(all)-1])
-	})
+	err := v.each(t, func(_, value []byte) error { return appendDecoded(&all, value) })
 	return all, err
 }
 
@@ -174,21 +171,27 @@ func (v *View) Active(name string) (active store.Version, _ error) {
 
 // Catalog returns the published and the active models.
 func (v *View) Catalog() (store.Catalog, error) {
-	c := store.Catalog{Published: map[string][]store.Digest{}, Active: map[string]store.Version{}}
+	c := store.Catalog{Active: map[string]store.Version{}}
 	publications, err := decodeAll[publication](v, publishedTable)
 	if err != nil {
 		return c, err
 	}
-	slices.SortFunc(publications, func(a, b publication) int { return cmp.Compare(a.Index, b.Index) })
-	for _, p := range publications {
-		c.Published[p.Name] = append(c.Published[p.Name], p.Model)
-	}
+	c.Published = inOrder(publications)
 	return c, v.each(activeTable, func(name, value []byte) error {
 		var active store.Version
 		err := codec.Unmarshal(value, &active)
 		c.Active[string(name)] = active
 		return err
 	})
+}
+
+func inOrder(publications []publication) map[string][]store.Digest {
+	slices.SortFunc(publications, func(a, b publication) int { return cmp.Compare(a.Index, b.Index) })
+	published := map[string][]store.Digest{}
+	for _, p := range publications {
+		published[p.Name] = append(published[p.Name], p.Model)
+	}
+	return published
 }
 
 // Tokens returns all the changes to the tokens.

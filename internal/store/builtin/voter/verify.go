@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
@@ -149,16 +150,16 @@ func Check(data string, f func(*state.View) error) error {
 }
 
 // Promised returns all that a stopped store may have acknowledged. That includes the entries of its log that it has yet to apply.
-func Promised(data string) (p state.Promised, _ error) {
+func Promised(data string) (p *store.Contents, _ error) {
 	if !exists(stoppedFolder(data)) {
-		return p, nil
+		return &store.Contents{}, nil
 	}
 	err := inspectStopped(stoppedFolder(data), func(c *contents) (err error) {
 		var next []state.Entry
 		for position, command := range c.log.Unapplied {
 			next = append(next, state.Entry{Position: position, Command: command})
 		}
-		p, err = c.view.Promised(next)
+		p, err = c.view.ContentsAfter(next)
 		return err
 	})
 	return p, err

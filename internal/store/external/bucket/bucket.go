@@ -169,6 +169,13 @@ func (b *Bucket) Next(ctx context.Context, prefix, after string) (string, error)
 	return "", nil
 }
 
+// Last returns the last name that List would yield, or "" if there is none.
+func (b *Bucket) Last(ctx context.Context, prefix, after string) (name string, err error) {
+	for name, err = range b.List(ctx, prefix, after) {
+	}
+	return name, err
+}
+
 // Put writes an object, and replaces any of that name.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})

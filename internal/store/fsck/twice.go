@@ -1,4 +1,4 @@
-package archive
+package fsck
 
 import (
 	"context"
@@ -12,20 +12,20 @@ import (
 const hashesAtOnce = 32 << 20
 
 // FindSecondOutcomes adds a problem for each request that has two outcomes among the segments that were checked.
-func (f *Findings) FindSecondOutcomes(ctx context.Context, dir string) error {
-	return f.findSecondOutcomes(ctx, folder(dir), hashesAtOnce)
+func (f *Findings) FindSecondOutcomes(ctx context.Context, blobs store.Blobs) error {
+	return f.findSecondOutcomes(ctx, blobs, hashesAtOnce)
 }
 
 // findSecondOutcomes reads the segments once for each share of the requests' hashes. If some hashes occur twice, it
 // reads them once more, to compare the requests themselves.
-func (f *Findings) findSecondOutcomes(ctx context.Context, dir folder, atOnce uint64) error {
+func (f *Findings) findSecondOutcomes(ctx context.Context, blobs store.Blobs, atOnce uint64) error {
 	seed := maphash.MakeSeed()
 	each := func(visit func(segment uint64, key store.Key, hash uint64)) {
 		for number := uint64(1); number <= f.Segments && ctx.Err() == nil; number++ {
-			s, _, err := dir.readSegment(number)
+			s, _, err := read(ctx, blobs, store.Blob{Number: number})
 			if err != nil {
 				if len(f.Problems) == 0 { // or else it has most likely been reported
-					f.problem("segment %d: %v", number, err)
+					f.Problem("segment %d: %v", number, err)
 				}
 				continue
 			}
@@ -34,9 +34,8 @@ func (f *Findings) findSecondOutcomes(ctx context.Context, dir folder, atOnce ui
 			}
 		}
 	}
-	outcomes := f.Results + f.Failures
-	shares, suspects := outcomes/atOnce+1, map[uint64]bool{}
-	hashes := make([]uint64, 0, outcomes/shares*9/8)
+	shares, suspects := f.Outcomes/atOnce+1, map[uint64]bool{}
+	hashes := make([]uint64, 0, f.Outcomes/shares*9/8)
 	for share := range shares {
 		hashes = hashes[:0]
 		each(func(_ uint64, _ store.Key, hash uint64) {
@@ -45,7 +44,7 @@ func (f *Findings) findSecondOutcomes(ctx context.Context, dir folder, atOnce ui
 			}
 		})
 		slices.Sort(hashes)
-		for i := 1; i < len(hashes) && len(suspects) < maxProblems; i++ {
+		for i := 1; i < len(hashes) && len(suspects) < MaxProblems; i++ {
 			if hashes[i] == hashes[i-1] {
 				suspects[hashes[i]] = true
 			}
@@ -55,7 +54,7 @@ func (f *Findings) findSecondOutcomes(ctx context.Context, dir folder, atOnce ui
 		decided := map[store.Key]bool{}
 		each(func(segment uint64, key store.Key, hash uint64) {
 			if decided[key] {
-				f.problem("segment %d decides %s of %s a second time", segment, key.ID, key.Tenant)
+				f.Problem("segment %d decides %s of %s a second time", segment, key.ID, key.Tenant)
 			} else if suspects[hash] {
 				decided[key] = true
 			}

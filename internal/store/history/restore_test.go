@@ -1,4 +1,4 @@
-package backup_test
+package history_test
 
 import (
 	"context"
@@ -12,12 +12,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 )
 
 // A madeUp cluster is one that has decided some segments of 4,096 requests. It makes each again when it is asked.
@@ -31,24 +27,13 @@ func (h *madeUp) segment(number uint64) ([]byte, store.Head) {
 	return s.Encode()
 }
 
-func (h *madeUp) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
+func (h *madeUp) Get(_ context.Context, item store.Blob) ([]byte, error) {
 	data, _ := h.segment(item.Number)
 	return data, nil
 }
 
-func (h *madeUp) Snapshot(_ context.Context, f *os.File) (incarnation.Record, error) {
-	db, err := kv.InMemory()
-	if err != nil {
-		return incarnation.Record{}, err
-	}
-	defer db.Close()
-	state.Found(db)
-	machine, _ := state.NewMachine(db)
-	commit := state.Command{Commit: &state.Commit{Head: h.heads[len(h.heads)-1]}}
-	machine.Apply([]state.Entry{{Position: recovery.Position{Term: 1, Index: 2}, Command: commit.Encode()}})
-	view, _ := state.NewView(db)
-	defer view.Close()
-	return incarnation.First("c"), view.WriteSnapshot(f)
+func (h *madeUp) Contents(context.Context) (*store.Contents, error) {
+	return &store.Contents{Cluster: "c", Head: h.heads[len(h.heads)-1]}, nil
 }
 
 // peakOfRestore returns the largest live heap during the restore of a backup of so many segments.
@@ -59,16 +44,14 @@ func peakOfRestore(t *testing.T, segments uint64) (peak uint64) {
 		_, head := h.segment(number)
 		h.heads = append(h.heads, head)
 	}
-	if _, err := backup.Take(t.Context(), filepath.Join(dir, "backup"), h); err != nil {
+	m, err := history.Take(t.Context(), filepath.Join(dir, "backup"), h)
+	if err != nil {
 		t.Fatal(err)
 	}
 	config := &cluster.Config{Name: "store-1", Cluster: "c", Data: filepath.Join(dir, "data"), Stores: []cluster.Peer{{Name: "store-1"}}}
 	done := make(chan error)
 	runtime.GC()
-	go func() {
-		_, err := backup.Restore{Backup: filepath.Join(dir, "backup"), Stores: []*cluster.Config{config}}.Run(t.Context())
-		done <- err
-	}()
+	go func() { done <- m.Restore(t.Context(), "c", &admin.Stopped{Stores: []*cluster.Config{config}}, false) }()
 	for sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
 		select {
 		case err := <-done:

@@ -1,0 +1,148 @@
+package external
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// This file is the database and the bucket as a backup reads them.
+
+// A Reader is a store.Ledger and its store.Blobs. Contents must not be called beside another of its methods.
+type Reader struct {
+	store *Store
+	// blobs says where Contents found each blob of a model's file. The bucket keeps those whole, under their names.
+	blobs map[store.Digest]filePart
+}
+
+type filePart struct {
+	file  store.ModelKey
+	index int
+}
+
+// NewReader makes no call.
+func NewReader(s *Store) *Reader { return &Reader{store: s} }
+
+// Contents reads one snapshot, which holds up no other transaction. It reads every model's files too, for their hashes.
+func (r *Reader) Contents(ctx context.Context) (c *store.Contents, _ error) {
+	const patience = 10 * time.Minute // for as many open requests as the scheduler takes
+	if err := patiently(ctx, func(ctx context.Context) error { _, err := r.store.Committed(ctx); return err }); err != nil {
+		return nil, err
+	}
+	reading, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, err := r.store.readContents(reading)
+	if err != nil {
+		return nil, store.Unavailable(explain(err))
+	}
+	r.blobs = map[store.Digest]filePart{}
+	for object, err := range r.store.bucket.List(ctx, modelFolder, "") {
+		if err != nil {
+			return nil, store.Unavailable(err)
+		}
+		list := store.FileBlobs{File: fileOf(object)}
+		if fileName(list.File.Model, list.File.Name) != object {
+			continue // it is not ours
+		}
+		data, err := Examiner{r.store}.File(ctx, list.File.Model, list.File.Name)
+		if err != nil {
+			return nil, err
+		}
+		for blob := range slices.Chunk(data, store.MaxBlob) {
+			hash := sha256.Sum256(blob)
+			r.blobs[hash], list.Blobs = filePart{list.File, len(list.Blobs)}, append(list.Blobs, hash)
+		}
+		c.Files = append(c.Files, list)
+	}
+	return c, nil
+}
+
+// readContents returns all but the files. The snapshot is durable once the same server has made a later commit.
+func (s *Store) readContents(ctx context.Context) (*store.Contents, error) {
+	c := &store.Contents{Cluster: s.cluster, Term: 1}
+	var seen, later state
+	var tokens []store.Tokens
+	err := s.snapshot(ctx, func(b batch) {
+		for _, read := range []read{
+			readValue(&seen, `SELECT record FROM state`), readValue(&c.Index, `SELECT counter FROM state`),
+			readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes),
+			readActive(&c.Catalog.Active), readPublished(&c.Catalog.Published), readTokens(&tokens), readCached(&c.Cached),
+		} {
+			read(b)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.look(ctx, func(t *txn) { later = t.state }); err != nil {
+		return nil, err
+	}
+	if later.Server != seen.Server || later.Incarnation != seen.Incarnation {
+		return nil, errors.New("the database has failed over or gone on meanwhile")
+	}
+	c.Incarnation, c.Promises, c.Head, c.Time = seen.Incarnation, uint64(seen.Changes), seen.Head, seen.Time
+	for _, record := range tokens {
+		c.Tokens.Merge(record)
+	}
+	for tenant, limits := range c.Tokens.Limits {
+		c.Changes = append(c.Changes, store.LimitsChange(tenant, limits.Serial))
+	}
+	return c, s.ensureMarker(ctx, seen.Head)
+}
+
+// namedChange begins a row of the table switches that has a name from store.Contents.Changes, and no switch's ID.
+const namedChange = "loaded "
+
+func (t *txn) noteChange(name string) {
+	t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(namedChange+name))
+}
+
+// readChanges names the switches that were made, as the built-in stores do, and the limits that have been replaced.
+func readChanges(into *[]string) read {
+	return func(b batch) {
+		*into = nil
+		var id []byte
+		each(b, `SELECT id FROM switches`, nil, []any{&id}, func() error {
+			if name, named := strings.CutPrefix(string(id), namedChange); named {
+				*into = append(*into, name)
+			} else if len(id) == sha256.Size { // and so is no refusal
+				*into = append(*into, hex.EncodeToString(id[:16]))
+			}
+			return nil
+		})
+	}
+}
+
+func readCached(into *map[store.ModelKey][]byte) read {
+	return func(b batch) {
+		*into = map[store.ModelKey][]byte{}
+		var model, name, data []byte
+		each(b, `SELECT model, name, data FROM cached_values`, nil, []any{&model, &name, &data}, func() error {
+			(*into)[store.ModelKey{Model: store.Digest(model), Name: string(name)}] = bytes.Clone(data)
+			return nil
+		})
+	}
+}
+
+// Get implements store.Blobs.
+func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error) {
+	if blob.Number > 0 {
+		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readNumbered(ctx, blob.Number); return err })
+		return data, err
+	}
+	part, known := r.blobs[blob.Hash]
+	if !known {
+		return nil, store.ErrNotFound
+	}
+	data, err := Examiner{r.store}.File(ctx, part.file.Model, part.file.Name)
+	data = data[min(len(data), part.index*store.MaxBlob):]
+	return data[:min(len(data), store.MaxBlob)], err
+}

@@ -1,0 +1,151 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// Storage is a running cluster's.
+type Storage interface {
+	store.Ledger
+	store.Blobs
+}
+
+// Take writes a backup to dir, or brings the one there up to date.
+func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
+	if _, err := incarnation.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
+	}
+	lock, err := durable.LockFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	previous, err := Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		previous, err = &Manifest{dir: dir}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	// Whatever segments are there may be the last copies, so they too must be of the cluster's history.
+	had, err := archive.LastSound(previous.archivePath())
+	if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	if had.Number <= previous.Inventory.Head.Number {
+		had = previous.Inventory.Head
+	}
+	m, err := takeState(ctx, previous, from)
+	if err != nil {
+		return nil, err
+	}
+	err = archive.Copy(ctx, m.archivePath(), had, m.Inventory, from.Get)
+	if errors.Is(err, archive.ErrOtherHistory) {
+		return nil, fmt.Errorf("%s holds outcomes that the cluster has since gone on without: keep it, and use a new folder", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checksummed.Save(filepath.Join(dir, manifestName), m); err != nil {
+		return nil, err
+	}
+	for _, path := range statesIn(dir) {
+		if path != m.statePath() {
+			os.Remove(path)
+		}
+	}
+	return m, nil
+}
+
+// statesIn lists the files that have a name like statePath's, and nothing else that the folder may hold.
+func statesIn(dir string) []string {
+	return durable.Glob(dir, "state-"+strings.Repeat("[0-9a-f]", 2*sha256.Size))
+}
+
+// takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them.
+func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest, error) {
+	m := &Manifest{Version: version, Time: time.Now().UTC(), dir: previous.dir}
+	partial := filepath.Join(m.dir, "state-partial")
+	if _, err := readState(partial, false); unreadable(err) {
+		return nil, err
+	} else if err == nil { // an interrupted update had finished writing it
+		if err := m.nameState(partial); err != nil {
+			return nil, err
+		}
+	}
+	c, err := from.Contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if previous.Version != 0 && previous.Incarnation.Cluster != c.Cluster {
+		return nil, fmt.Errorf("%s is a backup of another cluster", m.dir)
+	}
+	if keeps, err := keepsAll(ctx, c, from, previous); err != nil {
+		return nil, err
+	} else if !keeps {
+		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
+	}
+	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
+	m.Inventory = archive.Inventory{Head: c.Head, Files: c.Files}
+	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(partial)
+	m.Meta, err = state.WriteContents(f, c)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return nil, fmt.Errorf("the backup can't be written: %w", err)
+	}
+	if _, err := readState(partial, false); err != nil { // since Check compares only its hash
+		return nil, err
+	}
+	return m, m.nameState(partial)
+}
+
+// nameState makes a sound snapshot the manifest's.
+func (m *Manifest) nameState(path string) (err error) {
+	if m.State, err = hashFile(path); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, m.statePath()), durable.SyncDir(m.dir))
+}
+
+// keepsAll reports whether c has all that an update would delete: the previous state, and any sound one that an interrupted update has left.
+func keepsAll(ctx context.Context, c *store.Contents, blobs store.Blobs, previous *Manifest) (bool, error) {
+	// The manifest shows this much even if its state is lost.
+	held := []*store.Contents{{Promises: previous.Meta.Promises, Head: previous.Inventory.Head, Files: previous.Inventory.Files}}
+	for _, path := range statesIn(previous.dir) {
+		if earlier, err := readState(path, false); unreadable(err) {
+			return false, err
+		} else if err == nil {
+			held = append(held, earlier)
+		}
+	}
+	for _, earlier := range held {
+		if includes, err := c.Includes(ctx, blobs, earlier); !includes || c.Promises < earlier.Promises {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// unreadable reports whether a file that failed may yet be sound.
+func unreadable(err error) bool {
+	_, fromDisk := errors.AsType[*fs.PathError](err)
+	return fromDisk && !errors.Is(err, fs.ErrNotExist)
+}

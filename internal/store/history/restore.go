@@ -1,0 +1,50 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Restore checks the backup, and loads it into the storage of a cluster. If that is another than the backup's own, it gets
+// none of the tokens and revocations, so that nothing of the old cluster fits it. The tenants' limits stay.
+func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target, acceptLoss bool) error {
+	findings, err := m.Check(ctx)
+	if err != nil {
+		return err
+	}
+	if len(findings.Problems) > 0 {
+		return fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
+	}
+	c, err := m.Contents(true)
+	if err != nil {
+		return err
+	}
+	if c.Cluster != cluster {
+		c.Tokens = store.Tokens{Limits: c.Tokens.Limits}
+	}
+	return to.Load(ctx, c, m, acceptLoss)
+}
+
+// CheckLast succeeds if the storage holds just what the backup does. Storage that has gone on from old disks may differ in both ways.
+func (m *Manifest) CheckLast(ctx context.Context, of Storage) error {
+	held, err := m.Contents(false)
+	if err != nil {
+		return err
+	}
+	now, err := of.Contents(ctx)
+	if err != nil {
+		return fmt.Errorf("its storage can't show that the backup lacks nothing (%v): start it", err)
+	}
+	if includes, err := now.Includes(ctx, of, held); !includes {
+		return cmp.Or(err, errors.New("its storage lacks what the backup holds, as when it runs from old disks: start it where it last ran"))
+	}
+	if includes, err := held.Includes(ctx, m, now); !includes {
+		return cmp.Or(err, errors.New("it has changed since the backup: bring that up to date"))
+	}
+	return nil
+}
