@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"reflect"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -34,16 +33,6 @@ func Committed(m *model.Model) (n int) {
 	for _, op := range m.Ops {
 		_, free := op.Func.(*model.Sum)
 		if !free {
-			n++
-		}
-	}
-	return n
-}
-
-// Watches counts the values that can raise a model's flag.
-func Watches(m *model.Model) (n int) {
-	for _, op := range m.Ops {
-		if s, ok := op.Func.(*model.Steps); ok && reflect.DeepEqual(s.Lists, [][]model.Step{{{Value: 0}, {From: 1, Value: 1}}}) {
 			n++
 		}
 	}

@@ -46,8 +46,7 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	if epsilon == 0 {
 		return nil, errors.New("its epsilon is 0, so a row with no deviation would give NaN: make it positive")
 	}
-	t, factor, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
-	err = im.watchDeviation(n, factor, unit)
+	t, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
 	var y value = &activation{dims, onnx.Float, im.hold(t, c.dims, r.axes, unit).expr}
 	for i, name := range []string{"Mul", "Add"}[:len(in)-1] {
 		if in[1+i] != nil && err == nil {
@@ -67,7 +66,7 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 }
 
 // standardize returns each row less its mean, if centered, and over its deviation, in the unit 2^-K. epsilon is in
-// squared codes. The factor is each row's R.
+// squared codes.
 //
 //	μ = round(Σx / n)      ρ = Σx − n·μ      d = x − μ
 //	W = Σd² − ρ²/n, to 12 bits or more
@@ -75,7 +74,7 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 //	t = d·R − ρ·⌊R/n⌋
 //
 // W is 0 or at least 1/2, and if it is 0 then so is t.
-func (r rows) standardize(centered bool, epsilon float64) (t, factor model.TensorID, unit float32) {
+func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, unit float32) {
 	b, n, d := r.b, r.n, r.x
 	// K is as large as leaves t in a step function's range.
 	one := float64(1 << 22)
@@ -83,6 +82,7 @@ func (r rows) standardize(centered bool, epsilon float64) (t, factor model.Tenso
 		one /= 2
 	}
 	reciprocal := func(w float64) int64 { return round12(one / math.Sqrt(max(w, 0.5)/float64(n)+epsilon)) }
+	var factor model.TensorID
 	var terms []tensor.Term
 	if centered {
 		mean, remainder := b.DivMod(b.Sum(r.shape(), r.total(1, r.x), tensor.Times(n/2)), n)
@@ -103,7 +103,7 @@ func (r rows) standardize(centered bool, epsilon float64) (t, factor model.Tenso
 	// x − m = d − ρ/n, so t is (x − m)·R plus ρ times the fraction that the floor drops, and |ρ| ≤ n/2.
 	s := b.Range(r.x).Hull(tensor.Range{}).Len()
 	bound := int64(1.001*one*math.Sqrt(float64(n))) + s/2 + n/2 + 3
-	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), factor, float32(1 / one)
+	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), float32(1 / one)
 }
 
 // A sum of squares spans more octaves than one step function can tell apart, so it has three. Each gives 0 where

@@ -98,5 +98,5 @@ func (im *importer) qLinearAdd(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return im.quantizeWatched(y, quantization{scale: 1, zero: int32(zero[2]), typ: typ}, scale[2])
+	return im.quantize(y, quantization{scale: 1, zero: int32(zero[2]), typ: typ})
 }

@@ -32,30 +32,7 @@ func (im *importer) qLinearSoftmax(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if y.has(ending) {
-		if err := im.watchLastTies(n, x[0].(*activation), int64(k)); err != nil {
-			return nil, err
-		}
-	}
 	return im.quantize(y, q)
-}
-
-// watchLastTies proves the sums of a softmax that is left to the verifier, if its rows can make an exact tie.
-func (im *importer) watchLastTies(n *onnx.Node, given *activation, k int64) error {
-	x, axis, err := im.softmaxRows(n, given)
-	if err != nil || len(im.ties(int64(x.dims[axis]), k)) == 0 {
-		return err
-	}
-	if x.has(ending) || x.dims[axis] > longestFineRow {
-		return fmt.Errorf("equal scores could make an exact tie, which can't be marked after another softmax or in so long a row: %s", prepareAdvice)
-	}
-	c, err := im.integers(x)
-	if err != nil {
-		return err
-	}
-	r := c.rows(axis)
-	im.watchedSum(r, r.belowMax(), float64(c.scale), k)
-	return im.b.Err()
 }
 
 const (
@@ -78,7 +55,7 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 		return nil, fmt.Errorf("it is not last, and has more than %d values in a row: %s", longestFineRow, prepareAdvice)
 	}
 	d := r.belowMax()
-	sum, one := im.watchedSum(r, d, s, int64(k))
+	sum, one := fineSum(r, d, s)
 	below := b.Table(d, func(d int32) int32 { return int32(math.RoundToEven(fineStepsPerNat * min(s*float64(d), farthest))) })
 	z := b.Sum(b.Shape(d), tensor.Times(1, b.Whole(below)), tensor.Times(1, r.across(fineLog(b, sum, one))))
 	y := monotone(b, z, func(z int64) int64 {
@@ -90,9 +67,9 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	return im.hold(y, c.dims, r.axes, q.scale).expr, nil
 }
 
-// watchedSum returns fineSoftmax's S and E. It sets the flag for a row that makes an exact tie, whose S is m times E.
-func (im *importer) watchedSum(r rows, d model.TensorID, s float64, k int64) (sum model.TensorID, one int64) {
-	b := &im.b
+// fineSum returns fineSoftmax's S and E.
+func fineSum(r rows, d model.TensorID, s float64) (sum model.TensorID, one int64) {
+	b := r.b
 	one = int64(model.MaxSpread) >> bits.Len64(uint64(r.n-1))
 	power := func(d int32) int64 { return int64(4096 * float64(one) * min(portable.Exp(-s*float64(d)), 1)) }
 	whole := b.Table(d, func(d int32) int32 { return int32(power(d) / 4096) })
@@ -100,27 +77,7 @@ func (im *importer) watchedSum(r rows, d model.TensorID, s float64, k int64) (su
 	carry := b.Divide(b.Sum(r.shape(), r.total(1, fraction), tensor.Times(2048)), 4096)
 	// Each power is from 0 to 4096·E, and that of the greatest score is 4096·E.
 	sum = b.BoundedSum(tensor.Range{Lo: one, Hi: r.n * one}, r.shape(), r.total(1, whole), tensor.Times(1, b.Whole(carry)))
-
-	steps := []model.Step{{Value: 0}}
-	for _, m := range im.ties(r.n, k) {
-		near := m*one>>18 + 1
-		steps = append(steps, model.Step{From: int32(m*one - near), Value: 1}, model.Step{From: int32(m*one + near + 1), Value: 0})
-	}
-	if len(steps) > 1 {
-		b.Raise(b.Steps(sum, steps))
-	}
 	return sum, one
-}
-
-// ties lists each number m of equal scores, in a row of n, for which k/m is halfway between two codes. If those share the
-// probability, only the roundings of float32 decide which code ONNX Runtime gives. A file that lists what to watch has none.
-func (im *importer) ties(n, k int64) (counts []int64) {
-	for m := int64(2); m <= min(n, 2*k) && im.graph.Watched == nil; m += 2 {
-		if 2*k%m == 0 && 2*k/m%2 == 1 {
-			counts = append(counts, m)
-		}
-	}
-	return counts
 }
 
 // fineLog returns N·ln(x/one) to within a few units, for x from one to 2^28. A step function can't have so many steps, so it

@@ -10,15 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
-	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // softmaxesThatDiffer gives rows of n random bytes to a QLinearSoftmax that is not last, and counts the values that are
@@ -63,11 +59,7 @@ func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int)
 		t.Fatalf("ONNX Runtime said %.400s", answer)
 	}
 	for k, ours := range mustImport(t, file).Run(requests) {
-		// A flag may follow, and only an exact tie may set it.
-		if flag := ours[rows*n:]; len(flag) > 1 || len(flag) == 1 && flag[0] != 0 && !hasExactTie(requests[k], n, scale) {
-			t.Fatalf("request %d has no exact tie, and its values are followed by %v", k, flag)
-		}
-		for i, v := range ours[:rows*n] {
+		for i, v := range ours {
 			step := int(v) - theirs.Outputs[y][k][i]
 			if step < -1 || step > 1 {
 				t.Fatalf("a value is %d steps off", step)
@@ -76,20 +68,6 @@ func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int)
 		}
 	}
 	return count
-}
-
-// hasExactTie reports whether 512 equal scores share all the probability of some row of n, so that each has half of 1/256.
-func hasExactTie(scores []byte, n int, scale float64) bool {
-	for row := range slices.Chunk(scores, n) {
-		top, sum := slices.Max(row), 0.0
-		for _, v := range row {
-			sum += math.Exp(-scale * float64(top-v))
-		}
-		if math.Abs(sum-512) < 512*0x1p-17 {
-			return true
-		}
-	}
-	return false
 }
 
 // What is left comes of float32's rounding, where a value is all but a tie.
@@ -104,55 +82,17 @@ func TestAnInnerQLinearSoftmaxIsAsExactAsFloat32(t *testing.T) {
 	}
 }
 
-// With the scale 1/255.5 the probabilities add up to 255 codes, so each of two equal ones is 127.5.
-func TestEqualScoresThatMakeAnExactTieSetTheFlag(t *testing.T) {
-	for _, c := range []struct {
-		unit float64
-		x    []float64
-		ties bool
-	}{
-		{255.5, []float64{9, 9, -9}, true}, {255.5, []float64{9, 8.8, -9}, false}, {255.5, []float64{9, 9, 9}, false},
-		{255.5, []float64{9, 9, 5}, false}, {255.5, []float64{9, -9, -9}, false}, {256, []float64{9, 9, -9}, false},
-	} {
+// With the scale 1/255.5 the probabilities add up to 255 codes, so each of two equal ones is 127.5. Either code is within a step.
+func TestEqualScoresThatMakeAnExactTieAreNotMarked(t *testing.T) {
+	for _, next := range []string{"Abs", "Identity"} { // the verifier is not left an Abs
 		g := new(testGraph)
 		s, z, zero, one := g.float(0.1), g.tensor(onnx.Uint8, nil, 128), g.tensor(onnx.Uint8, nil, 0), g.float(1)
 		x := g.node("QuantizeLinear", g.input(onnx.Float, onnx.Symbolic, 3), s, z)
-		p := g.with("QLinearSoftmax", map[string]any{"opset": 13}, x, s, z, g.float(1/c.unit), zero)
-		y, saturated := result(t, g.file(g.node("Abs", g.node("DequantizeLinear", p, one, zero))), c.x...)
-		if slices.Contains(saturated, receipt.Activation) != c.ties {
-			t.Errorf("%v gave %v, and saturates at: %v", c, y, saturated)
+		p := g.with("QLinearSoftmax", map[string]any{"opset": 13}, x, s, z, g.float(1/255.5), zero)
+		y, saturated := result(t, g.file(g.node(next, g.node("DequantizeLinear", p, one, zero))), 9, 9, -9)
+		if saturated != nil || math.Abs(y[0].Data[0]-127.5) != 0.5 {
+			t.Errorf("before %s it gave %v, and saturates at: %v", next, y, saturated)
 		}
-	}
-}
-
-func TestAnExactTieInALastSoftmaxSetsTheFlag(t *testing.T) {
-	file := func(unit float64, softmaxes int) []byte {
-		g := new(testGraph)
-		s, z := g.float(0.1), g.tensor(onnx.Uint8, nil, 128)
-		y := g.node("QuantizeLinear", g.input(onnx.Float, onnx.Symbolic, 3), s, z)
-		for range softmaxes {
-			scale, zero := g.float(1/unit), g.tensor(onnx.Uint8, nil, 0)
-			y, s, z = g.with("QLinearSoftmax", map[string]any{"opset": 13}, y, s, z, scale, zero), scale, zero
-		}
-		return g.file(g.node("DequantizeLinear", y, s, z))
-	}
-	for _, c := range []struct {
-		unit float64
-		x    []float64
-		ties bool
-	}{
-		{255.5, []float64{9, 9, -9}, true}, {255.5, []float64{9, 8.8, -9}, false}, {255.5, []float64{9, 9, 9}, false},
-		{255.5, []float64{9, 9, 5}, false}, {256, []float64{9, 9, -9}, false},
-	} {
-		if y, saturated := result(t, file(c.unit, 1), c.x...); slices.Contains(saturated, receipt.Activation) != c.ties {
-			t.Errorf("%v gave %v, and saturates at: %v", c, y, saturated)
-		}
-	}
-	if n := Watches(mustImport(t, file(256, 2))); n != 0 {
-		t.Errorf("softmaxes that can't tie have %d watches", n)
-	}
-	if _, err := Import(file(255.5, 2)); err == nil || !strings.Contains(err.Error(), "exact tie") {
-		t.Errorf("a softmax that can tie, and whose scores only the verifier has, gave %v", err)
 	}
 }
 
@@ -211,12 +151,5 @@ func TestAFineLogarithmKeepsItsBoundsOnEveryLine(t *testing.T) {
 		if want := math.Log(float64(x) / one); math.Abs(float64(got)/fineStepsPerNat-want) >= 0x1p-20 {
 			t.Fatalf("%d gives %d, and not %.1f", x, got, want*fineStepsPerNat)
 		}
-	}
-}
-
-func TestAnInnerQLinearSoftmaxIsONNXRuntimesInEveryBit(t *testing.T) {
-	knownbug.Expect(t, "A21")
-	if count := softmaxesThatDiffer(t, 8, 1<<21, 0.03); count > 0 {
-		t.Errorf("%d values differ", count)
 	}
 }

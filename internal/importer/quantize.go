@@ -22,14 +22,13 @@ type quantization struct {
 	scale float32
 	zero  int32
 	typ   onnx.Type
-	spare int64 // how many codes it has beyond each end of its type, to tell that a value is clamped
 }
 
 // integerQuantization gives each integer of a type its own value.
 func integerQuantization(typ onnx.Type) quantization { return quantization{scale: 1, typ: typ} }
 
 func (q quantization) codes() tensor.Range {
-	return tensor.Range{Lo: limits[q.typ].Lo - int64(q.zero) - q.spare, Hi: limits[q.typ].Hi - int64(q.zero) + q.spare}
+	return tensor.Range{Lo: limits[q.typ].Lo - int64(q.zero), Hi: limits[q.typ].Hi - int64(q.zero)}
 }
 
 // quantize returns the code of clamp(rne(fl(v / scale)) + zero). NaN gets the least.
@@ -180,7 +179,7 @@ func (im *importer) quantizeTo(v, scale, zero value, typ onnx.Type, axis int) (v
 		if err != nil {
 			return nil, err
 		}
-		return im.quantizeWatched(x, q, q.scale)
+		return im.quantize(x, q)
 	}
 	if !onGrids(typ) || typeOf(v) != onnx.Float {
 		return nil, fmt.Errorf("it quantizes %v to %v: use float32, and int8 or uint8, or int32 for a bias", typeOf(v), typ)

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -85,14 +84,12 @@ func TestAgainstONNXRuntime(t *testing.T) {
 				t.Fatal(err)
 			}
 			importer.CheckPromises(t, m)
+			if m.Outputs[len(m.Outputs)-1].Flag {
+				t.Error("its results can be marked, though they are the file's own")
+			}
 			if fusible.MatchString(name) {
-				if n := importer.Committed(unwatched(t, path)); n != 3 {
+				if n := importer.Committed(m); n != 3 {
 					t.Errorf("three layers became %d ops that are not Sums", n)
-				}
-				// A hidden layer has at most two values to watch, and the last has one.
-				// Each adds its spare codes, a table of their ends, and the flag.
-				if n, watches := importer.Committed(m), importer.Watches(m); n != 3+3*watches || watches > 5 {
-					t.Errorf("three layers with %d watched values became %d ops that are not Sums", watches, n)
 				}
 			}
 			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
@@ -127,21 +124,6 @@ func read(t *testing.T, path string) []byte {
 		t.Fatal(err)
 	}
 	return b
-}
-
-// unwatched imports a file with an empty list of values to watch, so that it has no ops for the flag.
-func unwatched(t *testing.T, path string) *model.Model {
-	t.Helper()
-	g, err := onnx.Read(read(t, path))
-	if err != nil {
-		t.Fatal(err)
-	}
-	g.Watched = map[string][]int32{}
-	m, err := importer.Import(g.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return m
 }
 
 // run does what a client does around Model.Run.

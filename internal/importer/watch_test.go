@@ -74,35 +74,13 @@ func TestAWideSumIsAnOutputAndItsCardHidesItsRange(t *testing.T) {
 	}
 }
 
-func TestAWatchedNormalizationSetsTheFlagForARowThatHardlyDeviates(t *testing.T) {
-	for _, c := range []struct {
-		op        string
-		epsilon   float32
-		x         []float64
-		saturates bool
-	}{
-		{"LayerNormalization", 1e-30, []float64{5, 5, 5}, true},
-		{"LayerNormalization", 1e-30, []float64{4.3, 5, 5.7}, true}, // 5.7 codes
-		{"LayerNormalization", 1e-30, []float64{4.2, 5, 5.8}, false},
-		{"LayerNormalization", 0.1, []float64{4.3, 5, 5.7}, false},
-		{"LayerNormalization", 1, []float64{5, 5, 5}, false},
-		{"SimplifiedLayerNormalization", 1e-30, []float64{0.5, -0.5, 0.5}, true},
-		{"SimplifiedLayerNormalization", 1e-30, []float64{0.6, 0.6, 0.6}, false},
-	} {
-		g := new(testGraph)
-		normalized := g.with(c.op, map[string]any{"epsilon": c.epsilon}, g.fake(g.input(onnx.Float, onnx.Symbolic, 3), 0.1), g.tensor(onnx.Float, []int{3}, 1))
-		y := g.fake(normalized, 0.1)
-		want, _ := result(t, g.file(y), c.x...)
-		g.Watched = map[string][]int32{normalized: {6}}
-		got, saturated := result(t, g.file(y), c.x...)
-		if !slices.Equal(got[0].Data, want[0].Data) || slices.Contains(saturated, receipt.Activation) != c.saturates {
-			t.Errorf("%v gave %v for %v, and saturates at: %v", c, got, want, saturated)
-		}
-		for _, least := range [][]int32{{}, {0}, {1, 2}} {
-			g.Watched[normalized] = least
-			if _, err := Import(g.file(y)); err == nil || !strings.Contains(err.Error(), onnx.WatchKey) {
-				t.Errorf("watching for %v gave %v", least, err)
-			}
-		}
+func TestANormalizationThatAnOldFileWatchesChangesNothing(t *testing.T) {
+	g := new(testGraph)
+	normalized := g.node("LayerNormalization", g.x(), g.tensor(onnx.Float, []int{3}, 1))
+	y := g.fake(normalized, 0.1)
+	want := mustImport(t, g.file(y)).Digest()
+	g.Watched = map[string][]int32{normalized: {6}}
+	if mustImport(t, g.file(y)).Digest() != want {
+		t.Error("it is another model")
 	}
 }

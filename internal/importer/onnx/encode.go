@@ -17,7 +17,7 @@ func (g *Graph) Encode() []byte {
 	const irVersion = 10
 	m := &pb.ModelProto{
 		IrVersion:    proto.Int64(irVersion),
-		ProducerName: new(ourselves),
+		ProducerName: new("sliceproof"),
 		OpsetImport:  []*pb.OperatorSetIdProto{{Version: new(int64(g.Opset))}},
 		Graph: &pb.GraphProto{
 			Name:        new("main"),
@@ -35,12 +35,6 @@ func (g *Graph) Encode() []byte {
 	}
 	if g.Salt != "" {
 		m.MetadataProps = []*pb.StringStringEntryProto{{Key: new(SaltKey), Value: &g.Salt}}
-	}
-	if g.Foreign {
-		m.ProducerName = nil
-	}
-	if g.Calibrated {
-		m.ProducerName = new(calibrator)
 	}
 	if g.Floats {
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(FloatsKey), Value: new(floatsVersion)})
