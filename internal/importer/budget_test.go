@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -124,6 +125,20 @@ func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
 			}
 			return g.fake(x, 0.05)
 		},
+		"many matrices in floats": func(g *testGraph) string {
+			x := g.proved(onnx.Float, side)
+			for i := range 80 {
+				x = g.node("MatMul", x, g.node("Expand", g.float(float64(i+1)), g.ints(side, side)))
+			}
+			return x
+		},
+		"many constants in floats": func(g *testGraph) string {
+			x, counts := g.proved(onnx.Float, 1), g.node("Range", g.float(0), g.float(1<<23), g.float(1))
+			for range 80 {
+				x = g.node("Mul", x, counts)
+			}
+			return g.columns(x, 0, 1)
+		},
 		"many matrices": func(g *testGraph) string {
 			w := g.node("DequantizeLinear", g.node("Expand", g.tensor(onnx.Int8, nil, 1), g.ints(side, side)), g.float(0.01))
 			x := g.fake(g.input(onnx.Float, 1, side), 0.05)
@@ -168,6 +183,21 @@ func TestASmallFileCannotAskForMuchTime(t *testing.T) {
 	_, err := Import(g.file(x))
 	refusal, _ := errors.AsType[*UnsupportedError](err)
 	if refusal == nil || len(refusal.Nodes) > 100 || refusal.Nodes[len(refusal.Nodes)-1].Reason != errOverworked.Error() {
+		t.Error(err)
+	}
+}
+
+// Each node of a few bytes becomes some hundreds of ops.
+func TestASmallFileInFloatsCannotAskForManyOps(t *testing.T) {
+	t.Parallel()
+	var g testGraph
+	x := g.proved(onnx.Float, 1)
+	for i := range 60_000 {
+		g.Nodes, x = append(g.Nodes, &onnx.Node{Op: "Log", In: []string{x}, Out: []string{fmt.Sprint("y", i)}}), fmt.Sprint("y", i)
+	}
+	_, err := Import(g.file(x))
+	refusal, _ := errors.AsType[*UnsupportedError](err)
+	if refusal == nil || len(refusal.Nodes) > 1 || !strings.Contains(refusal.Error(), "the model would take too") {
 		t.Error(err)
 	}
 }

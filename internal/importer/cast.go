@@ -49,7 +49,7 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 		return nil, errors.New("it makes floats of the result of integer arithmetic: cast first, and compute in float32")
 	case from == onnx.Double && to == onnx.Float && x.hasDoubles() || from == onnx.Float && to == onnx.Double && x.isRequestsOwn():
 		return x.rounded(to)
-	case isIndex(from) && to == onnx.Double && x.kind == rawInput && !x.overflows:
+	case (isInteger(from) || from == onnx.Bool) && to == onnx.Double && x.kind == rawInput && !x.overflows:
 		return &activation{x.dims, to, x.expr}, nil
 	case from == onnx.Double && to == onnx.Float || from == onnx.Float && to == onnx.Double && !x.has(rawInput):
 		return &activation{x.dims, to, x.expr}, nil // whatever reads an input rounds it to float32 first

@@ -116,6 +116,14 @@ var sampleGraphs = []func(g *testGraph) []string{
 		y := g.fake(g.node("Softmax", g.fake(g.node("MatMul", g.fake(all, 0.2), g.weights(9, 3)), 0.3)), 0.01)
 		return []string{g.with("Gather", across(), y, g.ints(1)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.with("ArgMax", across(), y))}
 	},
+	func(g *testGraph) []string {
+		x := g.proved(onnx.Float, 3)
+		h := g.node("Max", g.node("MatMul", x, g.floats([]int{3, 3}, 1, -0.3, 0, 2)), g.float(0))
+		e := g.node("Gather", g.floats([]int{4}, 1, 0.5, -7), g.cast(g.node("Div", h, g.node("ReduceSum", x, g.ints(1))), onnx.Int64))
+		e = g.with("Concat", map[string]any{"axis": 0}, g.node("Where", g.node("Less", e, x), h, g.float(2)), g.floats([]int{1, 3}, 4))
+		y := g.node("ReduceMax", g.node("MatMul", g.node("Exp", e), g.node("Transpose", e)), g.ints(0))
+		return []string{g.node("Softmax", g.border(y)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.cast(y, onnx.Int64))}
+	},
 }
 
 var nan, infinity = math.NaN(), math.Inf(1)

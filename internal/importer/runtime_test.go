@@ -126,9 +126,9 @@ func read(t *testing.T, path string) []byte {
 	return b
 }
 
-// run does what a client does around Model.Run.
-func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
-	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
+// runCodes returns the codes of each request's result.
+func runCodes(t *testing.T, m *model.Model, inputs [][][]float32) [][]byte {
+	card := &receipt.Card{Inputs: m.Inputs}
 	codes := make([][]byte, len(inputs[0]))
 	for k := range codes {
 		claim, err := card.Quantize(request(card, inputs, k))
@@ -137,8 +137,14 @@ func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
 		}
 		codes[k] = claim.Codes
 	}
+	return m.Run(codes)
+}
+
+// run does what a client does around Model.Run.
+func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
+	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
 	outputs := make([][][]float32, len(m.Outputs))
-	for _, output := range m.Run(codes) {
+	for _, output := range runCodes(t, m, inputs) {
 		for i, tensor := range card.Dequantize(output) {
 			values := make([]float32, len(tensor.Data))
 			for c, v := range tensor.Data {

@@ -1,0 +1,105 @@
+package importer_test
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime gives random and mutated files to Import. ONNX Runtime must take
+// every request that we don't mark, and give the same outputs. To look at a file, run testdata/floats.py with its seed.
+func TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime(t *testing.T) {
+	if os.Getenv("SLICEPROOF_PYTHON") == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	const group = 200
+	for first := 0; first < *hostileFiles/5; first += group {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			python(t, nil, "testdata/floats.py", dir, fmt.Sprint(first), fmt.Sprint(group))
+			var trials []trial
+			for seed := first; seed < first+group; seed++ {
+				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
+				m, err := importer.Import(read(t, path))
+				if err != nil {
+					continue
+				}
+				importer.CheckPromises(t, m)
+				for _, all := range newTrial(t, path, m) {
+					if ours := unmarked(t, m, all); len(ours.outputs) > 0 {
+						trials = append(trials, ours)
+					}
+				}
+			}
+			if len(trials) < group/2 {
+				t.Fatalf("only %d files were taken, which tests too little", len(trials))
+			}
+			judgeFloats(t, trials)
+		})
+	}
+}
+
+// unmarked leaves out the requests whose results are marked.
+func unmarked(t *testing.T, m *model.Model, all trial) trial {
+	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
+	var inputs [][][]float32
+	for _, port := range m.Inputs {
+		inputs = append(inputs, all.Inputs[port.Name])
+	}
+	kept := trial{Path: all.Path, Inputs: map[string][][]float32{}, outputs: map[string][][]float32{}}
+	for k, codes := range runCodes(t, m, inputs) {
+		if card.Saturated(codes) != nil {
+			continue
+		}
+		for name, values := range all.Inputs {
+			kept.Inputs[name] = append(kept.Inputs[name], values[k])
+		}
+		for name, values := range all.outputs {
+			kept.outputs[name] = append(kept.outputs[name], values[k])
+		}
+	}
+	return kept
+}
+
+// judgeFloats lets a few values differ by more than rounding, since a jump or a pole may follow a sum that is rounded otherwise.
+func judgeFloats(t *testing.T, trials []trial) {
+	refused, values, far := 0, 0, 0
+	for i, theirs := range askOracle(t, trials...) {
+		ours, file := trials[i], filepath.Base(trials[i].Path)
+		if theirs.Error != "" {
+			refused++
+			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", file, theirs.Error)
+			if strings.Contains(theirs.Error, "out of data bounds") {
+				t.Errorf("%s has a request whose index is outside its table, and that is not marked", file)
+			}
+			continue
+		}
+		for name, rows := range ours.outputs {
+			mine, other, count := slices.Concat(rows...), slices.Concat(theirs.Outputs[name]...), 0
+			if len(mine) != len(other) {
+				t.Fatalf("%s gives %d values, and ONNX Runtime %d", file, len(mine), len(other))
+			}
+			for c, v := range mine {
+				if !near(v, other[c], max(1e-4, 1e-4*math.Abs(float64(v)))) {
+					count++
+				}
+			}
+			if values, far = values+len(mine), far+count; count > 1+len(mine)/20 {
+				t.Errorf("%s has two meanings: %d of %d values differ", file, count, len(mine))
+			}
+		}
+	}
+	t.Logf("in %d files, %d of %d values differ, and ONNX Runtime refused %d files more", len(trials)-refused, far, values, refused)
+	if refused > len(trials)/10 || far > values/1000 {
+		t.Error("that is too many")
+	}
+}
