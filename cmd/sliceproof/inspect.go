@@ -102,7 +102,7 @@ func (r inspection) text() string {
 		}
 	}
 	if r.Outputs[len(r.Outputs)-1].Flag {
-		fmt.Fprintf(w, "Each receipt also shows whether a value that the file lists under %q has saturated.\n", onnx.WatchKey)
+		fmt.Fprintf(w, "Each receipt also shows whether its result is marked: by a value that the file lists under %q, or by one that floats can't take.\n", onnx.WatchKey)
 	}
 	if r.Salted {
 		fmt.Fprintln(w, "The file has a salt, so the card's digests can't confirm a guess at the model. Its constants still can, if the guess is of the whole file.")
