@@ -62,7 +62,7 @@ func (b *Builder) magnitude(x, y Float) (sum, first integer) {
 // guesses a digit that is at most one too small (Lemma 5).
 func (b *Builder) quotient(x, y Float) integer {
 	top, _ := b.split(y.digits, 10)
-	reciprocal := b.apply(top, func(v int) int { return 1 << 27 / (v + 1) })
+	reciprocal := b.apply(top, reciprocalOf)
 	shape := broadcast(x.Shape, y.Shape)
 	q, rest := number(0), b.expand(x.digits, shape) // A tensor, since a number times 2^n would be too large a coefficient.
 	for _, n := range []int{9, 9, 8} {
@@ -75,6 +75,9 @@ func (b *Builder) quotient(x, y Float) integer {
 	some, over := b.reached(rest, 1), b.reached(b.sum(times(1, rest), times(-1, y.digits)), 0, 1)
 	return b.within(between(1<<26, 1<<28-1), times(2, q), times(1, some), times(1, over))
 }
+
+// reciprocalOf takes a divisor without its last ten bits, and is never more than 2^37 over the divisor.
+func reciprocalOf(top int) int { return 1 << 27 / (top + 1) }
 
 // greatest returns the greatest element along an axis, and how far each element is below it (Lemma 6).
 func (b *Builder) greatest(x integer, shape tensor.Shape, axis int) (top, below integer) {

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
@@ -42,6 +43,13 @@ func newAttempt(t *testing.T, m *model.Model, s model.Slice, inputs [][]byte) *a
 // expect proves the witness, and requires that the proof is refused for just this reason, or accepted if it is nil.
 func (a *attempt) expect(reason error) {
 	a.Helper()
+	proof, verify := a.prove()
+	zktest.Verdict(a, reason, proof, verify)
+}
+
+// prove returns a proof of the witness, and its verifier.
+func (a *attempt) prove() ([]field.Ext, func(*machine.Machine)) {
+	a.Helper()
 	layouts := func(logRows int) []whir.Layout { return a.Layouts(a.Rows, logRows) }
 	goal, logRows := whir.Goal{Bits: 30, Hash: 100, Wide: true}.Choose([]whir.Code{{LogRate: 1}}, layouts)
 	key := slice.Key{Statements: a.Statements, Rows: a.Rows}
@@ -56,13 +64,13 @@ func (a *attempt) expect(reason error) {
 	if err != nil {
 		a.Fatal(err)
 	}
-	zktest.Verdict(a, reason, proof, func(m *machine.Machine) {
+	return proof, func(m *machine.Machine) {
 		var roots []machine.Digest
 		for _, link := range links {
 			roots = append(roots, m.ConstDigest(link.Root()))
 		}
 		key.Verify(m, m.ConstDigest(hash.Digest{}), roots)
-	})
+	}
 }
 
 func proveAll(t *testing.T, m *model.Model, slices, rows int) {

@@ -1,0 +1,114 @@
+package lower
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/float"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// onFloats returns a model of two rows of floats, and a request for it. The ops after the reading are named "f".
+func onFloats(t *testing.T, f func(b *float.Builder, x, y float.Float) float.Float, rows [2][]uint32) (*model.Model, []byte) {
+	ops := new(model.Builder)
+	b, shape := float.NewBuilder(ops, func(int, int) error { return nil }), tensor.Shape{1, len(rows[0])}
+	var inputs []model.TensorID
+	var request []byte
+	var operands []float.Float
+	for _, keys := range rows {
+		var bytes [4]model.TensorID
+		for place := range bytes {
+			bytes[place] = ops.Input(shape...)
+			for _, key := range keys {
+				request = append(request, binary.LittleEndian.AppendUint32(nil, key)[place])
+			}
+		}
+		inputs, operands = append(inputs, bytes[:]...), append(operands, b.Read(shape, bytes))
+	}
+	ops.Name = "f"
+	y := f(b, operands[0], operands[1])
+	ops.Name = ""
+	codes, _ := b.Write(y)
+	m, err := ops.Finish(inputs, []model.TensorID{codes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m, request
+}
+
+// For each lemma of floats.md, the request takes its range to the ends, and has bytes that no client would send. The
+// honest proof must verify. Then each op in turn ends a slice, so that no later op can give the forger away, and its
+// result is changed to a neighbour, or to the quotient that leaves no remainder in the field.
+func TestNoLemmaOfFloatsAdmitsASecondResult(t *testing.T) {
+	keys := func(values ...float64) (list []uint32) {
+		for _, v := range values {
+			list = append(list, uint32(receipt.OrderKey(v, 4)))
+		}
+		return append(list, 0x7fffffff, 0xffffffff) // −0, and a NaN
+	}
+	const most, least = 0x1.fffffep0, 0x1p-149
+	for name, c := range map[string]struct {
+		f    func(b *float.Builder, x, y float.Float) float.Float
+		x, y []uint32
+	}{
+		"1 rows of a table": {func(b *float.Builder, x, _ float.Float) float.Float { return b.Exp(x) }, keys(-103.9, 88.7, -255.99), keys(0, 0, 0)},
+		"2 choice":          {(*float.Builder).Max, keys(most, -least, math.Inf(1)), keys(1, least, 1)},
+		"3 rounding":        {(*float.Builder).Mul, keys(most, 1.5, most*0x1p-127), keys(most, least, 1)},
+		"4 sum":             {(*float.Builder).Add, keys(most, 1, most), keys(most, -most/2, -most)},
+		"5 quotient":        {(*float.Builder).Div, keys(most, 1, 0x1.0007fep0), keys(1, most, 0x1.0008p0)},
+		"6 greatest":        {func(b *float.Builder, x, _ float.Float) float.Float { return b.ReduceMax(x) }, keys(math.Inf(-1), -least, most), keys(0, 0, 0)},
+		"7 leading digits": {func(b *float.Builder, x, _ float.Float) float.Float {
+			return b.MatMul(x, b.NewWeights([]float32{most, 1, most, -1, 0, least, 1, 0, 0, 0}, 5))
+		}, keys(most, most, least), keys(0, 0, 0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, request := onFloats(t, c.f, [2][]uint32{c.x, c.y})
+			newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{request}).expect(nil)
+			tried := 0
+			for i, op := range m.Ops {
+				if _, free := op.Func.(*model.Sum); free || op.Name != "f" {
+					continue
+				}
+				if tried++; tried%zktest.Stride(3) == 0 {
+					t.Run(fmt.Sprint(i), func(t *testing.T) { forgeResult(t, m, i, request) })
+				}
+			}
+		})
+	}
+}
+
+func forgeResult(t *testing.T, m *model.Model, op int, request []byte) {
+	s, out := model.Slice{End: op + 1}, m.Ops[op].Out
+	changes := []int64{0, 1, -1} // the first shows that nothing else is refused
+	if divide, ok := m.Ops[op].Func.(*model.Divide); ok {
+		kept, _ := m.Forward([][]byte{request}, []model.TensorID{divide.In})
+		remainder := int64(m.Unpack(tensor.Heap, divide.In, kept[divide.In]).At(0)) & int64(divide.By-1)
+		changes = append(changes, int64(field.FromInt(max(1, remainder)).Mul(field.FromInt(int64(divide.By)).Inv()).Uint32()))
+	}
+	for _, change := range changes {
+		a := newAttempt(t, m, s, [][]byte{request})
+		_, links := Links(m, s)
+		result := a.Links[slices.Index(links, out)]
+		values := make([]int64, a.Arrays[result].Len())
+		for i := range values {
+			values[i] = int64(a.Arrays[result].At(i))
+		}
+		values[0] += change
+		a.choose(result, values...)
+		a.complete()
+		proof, verify := a.prove()
+		native := machine.NewNative(proof, 0)
+		if verify(machine.New(native)); (native.Err() == nil) != (change == 0) {
+			t.Errorf("changing a %T by %d gave %v", m.Ops[op].Func, change, native.Err())
+		}
+	}
+}
