@@ -4,7 +4,10 @@
 
 **Cause.** Only `prepare` lists the values that are to be watched.
 
-**Fix.** If `quantize_static` wrote a file and it has no list, the importer watches every 8-bit value that the proof computes. It gives the value eight spare codes beyond each end, sets the flag at the last of them, and then clamps it. The outputs are unchanged.
+**The end of it.** The watch below was deleted, with its tests. It still missed real clamps, marked folded ones, and cost up to 46%. A quantized file's result is now promised to be that file's own, as ONNX Runtime computes it,
+and `TestAgainstONNXRuntime` checks that none of its files has a flag. That is a narrower promise, and no fix. Whoever wants the float model's score [proves that](../../docs/reference/floats.md).
+
+**The first fix.** If `quantize_static` wrote a file and it has no list, the importer watches every 8-bit value that the proof computes. It gives the value eight spare codes beyond each end, sets the flag at the last of them, and then clamps it. The outputs are unchanged.
 
 **Fixes that failed.** Watching the end codes themselves, as `prepare` does, marked all 16 held-out requests of each of two small transformers, since calibration leaves no room beyond the samples. With spare codes they had two and one marked.
 

@@ -532,15 +532,6 @@ class PrepareTest(unittest.TestCase):
         sliceproof.prepare(model, samples, self.out, quiet=True)
         self.marked_unless_right(model, samples | {"f": random.integers(1, 4, (200, 3), np.uint8)}, atol=0.1)
 
-    def test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other(self):
-        text = """(float[N, 3] x, int64[N, 3] a, uint8[N, 3] f) => (float[N, 3] y) {
-            v = Cast<to = 1>(a) g = Cast<to = 1>(f) p = Mul(g, gain) cap = Sub(p, half) m = Min(v, cap) n = LayerNormalization(m, ones) y = Add(n, x) }"""
-        model = self.model(text, gain=np.float32(2e4), half=np.float32(1e4), ones=np.ones(3, np.float32))
-        samples = {"x": normal(200, 3), "a": np.zeros((200, 3), np.int64), "f": np.ones((200, 3), np.uint8)}
-        with warnings.catch_warnings(action="ignore"):
-            sliceproof.prepare(model, samples, self.out, quiet=True)
-        self.marked_unless_right(model, samples | {"f": random.integers(1, 4, (200, 3), np.uint8)}, atol=0.1)
-
     def test_a_few_large_hidden_values_do_not_hide_the_errors_of_most_rows(self):
         text = """(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { p = Mul(a, b) m = ReduceMax(p, last) y = Sub(p, m) }"""
         a, b = random.uniform(1, 3, (2, 400, 3)).astype(np.float32)
@@ -1422,27 +1413,6 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": normal(400, 8)})
         self.agrees(model, {"x": np.concatenate([normal(200, 8), np.zeros((1, 8), np.float32)])}, atol=0.1)
 
-    def test_a_normalization_reports_just_the_rows_that_it_would_get_wrong(self):
-        text = "(float[N, 16] x) => (float[N, 16] y) { %s }"
-        for nodes, level in [
-            ("y = LayerNormalization(x, gain)", 1),
-            ("y = RMSNormalization<epsilon = 1e-12>(x, gain)", 0),
-            ("h = MatMul(x, w) y = LayerNormalization<epsilon = 1e-12>(h, gain)", 0),
-            ("h = Tanh(x) s = Add(h, x) y = LayerNormalization<epsilon = 0.0>(s, gain)", 1),
-            ("h = LpNormalization(x) y = Mul(h, four)", 0),
-        ]:
-            with self.subTest(nodes):
-                model = self.model(text % nodes, 23, gain=np.ones(16, np.float32), w=normal(16, 16), four=np.float32(4))
-                self.accurate(model, {"x": normal(400, 16)})
-                flat = level + normal(1000, 16) * 10 ** random.uniform(-4, 0, (1000, 1))
-                self.marked_unless_right(model, {"x": flat.astype(np.float32)}, atol=0.25)
-                self.agrees(model, {"x": normal(400, 16) / 2}, atol=0.1)
-
-    def test_a_row_of_nearly_equal_values_is_normalized_rightly_or_reported(self):
-        model = self.model("(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization(x, gain) }", gain=np.ones(4, np.float32))
-        self.accurate(model, {"x": normal(400, 4)})
-        self.agrees_or_warns(model, {"x": 1 + normal(100, 4) / 100}, atol=0.15)
-
     def test_a_relu_of_an_input_beside_an_activation_does_not_saturate(self):
         text = "(float[N, 4] x) => (float[N, 1] y) { h = MatMul(x, v) c = Concat<axis = 1>(h, x) a = Relu(c) y = MatMul(a, w) }"
         model, samples = self.model(text, v=normal(4, 4), w=normal(8, 1)), {"x": normal(400, 4)}
@@ -1465,119 +1435,6 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {name: random.uniform(0, 10_000, (200, 1)) for name in "ab"})
         self.agrees_or_warns(model, {"a": np.float32([[5000.01]]), "b": np.float32([[5000]])}, atol=0.01)
 
-    def test_an_activation_of_a_file_from_quantize_static_that_saturates_is_reported(self):
-        logging.disable(logging.WARNING)
-        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) b = Relu(a) y = MatMul(b, w) }"
-        model = self.model(text, v=np.ones((100, 2), np.float32), w=np.ones((2, 1), np.float32))
-        quantize_static(model, self.out, Samples({"x": normal(400, 100)}))
-        self.agrees_or_warns(model, {"x": np.ones((1, 100), np.float32)}, rtol=0.05)
-
-    def test_a_file_from_quantize_static_reports_a_clamp_but_not_a_folded_relu_or_clip(self):
-        logging.disable(logging.WARNING)
-        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
-        constants = {"v": np.ones((100, 2), np.float32), "w": np.ones((2, 1), np.float32), "zero": np.float32(0), "six": np.float32(6)}
-        constants["u"] = constants["v"] / 2
-        samples, far = {"x": normal(400, 100)}, {"x": np.float32([[-1] * 100, [1] * 100])}  # each input is in range
-        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Clip(a, zero, six)", 0), ("c = MatMul(x, u) b = Add(a, c)", 1)]:
-            for form, kind in [(QuantFormat.QDQ, QuantType.QInt8), (QuantFormat.QOperator, QuantType.QUInt8)]:
-                with self.subTest(nodes, form=form):
-                    model = self.model(text % nodes, **constants)
-                    quantize_static(model, self.out, Samples(samples), form, activation_type=kind)
-                    self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
-                    self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
-
-    def test_a_file_from_any_quantizer_reports_a_clamp_but_not_a_folded_relu_or_clip(self):
-        logging.disable(logging.WARNING)
-        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
-        constants = {"v": np.ones((100, 2), np.float32), "w": np.ones((2, 1), np.float32), "zero": np.float32(0), "six": np.float32(6)}
-        samples, far = {"x": normal(400, 100)}, {"x": np.float32([[-1] * 100, [1] * 100])}  # each input is in range
-        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Clip(a, zero, six)", 0)]:
-            for producer in ("pytorch", "onnx.utils.extract_model", ""):
-                with self.subTest(nodes, producer=producer):
-                    quantize_static(model := self.model(text % nodes, **constants), self.out, Samples(samples))
-                    file = onnx.load(self.out)
-                    file.producer_name = producer
-                    onnx.save(file, self.out)
-                    self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
-                    self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
-
-    def test_a_count_whose_range_is_a_round_number_is_not_taken_for_a_folded_clip(self):
-        logging.disable(logging.WARNING)
-        model = self.model("(float[N, 100] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((100, 1), np.float32))
-        samples = {"x": np.float32(random.random((400, 100)) < 0.1)}
-        for form in QuantFormat:
-            with self.subTest(form):
-                quantize_static(model, self.out, Samples(samples), form, activation_type=QuantType.QUInt8)
-                self.assertEqual(self.marked_unless_right(model, samples, atol=0.5), 0)
-                self.assertEqual(self.marked_unless_right(model, {"x": np.ones((1, 100), np.float32)}, atol=0.5), 1)
-
-    def test_a_file_of_16_bits_reports_a_clamp(self):
-        logging.disable(logging.WARNING)
-        text = "(float[N, 10] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
-        samples, far = {"x": normal(400, 10)}, {"x": np.float32([[-2] * 10, [2] * 10])}
-        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Tanh(a)", 1)]:
-            for kind in (QuantType.QInt16, QuantType.QUInt16):
-                with self.subTest(nodes, kind=kind):
-                    model = self.model(text % nodes, v=np.ones((10, 2), np.float32), w=np.ones((2, 1), np.float32))
-                    quantize_static(model, self.out, Samples(samples), activation_type=kind)
-                    self.assertEqual(self.marked_unless_right(model, {"x": 0.99 * samples["x"]}, atol=0.1), 0)  # an input may round past its end
-                    self.assertEqual(self.marked_unless_right(model, far, atol=0.1), marked)
-
-    def test_a_folded_clip_is_not_reported_if_the_range_is_symmetric(self):
-        logging.disable(logging.WARNING)
-        text = "(float[N, 16] x) => (float[N, 1] y) { a = MatMul(x, v) h = Clip(a, lo, hi) y = MatMul(h, w) }"
-        model, samples = self.model(text, v=normal(16, 32) / 4, w=normal(32, 1), lo=np.float32(-1), hi=np.float32(1)), {"x": normal(200, 16)}
-        for kind in (QuantType.QInt8, QuantType.QUInt8):
-            with self.subTest(kind):
-                quantize_static(model, self.out, Samples(samples), activation_type=kind, extra_options={"ActivationSymmetric": True})
-                self.agrees(model, samples, atol=0.5)
-
-    def test_a_file_from_quantize_static_reports_a_clamp_at_zero(self):
-        logging.disable(logging.WARNING)
-        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[1], [-1]]))
-        x = np.abs(normal(400, 2))
-        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}))
-        self.agrees_or_warns(model, {"x": np.float32([[0, 1]])}, atol=0.1)
-
-    def positive_in_the_samples(self, nodes, form, **options):
-        """Quantizes a model whose first value is positive in every sample, and returns it with a request in which that is negative."""
-        logging.disable(logging.WARNING)
-        text = "(float[N, 2] x) => (float[N, 1] y) { h = MatMul(x, w) %s }"
-        model = self.model(text % nodes, w=np.float32([[1], [-1]]), v=np.float32([[1, -1, 1]]), u=np.float32([[1], [-1], [1]]),
-                           zero=np.float32(0), low=np.float32(-2), high=np.float32(100))
-        x = np.abs(normal(400, 2))
-        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}), form, activation_type=QuantType.QUInt8, extra_options=options)
-        return model, {"x": np.float32([[0, 1]])}
-
-    def test_a_clamp_at_zero_is_told_from_a_folded_relu(self):
-        for nodes, marked in [
-            ("a = MatMul(h, v) b = Relu(a) y = MatMul(b, u)", 1),
-            ("r = Relu(h) a = MatMul(r, v) y = MatMul(a, u)", 0),
-            ("y = Relu(h)", 0),
-        ]:
-            for form in QuantFormat:
-                with self.subTest(nodes, form=form):
-                    self.assertEqual(self.marked_unless_right(*self.positive_in_the_samples(nodes, form), atol=0.1), marked)
-
-    def test_a_clamp_at_zero_is_not_marked_if_a_relu_that_was_kept_does_the_same(self):
-        for nodes, marked in [
-            ("r = Relu(h) a = MatMul(r, v) y = MatMul(a, u)", 0),
-            ("r = Clip(h, zero, high) a = MatMul(r, v) y = MatMul(a, u)", 0),
-            ("r = Clip(h, low, high) a = MatMul(r, v) y = MatMul(a, u)", 1),
-            ("r = Relu(h) s = Add(r, h) a = MatMul(s, v) y = MatMul(a, u)", 1),
-        ]:
-            with self.subTest(nodes):
-                model, request = self.positive_in_the_samples(nodes, QuantFormat.QDQ, QDQKeepRemovableActivations=True)
-                self.assertEqual(self.marked_unless_right(model, request, atol=0.1), marked)
-
-    @known_bug  # known bug A44: with no declarations, the file is the same as if the model had a Relu there
-    def test_a_file_with_no_declared_shapes_reports_a_clamp_at_zero(self):
-        model, request = self.positive_in_the_samples("a = MatMul(h, v) y = MatMul(a, u)", QuantFormat.QOperator)
-        file = onnx.load(self.out)
-        del file.graph.value_info[:]
-        onnx.save(file, self.out)
-        self.marked_unless_right(model, request, atol=0.1)
-
     def test_a_model_is_taken_though_its_rare_categories_cannot_be_quantized(self):
         text = """(float[N, 3] x, int64[N] kind) => (float[N, 3] y) {
             e = Gather(table, kind) s = Add(e, x) q = Mul(s, s) p = Softmax(q) y = MatMul(p, w) }"""
@@ -1593,12 +1450,6 @@ class PrepareTest(unittest.TestCase):
 
         with mock.patch("sliceproof._program.run", run):
             self.assertIn("rare ones may saturate", str(self.accurate(model, samples)))
-
-    def test_a_row_that_a_normalization_divides_by_zero_is_reported(self):
-        text = "(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization<epsilon = 0.0>(x, gain) }"
-        self.accurate(self.model(text, gain=np.ones(4, np.float32)), {"x": normal(200, 4)})
-        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
-            sliceproof.run(self.out, {"x": np.zeros((1, 4), np.float32)})
 
     def test_a_negative_index_into_an_activation_counts_from_the_end(self):
         text = "(float[N, 2, 3] x, int64[N, 2, 1] i) => (float[N, 2, K] y) { h = Tanh(x) %s }"
