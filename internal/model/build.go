@@ -25,7 +25,7 @@ type Builder struct {
 	bytes  int
 }
 
-// Bytes is about how much memory the constants, tables, steps and ranges have taken so far.
+// Bytes is about how much memory the constants, terms, tables, steps and ranges have taken so far.
 func (b *Builder) Bytes() int { return b.bytes }
 
 // Err returns the first failure since it was last called.

@@ -38,6 +38,7 @@ func (b *Builder) newSum(shape tensor.Shape, terms []tensor.Term) (*Sum, error) 
 		if err := t.Check(shape, shapeOf); err != nil {
 			return nil, err
 		}
+		b.bytes += 64 + 256*len(t.Factors)
 		s.Terms = append(s.Terms, t.Renamed(func(t TensorID) TensorID { return t }))
 	}
 	return s, nil
