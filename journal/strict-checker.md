@@ -34,6 +34,7 @@ They are played only by name, so the older schedules keep their order. The Makef
 | `false-boundaries` | A prover with a good record serves false boundaries of a prepared model that has normalizations |
 | `lose-large-provers` | Half of the provers have 560 MiB, and the others are killed in a burst |
 | `retire-versions` | Rolls out 24 versions, and restarts the provers |
+| `abandon-switch` | Kills `model activate` while a proxy holds its call, switches to another version, and then lets the call arrive |
 | `fail-reads`, `fail-syncs` | A store's reads or fsyncs return EIO. It may not exit |
 | `crash-beside-slow-disk` | Restarts each store in turn, beside one whose fsyncs take 2.5 s |
 | `slow-database`, `stall-bucket` | Commits take about 300 ms. The bucket is cut off from the scheduler, and then paused |
