@@ -213,7 +213,8 @@ check-prepare: .venv/torch build
 	.venv/bin/python -B python/tests/zoo/export_torch.py .cache/float --all
 	.venv/bin/python -B python/tests/zoo/export_minilm.py .cache/float
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/importer -run Prepared -float $(CURDIR)/.cache/float
-	FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/test_prepare.py -k exported
+	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
+		.venv/bin/python -B -m unittest test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
 
 # The chart on a real control plane, with its pods run by podman: see docs/guides/kubernetes.md. It needs root.
 check-kubernetes: image servers prometheus .cache/kubernetes/installed

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -61,7 +62,8 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 	}
 	noteSaturatedLines(con, lines)
 	if con.json {
-		con.result(map[string]any{"results": results}, "")
+		cost := m.Cost(model.Slice{End: len(m.Ops)})
+		con.result(map[string]any{"results": results, "row_core_seconds": float64(cost.Batch(1)-cost.PerBatch) / 1e9}, "")
 	}
 	return nil
 }

@@ -18,7 +18,11 @@ from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantiz
 import reference
 
 sys.path.insert(0, str(Path(__file__).parents[3] / "python/src"))
-from sliceproof._prepare import Precision, Preparation, session  # noqa: E402
+from sliceproof._prepare.preparation import Preparation  # noqa: E402
+from sliceproof._prepare.quantize import Precision  # noqa: E402
+from sliceproof._prepare.rewrite import rewrite  # noqa: E402
+from sliceproof._prepare.search import Quantizing  # noqa: E402
+from sliceproof._prepare.writer import session  # noqa: E402
 from sliceproof._tensors import to_tensors  # noqa: E402
 
 REQUESTS = 8
@@ -73,12 +77,13 @@ def quantize(source):
     logging.disable(logging.WARNING)
     np.seterr(all="ignore")
     out = Path(sys.argv[1])
-    preparation = Preparation(onnx.load(source), np.load(source.with_suffix(".npz")))
+    preparation = Preparation(onnx.load(source), np.load(source.with_suffix(".npz")), rewrite)
+    quantizing = Quantizing(preparation)
     requests, calibration = np.split(np.arange(preparation.rows), [REQUESTS])
-    other = [Precision(8), Precision(12), Precision(16, split=True, spill=True)][zlib.crc32(source.name.encode()) % 3]
-    statistics = preparation.statistics(calibration)
+    other = [Precision(8), Precision(12), Precision(16, split=True)][zlib.crc32(source.name.encode()) % 3]
+    statistics = quantizing.statistics(calibration)
     for precision in (Precision(16), other):
-        model, _ = preparation.watched(statistics, precision, calibration[:32])
+        model = quantizing.written(statistics, precision)
         write(out / f"{source.stem}.{'split' if precision.split else precision.bits}.onnx", model, preparation, requests)
     for form in (QuantFormat.QDQ, QuantFormat.QOperator) if source.stem in STATIC else ():
         path = out / f"{source.stem}.{form.name}.onnx"

@@ -163,7 +163,7 @@ def warn_if_saturated(subject: str, lists: Iterable[Sequence[Mapping[str, Any]]]
     values = [value for listed in lists for value in listed]
     if not values:
         return
-    detail = "which were clamped, or too near a tie"
+    detail = "which were clamped or have no result"
     if unknown := next((value for value in values if value.get("unknown")), None):
         detail = f"such as an unknown category in {unknown.get('column', unknown['input'])!r}"
         detail += f", which is near {unknown['near']!r}" if "near" in unknown else ""

@@ -7,13 +7,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 from onnx import TensorProto
 
-from .graph import COMPARISONS, MOVES, Array, Tensor, Value, affine, ancestors
-from .linear import is_linear
-from .report import MAX_COLUMNS, MIN_GROUP
+from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
 from .writer import Program
 
 MAX_STANDARDIZED = 1 << 11  # the most columns of an input that each get a size of their own
-_BAND = 32  # the ratio of the limits between which a part of an input's tail lies
 _VALUES_AT_ONCE = 1 << 25
 _VALUES_IN_ALL = 1 << 34
 
@@ -34,14 +31,6 @@ class Statistics:
     count: int  # of the values seen
     bounds: tuple[float, float] = (-math.inf, math.inf)
     extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
-    bands: Array | None = None  # of each element of a raw tensor, rising round sizes that part small values from large ones
-    small: Array | None = None  # of each element of a last sum, the size below which some samples lie apart from far larger ones
-
-    @property
-    def limits(self) -> list[Array]:
-        """Lists the bands that some samples are far beyond. An element that has no such samples has infinity in their place."""
-        size = np.maximum(self.greatest, -self.least)
-        return [np.where(size > 4 * band, band, np.inf) for band in ([] if self.bands is None else self.bands) if (size > 4 * band).any()]
 
     def reach(self, least: Array, greatest: Array) -> None:
         before = self.extremes or (self.least, self.greatest)
@@ -76,7 +65,7 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     """Runs the plain graph on the samples, or on as many as a few minutes allow."""
     tensors = [t for t in ancestors(results) if not t.strings]
     measured = [t for t in tensors if t.raw or t.op not in ("Reshape", "Transpose", "Expand")]
-    size, sums = sum(t.size for t in measured), _last_sums(results)
+    size = sum(t.size for t in measured)
     rows = min(len(next(iter(samples.values()))), max(32, _VALUES_IN_ALL // size))
     program, step = Program(measured, list(samples)), max(1, _VALUES_AT_ONCE // size)
     found = {t: Statistics(np.array(np.inf), np.array(-np.inf), 0, rows * t.size) for t in measured}
@@ -89,10 +78,6 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
             if not math.isfinite(squares):
                 values = np.where(np.isfinite(values), values, np.nan).astype(np.float64)
                 squares = float(np.nansum(values**2))
-            if t.raw and not first and t.size <= MAX_STANDARDIZED:
-                s.bands = _bands(values)
-            if t in sums and not first and t.size <= MAX_COLUMNS and np.isfinite(small := _small(values)).any():
-                s.small = small
             s.least, s.greatest = (
                 np.fmin(s.least, np.fmin.reduce(values, axis)),
                 np.fmax(s.greatest, np.fmax.reduce(values, axis)),
@@ -101,45 +86,11 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     for t in tensors:
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
-        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bands=s.bands, small=s.small if t in sums else None)
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count)
         # A reading reports a value that is beyond this guess. Bytes have no reading.
         is_mask = t.op == "Input" and t.raw and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found
-
-
-def _last_sums(results: Sequence[Tensor]) -> set[Tensor]:
-    """Finds the sums of which the results are functions. Those can be small where large inputs are 0, or cancel."""
-    sums = {t for t in ancestors(results) if t.op == "ReduceSum" or is_linear(t) and is_linear(affine(t)[0])}
-    return {x for t in ancestors(results, sums) for x in t.tensors if x in sums} | sums.intersection(results)
-
-
-def _sizes(values: Array) -> tuple[Array, Array]:
-    """Returns each element's median size, and that of any minority that is far smaller, or else infinity.
-
-    Values that are 0 or missing don't count."""
-    sizes = np.sort(np.where(np.abs(values) > 0, np.abs(values), np.inf).astype(np.float64), 0)
-    count = np.isfinite(sizes).sum(0, keepdims=True)
-    median = np.take_along_axis(sizes, count // 2, 0)[0]
-    minority = np.full(median.shape, np.inf)
-    for share in (4, 8, 16, 32, 64):
-        size = np.take_along_axis(sizes, count // share, 0)[0]
-        # Values that pass evenly through 0 would have this size at about 2 * median / share.
-        minority = np.where((count[0] // share >= MIN_GROUP) & (8 * share * size < median), size, minority)
-    return median, minority
-
-
-def _small(values: Array) -> Array:
-    """Returns for each element a size that parts a small minority from the others, or else most from a few, or else infinity."""
-    bulk, minority = (16 * size for size in _sizes(values))
-    return np.where(np.isinf(minority) & (np.fmax.reduce(np.abs(values), 0) > 4 * bulk), bulk, minority)
-
-
-def _bands(values: Array) -> Array:
-    """Returns powers of two from some times the median size on, and likewise for any minority that is far smaller."""
-    bulk, small = (2 ** np.ceil(np.log2(16 * size)) for size in _sizes(values))
-    below = [np.where(small * _BAND**k < bulk, small * _BAND**k, np.inf) for k in range(2)]
-    return np.sort([*below, *(bulk * _BAND**k for k in range(3))], 0)
 
 
 def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float]:

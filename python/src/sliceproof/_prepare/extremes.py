@@ -11,8 +11,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from .algebra import is_scaling
 from .calibrate import Statistics
-from .graph import MOVES, Array, Tensor, ancestors, is_scaling
+from .graph import MOVES, Array, Tensor, ancestors
 from .writer import Program
 
 _VALUES_AT_ONCE = 1 << 23

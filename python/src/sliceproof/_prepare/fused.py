@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from . import graph as g
-from . import operators, patterns
+from . import operators
 from .graph import Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
@@ -21,7 +21,7 @@ def _merged(x: Value) -> Value:
 
 
 def _hide(scores: Value, kept: Value) -> Value:
-    return g.where(kept, scores, np.array(-1e9))
+    return g.where(kept, scores, -np.inf)
 
 
 def _scores(q: Value, k: Value, scale: float | None) -> Value:
@@ -42,11 +42,17 @@ def _attention(n: Node) -> Value:
     scores, mask = _scores(q, k, n.get("scale")), n.input(3)
     if n.get("softcap"):
         scores = g.mul(apply("Tanh", g.mul(scores, 1 / n.get("softcap"))), n.get("softcap"))
-    if mask is not None:
-        scores = _hide(scores, mask) if n.types[3] == bool else g.add(scores, mask)
+    kept: Value = np.ones(scores.shape[-1])
+    if mask is not None and n.types[3] == bool:
+        scores, kept = _hide(scores, mask), mask
+    elif mask is not None:
+        lowest = np.finfo(np.float32).min  # It hides a place as infinity does, and is the only float that the sum overflows.
+        hidden = apply("IsInf", g.add(mask, -1.5e31), signs=[-1]) if isinstance(mask, g.Tensor) else mask <= lowest
+        scores, kept = g.add(scores, mask), g.sub(1, hidden)
     if n.get("is_causal"):
-        scores = _hide(scores, np.tri(*scores.shape[-2:]))
-    y = g.matmul(patterns.softmax(scores, -1), v)
+        scores, kept = _hide(scores, np.tri(*scores.shape[-2:])), g.mul(kept, np.tri(*scores.shape[-2:]))
+    # A row that is hidden entirely has no weights.
+    y = g.matmul(g.where(g.reduce("ReduceMax", g.with_rank(kept, scores.ndim), [-1]), g.along("Softmax", scores, -1), 0), v)
     return y if n.x.ndim == 4 else _merged(y)
 
 
@@ -79,10 +85,12 @@ def _attend(n: Node, q: Value, k: Value, v: Value, mask: Value | None, bias: Any
     if mask is not None:
         if mask.ndim == 1:  # each text's length
             mask = apply("Less", np.arange(k.shape[2]), g.reshape(mask, (q.shape[0], 1)))
-        scores = _hide(scores, g.reshape(mask, (q.shape[0], 1, -1, k.shape[2])))
+        # ONNX Runtime adds a constant to a hidden score, and does not replace it.
+        hidden = apply("Less", g.reshape(mask, (q.shape[0], 1, -1, k.shape[2])), 1)
+        scores = g.add(scores, g.mul(hidden, n.get("mask_filter_value", -10000.0)))
     if n.get("unidirectional"):
         scores = _hide(scores, np.tri(*scores.shape[-2:]))
-    return _merged(g.matmul(patterns.softmax(scores, -1), v))
+    return _merged(g.matmul(g.along("Softmax", scores, -1), v))
 
 
 def _embed_layer_normalization(n: Node) -> tuple[Value, ...]:

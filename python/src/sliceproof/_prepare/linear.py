@@ -5,7 +5,8 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from .graph import Array, Tensor, affine, compact, is_scaling, redo
+from .algebra import affine, is_scaling
+from .graph import Array, Tensor, compact, redo
 
 
 @dataclass(frozen=True)

@@ -6,11 +6,10 @@ from typing import Any
 import numpy as np
 
 from . import graph as g
-from . import guards, patterns
 from .graph import Array, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
-from .operators import is_nan, reduction, truncate, unit_length
+from .operators import reduction
 
 
 def _listed(n: Node, *names: str) -> Array:
@@ -30,7 +29,7 @@ def _transform(n: Node, scores: Value) -> Value:
         case "LOGISTIC":
             return apply("Sigmoid", scores)
         case "SOFTMAX":
-            return patterns.softmax(scores, -1)
+            return g.along("Softmax", scores, -1)
     raise Unsupported(f"its post_transform is {n.get('post_transform')}")
 
 
@@ -96,10 +95,10 @@ def _svm_classifier(n: Node) -> tuple[Value, Value]:
 def _normalizer(n: Node) -> Value:
     kind = n.get("norm", "MAX")
     if kind == "L2":
-        return unit_length(n.x, -1)
+        return g.along("Unit", n.x, -1)
     if kind == "L1" and n.x.op == "Softmax":
         return g.reshape(n.x, n.x.shape)
-    return apply("Div", n.x, reduction("L1" if kind == "L1" else "Max", n.x, [-1]))
+    return apply("Div", n.x, apply("Nonzero", reduction("L1" if kind == "L1" else "Max", n.x, [-1])))
 
 
 def _imputer(n: Node) -> Value:
@@ -108,7 +107,7 @@ def _imputer(n: Node) -> Value:
     values = values if len(values) == n.x.shape[-1] else values[:1]
     if not np.isnan(missing):
         return g.where(apply("Equal", n.x, missing), values, n.x)
-    return g.where(is_nan(n.x), values, n.x)
+    return g.where(apply("IsNaN", n.x), values, n.x)
 
 
 def _one_hot_encoder(n: Node) -> Value:
@@ -117,9 +116,9 @@ def _one_hot_encoder(n: Node) -> Value:
     table = np.eye(len(keys) + n.get("zeros", 1), len(keys))
     x = n.x
     if n.types[0].kind == "f":
-        if np.abs(keys).max() >= guards.EXACT:
-            raise Unsupported(guards.INEXACT)
-        x = truncate(x)
+        if np.abs(keys).max() >= g.EXACT:
+            raise Unsupported(g.INEXACT)
+        x = g.truncate(x)
     return g.gather(table, g.lookup(x, keys, np.arange(len(keys)), len(keys)))
 
 
@@ -127,14 +126,12 @@ def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
     """A card's tables have keys of float32, so a double that may have more digits is compared with each key in turn."""
     if len(np.unique(keys)) < len(keys):
         raise Unsupported("it lists a key twice")
-    if n.types[0] != np.float64 or not n.x.raw:
+    if n.types[0] != np.float64:
         return g.lookup(n.x, keys, values, default)
-    if not g.is_wide(n.x) and (possible := np.isnan(keys) | (keys == keys.astype(np.float32))).any():
-        return g.lookup(n.x, keys[possible].astype(np.float32), values[possible], default)
-    place: Value = np.array(len(keys))
-    for i, key in enumerate(keys):
-        place = g.where(is_nan(n.x) if np.isnan(key) else apply("Equal", n.x, key, double=True), np.array(i), place)
-    return g.lookup(place, np.arange(len(keys)), values, default)
+    if n.x.op == "Widened" and (possible := np.isnan(keys) | (keys == keys.astype(np.float32))).any():
+        y: Value = g.noted(lambda: g.lookup(n.x, keys[possible].astype(np.float32), values[possible], default), False, "")
+        return y
+    return g.lookup(g.find(n.x, keys), np.arange(len(keys)), values, default)
 
 
 def _table(n: Node) -> tuple[Array, Array]:
@@ -149,13 +146,13 @@ def _table(n: Node) -> tuple[Array, Array]:
 
 def _label_encoder(n: Node) -> Value:
     keys, values = _table(n)
-    if n.types[0] == object and not n.x.raw:
+    if n.types[0] == object and any(t.op == "Embed" for t in g.ancestors([n.x])):
         raise Unsupported("it looks up strings that the model has computed")
     default = {"O": n.get("default_string", "_Unused"), "f": n.get("default_float", 0)}.get(values.dtype.kind, n.get("default_int64", -1))
     table = np.append(values, n.get("default_tensor", default))
     if values.dtype.kind in "iu" and (table != table.astype(np.float32)).any():
-        raise Unsupported(guards.INEXACT)
-    # What the card looks up counts as exact, and its tables hold float32. So a double is left to the proof, which watches it.
+        raise Unsupported(g.INEXACT)
+    # A card's tables hold float32.
     if values.dtype == object or not np.array_equal(table, table.astype(np.float32), equal_nan=True):
         return g.gather(table, _mapped(n, keys, np.arange(len(keys)), len(keys)))
     return _mapped(n, keys, values, table[-1])

@@ -9,13 +9,29 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import TensorProto, helper
 
+from . import algebra
 from . import graph as g
-from .graph import Array, Shape, Tensor
-from .guards import EXACT
+from .graph import EXACT, Array, Shape, Tensor
 from .linear import is_linear
 from .quantize import Inexact, Quantizer
 from .report import MAX_COLUMNS
-from .writer import ML, Program, integers
+from .writer import ML, Program, Writer, integers
+
+MAX_VALUES = 1 << 20  # of all of a request's outputs, as receipt.MaxWidth has it
+
+
+def declared_inputs(model: onnx.ModelProto) -> list[onnx.ValueInfoProto]:
+    constants = {t.name for t in model.graph.initializer}
+    return [value for value in model.graph.input if value.name not in constants]
+
+
+def check_sizes(outputs: Sequence[onnx.ValueInfoProto], sizes: Sequence[int]) -> None:
+    if sum(sizes) > MAX_VALUES:
+        size, name = max(zip(sizes, (value.name for value in outputs)))
+        raise g.Unsupported(
+            f"its output {name!r} has {size:,} values a request, and all outputs may have {MAX_VALUES:,}: "
+            "end the model at fewer, such as the last position's logits or their ArgMax"
+        )
 
 
 def _declared(value: onnx.ValueInfoProto) -> list[int | None] | None:
@@ -57,9 +73,7 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
     rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
     shape, axis, fixed_batch = _request_shape(value, rows.shape)
     t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
-    t.raw, t.strings = rows.itemsize > 1, kind == TensorProto.STRING  # bytes are codes as they stand
-    t.double = g.needs_double(rows.dtype)
-    t.integer = rows.dtype.kind in "iub" or rows.dtype.kind == "f" and bool(np.isin(rows, (0, 1)).all())
+    t.strings, t.double, t.integer = kind == TensorProto.STRING, g.needs_double(rows.dtype), rows.dtype.kind in "iub"
     return Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch)
 
 
@@ -84,11 +98,11 @@ def _request_shape(value: onnx.ValueInfoProto, given: Shape) -> tuple[Shape, int
 
 def numeric(result: Tensor) -> Tensor:
     """Returns the tensor that an output is made of, before any names are given to classes."""
-    core = _unshaped(result)
+    core = unshaped(result)
     return core.source if core.op == "ZipMap" or _is_label(core) else result
 
 
-def _unshaped(t: Tensor) -> Tensor:
+def unshaped(t: Tensor) -> Tensor:
     return t.source if t.op == "Reshape" else t
 
 
@@ -96,7 +110,7 @@ def _is_label(t: Tensor) -> bool:
     return (
         t.op == "Embed"
         and t.args[1].ndim == 1
-        and _unshaped(t.source).op == "ArgMax"
+        and unshaped(t.source).op == "ArgMax"
         and not np.asarray(t.args[1]).dtype.kind == "f"
     )
 
@@ -125,15 +139,15 @@ def _is_scalable(t: Tensor) -> bool:
 def scaled(t: Tensor, gains: Array) -> Tensor:
     """Multiplies t by positive gains of its own shape, as early as it can."""
     if not _is_scalable(t) or is_linear(t):
-        y = g.mul(t, gains)
+        y = algebra.mul(t, gains)
     elif t.op == "Max":
-        y = g.elementwise("Max", scaled(t.source, gains), 0)
+        y = algebra.elementwise("Max", scaled(t.source, gains), 0)
     elif t.op == "Concat":
         axis = t.attributes["axis"]
         shares = np.split(gains, np.cumsum([part.shape[axis] for part in t.args]), axis)
-        y = g.concat([scaled(x, gain) if isinstance(x, Tensor) else x * gain for x, gain in zip(t.args, shares)], axis)
+        y = algebra.concat([scaled(x, gain) if isinstance(x, Tensor) else x * gain for x, gain in zip(t.args, shares)], axis)
     else:
-        y = g.reshape(scaled(t.source, gains.reshape(t.source.shape)), t.shape)
+        y = algebra.reshape(scaled(t.source, gains.reshape(t.source.shape)), t.shape)
     assert isinstance(y, Tensor)
     return y
 
@@ -141,48 +155,44 @@ def scaled(t: Tensor, gains: Array) -> Tensor:
 def write_output(
     q: Quantizer, value: onnx.ValueInfoProto, result: Tensor, batch_axis: int | None, sizes: Array | None
 ) -> onnx.ValueInfoProto:
-    """Writes the nodes of an output, and returns its declaration. The card multiplies the result by any sizes."""
-    w, core, kind = q.writer, _unshaped(result), value.type.tensor_type.elem_type
+    """Writes the nodes of a quantized output, and returns its declaration. The card multiplies the result by any sizes."""
+    w, core, kind = q.writer, unshaped(result), value.type.tensor_type.elem_type
     exact = has_integers(value) and result in q.exact
     if core.op == "ZipMap":
-        name = w.node(
-            "ZipMap",
-            w.node("Reshape", _ending(q, core.source), integers(-1, core.shape[-1])),
-            domain=ML,
-            **core.attributes,
-        )
+        name = _ending(q, core.source)
+    elif _is_label(core):
+        name = write_labels(w, value, core, q.argmax(unshaped(core.source)))
+    elif core.op == "ArgMax" and kind not in (TensorProto.INT8, TensorProto.UINT8):
+        name = q.argmax(core)
+    elif kind in (TensorProto.INT8, TensorProto.UINT8):
+        codes = q.codes(result, 1 << 16)
+        if exact and not q.is_exact(result, codes):
+            raise _inexact(value)
+        name = w.node("QuantizeLinear", q.values(codes), np.ones((), np.float32), np.zeros((), helper.tensor_dtype_to_np_dtype(kind)))
     else:
-        if _is_label(core):
-            labels = np.asarray(core.args[1]).astype(str if kind == TensorProto.STRING else np.int64)
-            name = w.node(
-                "ArrayFeatureExtractor",
-                labels.astype(object) if kind == TensorProto.STRING else labels,
-                q.argmax(_unshaped(core.source)),
-                domain=ML,
-            )
-        elif core.op == "ArgMax" and kind not in (TensorProto.INT8, TensorProto.UINT8):
-            name = q.argmax(core)
-        elif kind in (TensorProto.INT8, TensorProto.UINT8):
-            codes = q.codes(result, 1 << 16)
-            if exact and not q.is_exact(result, codes):
-                raise _inexact(value)
-            name = w.node("QuantizeLinear", q.values(codes), np.ones((), np.float32), np.zeros((), helper.tensor_dtype_to_np_dtype(kind)))
-        elif exact:
-            name = _integers(q, value, result)
-        else:
-            name = _ending(q, result)
-        if sizes is not None:
-            name = w.node("Mul", name, sizes.astype(np.float32))
+        name = _integers(q, value, result) if exact else _ending(q, result)
+    if sizes is not None:
+        name = w.node("Mul", name, sizes.astype(np.float32))
+    return declare(w, value, result, name, batch_axis)
+
+
+def write_labels(w: Writer, value: onnx.ValueInfoProto, table: Tensor, places: str) -> str:
+    """Has the card name the classes that an Embed gives, from their places in its table."""
+    labels = np.asarray(table.args[1])
+    labels = labels.astype(str).astype(object) if value.type.tensor_type.elem_type == TensorProto.STRING else labels.astype(np.int64)
+    return w.node("ArrayFeatureExtractor", labels, places, domain=ML)
+
+
+def declare(w: Writer, value: onnx.ValueInfoProto, result: Tensor, name: str, batch_axis: int | None) -> onnx.ValueInfoProto:
+    """Gives the values of a result the name, the shape and the type of an output, and returns its declaration."""
+    if (core := unshaped(result)).op == "ZipMap":
+        w.node("ZipMap", w.node("Reshape", name, integers(-1, core.shape[-1])), domain=ML, **core.attributes)
+    else:
         if batch_axis:
-            name = w.node(
-                "Transpose",
-                w.reshape(name, result.shape),
-                perm=[batch_axis + 1, *range(1, batch_axis + 1), 0, *range(batch_axis + 2, result.ndim + 1)],
-            )
-        name = w.node(
-            "Reshape", name, integers(*(-1 if axis == batch_axis else d for axis, d in enumerate(result.shape)))
-        )
-        name = w.node("Cast", name, to=kind)
+            perm = [batch_axis + 1, *range(1, batch_axis + 1), 0, *range(batch_axis + 2, result.ndim + 1)]
+            name = w.node("Transpose", w.reshape(name, result.shape), perm=perm)
+        name = w.node("Reshape", name, integers(*(-1 if axis == batch_axis else d for axis, d in enumerate(result.shape))))
+        w.node("Cast", name, to=value.type.tensor_type.elem_type)
     w.nodes[-1].output[0] = value.name
     return value if core.op == "ZipMap" else _value_info(value, result.shape, batch_axis)
 
@@ -210,7 +220,7 @@ def _integers(q: Quantizer, value: onnx.ValueInfoProto, t: Tensor) -> str:
 def _is_clipped_sum(t: Tensor) -> bool:
     if t.op in ("Max", "Min", "Reshape", "Transpose", "Take"):
         return _is_clipped_sum(t.source)
-    return is_linear(t) and is_linear(g.affine(t)[0])
+    return is_linear(t) and is_linear(algebra.affine(t)[0])
 
 
 def _ending(q: Quantizer, t: Tensor) -> str:
@@ -219,7 +229,7 @@ def _ending(q: Quantizer, t: Tensor) -> str:
         return name
     if t.op in ("Reshape", "Transpose", "Take") and _ends_in_card(t):
         return q.writer.write(t, _ending(q, t.source))
-    return q.writer.write(t, q.given(t, t.source, q.output(t.source))) if _ends_in_card(t) else q.values(q.output(t))
+    return q.writer.write(t, q.values(q.output(t.source))) if _ends_in_card(t) else q.values(q.output(t))
 
 
 def _ends_in_card(t: Tensor) -> bool:

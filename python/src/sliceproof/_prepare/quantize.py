@@ -1,4 +1,4 @@
-"""Writing the plain graph as a quantized file.
+"""Writing the rewritten graph as a quantized file.
 
 Every activation becomes int16 codes with no zero point, and a Clip says how many of them it uses. A proof can
 requantize only a sum whose values are at most 2^28 apart, for any input. That budget is all that limits precision, so
@@ -8,22 +8,20 @@ more, and all channels then share one table in the proof.
 Where that is not accurate enough, each product is split in two. The first has fine activations and coarse weights. The
 second has what rounding took from those weights, and a budget of its own. Its result is small, and is added to the first.
 
-Where one set of codes can't hold both the samples and the extremes, an operand spills. One set has the samples' range,
-and another has the excess, which is 0 for ordinary requests. The excess has a product of its own too.
-
 An integer is exact unless the writer lists it as inexact. It is listed once it is rounded, and so is all that is computed
-from it, up to a jump that is watched: a result in which that has fallen on the wrong side is marked. An output of integers
-and an index must be exact, or the model is refused.
+from it, up to a jump or an ArgMax, which may then fall on the other side. An output of integers and an index must be exact,
+or the model is refused.
 """
 
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 from onnx import TensorProto
 
+from . import algebra
 from . import graph as g
 from . import guards
 from .calibrate import MAX_STANDARDIZED, Statistics
@@ -39,7 +37,6 @@ UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
 FLOAT_DIGITS = 5  # of a float that is compared with another
 WINDOW = 64  # a compared sum has codes for this part of its range on each side of the constants
-FAR = 4  # times its range: a value that is not rounded is not watched beyond that
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -48,8 +45,6 @@ class Precision:
     bits: int  # the most bits that an activation has
     split: bool = False  # whether each product with weights is split in two
     reach: float = math.inf  # how many times larger the extremes may make a range
-    spill: bool = False  # whether what they add to an operand has codes of its own
-    tails: bool = False  # whether what a few large samples add to an input has
 
 
 @dataclass(frozen=True)
@@ -74,25 +69,6 @@ class Inexact(g.Unsupported):
     """An output of integers or an index would be rounded at this precision."""
 
 
-@dataclass(frozen=True)
-class Operand:
-    """What the file gives to a function that can magnify an error: see doubts.py."""
-
-    function: Tensor
-    tensor: Tensor
-    name: str = field(compare=False)  # of its floats in the file
-    codes: Codes  # in which it is watched
-    rounded: bool = True  # whether its floats are the values of those codes
-
-
-@dataclass(frozen=True)
-class Sum:
-    """How errors pass through a sum of the file: see errors.py."""
-
-    gains: list[tuple[Tensor, float, int]]  # each operand, the most that one result's weights add up to, and their number
-    slack: float  # the most that the rounding of weights and biases can add
-
-
 def _single(x: float) -> float:
     return float(np.float32(x))
 
@@ -106,22 +82,13 @@ class Quantizer:
         self.exact = set(exact)  # the results that are of no use if they are a unit off
         self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
-        self.spill, self.tails = precision.spill, precision.tails
         self.tensors = g.ancestors(results)
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
-        self.operands: dict[Tensor, list[Operand]] = {}  # of each function, for each time that it is written
-        self.doubts: set[Tensor] = set()  # those of them that are watched however small their operands' errors are
-        self.factors: list[tuple[Operand, Operand]] = []  # of each product of two activations, place by place
-        self.sums: dict[Tensor, list[Sum]] = {}
-        self.steps: dict[Tensor, float] = {}  # the coarsest to which each tensor is rounded
-        self._moved: dict[Tensor, float] = {}  # the most by which the rounding of inputs can move a sum of them
-        self._runs: dict[str, tuple[Tensor, str]] = {}  # for a function of floats, the tensor and the floats that it starts from
         self._guards: set[Tensor] = set()
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
         self._codes: dict[Tensor, list[Codes]] = {}
         self._parts: dict[Tensor, tuple[Tensor, Tensor]] = {}
-        self._tails: dict[Tensor, list[Tensor]] = {}
         self._standardized: dict[tuple[Tensor, bool], tuple[Tensor, Array, Array]] = {}
 
     # Codes.
@@ -160,7 +127,7 @@ class Quantizer:
         return made
 
     def is_exact(self, t: Tensor, codes: Codes) -> bool:
-        """Whether some codes of t are the model's own integers, in every result that is not marked."""
+        """Whether some codes of t are its integers, with no rounding on the way."""
         return t.integer and codes.scale == 1 and codes.name not in self.writer.inexact
 
     def _has(self, t: Tensor, levels: int) -> bool:
@@ -190,7 +157,6 @@ class Quantizer:
             codes = replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
         else:
             codes = self.clipped(self.floats(t), like)
-        self.steps[t] = max(self.steps.get(t, 0), 0 if t.integer and like.scale == 1 else like.scale)
         if t.integer and like.scale != 1:
             self.writer.inexact.add(codes.name)
         # An end is watched unless no value lies beyond it, or the card computes the value and reports that itself.
@@ -260,7 +226,7 @@ class Quantizer:
 
     def _is_public(self, t: Tensor) -> bool:
         """Whether the card is to compute t. A gain for each column may be weights, which must not go into it."""
-        _, gain, bias = g.affine(t)
+        _, gain, bias = algebra.affine(t)
         return t.raw and (gain.ndim == bias.ndim == 0 or t in self._raw)
 
     def _write(self, t: Tensor) -> str:
@@ -277,21 +243,19 @@ class Quantizer:
             case "Reshape" | "Transpose" | "Take" | "Expand" | "Concat":
                 return self.writer.write(t, *map(self.floats, t.tensors))
             case "Max" | "Min" if t.args[0] is t.source and not isinstance(t.args[1], Tensor):
-                return self._of_floats(t, self.floats(t.source))
+                return self.writer.write(t, self.floats(t.source))
             case "Embed" | "Pad" | "MaxPool" | "ReduceMax":
                 return self.values(self._fine(t))
             case "ReduceSum" | "AveragePool":
                 count = math.prod(t.attributes.get("kernel_shape", [t.source.size // t.size]))
                 codes = self.codes(t.source, min(self._most(FINE), BUDGET / count))
-                self._moved[t] = self.rounding(t.source, codes) * codes.scale * (count if t.op == "ReduceSum" else 1)
                 return self.writer.write(t, self.values(codes))
             case "Normalize":
                 lo, hi = self.range(t.source, FINE)
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
                 room = BUDGET / t.shape[-1]  # for the sum of a row, and for that of its high bytes' squares
                 levels = min(1 << 16 if outliers else FINE, room, 250 * math.sqrt(room))
-                self.doubts.add(t)
-                return self.writer.write(t, self.given(t, t.source, self.codes(t.source, self._most(levels), exact=False)))
+                return self.writer.write(t, self.values(self.codes(t.source, self._most(levels), exact=False)))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
@@ -299,40 +263,9 @@ class Quantizer:
         return self._product(t) if t.base is t else self.function(t, self._compared(t) or self._operand(t))
 
     def _operand(self, t: Tensor) -> str:
-        if self._takes_whole_sum(t):
-            return self._given_whole(t, t.base, self.floats(t.base))
-        narrowed = self._around_edges(t)
-        codes = narrowed or self._fine(t.base)
+        codes = self._around_edges(t) or self._fine(t.base)
         guards.check_table(t, np.arange(codes.lo, codes.hi + 1) * codes.scale, self.is_exact(t.base, codes))
-        if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
-            self.doubts.add(t)
-        self._note(Operand(t, t.base, self.floats(t.base) if narrowed else self.values(codes), codes, rounded=not narrowed))
         return self.values(codes)
-
-    def _note(self, operand: Operand) -> str:
-        if operand not in self.operands.setdefault(operand.function, []):
-            self.operands[operand.function].append(operand)
-        return operand.name
-
-    def given(self, t: Tensor, x: Tensor, codes: Codes) -> str:
-        """Returns the values of x's codes, and notes that t is computed from them."""
-        return self._note(Operand(t, x, self.values(codes), codes))
-
-    def _given_whole(self, t: Tensor, x: Tensor, name: str) -> str:
-        """Notes that t is computed from floats that are not rounded. Their codes reach every place at which t is clipped."""
-        limits = [float(np.asarray(y.args[1])) for y in g.ancestors([t], [x]) if y.op in ("Max", "Min") and len(y.tensors) == 1 and y.args[1].ndim == 0]
-        lo, hi = self.range(x, FINE)
-        ends = np.clip([lo, hi, *limits], lo - FAR * (hi - lo), hi + FAR * (hi - lo))
-        scale = _single(max(np.ptp(ends) / (INT16 - 8), 1e-30))
-        codes = Codes("", scale, math.floor(ends.min() / scale) - 2, math.ceil(ends.max() / scale) + 2)
-        return self._note(Operand(t, x, name, codes, rounded=False))
-
-    def _of_floats(self, t: Tensor, source: str) -> str:
-        """Writes a function of floats that are not rounded. A run of such, as a Clip's Max and Min are, counts as one function."""
-        x, name = self._runs.get(source, (t.source, source))
-        y = self.writer.write(t, source)
-        self._runs[y] = x, self._given_whole(t, x, name)
-        return y
 
     def _around_edges(self, t: Tensor) -> Codes | None:
         """Spends all the codes of a sum near the constants with which t compares it, if products are split for accuracy.
@@ -350,9 +283,9 @@ class Quantizer:
 
     def function(self, t: Tensor, base: str) -> str:
         (y,) = self.writer.write_all([t], {t.base: base})
-        if t in self.doubts and t.integer and g.only_jumps(t):
+        if t.integer and algebra.only_jumps(t):
             self.writer.inexact.discard(y)
-        if not g.may_be_nan(t):
+        if not algebra.may_be_nan(t):
             return y
         # Some codes may lie outside the function's domain, and a NaN would pass through any Clip. It counts as saturated.
         missing = self.writer.node("IsNaN", y)
@@ -374,8 +307,8 @@ class Quantizer:
         elif any(term.operand.raw and self._is_inexact(term.operand) for term in collect(total, self.readers).terms):
             if t in self._guards:  # The model makes no such comparison, so it is enough to mark a value near the limit.
                 return None
-            raise g.Unsupported(guards.INEXACT)
-        elif last - first > INT16 or max(last, -first) >= guards.EXACT:
+            raise g.Unsupported(g.INEXACT)
+        elif last - first > INT16 or max(last, -first) >= g.EXACT:
             return None
         elif self.floats(total) in self.writer.inexact:
             name = self._near_integers(total, first, last)
@@ -413,13 +346,13 @@ class Quantizer:
         for x in total.tensors:
             above = None
             for k, place in enumerate(places, 1):
-                scaled = g.mul(x, DIGIT**k * 2.0**-exponent)
-                whole = g.elementwise("Floor", scaled)
-                digit = self._integer(whole, -INT16, INT16) if above is None else self._integer(g.sub(whole, above), 0, DIGIT - 1)
+                scaled = algebra.mul(x, DIGIT**k * 2.0**-exponent)
+                whole = algebra.elementwise("Floor", scaled)
+                digit = self._integer(whole, -INT16, INT16) if above is None else self._integer(algebra.sub(whole, above), 0, DIGIT - 1)
                 place.terms.append(Term(digit, np.ones(())))
-                above = g.mul(whole, DIGIT)
+                above = algebra.mul(whole, DIGIT)
             # A value that is some 10^11 times smaller than the samples' can have bits beyond the last digit.
-            self.mark(self.raw(self._integer(g.elementwise("Less", whole, scaled), 0, 1)))
+            self.mark(self.raw(self._integer(algebra.elementwise("Less", whole, scaled), 0, 1)))
         return self._by_places(total, places, 3)
 
     def _by_places(self, total: Tensor, places: Sequence[Linear], limit: int) -> str:
@@ -442,7 +375,7 @@ class Quantizer:
         return max(map(abs, self.range(t, 1 << 16))) <= INT16
 
     def _is_inexact(self, t: Tensor) -> bool:
-        return bool(max(self.statistics[t].greatest.max(), -self.statistics[t].least.min()) >= guards.EXACT)
+        return bool(max(self.statistics[t].greatest.max(), -self.statistics[t].least.min()) >= g.EXACT)
 
     def _in_digits(self, term: Term) -> list[Term]:
         """Has the card read a wide integer as two digits, so that a sum of integers stays exact."""
@@ -450,35 +383,31 @@ class Quantizer:
         if term.product or not x.raw or x.op == "Expand" or self.fits(x) or self._is_inexact(x):
             return [term]
         if x not in self._parts:
-            high = g.elementwise("Floor", g.mul(x, 1 / DIGIT))
+            high = algebra.elementwise("Floor", algebra.mul(x, 1 / DIGIT))
             # Where float32 could round the integer, the reading of its high digit saturates.
-            lo, hi = np.clip(self.range(x, 1 << 16), DIGIT - guards.EXACT, guards.EXACT - 1) // DIGIT
-            self._parts[x] = self._integer(high, lo, hi), self._integer(g.sub(x, g.mul(high, DIGIT)), 0, DIGIT - 1)
+            lo, hi = np.clip(self.range(x, 1 << 16), DIGIT - g.EXACT, g.EXACT - 1) // DIGIT
+            self._parts[x] = self._integer(high, lo, hi), self._integer(algebra.sub(x, algebra.mul(high, DIGIT)), 0, DIGIT - 1)
         return [Term(digit, term.weights * worth) for digit, worth in zip(self._parts[x], (DIGIT, 1))]
 
     def argmax(self, t: Tensor) -> str:
         """Compares a layer's sums as they are, since rounding them would make ties."""
         x = t.source
-        if x.shape[-1] > 1 and (not x.integer or self.output(x).name in self.writer.inexact):
-            self.doubts.add(t)
-        if x.shape[-1] > 1:
-            self.given(t, x, self.output(x))
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
         name = self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
-        self.writer.inexact.discard(name)  # If its operand was rounded, it is watched.
+        self.writer.inexact.discard(name)
         return name
 
     def unrounded(self, t: Tensor) -> str | None:
         """Writes a short output as a sum that is neither rounded nor clamped, and what the card makes of it, if it is one."""
         if t.raw or t.size > UNROUNDED:
             return None
-        if is_linear(t) and is_linear(g.affine(t)[0]):
+        if is_linear(t) and is_linear(algebra.affine(t)[0]):
             linear = collect(t, self.readers)
             return None if linear.as_multiple() else self.sum(t, linear, public=True)
         by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
         if by_scalar or t.op in ("Exp", "Sigmoid", "Reshape", "Transpose", "Take"):
             inner = self.unrounded(t.source)
-            return inner and (self.writer.write(t, inner) if t.op in g.MOVES else self._of_floats(t, inner))
+            return inner and self.writer.write(t, inner)
         return None
 
     def output(self, t: Tensor) -> Codes:
@@ -496,8 +425,6 @@ class Quantizer:
             a = self._within(operands[first], math.sqrt(BUDGET / count / 2))
             total = a.magnitude * count
         b = self._within(operands[1 - first], BUDGET / total / 2)
-        if t.op == "Mul":
-            self.factors.append((Operand(t, operands[first], self.values(a), a), Operand(t, operands[1 - first], self.values(b), b)))
         return self.writer.write(t, *(self.values(c) for c in ((b, a) if first else (a, b))))
 
     def _within(self, t: Tensor, magnitude: float) -> Codes:
@@ -517,18 +444,16 @@ class Quantizer:
                 "comes from a mask, prepare doesn't recognize it: add the mask to the scores, or use Where"
             )
         if len(t.args) == 1:
-            return self.given(t, scores, codes)
+            return self.values(codes)
         penalty, kept = codes.levels + min(math.ceil(HIDING / codes.scale), 1 << 25), t.args[1]
         if not isinstance(kept, Tensor):
             total = self.times(codes, np.ones(()), codes.scale)
-            total = shown = self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
+            total = self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
         else:
             # A hidden score becomes 0, and every other gains the penalty. A row that is all hidden is then uniform, as in floats.
             bits = self.codes(kept, 2)
             total = self.writer.node("Mul", self.values(codes), self.values(bits))
             total = self.writer.node("Add", total, self.times(bits, np.array(penalty), codes.scale))
-            shown = self.writer.node("Add", total, self._constant(np.array(-penalty), codes.scale, np.int32))
-        self._note(Operand(t, scores, self.values(codes), self.clipped(shown, codes)))  # in which a hidden score is the least
         return total
 
     # Sums with weights.
@@ -543,17 +468,13 @@ class Quantizer:
         """Writes products that all have one unit, which is the finest that the budget allows, and adds them up.
 
         A public unit goes into the card, so it is a round number that says little about the weights."""
-        terms, excesses, bias, integer = [], [], linear.bias, t.integer
+        terms, bias, integer = [], linear.bias, t.integer
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         ordered = sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number))
-        for term in [part for term in ordered for part in (self._in_digits if integer else self._with_tail)(term)]:
+        for term in [part for term in ordered for part in (self._in_digits(term) if integer else [term])]:
             if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
-            if term.product and not integer and self._spills(term.operand):
-                ordinary, excess = self._parts.get(term.operand) or self._spilled(term.operand)
-                term = replace(term, operand=ordinary)
-                excesses.append(replace(term, operand=excess))
             if term.product and not integer:
                 # Bytes stay as they are, unless the weights of other terms need the finer unit of finer codes.
                 exact = len(linear.terms) == 1 and not term.operand.raw and self._is_stretched(term.operand)
@@ -562,46 +483,19 @@ class Quantizer:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
-        self._moved[t] = sum(self.rounding(term.operand, codes) * _spread(term, term.weights, Codes("", 1, 0, 1)) for term, codes in terms)
         split = [(term, codes) for term, codes in terms if self.split and term.product and not integer]
         steps = [self._remainder_step(term, codes, len(split)) for term, codes in split]
-        # The excesses' products share a quarter of the budget.
-        share, limit = BUDGET / 4 * bool(excesses), self._largest(t) if excesses else 0
-        least = 2.01 * limit * len(excesses) / (share or 1)
-        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps) - share, public, least)
+        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps), public)
         names = [self._term(term, codes, unit) for term, codes in terms]
-        self._note_sum(t, terms, excesses, unit, steps, bias)
         for (term, codes), step in zip(split, steps):
             names += self._remainder(term, codes, unit, step)
-        names += [self._excess(term, unit, limit) for term in excesses]
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
         # The card has a public sum as a float32, whatever a request makes of it.
-        if integer and (unit != 1 or public and _magnitude(terms, bias) >= guards.EXACT):
+        if integer and (unit != 1 or public and _magnitude(terms, bias) >= g.EXACT):
             self.writer.inexact.add(total)
         return total
-
-    def _note_sum(self, t: Tensor, terms: Sequence[tuple[Term, Codes]], excesses: Sequence[Term], unit: float, steps: Sequence[int], bias: Array) -> None:
-        """Notes how far a sum can be off. Its terms' weights are for codes, and steps are those of its split products."""
-        gains, slack = [], float(np.abs(bias - np.rint(bias / unit) * unit).max()) + sum(steps) * unit / 2
-        for term, codes in terms:
-            lost = replace(term, weights=term.weights - np.rint(term.weights / unit) * unit)
-            if steps and term.product and np.abs(lost.weights).max() >= unit / 1000:
-                finer = _unit([(lost, codes)], np.zeros(()), False, BUDGET)
-                lost = replace(term, weights=lost.weights - np.rint(lost.weights / finer) * finer)
-            gains.append((term.operand, _gain(term) / codes.scale, len(term.by_channel(term.weights)) if term.product else 1))
-            slack += _gain(lost) * codes.magnitude
-        # An excess is as coarse as its rare values are large, so no one bound suits it and the ordinary requests.
-        self.sums.setdefault(t, []).append(Sum(gains, math.inf if excesses else slack))
-
-    def rounding(self, t: Tensor, codes: Codes) -> float:
-        """Says by how many codes the rounding of inputs can move t, if t is a function of one, or a sum of them."""
-        while t.op in g.MOVES and not t.raw:
-            t = t.source
-        if t.integer and codes.scale == 1:
-            return 0
-        return 0.5 + self._moved.get(t, 0) / codes.scale if t.base.raw or self._moved.get(t) else 0
 
     def _term(self, term: Term, codes: Codes, unit: float) -> str:
         integers = np.rint(term.weights / unit)
@@ -635,48 +529,6 @@ class Quantizer:
         self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
         return self.times(rounded, np.array(step), unit)
 
-    def _takes_whole_sum(self, t: Tensor) -> bool:
-        """Whether a function is of a sum that is not rounded first, since one set of codes could not hold that.
-
-        The importer then lists the function by its steps, for which it must be defined everywhere and not swing."""
-        if not self.spill or t.base is t or t.base.raw or t.base.integer or not is_linear(t.base) or not self._is_stretched(t.base):
-            return False
-        return not g.may_be_nan(t) and not any(x.op in g.JUMPS | {"Sin", "Cos", "Tan"} for x in g.ancestors([t], [t.base]))
-
-    def _spills(self, t: Tensor) -> bool:
-        """Only a sum can, or a function of a whole sum. Any other function has rounded its operand already."""
-        inner = t
-        while inner.op in ("Reshape", "Transpose") or inner.op in ("Max", "Min") and len(inner.tensors) == 1:
-            inner = inner.source
-        whole = is_linear(inner) or self._takes_whole_sum(inner)
-        return self.spill and whole and not t.raw and not t.integer and self._is_stretched(t)
-
-    def _spilled(self, t: Tensor) -> tuple[Tensor, Tensor]:
-        """Returns t clipped to the samples' range, and the rest of it."""
-        s, node = self.statistics[t], self.writer.node
-        (lo, hi), (least, greatest) = s.widened(1).range(0.25), (1.5 * end for end in s.range(0.25))
-        ordinary, excess = self._parts[t] = Tensor("Ordinary", [t], t.shape), Tensor("Excess", [t], t.shape)
-        self.statistics[ordinary] = Statistics(np.array(lo), np.array(hi), s.rms, s.count, (lo, hi))
-        bounds = s.bounds[0] - lo, s.bounds[1] - hi
-        self.statistics[excess] = Statistics(np.array(least - lo), np.array(greatest - hi), (greatest - least) / 64, 2**64, bounds)
-        self._floats[ordinary] = self.floats(t)
-        above, below = (
-            node(clamp, node("Sub", self.floats(t), np.array(end, np.float32)), np.zeros((), np.float32))
-            for clamp, end in (("Max", hi), ("Min", lo))
-        )
-        self._floats[excess] = node("Add", above, below) if bounds[0] else above
-        return ordinary, excess
-
-    def _largest(self, t: Tensor) -> float:
-        """Bounds the part of a sum that an excess gives, which is the whole sum less its ordinary part."""
-        return 1.5 * sum(max(map(abs, s.range(2))) for s in (self.statistics[t], self.statistics[t].widened(1)))
-
-    def _excess(self, term: Term, unit: float, limit: float) -> str:
-        codes = self.codes(term.operand, self._share(term, BUDGET, False), exact=False)
-        term, step = replace(term, weights=term.weights * codes.scale), math.ceil(limit / unit / INT16)
-        product = self._term(term, codes, _unit([(term, codes)], np.zeros(()), False, BUDGET))
-        return self._in_steps(product, unit, step, math.ceil(limit / unit / step))
-
     def _share(self, term: Term, budget: float, split: bool) -> float:
         """Says how many levels a product's operand gets. Rounding it and rounding the weights then do equal harm."""
         columns, (lo, hi) = term.by_channel(term.weights), self.range(term.operand, 1 << 12)
@@ -689,24 +541,6 @@ class Quantizer:
             # The second part refines the weights by the ratio of the first part's mean weight to its mean rounding error.
             levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
         return min(self.most if split and term.operand.raw else self._enough(term.operand, FINE), levels)
-
-    def _with_tail(self, term: Term) -> list[Term]:
-        """Has the card read an input's bulk and its tail apart, so that a few large values don't set the step of all."""
-        x, s = term.operand, self.statistics[term.operand]
-        if not self.tails or not s.limits:
-            return [term]
-        if x not in self._tails:
-            # Each part is what x gains between two limits. They are near enough for a step to be small beside the lower.
-            largest = np.array(np.finfo(np.float32).max, np.float64)
-            limits = [np.minimum(limit, largest) for limit in s.limits]
-            within = [g.elementwise("Min", g.elementwise("Max", x, -limit), limit) for limit in limits]
-            ends = [np.stack([s.least, s.greatest]).clip(-limit, limit) for limit in [*limits, largest]]
-            self._tails[x] = []
-            for part, (lo, hi) in zip([within[0], *map(g.sub, [*within[1:], x], within)], np.diff(ends, axis=0, prepend=0)):
-                assert isinstance(part, Tensor)
-                self.statistics[part] = Statistics(lo, hi, float(np.maximum(hi, -lo).max()) / 4, s.count)
-                self._tails[x].append(part)
-        return [replace(term, operand=part) for part in self._tails[x]]
 
     def _standardize(self, term: Term) -> tuple[Term, Array]:
         """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
@@ -732,7 +566,7 @@ class Quantizer:
             return x, np.ones(()), np.zeros(())
         # If the model rounds x to float32 before it computes on it, then so must the card.
         wide = g.is_wide(x) and any(t.double and x in t.tensors and t.op not in g.MOVES | {"Concat"} for t in self.tensors)
-        standard = g.mul(g.elementwise("Add", x, -center, double=wide), 1 / gain)
+        standard = algebra.mul(algebra.elementwise("Add", x, -center, double=wide), 1 / gain)
         assert isinstance(standard, Tensor)
         self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2, s.count)
         self.readers[standard] += 1
@@ -740,9 +574,7 @@ class Quantizer:
         return standard, gain, center
 
 
-def _unit(
-    terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float, public: bool = False, least: float = 0
-) -> float:
+def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float, public: bool = False) -> float:
     """Returns the finest unit in which a sum keeps within the budget, and its products' weights within int16."""
 
     def spread(weights: Sequence[Array], unit: float) -> float:
@@ -750,7 +582,7 @@ def _unit(
         return total + float(max(bias.max(), 0) - min(bias.min(), 0)) / unit
 
     largest = max([np.abs(term.weights).max() for term, _ in terms if term.product], default=0)
-    unit = max(spread([term.weights for term, _ in terms], 1) / budget, float(largest) / (INT16 - 1), 1e-36, least)
+    unit = max(spread([term.weights for term, _ in terms], 1) / budget, float(largest) / (INT16 - 1), 1e-36)
     if not math.isfinite(unit):
         raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
     if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
@@ -773,11 +605,6 @@ def _spread(term: Term, weights: Array, codes: Codes) -> float:
     columns = term.by_channel(weights) if term.product else weights.reshape(1, -1)
     up, down = np.maximum(columns, 0).sum(0), np.minimum(columns, 0).sum(0)
     return float((up * codes.hi + down * codes.lo).max() - (up * codes.lo + down * codes.hi).min())
-
-
-def _gain(term: Term) -> float:
-    """Says how far a term can move if each value of its operand moves by 1."""
-    return float(np.abs(term.by_channel(term.weights)).sum(0).max() if term.product else np.abs(term.weights).max())
 
 
 def _magnitude(terms: Sequence[tuple[Term, Codes]], bias: Array) -> float:
@@ -803,7 +630,7 @@ def _edges(t: Tensor) -> list[float] | None:
 def _solutions(t: Tensor, values: list[float]) -> list[float] | None:
     """Lists the values of t's base at which t may pass one of some values."""
     while t is not t.base:
-        if g.is_scaling(t):
+        if algebra.is_scaling(t):
             c = float(np.asarray(t.args[1]))
             values = [value / c if t.op == "Mul" else value - c for value in values]
         elif t.op == "Abs":

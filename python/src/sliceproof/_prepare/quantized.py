@@ -156,3 +156,5 @@ OPERATORS: dict[str, Operator] = {
     "MatMulNBits": _matmul_n_bits,
     "DynamicQuantizeLSTM": _dynamic_lstm,
 }
+# These round an activation, and the plain graph doesn't. The others have only quantized weights.
+ROUNDING = OPERATORS.keys() - {"DequantizeLinear", "MatMulNBits"} | {"QAttention"}

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -21,7 +22,9 @@ def session(model: onnx.ModelProto, threads: int = 0) -> Any:
     """Loads a model with no fusion, so that each node means what ONNX says."""
     options = onnxruntime.SessionOptions()
     options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
-    options.log_severity_level, options.intra_op_num_threads = 4, threads
+    # Left to count the cores itself, ONNX Runtime pins a thread to each of the machine's, whichever the process may use.
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    options.log_severity_level, options.intra_op_num_threads = 4, threads or cores or 1
     options.add_session_config_entry("session.intra_op.allow_spinning", "0")
     return onnxruntime.InferenceSession(model.SerializeToString(), options, providers=["CPUExecutionProvider"])
 
@@ -101,6 +104,8 @@ class Writer:
                 )
                 return self._arranged(t, y)
             case "Single":
+                return self.node("Cast", x, to=TensorProto.FLOAT)
+            case "Read":  # In a file of floats, this is where the card ends and the proof begins.
                 return self.node("Identity", x)
             case "Reshape":
                 return self.reshape(x, t.shape)

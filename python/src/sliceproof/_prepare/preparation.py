@@ -1,0 +1,150 @@
+"""A model and its samples: reading both, and running the original and the prepared file."""
+
+import copy
+import json
+import os
+import tempfile
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import ArrayLike
+from onnx import helper, inliner
+from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
+
+from .. import _program, _tensors
+from . import batch, ports
+from .convert import Plain, convert
+from .graph import Array, Tensor, Unsupported
+from .report import Accuracy, compare
+from .writer import Program, session
+
+# A pass takes a plain graph and the samples of its inputs, and returns the results and their guards.
+Lowering = Callable[[Plain, Mapping[Tensor, Array]], tuple[list[Tensor], list[Tensor]]]
+
+
+@dataclass
+class Proved:
+    """What sliceproof would prove of some samples."""
+
+    outputs: list[Array]
+    marked: Array  # of each, whether its result is marked as saturated
+    row_cost: float  # in core-seconds
+
+
+class Preparation:
+    """A model's graph as a pass has lowered it, and the samples."""
+
+    def __init__(self, model: onnx.ModelProto, samples: Mapping[str, ArrayLike], lower: Lowering, labels: ArrayLike | None = None) -> None:
+        model = inliner.inline_local_functions(model) if model.functions else model
+        values = ports.declared_inputs(model)
+        self.inputs = [ports.read_input(value, samples) for value in values]
+        if not self.inputs:
+            raise Unsupported("it has no input")
+        self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
+        if self.rows < 2 or any(len(x.samples) != self.rows for x in self.inputs):
+            raise ValueError("samples must have the same number of rows for each input, and at least two")
+        self._labels = None if labels is None else np.asarray(labels).reshape(-1)
+        if self._labels is not None and len(self._labels) != self.rows:
+            raise ValueError(f"there are {len(self._labels)} labels for {self.rows} samples")
+        self.original, size = _loaded(model), self.inputs[0].fixed_batch
+        if any(x.fixed_batch != size for x in self.inputs):
+            raise ValueError("the model's inputs don't agree on the size of a batch")
+        wholes = [x.tensor if size == 1 else _batch_of(x.tensor, size) for x in self.inputs]
+        plain = convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes, strict=True)})
+        ports.check_sizes(self.outputs, [t.size // size for t in plain.results])
+        self.operators = {node.op for node in plain.nodes}
+        results, guards = lower(plain, {t: x.samples for x, t in zip(self.inputs, wholes, strict=True)})
+        if size == 1:
+            self.results, self.guards = results, guards
+            self.batch_axes = ports.batch_axes(self.original, self.inputs, results)
+            return
+        parts = batch.first_request(wholes, results + guards)
+        for x, whole in zip(self.inputs, wholes, strict=True):
+            x.tensor = parts[whole]
+        self.results, self.guards = [parts[t] for t in results], [parts[t] for t in guards]
+        self.batch_axes = [batch.batch_axis(t, parts[t]) for t in results]
+
+    def feeds(self, row: int) -> dict[str, Array]:
+        return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
+
+    def run(self, runner: Any, rows: Array, copies: int = 1) -> list[Array]:
+        """Runs a file in ONNX Runtime, one request at a time. A fixed batch is filled with copies of it."""
+        outputs = []
+        for row in rows:
+            feeds = {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in self.feeds(row).items()}
+            ys = map(ports.as_array, runner.run(None, feeds))
+            outputs.append(
+                [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes, strict=True)]
+            )
+        return [np.stack(values) for values in zip(*outputs, strict=True)]
+
+    def of_original(self, rows: Array) -> list[Array]:
+        try:
+            return self.run(self.original, rows, self.inputs[0].fixed_batch)
+        except (Fail, InvalidArgument) as error:
+            raise ValueError(f"ONNX Runtime refuses a sample: {error}") from None
+
+    def of_graph(self, rows: Array) -> list[Array]:
+        """Returns the outputs of prepare's own reading of the model."""
+        program = Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
+        outputs = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows), strict=True)
+        kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
+        return [np.concatenate(y).astype(helper.tensor_dtype_to_np_dtype(kind)) for y, kind in zip(outputs, kinds, strict=True)]
+
+    def broken(self, rows: Array) -> list[Tensor]:
+        """Lists the guards that some samples break."""
+        if not self.guards:
+            return []
+        program, found = Program(self.guards, [x.tensor for x in self.inputs]), np.zeros(len(self.guards), bool)
+        for some in np.array_split(rows, -(-len(rows) // 32)):
+            found |= [(check != 1).any() for check in program.run({x.tensor: x.samples[some] for x in self.inputs})]
+        return [guard for guard, is_broken in zip(self.guards, found, strict=True) if is_broken]
+
+    def refuse_missing(self, rows: Array, outputs: list[Array]) -> None:
+        """Refuses a sample whose NaN reaches an output, since no error can be measured against that."""
+        for y in (y for y in outputs if y.dtype.kind == "f"):
+            for row in rows[np.isnan(y).reshape(len(rows), -1).any(axis=1)]:
+                for x in self.inputs:
+                    if x.samples.dtype.kind == "f" and np.isnan(x.samples[row]).any():
+                        place = f"{x.value.name}[{row}, {np.isnan(x.samples[row]).argmax()}]"
+                        raise ValueError(f"the sample {place} is NaN, and the model does not impute it")
+
+    def accuracies(self, expected: list[Array], outputs: list[Array], rows: Array) -> dict[str, Accuracy]:
+        labels = None if self._labels is None else self._labels[rows]
+        return {value.name: compare(x, y.reshape(x.shape), labels) for value, x, y in zip(self.outputs, expected, outputs, strict=True)}
+
+    def proved(self, path: Path, rows: Array) -> Proved:
+        with tempfile.TemporaryDirectory() as folder:
+            requests = Path(folder, "requests.jsonl")
+            with requests.open("w") as file:
+                for row in rows:
+                    request = {"id": f"sample-{row}", "inputs": _tensors.to_tensors(self.feeds(row))}
+                    print(json.dumps(request), file=file)
+            answer = _program.run(["model", "run", str(path), "--requests", str(requests)], {})
+        if "error" in answer:
+            reason = answer["error"].removeprefix(f"{path}: ").removeprefix(f"{folder}{os.sep}")
+            raise Rejected(f"sliceproof refuses the prepared file: {reason}")
+        results = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
+        outputs = [np.stack([result[value.name] for result in results]) for value in self.outputs]
+        return Proved(outputs, np.array(["saturated" in result for result in answer["results"]]), answer["row_core_seconds"])
+
+
+class Rejected(Unsupported):
+    """The importer refuses a prepared file."""
+
+
+def _batch_of(x: Tensor, size: int) -> Tensor:
+    whole = copy.copy(x)
+    whole.shape, whole.size, whole.base = (size, *x.shape[1:]), x.size * size, whole
+    return whole
+
+
+def _loaded(model: onnx.ModelProto) -> Any:
+    try:
+        return session(model)
+    except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. It lacks tf2onnx's Erfc, for one.
+        return None

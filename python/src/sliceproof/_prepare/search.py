@@ -1,0 +1,199 @@
+"""Preparing with bits=: finding the least precision at which a quantized model keeps within its tolerance.
+
+rewrite.py gives the graph, calibrate.py and extremes.py find its ranges, and quantize.py writes it out.
+"""
+
+import math
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import onnx
+
+from . import guards, ports, quantized
+from .calibrate import Statistics, calibrate
+from .extremes import find_extremes
+from .graph import EXACT, INEXACT, Array, Tensor, Unsupported, ancestors
+from .preparation import Preparation, Proved, Rejected
+from .quantize import Inexact, Precision, Quantizer
+from .report import MAX_OF_ORIGINAL_SPREAD, Accuracy, Report, misses
+from .writer import session
+
+# A precision is taken if it beats the tolerance by this factor. The first margins are wide, since the samples are few and
+# more bits cost little. The last are narrow, since split products double the weights that a batch pays for.
+_MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
+_MAX_HELD_OUT = 20_000
+_FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
+_SOME_REACH = 16
+
+
+class Quantizing:
+    """Writes the quantized files of a graph that rewrite.py has lowered."""
+
+    def __init__(self, p: Preparation) -> None:
+        self.p, self.was_quantized = p, not p.operators.isdisjoint(quantized.ROUNDING)
+        self.numeric = [ports.numeric(result) for result in p.results]
+        if any(t.strings for t in self.numeric):
+            raise Unsupported("an output has strings that are not the classes of an ArgMax: end the model at their numbers")
+        # The codes that a quantized file gives are rounded floats, and have the error of any other score.
+        self.exact = [t for value, t in zip(p.outputs, p.results, strict=True) if ports.has_integers(value) and (t.integer or not self.was_quantized)]
+        self.sizes: dict[int, Array] = {}  # of the columns of some outputs, by which their numeric tensors are divided
+        for i, (value, t) in enumerate(zip(p.outputs, p.results, strict=True)):
+            shared = t in ancestors(self.numeric[:i] + self.numeric[i + 1 :])
+            if not shared and (sizes := ports.column_sizes(value, t, p.inputs)) is not None:
+                self.sizes[i], self.numeric[i] = sizes, ports.scaled(t, 1 / sizes)
+        used = ancestors(self.numeric)
+        are_wide = any(x.tensor.integer and np.abs(x.samples.astype(np.float64)).max() > EXACT for x in p.inputs)
+        if are_wide and any(t.raw and t.op in ("Floor", "Lookup", "Equal") for t in used):
+            raise Unsupported(INEXACT)
+        broken = p.broken(np.arange(p.rows))
+        if not all(map(guards.is_marking, broken)):
+            raise Unsupported(f"{INEXACT}. Or a sample overflows an integer's type, gives a Binarizer a NaN, or is over 2^20 times the divisor of a Mod")
+        # A mask may hide whole rows in ordinary requests, such as those of padding. Their errors are measured like any other.
+        self.guards = [guard for guard in p.guards if guard not in broken]
+        self.guards += [guards.whole(x.tensor) for x in p.inputs if x.samples.dtype.kind == "f" and x.tensor.integer and x.tensor in used]
+
+    def expected(self, rows: Array) -> list[Array]:
+        """Returns the float model's outputs."""
+        return self.p.of_original(rows) if self.p.original and not self.was_quantized else self.p.of_graph(rows)
+
+    def statistics(self, rows: Array) -> dict[Tensor, Statistics]:
+        samples = {x.tensor: x.samples[rows] for x in self.p.inputs}
+        proved = self.numeric + [guard for guard in self.guards if not guard.raw]
+        statistics = calibrate(proved, samples)
+        find_extremes(proved, samples, statistics)
+        return statistics
+
+    def written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
+        q = Quantizer(self.numeric, self.exact, statistics, precision)
+        with _deep_recursion(len(statistics)):
+            outputs = [
+                ports.write_output(q, value, self.numeric[i] if i in self.sizes else self.p.results[i], axis, self.sizes.get(i))
+                for i, (value, axis) in enumerate(zip(self.p.outputs, self.p.batch_axes, strict=True))
+            ]
+            for guard in self.guards:
+                q.guard(guard)
+        return q.writer.model([x.declared for x in self.p.inputs], outputs)
+
+
+@contextmanager
+def _deep_recursion(tensors: int) -> Iterator[None]:
+    """Raises Python's limit on recursion, since the quantizer recurses from the outputs back to the inputs."""
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(limit + 10 * tensors)
+    try:
+        yield
+    finally:
+        sys.setrecursionlimit(limit)
+
+
+def _choose(
+    precisions: list[Precision],
+    attempt: Callable[[Precision], list[Accuracy]],
+    tolerance: float,
+    statistics: Mapping[Tensor, Statistics],
+    may_split: bool,
+) -> tuple[Precision, Precision]:
+    """Finds the least precision that is accurate on the samples' ranges, and then room for the extremes that costs them nothing.
+
+    It returns the one with room, and the one without."""
+
+    def differ(reach: float, other: float) -> bool:
+        return any(s.widened(reach).range(k) != s.widened(other).range(k) for s in statistics.values() for k in (0.25, 2))
+
+    def is_accurate(tried: list[Accuracy], margin: float) -> bool:
+        return not any(accuracy.misses(tolerance / margin) for accuracy in tried)
+
+    for least in precisions:
+        try:
+            ordinary = attempt(plain := replace(least, reach=1))
+        except Inexact:
+            if least == precisions[-1]:
+                raise
+            continue
+        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]):
+            break
+    finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
+    for reach in [math.inf] + [_SOME_REACH] * differ(_SOME_REACH, math.inf):
+        fair = None  # the least precision that is worse, but still as good as any model is asked to be
+        for precision in (replace(each, reach=reach) for each in finer):
+            try:
+                tried = attempt(precision)
+            except Unsupported:  # the extremes are too far apart, as they can be for a softmax
+                continue
+            if is_accurate(tried, 1) and all(a.is_as_good_as(b) for a, b in zip(tried, ordinary, strict=True)):
+                return precision, plain
+            fair = fair or (precision if is_accurate(tried, max(_MARGINS.values())) else None)
+        if fair:
+            return fair, plain
+    return plain, plain
+
+
+def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int | None, tolerance: float) -> Report:
+    """Saves a file with so many bits, or with the fewest that will do. It raises Unsupported if that is not accurate."""
+    model = Quantizing(p)
+    shuffled = np.random.default_rng(0).permutation(p.rows)
+    values = sum(t.size for t in ancestors(model.numeric))
+    held_out, calibration = np.split(shuffled, [max(1, min(p.rows // 4, _MAX_HELD_OUT, max(16, 2**32 // values)))])
+    # The precision is chosen without the held-out samples, so that the report is no better than the truth.
+    trial = calibration[: max(8, min(2000, 2**28 // values))]
+    expected, truly = model.expected(trial), model.expected(held_out)
+    p.refuse_missing(trial, expected)
+    p.refuse_missing(held_out, truly)
+    statistics = model.statistics(calibration)
+
+    def attempt(precision: Precision) -> list[Accuracy]:
+        return list(p.accuracies(expected, p.run(session(model.written(statistics, precision)), trial), trial).values())
+
+    weights = sum(x.size for t in ancestors(model.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
+    precisions = [Precision(bits)] if bits else [*_MARGINS]
+    while True:
+        precision, plain = _choose(precisions, attempt, tolerance, statistics, weights <= _FEW_WEIGHTS)
+        try:
+            proved = p.proved(save(model.written(statistics, precision)), held_out)
+        except Rejected:  # the room for the extremes may pass a limit that only the importer knows
+            if precision == plain:
+                raise
+            proved = p.proved(save(model.written(statistics, precision := plain)), held_out)
+        measured = p.accuracies(truly, proved.outputs, held_out)
+        precisions = precisions[precisions.index(replace(precision, reach=math.inf)) + 1 :]
+        if not (missed := misses(measured, tolerance)):
+            return _report(model, precision, proved, measured, len(calibration), held_out, tolerance)
+        if not precisions:
+            raise Unsupported(_refusal(missed, precision, bits, proved))
+
+
+def _refusal(missed: list[str], precision: Precision, bits: int | None, proved: Proved) -> str:
+    remedies = ["leave out bits= to prove the float model itself", *['try bits="auto"'] * bool(bits), "give a greater tolerance="]
+    clamped = f" In {proved.marked.sum()} of the samples tried a value was beyond the range of the others: give more that are like those."
+    return (
+        f"with {precision.bits} bits{' and split products' * precision.split} it is not accurate, so no file was written. "
+        f"{'; '.join(missed)}.{clamped * bool(proved.marked.any())} You can {', or '.join(remedies)}"
+    )
+
+
+def _report(
+    model: Quantizing, precision: Precision, proved: Proved, measured: dict[str, Accuracy], calibrated: int, held_out: Array, tolerance: float
+) -> Report:
+    p, notes, original = model.p, ["This is a model of its own. Its proofs say nothing of the float model."], {}
+    if precision.split:
+        notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
+    if precision.reach < math.inf:
+        notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
+    if proved.marked.any():
+        notes.append(f"In {proved.marked.sum()} of those a value was beyond its calibrated range, and so saturated.")
+    if model.was_quantized:
+        notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
+    # The graph is prepare's own reading of the file, so only the file itself can show a fault in that.
+    if not p.original:
+        notes.append("ONNX Runtime can't load the original, so the figures compare only with prepare's reading of it.")
+    elif model.was_quantized:
+        original = p.accuracies(p.of_original(held_out), proved.outputs, held_out)
+        if any(op.startswith("DynamicQuantize") for op in p.operators):
+            notes.append("The original rounds each request's activations to 8 bits, which is most of the difference from it.")
+        elif missed := misses(original, max(tolerance, MAX_OF_ORIGINAL_SPREAD)):
+            raise Unsupported(f"it depends on the rounding of its own activations, which prepare leaves out. Against it, {'; '.join(missed)}. Give it to sliceproof as it is")
+    return Report(measured, precision.bits, calibrated, len(held_out), notes, original, int(proved.marked.sum()), proved.row_cost)
