@@ -21,4 +21,4 @@ session = onnxruntime.InferenceSession(out / "float.onnx")
 rows = [{name: values[row : row + 1] for name, values in claims.items()} for row in range(len(scores))]
 distance = np.abs(scores - np.concatenate([session.run(None, row)[0] for row in rows])).max()
 print(f"{len(scores)} scores are verified, and each is within {distance:.1g} of the float model's")
-sys.exit(bool(distance > 0.01))
+sys.exit(bool(distance > 1e-5))

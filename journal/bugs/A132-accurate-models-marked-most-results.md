@@ -11,4 +11,6 @@ The ratio is a product of `a` and `1 / b`, each with one step for all its values
 
 **What is left.** The ratio is still marked. Without the watch it is wrong for small amounts, with no mark, and that is worse. A fix needs a margin that the proof computes from each request's factors. We have not built one.
 
-**Test.** `test_the_sum_in_naive_bayes_marks_few_results` and `test_a_capped_ratio_of_small_amounts_is_right_or_marked`. `test_a_capped_ratio_of_ordinary_amounts_is_seldom_marked` is expected to fail.
+**Test.** `test_the_sum_in_naive_bayes_marks_few_results` and `test_a_capped_ratio_of_small_amounts_is_right_or_marked`. `test_a_capped_ratio_of_ordinary_amounts_is_seldom_marked` was expected to fail.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

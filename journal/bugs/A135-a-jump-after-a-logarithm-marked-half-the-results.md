@@ -11,6 +11,8 @@
 
 **What is left.** The proof still makes a `Ceil` or a `Sign`, and any jump but `IsNaN` and `IsInf` if the columns were rearranged after the function. Infinities and exact ties are then marked, and the report may have a miss.
 
-**Test.** `test_a_jump_of_doubles_on_which_libraries_agree_is_not_marked`, and `test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump` as before. `test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked` is expected to fail.
+**Test.** `test_a_jump_of_doubles_on_which_libraries_agree_is_not_marked`, and `test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump` as before. `test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked` was expected to fail.
 
 **Cost.** The card has two more copies of the stages between each such function and each jump after it.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

@@ -20,6 +20,8 @@ Marking it always would mark every text that is padded on the left, in a model t
 We have not tried computing such a row as the model does, over the places that are hidden least. That would leave the rows that the model makes NaN, and those whose scores float32 loses only in part.
 
 **Test.** `test_a_row_that_is_hidden_unevenly_is_reported_though_the_samples_hide_rows_evenly`, `test_a_row_that_two_masks_hide_is_reported_unless_it_is_uniform`, `test_a_hidden_row_is_excused_only_where_the_samples_ignore_it`,
-`test_a_raised_score_is_reported_though_the_samples_show_no_harm_in_it` and `test_a_rule_is_not_excused_by_a_class_that_the_samples_have_anyway`. `test_a_hidden_row_that_only_a_request_uses_is_right_or_reported` is expected to fail.
+`test_a_raised_score_is_reported_though_the_samples_show_no_harm_in_it` and `test_a_rule_is_not_excused_by_a_class_that_the_samples_have_anyway`. `test_a_hidden_row_that_only_a_request_uses_is_right_or_reported` was expected to fail.
 
 **Cost.** A model whose samples hide whole rows has a few more watched tensors, and must be prepared again. A hidden row that is right may be marked: one at a position where no sample hides it, one whose uniformity `prepare` can't show, and any in a softmax of constant scores.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

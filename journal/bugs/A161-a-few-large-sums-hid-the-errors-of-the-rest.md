@@ -11,6 +11,8 @@ The model above is still not accurate at any precision, and `prepare` now says s
 
 **What is left.** That is only a warning. The file is written all the same, and its results can be far off with no mark. We have not tried refusing such a model, since the report also calls some good ones not accurate (A97).
 
-**Test.** `test_a_few_large_hidden_values_do_not_hide_the_errors_of_most_rows`. `test_the_results_of_a_model_that_is_not_accurate_are_reported` is expected to fail.
+**Test.** `test_a_few_large_hidden_values_do_not_hide_the_errors_of_most_rows`. `test_the_results_of_a_model_that_is_not_accurate_are_reported` was expected to fail.
 
 **Cost.** Such a model may get more bits.
+
+**What ended it.** `prepare` now refuses a model that misses its tolerance, and writes no file. The test is `test_a_model_that_is_not_accurate_is_not_written`. See [Preparing in floats](../prepare-in-floats.md).

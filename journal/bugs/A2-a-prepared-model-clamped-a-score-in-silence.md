@@ -25,7 +25,9 @@ An independent review broke this fix in two ways: the Python package's `verify` 
 
 **Test.** `test_a_category_that_no_sample_has_is_scored`, `test_any_byte_is_scored` and `test_a_poisson_model_scores_all_inputs_that_are_in_range` demand the right score and no warning.
 `test_an_activation_that_saturates_is_reported`, `test_a_category_that_there_is_no_room_for_is_reported` and `TestAWatchedActivationSetsTheFlagAtItsEnds` check the flag, and `TestAForgedFlag` attacks it.
-`test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` tries seven functions. `test_a_product_of_activations_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.
+`test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` tries seven functions. `test_a_product_of_activations_scores_bytes_that_are_hundreds_of_times_the_samples` was expected to fail.
 
 **Cost.** The card has a new field, `flag`, which only such models have, and a done outcome may have `saturated`. By `model inspect`, a batch of 1,024 of the tests' models costs up to 10% more for linear models and perceptrons,
 10 to 25% for transformers, and 25 to 55% for recurrent networks. A model that must split or spill has two or three times the weights. `prepare` takes up to ten times as long. A last sum takes four bytes a value in a receipt, where it took one or two. Files must be prepared again to gain any of this.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

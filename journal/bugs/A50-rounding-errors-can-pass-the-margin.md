@@ -21,6 +21,8 @@ An independent tester's random models gave two more results that were off and no
 [A160](A160-samples-with-one-score-measured-nothing.md) and [A161](A161-a-few-large-sums-hid-the-errors-of-the-rest.md).
 
 **Test.** `test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump`, `test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes` and `test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump`.
-`test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate` is expected to fail.
+`test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate` was expected to fail.
 
 **Cost.** A linear model of hundreds of inputs has a margin that is up to six times wider, and marks as many times more results. Files must be prepared again.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

@@ -12,6 +12,8 @@ A computed index counts from the end if it is negative, and so does one into an 
 An independent review broke the first fix: integers of several inputs were still rounded (A40), and one that was cast to a double before a comparison had no guard. It now has one (`test_an_integer_that_is_compared_as_a_double_is_exact_or_refused`).
 
 **Test.** `test_an_integer_that_float32_lacks_is_refused`, `test_a_computed_index_counts_from_the_end_or_is_reported` and `test_a_negative_index_into_an_activation_counts_from_the_end`.
-`test_a_computed_index_that_is_outside_its_table_is_refused` is expected to fail.
+`test_a_computed_index_that_is_outside_its_table_is_refused` was expected to fail.
 
 **Cost.** A guard takes one more code for each value. A model that compares integers beyond 2^24 in its samples, such as dates, is now refused. A table with computed indices may have 32,767 rows, which is one fewer.
+
+**What ended it.** In floats, every request that ONNX Runtime refuses for its index is marked, and the outputs of a marked result mean nothing. The test is `test_a_computed_index_that_is_outside_its_table_is_marked`. See [Preparing in floats](../prepare-in-floats.md).

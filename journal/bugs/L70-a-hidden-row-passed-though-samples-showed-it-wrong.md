@@ -13,6 +13,8 @@ So it was with `MultiHeadAttention`, a mask in doubles, and a constant that a te
 The tester also showed that it is wrong for −10,000 and −1e9 added in turn. Their sum is 16 from an edge of float32's rounding, so a score below −16 is not lost. That was wrong before too.
 We have not tried giving each operator's mask its real meaning, or judging the sum of the constants.
 
-**Test.** `test_a_hidden_row_is_reported_if_the_samples_show_that_it_is_not_uniform`. `test_a_row_that_two_unlike_constants_hide_is_right_or_reported` is expected to fail.
+**Test.** `test_a_hidden_row_is_reported_if_the_samples_show_that_it_is_not_uniform`. `test_a_row_that_two_unlike_constants_hide_is_right_or_reported` was expected to fail.
 
 **Cost.** One sample that disagrees keeps every guard of the model's masks, so right results with hidden rows are then marked too. Such files must be prepared again.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).

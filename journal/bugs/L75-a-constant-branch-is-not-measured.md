@@ -1,6 +1,6 @@
 # L75: a branch that is constant in the samples is not measured
 
-This bug is open. It is what the fix for [A160](A160-samples-with-one-score-measured-nothing.md) left.
+It is what the fix for [A160](A160-samples-with-one-score-measured-nothing.md) left.
 
 **How it showed.** An independent tester prepared `x + m − Mean(m)`, where `m = Min(a, 20000·f − 10000)`, and every sample had a = 0 and f = 1. The report was clean. With other values of f, 45 of 200 results were wrong and not marked.
 
@@ -8,4 +8,6 @@ This bug is open. It is what the fix for [A160](A160-samples-with-one-score-meas
 
 **What was tried.** No fix. If f varies in the samples, the report says that the model is not accurate.
 
-**Test.** `test_a_branch_that_is_the_same_for_all_samples_is_right_or_reported` is expected to fail.
+**Test.** `test_a_branch_that_is_the_same_for_all_samples_is_right_or_reported` was expected to fail.
+
+**What ended it.** `prepare` now quantizes nothing by default, and that test passes with no result marked. Tests of the estimated marks went with the marks. See [Preparing in floats](../prepare-in-floats.md).
