@@ -334,6 +334,13 @@ class ColumnsTest(FidelityTest):
             self.prepare(self.graph, samples)
             self.assertEqual(self.score("days,age,amount\n-1,0,1\n"), 4)
 
+    def test_a_frame_may_have_missing_values_and_unknown_categories(self) -> None:
+        text = """(float[N, 1] age, string[N, 1] kind) => (float[N, 1] y) { n = IsNaN(age) a = Where(n, usual, age)
+            k = ai.onnx.ml.LabelEncoder<keys_strings = ["a"], values_floats = [2.0], default_float = 1.0>(kind) y = Add(a, k) }"""
+        frame = pandas.DataFrame({"age": pandas.Series([30, pandas.NA, 50], dtype=object), "kind": ["a", "b", "b"]})
+        self.assertEqual(self.prepare(model(text, usual=40.0), frame).saturated, 0)
+        self.assertEqual(self.score("kind,age\na,\n"), 42)
+
     def test_wrong_names(self) -> None:
         for samples, columns, message in [
             ({"x": self.frame.to_numpy()}, ["a", "b"], "has 3 values, and there are 2 names"),

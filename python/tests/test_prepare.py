@@ -254,7 +254,7 @@ class FloatTest(PrepareTest):
     def test_a_computed_index_that_is_outside_its_table_is_marked(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { i = Add(a, b) y = Gather(table, i) }"
         self.accurate(self.model(text, table=normal(10)), {name: random.integers(0, 5, (200, 1)) for name in "ab"})
-        with self.assertWarnsRegex(UserWarning, "marked as saturated"):
+        with self.assertWarnsRegex(UserWarning, "have no result"):
             sliceproof.run(self.out, {"a": np.array([[5]]), "b": np.array([[5]])})
 
     def test_a_classifier_with_a_few_large_samples_marks_few_results(self):
@@ -1245,8 +1245,8 @@ class EitherTest(PrepareTest):
         for x, kind, node in [
             (floats, "float[N, 2]", "l, p = ai.onnx.ml.LinearClassifier<coefficients = [1.0, 0.0, 0.0, 1.0], intercepts = [0.0, 0.0], classlabels_ints = [3, 8]>"),
             (floats, "float[N, 2]", "l, p = ai.onnx.ml.SVMClassifier<%s, coefficients = [1.0, -1.0], classlabels_ints = [3, 8]>" % machine),
-            (words, "string[N]", 'l = ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b"], cats_int64s = [5, 9]>'),
-            (words, "string[N]", 'l = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b"], values_tensor = int64[2] {5, 9}, default_tensor = int64[1] {-3}>'),
+            (words, "string[N]", 'l = ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b", "c"], cats_int64s = [5, 9, -1]>'),
+            (words, "string[N]", 'l = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b", "c"], values_tensor = int64[3] {5, 9, -3}, default_tensor = int64[1] {-3}>'),
         ]:
             for op, k in (("Div", 2), ("Mod", -7)):
                 with self.subTest(node, op=op):

@@ -9,6 +9,7 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import TensorProto, helper
 
+from .. import _frames
 from . import algebra
 from . import graph as g
 from .graph import EXACT, Array, Shape, Tensor
@@ -70,6 +71,8 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
     if kind in (TensorProto.INT16, TensorProto.UINT16, TensorProto.UINT32, TensorProto.UINT64):
         dtype = helper.tensor_dtype_to_np_dtype(kind)
         raise g.Unsupported(f"its input {value.name!r} has the type {dtype}, which no request can hold: export it in int64")
+    if rows.dtype == object and kind in (TensorProto.FLOAT, TensorProto.DOUBLE):  # as a frame with pandas' missing values gives
+        rows = _frames.convert(f"the samples of {value.name!r}", rows, {"datatype": "FP64"})
     rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
     shape, axis, fixed_batch = _request_shape(value, rows.shape)
     t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)

@@ -31,7 +31,7 @@ class Proved:
     """What sliceproof would prove of some samples."""
 
     outputs: list[Array]
-    marked: Array  # of each, whether its result is marked as saturated
+    marked: Array  # of each, whether its result is marked as saturated, for more than an unknown category
     row_cost: float  # in core-seconds
 
 
@@ -130,7 +130,8 @@ class Preparation:
             raise Rejected(f"sliceproof refuses the prepared file: {reason}")
         results = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
         outputs = [np.stack([result[value.name] for result in results]) for value in self.outputs]
-        return Proved(outputs, np.array(["saturated" in result for result in answer["results"]]), answer["row_core_seconds"])
+        marked = [any(not value.get("unknown") for value in result.get("saturated", [])) for result in answer["results"]]
+        return Proved(outputs, np.array(marked), answer["row_core_seconds"])
 
 
 class Rejected(Unsupported):
