@@ -47,6 +47,34 @@ Each of the four changes in section 13.4 was checked against its prototype's cod
 - **Tables at an index.** A Read does not bound its index, so each kind of index needs its own pin. A run's has the remainder's Member, and a row's has an equation. For a row, the ranges of the inputs now carry soundness:
   a Member refused an input outside its domain, where a row would stand for another pair. So a stated range that is false would give a wrong result, and no longer a proof that fails.
 
+## The second reading
+
+The section was then attacked on paper, beside the prototypes' code, as a forger who publishes, proves and seals, and as a tenant with many receipts. No forgery was found. Nothing was run.
+
+Three things changed.
+
+- **The places are a permutation of all the units.** The first draft gave the first member every place that was left, and did not say which of them its receipt shows. The natural code takes the first, whose expected position
+  gives the number of members. A unit that begins no member already gives zero, so no place needs a member at all.
+- **A receipt's format equals its card's.** Format 1's verifier took both cards, and would have opened a chain's end as a tree's root, with W_0 as its right half. That fails, since real leaves lie at the right depth under one W_k at most,
+  and their rows have another length. But that is luck in the numbers, and the rule is one comparison.
+- **The log would undo the shuffle.** An inclusion file has the leaf's position in its segment. With leaves in the members' order, a tenant with two batches subtracts, and has the number of requests between them.
+
+These held.
+
+| Tried | Why it fails |
+|---|---|
+| A longer chain, through a fixed point of `compress` | Inverting `P` gives a fixed point at a random state. To join an honest chain there, or anywhere, is a second preimage |
+| One entry of the wirings' list for the identities, and another for the opening | If every pair of entries has a false claim, then one of the two lists has one in every entry |
+| Another entry of the wirings' list in the victim's own columns | An entry agrees with the rows on more than ρ of the domain, and those columns are codewords |
+| Witness rows past the last unit, when U is no power of two | Their weights are zero. A denominator of zero there makes the list's q zero, which is refused |
+| Junk in the lines that pad a neighbour's key block | Only its own stack fails |
+| A limb of X in an address, to cancel a tag | Addresses are one column of `F`, and packed columns hold them to that |
+| A D_u where no member begins | It weighs nothing, and is worth one try at a challenge, as a nonce is |
+| A row of 64 bytes as a node of the seal's SHA-256 tree | The kind fixes the height |
+| A second polynomial in the `honest` opening's next oracle | The sample leaves one, which is chosen before the queries. Later oracles can't be `honest` |
+| A twin's low index from the limit up to 2^b | The tables are zero there, and H* has room for it, since b ≤ vars(R) |
+| Another run with the same value, under a table of that value | The table is composed with the run's value, and never with its number |
+
 ## Left to choose
 
 The unit's form, the kinds and their openings, and `whole`. In the prototype a unit had 4,096 hashes, 32,768 gates and 2,048 wide hashes, at rate 1/16, and a third of a stack's rows were padding.
