@@ -27,8 +27,22 @@ Package `history` has the backup and the restore, `Contents.Includes` is the one
 | Does a restore undo anything on external storage? | Never. With `--accept-loss` it takes an emptied database and keeps the bucket's later results | Undoing would mean deleting markers, on which the detection of old databases rests |
 | Are gateways' calls split too? | No | The built-in stores write a segment and commit it in one call, on the store, under the epoch. Splitting that changes the protocol, and belongs with the next format of segments |
 
+## The external store, by job
+
+`external.Store` was one struct with 117 methods. It is now a list of parts, and no behaviour changed.
+
+| Part | Job | Methods |
+|---|---|---|
+| Package `postgres` | A commit that the standbys have. It knows one row, and nothing of what is kept | 9 |
+| Package `blobs` | Segments, markers, incarnations and files in the bucket. It knows no database | 12 |
+| `ledger` | Transactions that the bucket does not contradict, and setting up | 42 |
+| `outcomes`, `requests`, `models`, `health`, `lossWatch`, `election` | One group of calls each, with its own state | 2 to 13 |
+
+`ledger` is still large, and needs the bucket: the bucket is its witness against an old database, so the two can't be made strangers.
+
 ## What it costs
 
+- I expected to remove code. The commands' own code grew by about 130 lines, with the backup of PostgreSQL and S3, and the split added about 200, mostly headers and constructors.
 - `backup` and `restore` hold the open requests in memory, once. They were streamed before. That is at most the stores' limit of 1 GiB.
 - A backup no longer has the recorded batches, the leader, or the switches that were refused. A restored scheduler makes new batches.
 - A backup of external storage reads every model's files for their hashes, since the bucket keeps them by name.
@@ -40,3 +54,5 @@ Package `history` has the backup and the restore, `Contents.Includes` is the one
 - Encryption happens above the store, so neither interface sees it. Wrapped keys would be a field of `Contents`. `TestContentsKeepEveryTableThatMustLast` fails for a table that `Contents` lacks, if its fixture fills that table.
 - Deletion needs a `Discard` beside `Get`, and the ledger must say what was discarded, since `Includes` and `fsck` take a missing blob for a loss.
 - A cold tier is a `Blobs` that tries another.
+
+Two things are still written for each kind: `store go-on`, and `fsck`'s checks of the index and of the models' files.

@@ -17,7 +17,7 @@ func (s state) changeName() string {
 }
 
 // markChanges makes sure that the changes which a durable transaction saw are marked.
-func (s *Store) markChanges(ctx context.Context, seen state) error {
+func (s *ledger) markChanges(ctx context.Context, seen state) error {
 	name := seen.changeName()
 	if seen.Changes == 0 || name <= s.seen.knowledge().change {
 		return nil
@@ -34,7 +34,7 @@ func (s *Store) markChanges(ctx context.Context, seen state) error {
 }
 
 // change is transact for a call that may make a change, which f must count.
-func (s *Store) change(ctx context.Context, f func(*txn), reads ...read) error {
+func (s *ledger) change(ctx context.Context, f func(*txn), reads ...read) error {
 	var after state
 	if err := s.transact(ctx, func(t *txn) { f(t); after = t.state }, reads...); err != nil {
 		return err

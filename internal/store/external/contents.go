@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 // This file is the database and the bucket as a backup reads them.
@@ -19,8 +21,8 @@ import (
 // A Reader is a store.Ledger and its store.Blobs. Contents must not be called beside another of its methods.
 type Reader struct {
 	store *Store
-	// blobs says where Contents found each blob of a model's file. The bucket keeps those whole, under their names.
-	blobs map[store.Digest]filePart
+	// parts says where Contents found each blob of a model's file. The bucket keeps those whole, under their names.
+	parts map[store.Digest]filePart
 }
 
 type filePart struct {
@@ -41,15 +43,15 @@ func (r *Reader) Contents(ctx context.Context) (c *store.Contents, _ error) {
 	defer cancel()
 	c, err := r.store.readContents(reading)
 	if err != nil {
-		return nil, store.Unavailable(explain(err))
+		return nil, store.Unavailable(postgres.Explain(err))
 	}
-	r.blobs = map[store.Digest]filePart{}
-	for object, err := range r.store.bucket.List(ctx, modelFolder, "") {
+	r.parts = map[store.Digest]filePart{}
+	for object, err := range r.store.bucket.List(ctx, blobs.ModelFolder, "") {
 		if err != nil {
 			return nil, store.Unavailable(err)
 		}
-		list := store.FileBlobs{File: fileOf(object)}
-		if fileName(list.File.Model, list.File.Name) != object {
+		list := store.FileBlobs{File: blobs.FileOf(object)}
+		if blobs.FileName(list.File.Model, list.File.Name) != object {
 			continue // it is not ours
 		}
 		data, err := Examiner{r.store}.File(ctx, list.File.Model, list.File.Name)
@@ -58,7 +60,7 @@ func (r *Reader) Contents(ctx context.Context) (c *store.Contents, _ error) {
 		}
 		for blob := range slices.Chunk(data, store.MaxBlob) {
 			hash := sha256.Sum256(blob)
-			r.blobs[hash], list.Blobs = filePart{list.File, len(list.Blobs)}, append(list.Blobs, hash)
+			r.parts[hash], list.Blobs = filePart{list.File, len(list.Blobs)}, append(list.Blobs, hash)
 		}
 		c.Files = append(c.Files, list)
 	}
@@ -66,19 +68,13 @@ func (r *Reader) Contents(ctx context.Context) (c *store.Contents, _ error) {
 }
 
 // readContents returns all but the files. The snapshot is durable once the same server has made a later commit.
-func (s *Store) readContents(ctx context.Context) (*store.Contents, error) {
+func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	c := &store.Contents{Cluster: s.cluster, Term: 1}
-	var seen, later state
+	var later state
 	var tokens []store.Tokens
-	err := s.snapshot(ctx, func(b batch) {
-		for _, read := range []read{
-			readValue(&seen, `SELECT record FROM state`), readValue(&c.Index, `SELECT counter FROM state`),
-			readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes),
-			readActive(&c.Catalog.Active), readPublished(&c.Catalog.Published), readTokens(&tokens), readCached(&c.Cached),
-		} {
-			read(b)
-		}
-	})
+	seen, err := s.snapshot(ctx, readValue(&c.Index, `SELECT counter FROM state`),
+		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes),
+		readActive(&c.Catalog.Active), readPublished(&c.Catalog.Published), readTokens(&tokens), readCached(&c.Cached))
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +98,7 @@ func (s *Store) readContents(ctx context.Context) (*store.Contents, error) {
 const namedChange = "loaded "
 
 func (t *txn) noteChange(name string) {
-	t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(namedChange+name))
+	t.Queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, []byte(namedChange+name))
 }
 
 // readChanges names the switches that were made, as the built-in stores do, and the limits that have been replaced.
@@ -138,7 +134,7 @@ func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error
 		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readNumbered(ctx, blob.Number); return err })
 		return data, err
 	}
-	part, known := r.blobs[blob.Hash]
+	part, known := r.parts[blob.Hash]
 	if !known {
 		return nil, store.ErrNotFound
 	}

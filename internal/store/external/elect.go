@@ -24,7 +24,14 @@ const (
 	likeEvery, likeTime = 5 * time.Second, time.Minute
 )
 
-func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
+// An election is one process's part in the choice of the scheduler.
+type election struct {
+	*ledger
+	reach reach
+	like  like
+}
+
+func (s *election) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
 	var failures, successes int
 	if request.Token != "" {
 		failures, successes = s.reach.runs(s.probeBucket)
@@ -43,7 +50,7 @@ func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader s
 		leader = t.Leader
 	})
 	if err == nil && request.Token != "" {
-		s.like.attempt(s.bucket, others)
+		s.like.attempt(s.bucket.Bucket, others)
 	}
 	return leader, err
 }
@@ -87,13 +94,13 @@ func (l *like) attempt(b *bucket.Bucket, t bucket.Transfer) {
 }
 
 // probeBucket writes only if its object can't be read or another write is in doubt, since a bucket may keep every version of an object.
-func (s *Store) probeBucket() error {
+func (s *election) probeBucket() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTime+2*s.bucket.WriteTime())
 	defer cancel()
 	if probe, err := s.bucket.Get(ctx, probeName); err == nil && len(probe) == probeSize && !s.bucket.WriteInDoubt() {
 		return nil
 	}
-	if err := s.checkBucket(ctx); err != nil {
+	if err := s.bucket.CheckOwn(ctx); err != nil {
 		return err
 	}
 	if err := s.bucket.Put(ctx, probeName, make([]byte, probeSize)); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
@@ -22,7 +23,7 @@ func examine(ctx context.Context, what string, check func() error) error {
 		switch err := check(); {
 		case err == nil:
 			return nil
-		case errors.Is(err, errForked) || !errors.Is(err, bucket.ErrNoAnswer) && !errors.Is(err, store.ErrUnavailable):
+		case errors.Is(err, blobs.ErrForked) || !errors.Is(err, bucket.ErrNoAnswer) && !errors.Is(err, store.ErrUnavailable):
 			if damaged {
 				return errors.New(err.Error())
 			}
@@ -42,10 +43,10 @@ func (e Examiner) Segment(ctx context.Context, number uint64) (segment *store.Se
 }
 
 func (e Examiner) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
-	object := fileName(model, name)
+	object := blobs.FileName(model, name)
 	err := examine(ctx, object, func() (err error) {
 		data, err = e.bucket.Get(ctx, object)
-		e.reportLoss(ctx, object, err)
+		e.outcomes.lost.reportLoss(ctx, object, err)
 		return err
 	})
 	return data, err

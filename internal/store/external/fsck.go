@@ -2,10 +2,10 @@ package external
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/fsck"
 )
 
@@ -24,7 +24,7 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*fsck
 	}
 	f, unnamed, counter := fsck.New(head.Number), now.Unnamed, now.Incarnation.Counter
 	f.IndexChecked = true
-	err = examine(ctx, incarnationName(counter), func() error { _, err := s.readIncarnation(ctx, counter); return err })
+	err = examine(ctx, blobs.IncarnationName(counter), func() error { _, err := s.bucket.ReadIncarnation(ctx, counter); return err })
 	if err = f.Note("the incarnation", err); err == nil {
 		err = f.CheckLog(ctx, markedLog{s, f}, head, func(segment *store.Segment, _ store.Head) error {
 			progress(int(head.Number-segment.Number+1), int(head.Number))
@@ -58,13 +58,13 @@ func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err e
 			return nil, err
 		}
 	}
-	err = examine(ctx, markerName(want.Number), func() error { return l.checkMarker(ctx, want) })
+	err = examine(ctx, blobs.MarkerName(want.Number), func() error { return l.bucket.CheckMarker(ctx, want) })
 	if err := l.findings.Note(fmt.Sprint("the marker of segment ", want.Number), err); err != nil {
 		return nil, err
 	}
 	err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
-		data, err = l.readSegment(ctx, want)
-		l.reportLoss(ctx, segmentName(want), err)
+		data, err = l.bucket.ReadSegment(ctx, want)
+		l.outcomes.lost.reportLoss(ctx, blobs.SegmentName(want), err)
 		return err
 	})
 	return data, err
@@ -76,26 +76,11 @@ func (s *Store) headAt(ctx context.Context, number uint64) (head store.Head, _ e
 		summaries, err := s.Summaries(ctx, number, number)
 		head = store.Head{Number: number, Hash: summaries[number].Hash}
 		if err == nil && len(summaries) == 0 { // the segment is older than the table
-			err = examine(ctx, markerName(number), func() (err error) { head, err = s.readMarker(ctx, number); return err })
+			err = examine(ctx, blobs.MarkerName(number), func() (err error) { head, err = s.bucket.ReadMarker(ctx, number); return err })
 		}
 		return err
 	})
 	return head, err
-}
-
-// checkMarker makes a head's marker again if it is lost.
-func (s *Store) checkMarker(ctx context.Context, want store.Head) error {
-	marked, err := s.readMarker(ctx, want.Number)
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-		if err := s.checkSegment(ctx, want); err != nil {
-			return err
-		}
-		return s.writeMarker(ctx, want, err)
-	case err == nil && marked != want:
-		return errForked
-	}
-	return err
 }
 
 func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {

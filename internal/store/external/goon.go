@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
@@ -25,7 +26,7 @@ type Resumption struct {
 }
 
 // GoOn is GoOnAbove, for a caller that knows of no incarnation but the database's and the bucket's.
-func (s *Store) GoOn(ctx context.Context) (Resumption, error) { return s.GoOnAbove(ctx, 0) }
+func (s *outcomes) GoOn(ctx context.Context) (Resumption, error) { return s.GoOnAbove(ctx, 0) }
 
 // GoOnAbove begins a new incarnation on a database that was restored, or is empty. It indexes the segments that
 // the bucket has and the database lacks, so no outcome that was shown is lost while the bucket has it. All else
@@ -33,16 +34,16 @@ func (s *Store) GoOn(ctx context.Context) (Resumption, error) { return s.GoOnAbo
 //
 // The new counter exceeds the given one. That must be at least any that is in use, since a database, a bucket or a gateway
 // is known to have been left behind only by its lower counter.
-func (s *Store) GoOnAbove(ctx context.Context, above uint64) (done Resumption, _ error) {
+func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption, _ error) {
 	// In a wrong or emptied bucket the log would seem to end where the database says.
-	if err := s.checkOrMendBucket(ctx); err != nil {
+	if err := s.bucket.CheckOrMend(ctx); err != nil {
 		return done, err
 	}
 	if _, err := s.Migrate(ctx); err != nil {
 		return done, err
 	}
 	r := s.newRepair("a go-on has not finished")
-	begun, err := s.lastIncarnation(ctx)
+	begun, err := s.bucket.LastIncarnation(ctx)
 	if err != nil {
 		return done, err
 	}
@@ -57,7 +58,7 @@ func (s *Store) GoOnAbove(ctx context.Context, above uint64) (done Resumption, _
 	if err != nil {
 		return done, err
 	}
-	if err = r.checkSegment(ctx, r.now.Head); errors.Is(err, errBehind) {
+	if err = r.bucket.CheckSegment(ctx, r.now.Head); errors.Is(err, blobs.ErrBehind) {
 		err = r.backToLastSegment(ctx)
 	}
 	if err == nil {
@@ -78,18 +79,6 @@ func (s *Store) GoOnAbove(ctx context.Context, above uint64) (done Resumption, _
 	return done, err
 }
 
-// checkOrMendBucket makes the first incarnation's object again, if a marker shows that the bucket is this cluster's.
-func (s *Store) checkOrMendBucket(ctx context.Context) error {
-	err := s.checkBucket(ctx)
-	if !errors.Is(err, errForeignBucket) {
-		return err
-	}
-	if marker, listing := s.bucket.Next(ctx, markerFolder, ""); listing != nil || marker == "" {
-		return cmp.Or(listing, err)
-	}
-	return s.bucket.Put(ctx, incarnationName(1), nil)
-}
-
 // checkIndexed returns errPartial unless the database has outcomes of every segment up to its head. No segment is empty.
 func (r *repair) checkIndexed(ctx context.Context) error {
 	var indexed uint64
@@ -104,14 +93,14 @@ func (r *repair) checkIndexed(ctx context.Context) error {
 // errGap tells of a segment that is missing before the log's end. To go on would give up the later ones too.
 func errGap(number uint64, later string) error {
 	return fmt.Errorf("the bucket has %s, but lacks segment %d: put that back, or give up the results from there on by moving "+
-		"every object of that number or a higher one out of %s and %s", later, number, markerFolder, segmentFolder)
+		"every object of that number or a higher one out of %s and %s", later, number, blobs.MarkerFolder, blobs.SegmentFolder)
 }
 
 // checkEnd is for a number whose segment is missing. It returns nil if the bucket has no marker for it, and nothing later.
 func (r *repair) checkEnd(ctx context.Context, number uint64) error {
-	later, err := r.bucket.Next(ctx, markerFolder, markerName(number-1))
+	later, err := r.bucket.Next(ctx, blobs.MarkerFolder, blobs.MarkerName(number-1))
 	if err == nil && later == "" {
-		later, err = r.bucket.Next(ctx, segmentFolder, segmentPrefix(number+1))
+		later, err = r.bucket.Next(ctx, blobs.SegmentFolder, blobs.SegmentPrefix(number+1))
 	}
 	if err == nil && later != "" {
 		err = errGap(number, later)
@@ -125,10 +114,10 @@ const scanTime = 6 * time.Hour
 // backToLastSegment is for a bucket that is behind the database, as its replica may be. The database forgets the
 // requests of the segments that the bucket lacks, so that the bucket is again a whole copy of the log.
 func (r *repair) backToLastSegment(ctx context.Context) error {
-	last, err := r.now.Head, errBehind
-	for errors.Is(err, errBehind) {
+	last, err := r.now.Head, blobs.ErrBehind
+	for errors.Is(err, blobs.ErrBehind) {
 		if last, err = r.committed(ctx, last.Number-1); err == nil {
-			err = r.checkSegment(ctx, last)
+			err = r.bucket.CheckSegment(ctx, last)
 		}
 	}
 	if err != nil {
@@ -138,7 +127,7 @@ func (r *repair) backToLastSegment(ctx context.Context) error {
 		return err
 	}
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		t.queue(`DELETE FROM outcomes WHERE segment > $1`, last.Number)
+		t.Queue(`DELETE FROM outcomes WHERE segment > $1`, last.Number)
 		t.backTo(last)
 		return nil
 	})
@@ -151,7 +140,7 @@ func (r *repair) committed(ctx context.Context, number uint64) (store.Head, erro
 	if summary, ok := summaries[number]; ok || number == 0 || err != nil {
 		return store.Head{Number: number, Hash: summary.Hash}, err
 	}
-	head, err := r.readMarker(ctx, number) // the segment is older than the table
+	head, err := r.bucket.ReadMarker(ctx, number) // the segment is older than the table
 	if err != nil {
 		return head, fmt.Errorf("the marker of segment %d: %w", number, err)
 	}
@@ -160,8 +149,8 @@ func (r *repair) committed(ctx context.Context, number uint64) (store.Head, erro
 
 // backTo makes an earlier segment the head. The caller deletes the later ones' outcomes.
 func (t *txn) backTo(head store.Head) {
-	t.queue(`DELETE FROM segments WHERE number > $1`, head.Number)
-	t.queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
+	t.Queue(`DELETE FROM segments WHERE number > $1`, head.Number)
+	t.Queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
 	t.Head = head
 }
 
@@ -169,17 +158,17 @@ func (t *txn) backTo(head store.Head) {
 // requests' inputs are gone, so they are forgotten.
 func (r *repair) markOrRewind(ctx context.Context) error {
 	err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) })
-	if !errors.Is(err, errForked) {
+	if !errors.Is(err, blobs.ErrForked) {
 		return err
 	}
-	segment, err := parsed(r.readSegment(ctx, r.now.Head))
+	segment, err := parsed(r.bucket.ReadSegment(ctx, r.now.Head))
 	if err != nil {
 		return err
 	}
 	// No transaction of a gateway's needs an index by segment, so these are found by their keys.
 	tenants, ids := columns(store.Keys(segment.Outcomes))
 	return r.step(ctx, func(t *txn) error {
-		t.queue(`DELETE FROM outcomes WHERE (tenant, id) IN (SELECT * FROM unnest($1::bytea[], $2::bytea[]))`, tenants, ids)
+		t.Queue(`DELETE FROM outcomes WHERE (tenant, id) IN (SELECT * FROM unnest($1::bytea[], $2::bytea[]))`, tenants, ids)
 		t.backTo(store.Head{Number: segment.Number - 1, Hash: segment.Parent})
 		return nil
 	})
@@ -192,7 +181,7 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 		if err != nil || len(heads) != 1 {
 			return len(heads), err
 		}
-		segment, err := parsed(r.readSegment(ctx, heads[0]))
+		segment, err := parsed(r.bucket.ReadSegment(ctx, heads[0]))
 		if errors.Is(err, store.ErrNotFound) {
 			return 0, cmp.Or(r.checkEnd(ctx, heads[0].Number), err)
 		}
@@ -211,7 +200,7 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 // That is not so if the database had another of that number, or an incarnation has begun without it since it was made.
 func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	number := r.now.Head.Number + 1
-	marked, reading := r.readMarker(ctx, number)
+	marked, reading := r.bucket.ReadMarker(ctx, number)
 	if !errors.Is(reading, store.ErrNotFound) {
 		return []store.Head{marked}, reading
 	}
@@ -223,7 +212,7 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 		return []store.Head{{Number: number, Hash: child.Parent}}, nil
 	}
 	if errors.Is(reading, bucket.ErrDamaged) {
-		return nil, fmt.Errorf("the marker %s is damaged: put it back, or delete it to have its segment found without it", markerName(number))
+		return nil, fmt.Errorf("the marker %s is damaged: put it back, or delete it to have its segment found without it", blobs.MarkerName(number))
 	}
 	if err := r.checkEnd(ctx, number); err != nil || number <= r.now.Had {
 		return nil, err
@@ -247,11 +236,11 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 
 // lastBeginning returns the bucket's last incarnation, and the head at which it began. Both are zero for the first.
 func (r *repair) lastBeginning(ctx context.Context) (counter uint64, start store.Head, _ error) {
-	counter, err := r.lastIncarnation(ctx)
+	counter, err := r.bucket.LastIncarnation(ctx)
 	if err != nil || counter == 1 {
 		return 0, start, err
 	}
-	data, err := r.readIncarnation(ctx, counter)
+	data, err := r.bucket.ReadIncarnation(ctx, counter)
 	if err != nil || len(data) == 0 {
 		return 0, start, err
 	}
@@ -262,7 +251,7 @@ func (r *repair) lastBeginning(ctx context.Context) (counter uint64, start store
 // numbered reads all the segments that have a number.
 func (r *repair) numbered(ctx context.Context, number uint64) (map[store.Head]*store.Segment, error) {
 	segments := map[store.Head]*store.Segment{}
-	for name, err := range r.bucket.List(ctx, segmentPrefix(number), "") {
+	for name, err := range r.bucket.List(ctx, blobs.SegmentPrefix(number), "") {
 		if err != nil {
 			return nil, err
 		}

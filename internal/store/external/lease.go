@@ -11,7 +11,7 @@ import (
 // Confirm implements store.Store. Its majority is a commit, which takes the primary and the standbys that a commit waits
 // for, together with the bucket. The commit shows that no other server has been promoted. The bucket shows that the
 // cluster has not gone on in another database.
-func (s *Store) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
+func (s *ledger) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
 	listed := make(chan error, 1)
 	go func() { listed <- s.noticeGoOn(ctx) }()
 	var lease store.Lease

@@ -10,6 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 const loading = "a restore has not finished: run it again"
@@ -32,18 +34,18 @@ type Loader struct {
 
 // Load lets the database serve nobody until it has begun a new incarnation. With acceptLoss it takes a bucket that has gone on
 // since the backup, and indexes its later segments.
-func (l Loader) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {
+func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, acceptLoss bool) error {
 	if err := l.Store.found(ctx, emptied); err != nil {
 		return err
 	}
 	r := l.Store.newRepair(loading)
-	if err := r.beginLoad(ctx, c, blobs, acceptLoss); err != nil {
+	if err := r.beginLoad(ctx, c, from, acceptLoss); err != nil {
 		return err
 	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
-	if err := r.loadFiles(ctx, c, blobs); err != nil { // first, since a segment's leaf needs its model's card
+	if err := r.loadFiles(ctx, c, from); err != nil { // first, since a segment's leaf needs its model's card
 		return err
 	}
 	for {
@@ -53,7 +55,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, 
 		if r.now.Head.Number >= c.Head.Number {
 			break
 		}
-		if err := r.loadSegment(ctx, blobs, r.now.Head.Number+1); err != nil {
+		if err := r.loadSegment(ctx, from, r.now.Head.Number+1); err != nil {
 			return err
 		}
 	}
@@ -72,18 +74,18 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, 
 }
 
 // beginLoad takes the repair's first step, unless the load would undo or hide something.
-func (r *repair) beginLoad(ctx context.Context, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {
+func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Blobs, acceptLoss bool) error {
 	lastMarked, unknownChange, err := r.survey(ctx, c.Head)
 	if err != nil {
 		return err
 	}
-	markersFit, err := c.Extends(ctx, blobs, lastMarked)
+	markersFit, err := c.Extends(ctx, from, lastMarked)
 	if err != nil {
 		return err
 	}
 	bucketGoesOn := false
 	if lastMarked.Number > c.Head.Number {
-		marked, err := r.readMarker(ctx, c.Head.Number)
+		marked, err := r.bucket.ReadMarker(ctx, c.Head.Number)
 		bucketGoesOn = c.Head.Number == 0 || marked == c.Head
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return err
@@ -100,7 +102,7 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, blobs store.B
 		if t.Old == loading && acceptLoss && bucketGoesOn && t.Head.Number > c.Head.Number { // an earlier Load had begun to catch up
 			held.Head = c.Head
 		}
-		switch includes, err := c.Includes(ctx, blobs, &held); {
+		switch includes, err := c.Includes(ctx, from, &held); {
 		case err != nil:
 			return err
 		case !includes, !markersFit && !bucketGoesOn:
@@ -129,17 +131,17 @@ func readHeaders(into *[]store.Request) read {
 }
 
 // survey returns the bucket's last marked head and its last marker of a change, unless the database and the backup both have them.
-func (s *Store) survey(ctx context.Context, backup store.Head) (last store.Head, change string, _ error) {
+func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head, change string, _ error) {
 	var now state
 	err := patiently(ctx, func(ctx context.Context) error {
-		return explain(s.commit(ctx, func(t *txn) error { now = t.state; return nil }))
+		return postgres.Explain(s.commit(ctx, func(t *txn) error { now = t.state; return nil }))
 	})
 	if err != nil {
 		return last, "", err
 	}
-	marker, err := s.bucket.Last(ctx, markerFolder, markerName(min(now.Head.Number, backup.Number)))
+	marker, err := s.bucket.Last(ctx, blobs.MarkerFolder, blobs.MarkerName(min(now.Head.Number, backup.Number)))
 	if err == nil && marker != "" {
-		last, err = s.readListedMarker(ctx, marker)
+		last, err = s.bucket.ReadListedMarker(ctx, marker)
 	}
 	if err == nil {
 		change, err = s.bucket.Last(ctx, changeFolder, now.changeName())
@@ -147,8 +149,8 @@ func (s *Store) survey(ctx context.Context, backup store.Head) (last store.Head,
 	return last, change, err
 }
 
-func (r *repair) loadSegment(ctx context.Context, blobs store.Blobs, number uint64) error {
-	data, err := blobs.Get(ctx, store.Blob{Number: number})
+func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64) error {
+	data, err := from.Get(ctx, store.Blob{Number: number})
 	if err != nil {
 		return err
 	}
@@ -157,23 +159,23 @@ func (r *repair) loadSegment(ctx context.Context, blobs store.Blobs, number uint
 		return fmt.Errorf("segment %d: %w", number, err)
 	}
 	head := store.Head{Number: number, Hash: sha256.Sum256(data)}
-	if err := r.bucket.Put(ctx, segmentName(head), data); err != nil {
+	if err := r.bucket.Put(ctx, blobs.SegmentName(head), data); err != nil {
 		return err
 	}
 	return r.extend(ctx, segment, head)
 }
 
-func (r *repair) loadFiles(ctx context.Context, c *store.Contents, blobs store.Blobs) error {
+func (r *repair) loadFiles(ctx context.Context, c *store.Contents, from store.Blobs) error {
 	for _, list := range c.Files {
 		var data []byte
 		for _, hash := range list.Blobs {
-			blob, err := blobs.Get(ctx, store.Blob{Hash: hash})
+			blob, err := from.Get(ctx, store.Blob{Hash: hash})
 			if err != nil {
 				return err
 			}
 			data = append(data, blob...)
 		}
-		if err := r.bucket.Put(ctx, fileName(list.File.Model, list.File.Name), data); err != nil {
+		if err := r.bucket.Put(ctx, blobs.FileName(list.File.Model, list.File.Name), data); err != nil {
 			return err
 		}
 	}

@@ -13,9 +13,10 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
-	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 )
 
 // lossesLast is how long the result of a search is used, and how long a process waits before it reports a loss again.
@@ -23,6 +24,18 @@ const lossesLast = 3 * time.Second
 
 // maxLosses bounds the names in the state, which every transaction reads.
 const maxLosses = 16
+
+// A lossWatch reports lost objects, and finds out which are still lost.
+type lossWatch struct {
+	*ledger
+	search   sharedCheck[losses]
+	reported *lru.Cache[string, time.Time] // when each loss last was
+}
+
+func newLossWatch(l *ledger) *lossWatch {
+	reported, _ := lru.New[string, time.Time](4 * maxLosses) // fails only for a size below one
+	return &lossWatch{ledger: l, reported: reported}
+}
 
 // losses are the result of a search.
 type losses struct {
@@ -33,27 +46,23 @@ type losses struct {
 	beginning error
 }
 
-func isLoss(err error) bool {
-	return errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrDamaged)
-}
-
 // reportLoss names an object in the state, if the error of its read shows that it is lost. A segment must be one that should exist.
-func (s *Store) reportLoss(ctx context.Context, object string, err error) {
-	if last, _ := s.reported.Get(object); !isLoss(err) || time.Since(last) < lossesLast {
+func (s *lossWatch) reportLoss(ctx context.Context, object string, err error) {
+	if last, _ := s.reported.Get(object); !blobs.IsLoss(err) || time.Since(last) < lossesLast {
 		return
 	}
 	s.reported.Add(object, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
 	var published map[string][]store.Digest
-	absent := errors.Is(err, store.ErrNotFound) && !strings.HasPrefix(object, segmentFolder)
+	absent := errors.Is(err, store.ErrNotFound) && !strings.HasPrefix(object, blobs.SegmentFolder)
 	s.transact(ctx, func(t *txn) { // if that fails, a later read reports it again
 		switch _, needed := versionOf(object, published); {
 		case absent && !needed, slices.Contains(t.Losses, object):
 		case len(t.Losses) < maxLosses:
 			t.Losses = append(slices.Clone(t.Losses), object)
 		default:
-			t.Unnamed = t.counter
+			t.Unnamed = t.Counter
 		}
 	}, readPublished(&published))
 }
@@ -62,7 +71,7 @@ func (s *Store) reportLoss(ctx context.Context, object string, err error) {
 func versionOf(object string, published map[string][]store.Digest) (store.Digest, bool) {
 	for _, versions := range published {
 		for _, model := range versions {
-			if strings.HasPrefix(object, fileName(model, "")) {
+			if strings.HasPrefix(object, blobs.FileName(model, "")) {
 				return model, true
 			}
 		}
@@ -71,7 +80,7 @@ func versionOf(object string, published map[string][]store.Digest) (store.Digest
 }
 
 // losses returns a recent result. If a search takes longer than ctx, it returns the one before.
-func (s *Store) losses(ctx context.Context) losses {
+func (s *lossWatch) losses(ctx context.Context) losses {
 	return s.search.get(ctx, lossesLast, func(last losses) losses {
 		if found, err := s.findLosses(); err == nil {
 			return found
@@ -80,7 +89,7 @@ func (s *Store) losses(ctx context.Context) losses {
 	})
 }
 
-func (s *Store) findLosses() (found losses, _ error) {
+func (s *lossWatch) findLosses() (found losses, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTime)
 	defer cancel()
 	var active map[string]store.Version
@@ -90,7 +99,7 @@ func (s *Store) findLosses() (found losses, _ error) {
 		return found, err
 	}
 	found.unnamed = now.Unnamed != 0
-	if _, err := s.readIncarnation(ctx, now.Incarnation.Counter); errors.Is(err, errNoBeginning) {
+	if _, err := s.bucket.ReadIncarnation(ctx, now.Incarnation.Counter); errors.Is(err, blobs.ErrNoBeginning) {
 		found.beginning = err
 	}
 	for _, object := range now.Losses {
@@ -103,7 +112,7 @@ func (s *Store) findLosses() (found losses, _ error) {
 		})
 	}
 	for name, version := range active {
-		if complete, err := s.hasFiles(ctx, version.Model); err != nil && !isLoss(err) {
+		if complete, err := s.bucket.HasFiles(ctx, version.Model); err != nil && !blobs.IsLoss(err) {
 			return found, err
 		} else if !complete {
 			found.models = append(found.models, name)
@@ -115,15 +124,15 @@ func (s *Store) findLosses() (found losses, _ error) {
 
 // isMended reports whether an object that was lost is known to be back, or to be needed no more. A repair may have given a
 // segment up, and a version's pieces change if another file is published for it.
-func (s *Store) isMended(ctx context.Context, object string, head store.Head, published map[string][]store.Digest) bool {
+func (s *lossWatch) isMended(ctx context.Context, object string, head store.Head, published map[string][]store.Digest) bool {
 	data, err := s.bucket.Get(ctx, object)
 	var number uint64
-	if _, other := fmt.Sscanf(object, segmentFolder+"%d", &number); other == nil {
-		if number > head.Number || err == nil && object == segmentName(store.Head{Number: number, Hash: sha256.Sum256(data)}) {
+	if _, other := fmt.Sscanf(object, blobs.SegmentFolder+"%d", &number); other == nil {
+		if number > head.Number || err == nil && object == blobs.SegmentName(store.Head{Number: number, Hash: sha256.Sum256(data)}) {
 			return true
 		}
-		marked, err := s.readMarker(ctx, number)
-		return err == nil && segmentName(marked) != object
+		marked, err := s.bucket.ReadMarker(ctx, number)
+		return err == nil && blobs.SegmentName(marked) != object
 	}
 	if !errors.Is(err, store.ErrNotFound) {
 		return err == nil
@@ -132,21 +141,8 @@ func (s *Store) isMended(ctx context.Context, object string, head store.Head, pu
 	if !needed {
 		return true
 	}
-	complete, _ := s.hasFiles(ctx, model)
+	complete, _ := s.bucket.HasFiles(ctx, model)
 	return complete
-}
-
-func (s *Store) hasFiles(ctx context.Context, model store.Digest) (bool, error) {
-	listed := map[string]bool{}
-	for object, err := range s.bucket.List(ctx, fileName(model, ""), "") {
-		if err != nil {
-			return false, err
-		}
-		listed[object] = true
-	}
-	return modelfile.Complete(
-		func(name string) bool { return listed[fileName(model, name)] },
-		func(name string) ([]byte, error) { return s.bucket.Get(ctx, fileName(model, name)) })
 }
 
 // show adds the losses to the bucket's health.

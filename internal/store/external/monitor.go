@@ -53,12 +53,12 @@ func (m *monitor) observe(err error) {
 }
 
 // Observe has the store log its troubles and publish its metrics. Call it before any other method.
-func (s *Store) Observe(log *slog.Logger, registry prometheus.Registerer) {
+func (s *ledger) Observe(log *slog.Logger, registry prometheus.Registerer) {
 	s.commits.log, s.objects.log = log, log
 	registry.MustRegister(s.commits.calls, s.objects.calls, s.commitTime)
 }
 
-func (s *Store) makeMonitors() {
+func (s *ledger) makeMonitors() {
 	s.commits = newMonitor("database", "sliceproof_database_commits_total", "Attempts at a transaction.")
 	s.objects = newMonitor("bucket", "sliceproof_bucket_calls_total", "Attempts to read or write an object.")
 	s.bucket.Observe = s.objects.observe

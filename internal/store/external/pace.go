@@ -7,6 +7,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 // acceptTurns is how many transactions' time an acceptance may take: it waits for a turn twice, makes two, and may let another go first.
@@ -23,18 +25,18 @@ type pace struct {
 func (p *pace) note(t *txn, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.took, p.ended, p.last = [2]time.Duration{took, p.took[0]}, time.Now(), txn{state: t.state, settings: t.settings}
+	p.took, p.ended, p.last = [2]time.Duration{took, p.took[0]}, time.Now(), txn{t.state, &postgres.Txn{Settings: t.Settings}}
 }
 
 // Pace returns how long a transaction has lately taken. A call may need twice that, since it waits for its turn.
-func (s *Store) Pace() time.Duration {
+func (s *ledger) Pace() time.Duration {
 	s.pace.mu.Lock()
 	defer s.pace.mu.Unlock()
 	return max(s.pace.took[0], s.pace.took[1])
 }
 
 // onlySlow returns the last transaction, if the next is not overdue.
-func (s *Store) onlySlow() (_ txn, slow bool) {
+func (s *ledger) onlySlow() (_ txn, slow bool) {
 	patience := 2 * s.Pace()
 	s.pace.mu.Lock()
 	defer s.pace.mu.Unlock()
@@ -42,7 +44,7 @@ func (s *Store) onlySlow() (_ txn, slow bool) {
 }
 
 // tooLate reports whether an acceptance that began now would miss a deadline. The zero time is none.
-func (s *Store) tooLate(deadline time.Time) bool {
+func (s *ledger) tooLate(deadline time.Time) bool {
 	return !deadline.IsZero() && time.Until(deadline) > 0 && time.Until(deadline) < acceptTurns*s.Pace()
 }
 

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
@@ -32,16 +30,11 @@ func readFilled(into *[]string) read {
 }
 
 // checkTables returns an error if a table is empty that should not be. The rest may yet come, so that is not recorded.
-func (s *Store) checkTables(ctx context.Context) error {
-	var now state
+func (s *ledger) checkTables(ctx context.Context) error {
 	var indexed, open bool
 	var filled []string
-	err := s.snapshot(ctx, func(b batch) {
-		readValue(&now, `SELECT record FROM state`)(b)
-		readValue(&indexed, `SELECT EXISTS (SELECT FROM outcomes)`)(b)
-		readValue(&open, `SELECT EXISTS (SELECT FROM open_requests)`)(b)
-		readFilled(&filled)(b)
-	})
+	now, err := s.snapshot(ctx, readValue(&indexed, `SELECT EXISTS (SELECT FROM outcomes)`),
+		readValue(&open, `SELECT EXISTS (SELECT FROM open_requests)`), readFilled(&filled))
 	if err != nil {
 		return err
 	}
@@ -57,33 +50,4 @@ func (s *Store) checkTables(ctx context.Context) error {
 			"restore it again, or give them up with sliceproof store go-on", empty[0])
 	}
 	return nil
-}
-
-// snapshot reads from one snapshot that may not be durable.
-func (s *Store) snapshot(ctx context.Context, read read) error {
-	conn, err := s.pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`)
-	if err != nil {
-		return err
-	}
-	defer rollBack(ctx, conn)
-	var now state
-	b := batch{new(pgx.Batch), func(set func()) { set() }}
-	readValue(&now, `SELECT record FROM state`)(b)
-	read(b)
-	switch err := conn.SendBatch(ctx, b.Batch).Close(); {
-	case err != nil:
-		return err
-	case now.Cluster != s.cluster:
-		return errTaken
-	case now.Old != "":
-		return fmt.Errorf("%w: %s", errOld, now.Old)
-	}
-	// That binds the process to this incarnation, as any other answer does.
-	return s.seen.committed(&txn{state: now})
 }

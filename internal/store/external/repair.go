@@ -9,13 +9,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 // A repair is an operator's change to the history, in steps. From its first step until its last, the database
 // serves nobody. Each step makes one attempt, and a repair that failed may be run again.
 type repair struct {
-	*Store
+	*outcomes
 	unfinished string                                                     // what the state says meanwhile
 	now        state                                                      // after the last step
 	completes  func(head store.Head, leaf store.Digest) map[string][]byte // may be nil
@@ -24,8 +26,8 @@ type repair struct {
 // givenUp is the state's Old in a database that a move by release 0.1.0 has left for another.
 const givenUp = "it was given up, and the cluster has moved to other storage: start the gateways from the folders that that move wrote"
 
-func (s *Store) newRepair(unfinished string) *repair {
-	r := &repair{Store: s, unfinished: unfinished}
+func (s *outcomes) newRepair(unfinished string) *repair {
+	r := &repair{outcomes: s, unfinished: unfinished}
 	if s.subtrees != nil {
 		r.completes = s.subtrees()
 	}
@@ -39,7 +41,7 @@ func (r *repair) step(ctx context.Context, f func(*txn) error, reads ...read) er
 func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*txn) error, reads ...read) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return explain(r.commit(ctx, func(t *txn) error {
+	return postgres.Explain(r.commit(ctx, func(t *txn) error {
 		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed || t.Repair != r.now.Repair) {
 			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
 		}
@@ -88,7 +90,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 // The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	counter, err := r.lastIncarnation(ctx)
+	counter, err := r.bucket.LastIncarnation(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,12 +101,12 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 			return err
 		}
 		counter = r.now.Claimed
-		err := r.bucket.Create(ctx, incarnationName(counter), codec.Marshal(r.now.Head))
+		err := r.bucket.Create(ctx, blobs.IncarnationName(counter), codec.Marshal(r.now.Head))
 		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {
 			return err
 		}
 	}
-	if err := r.bucket.Put(ctx, incarnationName(counter)+copySuffix, codec.Marshal(r.now.Head)); err != nil {
+	if err := r.bucket.Put(ctx, blobs.IncarnationName(counter)+blobs.CopySuffix, codec.Marshal(r.now.Head)); err != nil {
 		return err
 	}
 	var open int

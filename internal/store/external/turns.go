@@ -12,11 +12,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 // A call's first attempt is given up soon, since the primary may have been replaced. Later
 // ones have longer, since it may only be slow.
-const firstPatience, lastPatience = 3 * time.Second, 30 * time.Second
+const firstPatience, lastPatience = 3 * time.Second, postgres.LastPatience
 
 const (
 	// turnTime is how long a transaction keeps the process's next one waiting. That one may find a new primary.
@@ -107,21 +109,21 @@ func (q *queue) take() (jobs []*job) {
 }
 
 // transact makes the reads and runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
-func (s *Store) transact(ctx context.Context, f func(*txn), reads ...read) error {
+func (s *ledger) transact(ctx context.Context, f func(*txn), reads ...read) error {
 	j := newJob(ctx, f, reads, true)
 	return retry(ctx, func() error { return s.try(j) })
 }
 
 // look is transact for a call that changes nothing.
-func (s *Store) look(ctx context.Context, f func(*txn), reads ...read) error {
+func (s *ledger) look(ctx context.Context, f func(*txn), reads ...read) error {
 	j := newJob(ctx, f, reads, false)
 	return retry(ctx, func() error { return s.try(j) })
 }
 
 // try makes one attempt at a job, in the process's next transaction that has room for it.
-func (s *Store) try(j *job) error {
+func (s *ledger) try(j *job) error {
 	if j.ctx.Err() != nil {
-		return errLate
+		return postgres.ErrLate
 	}
 	if s.queue.add(j) {
 		go s.takeTurns()
@@ -131,11 +133,11 @@ func (s *Store) try(j *job) error {
 		return err
 	case <-j.ctx.Done():
 		j.unlessLeft(func() { j.left = true })
-		return errLate
+		return postgres.ErrLate
 	}
 }
 
-func (s *Store) takeTurns() {
+func (s *ledger) takeTurns() {
 	for jobs := s.queue.take(); len(jobs) > 0; jobs = s.queue.take() {
 		ended := make(chan struct{})
 		go func(jobs []*job) { defer close(ended); s.share(jobs) }(jobs)
@@ -147,7 +149,7 @@ func (s *Store) takeTurns() {
 }
 
 // share makes one transaction for some jobs. It gives that up when all their callers have left.
-func (s *Store) share(jobs []*job) {
+func (s *ledger) share(jobs []*job) {
 	patience := slices.MaxFunc(jobs, func(a, b *job) int { return cmp.Compare(a.patience, b.patience) }).patience
 	ctx, cancel := context.WithTimeout(context.Background(), max(patience, min(2*s.Pace(), lastPatience)))
 	defer cancel()
@@ -163,9 +165,9 @@ func (s *Store) share(jobs []*job) {
 			reads = append(reads, func(b batch) { j.unlessLeft(func() { add(batch{b.Batch, j.unlessLeft}) }) })
 		}
 	}
-	began, turn := time.Now(), s.turn.Load()
+	began, host := time.Now(), s.db.Host()
 	var made *txn
-	err := explain(s.attempt(ctx, func(t *txn) error {
+	err := postgres.Explain(s.attempt(ctx, func(t *txn) error {
 		made = t
 		for _, j := range jobs {
 			j.unlessLeft(func() { j.f(t) })
@@ -181,8 +183,8 @@ func (s *Store) share(jobs []*job) {
 	}
 	late := err != nil && ctx.Err() != nil
 	// The server may be a deposed primary, which still takes connections and never commits.
-	if (late || errors.Is(err, errBlocked)) && s.turn.CompareAndSwap(turn, turn+1) {
-		s.pool.Reset()
+	if late || errors.Is(err, postgres.ErrBlocked) {
+		s.db.PassOver(host)
 	}
 	for _, j := range jobs {
 		if late {

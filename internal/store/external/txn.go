@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 // state is the record in the state's row. The database keeps any of its own fields that a write leaves out, as an earlier
@@ -43,17 +44,11 @@ type state struct {
 	LeaderStuck  bucket.Transfer // one that it has said keeps failing, though it can
 }
 
-// A txn is a transaction that holds the state's row, so no other is running.
+// A txn is a transaction with its state, which is saved at the commit.
 type txn struct {
 	state
-	counter  int64     // of transactions, with this one
-	started  time.Time // when the server did
-	settings settings
-	writes   pgx.Batch
+	*postgres.Txn
 }
-
-// queue adds a statement to those that are sent together with the commit.
-func (t *txn) queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
 
 // A read adds a query to the batch that begins a transaction. Its variables are set before the transaction's
 // function runs. It is called again for each attempt, and must then forget what an earlier one found.
@@ -100,3 +95,12 @@ func readRecords[T any](into *[]T, sql string, args ...any) read {
 
 // onlyRead is the function of a call that needs nothing but its reads.
 func onlyRead(*txn) {}
+
+// all adds some reads to a batch, with no guard.
+func all(reads []read) func(*pgx.Batch) {
+	return func(b *pgx.Batch) {
+		for _, add := range reads {
+			add(batch{b, func(set func()) { set() }})
+		}
+	}
+}

@@ -270,13 +270,13 @@ var Bugs = []Bug{{
 	Name: "warning-ignored", Breaks: history.OneOutcome, Run: "--external --faults=cancel-commits",
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
 	Edits: []Edit{
-		{external + "commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"},
+		{external + "postgres/commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"},
 		noWitness,
 	},
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
-	Edits: []Edit{{external + "commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.counter--; return nil }\n\tnotices := conn"}, noWitness},
+	Edits: []Edit{{external + "postgres/commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tnotices := conn"}, noWitness},
 }, {
 	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
 	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",

@@ -1,4 +1,4 @@
-package external
+package postgres
 
 // Whether commits wait for a standby is a switch that the checkpointer sets, when it gets round to a reload, from what
 // the server's files say by then. PostgreSQL does not show that switch, and turning it off releases the waiting commits.
@@ -27,7 +27,7 @@ import (
 var (
 	errAlone  = errors.New("no standby is connected to the database")
 	errNoWait = fmt.Errorf("%w, since none was seen to wait for a standby: let the checkpoint in progress end, "+
-		"reload the settings, or grant pg_read_all_stats to the role", errUnsafe)
+		"reload the settings, or grant pg_read_all_stats to the role", ErrUnsafe)
 )
 
 const (
@@ -46,13 +46,13 @@ const (
 )
 
 // mustSeeWait reports whether a commit has yet to be seen to wait since these settings were loaded.
-func (s *Store) mustSeeWait(now settings) bool {
-	return !s.trial && !now.seesStandbys && !s.waited.Contains(now.loaded.UnixMicro())
+func (db *DB) mustSeeWait(now Settings) bool {
+	return !db.trial && !now.seesStandbys && !db.waited.Contains(now.loaded.UnixMicro())
 }
 
 // seeWait returns nil once conn has seen a new commit of another connection wait for a standby, and that has ended.
-func (s *Store) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
-	other, err := s.pool.Acquire(ctx)
+func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
+	other, err := db.Pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func watchCommit(ctx context.Context, watcher, committer *pgxpool.Conn, statemen
 var standbyCount = regexp.MustCompile(`(?i)^\s*(?:any|first)?\s*(\d+)\s*\(`)
 
 // needed is how many standbys a commit should wait for.
-func (s settings) needed() int {
+func (s Settings) needed() int {
 	match := standbyCount.FindStringSubmatch(s.standbys)
 	if match == nil {
 		return 1
@@ -101,15 +101,15 @@ const replication = `SELECT count(*), count(*) FILTER (WHERE sync_state IN ('syn
 	settingsColumns + ` FROM pg_stat_get_wal_senders()`
 
 // awaitStandby follows a commit that began under the given settings, and ended by a position.
-func (s *Store) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings, position string) error {
+func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Settings, position string) error {
 	if !before.seesStandbys {
-		if err := s.seeWait(ctx, conn); err != nil {
+		if err := db.seeWait(ctx, conn); err != nil {
 			return err
 		}
 	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		var connected, replicated int
-		var after settings
+		var after Settings
 		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&connected, &replicated}, after.fields()...)...)
 		switch {
 		case err != nil:

@@ -1,0 +1,67 @@
+package external
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+)
+
+// This file keeps the bucket's markers, which package blobs describes, in step with the database's head.
+
+func (s *ledger) rememberHead(head store.Head) {
+	s.seen.learn(func(k *knowledge) {
+		if head.Number > k.head.Number {
+			k.head = head
+		}
+	})
+}
+
+// ensureMarker makes sure that a head which a durable transaction saw is marked.
+func (s *ledger) ensureMarker(ctx context.Context, head store.Head) error {
+	return s.mark(ctx, head, s.bucket.CheckSegment)
+}
+
+// justWritten is the check for a segment that the caller has put in the bucket.
+func justWritten(context.Context, store.Head) error { return nil }
+
+// mark writes a head's marker if that is missing, and if its segment passes a check.
+func (s *ledger) mark(ctx context.Context, head store.Head, check func(context.Context, store.Head) error) error {
+	if head.Number == 0 || head == s.seen.knowledge().head {
+		return nil
+	}
+	marked := head
+	err := retry(ctx, func() (err error) {
+		marked, err = s.bucket.ReadMarker(ctx, head.Number)
+		if !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		if err := check(ctx, head); err != nil {
+			return err
+		}
+		marked = head
+		return s.bucket.WriteMarker(ctx, head, err)
+	})
+	if err != nil {
+		return err
+	}
+	if marked != head {
+		return fmt.Errorf("%w: %w", store.ErrUnavailable, blobs.ErrForked) // and the next transaction finds the database old
+	}
+	s.rememberHead(head)
+	return nil
+}
+
+// markAgain makes a lost marker from the database's summary. It returns store.ErrNotFound if there is none.
+func (s *ledger) markAgain(ctx context.Context, number uint64) (store.Head, error) {
+	summaries, err := s.Summaries(ctx, number, number)
+	summary, ok := summaries[number]
+	if !ok {
+		return store.Head{}, cmp.Or(err, error(store.ErrNotFound))
+	}
+	head := store.Head{Number: number, Hash: summary.Hash}
+	return head, s.ensureMarker(ctx, head)
+}

@@ -1,0 +1,158 @@
+// Package postgres makes transactions on PostgreSQL that are durable, and in one order. It knows one table, whose one row
+// every transaction takes, and nothing of what is kept there.
+//
+// It promises that Commit returns nil only once the synchronous standbys have the commit. Of the project it imports only package process.
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// LastPatience is the longest that a server is waited for, which may only be slow.
+const LastPatience = 30 * time.Second
+
+// A DB is safe for concurrent use.
+type DB struct {
+	// Pool is for hints, on which no answer rests.
+	Pool *pgxpool.Pool
+
+	trial  bool
+	turn   atomic.Uint32               // of the URL's hosts, the one to try first
+	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
+}
+
+// Open makes no call. A trial takes a database that could lose a commit.
+func Open(url string, trial bool) (_ *DB, err error) {
+	db := &DB{trial: trial}
+	db.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
+	db.Pool, err = newPool(url, &db.turn)
+	return db, err
+}
+
+// Host names the host that new connections try first.
+func (db *DB) Host() uint32 { return db.turn.Load() }
+
+// PassOver drops the connections, and has new ones begin at the next host, unless that has been done since Host gave this one.
+func (db *DB) PassOver(host uint32) {
+	if db.turn.CompareAndSwap(host, host+1) {
+		db.Pool.Reset()
+	}
+}
+
+// Connect returns a connection of the caller's own, for setting the database up. It refuses one that could lose a commit.
+func (db *DB) Connect(ctx context.Context) (*pgx.Conn, error) {
+	var conn *pgx.Conn
+	err := OutlastLogins(ctx, func() (err error) {
+		conn, err = pgx.ConnectConfig(ctx, db.Pool.Config().ConnConfig)
+		return err
+	})
+	if err != nil {
+		return nil, Explain(err)
+	}
+	var now Settings
+	var connected int
+	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{&connected, nil}, now.fields()...)...)
+	switch {
+	case err != nil || db.trial:
+	case now.Check() != nil:
+		err = fmt.Errorf("%w; for a trial, add --trial", now.Check())
+	case connected == 0:
+		err = errAlone
+	}
+	if err != nil {
+		conn.Close(ctx)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise
+// keep it for hours, and a few such gateways would use up max_connections. An older server lacks some of these settings.
+const endIfAbandoned = `SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES ('idle_session_timeout', '30s'),
+	('idle_in_transaction_session_timeout', '30s'), ('tcp_keepalives_idle', '15'), ('tcp_keepalives_interval', '5'),
+	('tcp_keepalives_count', '3'), ('tcp_user_timeout', '30s')) AS w(name, wanted) USING (name)`
+
+// newPool begins each search for the primary at the host whose turn it is.
+func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(url)
+	if err != nil || !strings.HasPrefix(url, "postgres://") && !strings.HasPrefix(url, "postgresql://") {
+		// pgx would repeat the URL, and can't always find the password in one that is malformed.
+		return nil, errors.New("the database's URL is not like postgres://USER@HOST:PORT/NAME, or has a parameter that can't be used")
+	}
+	config.MaxConns = 16 // transactions take turns, so most of these are for prefetching
+	c := config.ConnConfig
+	c.RuntimeParams["application_name"] = "sliceproof"
+	c.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite // of the URL's hosts, the primary
+	if c.ConnectTimeout == 0 {
+		c.ConnectTimeout = 2 * time.Second
+	}
+	c.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			conn.CustomData()[warningKey] = notice.Message
+		}
+	}
+	config.MaxConnIdleTime, config.HealthCheckPeriod = 15*time.Second, 5*time.Second // so the pool closes its own first
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		ctx, cancel := context.WithTimeout(ctx, LastPatience)
+		defer cancel()
+		_, err := conn.Exec(ctx, endIfAbandoned)
+		return err
+	}
+	config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
+		rotateHosts(&c.Config, turn.Load())
+		return nil
+	}
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// rotateHosts moves so many hosts from the front to the back. A host may be listed twice, with TLS and then without.
+func rotateHosts(c *pgconn.Config, turn uint32) {
+	all := append([]*pgconn.FallbackConfig{{Host: c.Host, Port: c.Port, TLSConfig: c.TLSConfig}}, c.Fallbacks...)
+	var starts []int
+	for i, h := range all {
+		if i == 0 || h.Host != all[i-1].Host || h.Port != all[i-1].Port {
+			starts = append(starts, i)
+		}
+	}
+	first := starts[int(turn)%len(starts)]
+	all = slices.Concat(all[first:], all[:first])
+	c.Host, c.Port, c.TLSConfig, c.Fallbacks = all[0].Host, all[0].Port, all[0].TLSConfig, all[1:]
+}
+
+// Explain puts a failure in one line. For a connection, pgx gives a line to each address that it tried.
+func Explain(err error) error {
+	failure, ok := errors.AsType[*pgconn.ConnectError](err)
+	if !ok && errors.Is(err, context.DeadlineExceeded) {
+		return ErrLate
+	}
+	if !ok {
+		return err
+	}
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return fmt.Errorf("the database refused the connection: %s", refusal.Message)
+	}
+	causes := slices.Compact(strings.Split(failure.Unwrap().Error(), "\n"))
+	return fmt.Errorf("no primary of the database could be reached: %s", strings.Join(causes, "; "))
+}
+
+// OutlastLogins calls f again, a few times, if its connection timed out. That limit is short, for a gateway's failover.
+func OutlastLogins(ctx context.Context, f func() error) (err error) {
+	for range 5 {
+		err = f()
+		if _, connecting := errors.AsType[*pgconn.ConnectError](err); !connecting || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
