@@ -112,9 +112,9 @@ func TestLemma1HoldsForEveryRowOfATable(t *testing.T) {
 		}
 	}
 	for width := narrowest; width <= widest; width++ {
-		count := (checkedWindow + width - 1) / width
-		arguments = every(from(0, 1), from(0, 120), edges(anyDigits))
-		results = onIntegers(t, []tensor.Range{anyBit, between(0, 120), anyDigits}, func(b *Builder, x []integer) []integer {
+		count := limbsIn(deepWindow, width)
+		arguments = every(from(0, 1), from(0, 220), edges(anyDigits))
+		results = onIntegers(t, []tensor.Range{anyBit, between(0, 220), anyDigits}, func(b *Builder, x []integer) []integer {
 			limbs, _ := b.limbs(b.newFloat(tensor.Shape{1}, x[0], number(127), x[2]), x[1], width, count)
 			return limbs
 		}, arguments)
@@ -233,7 +233,7 @@ func TestLemma7HoldsForEveryLeadingDigit(t *testing.T) {
 	for width := narrowest; width <= widest; width++ {
 		t.Run(fmt.Sprint(width), func(t *testing.T) {
 			t.Parallel()
-			count, half, anySum := (checkedWindow+width-1)/width, int64(1)<<(width-1), between(-maxSum, maxSum)
+			count, half, anySum := limbsIn(deepWindow, width), int64(1)<<(width-1), between(-maxSum, maxSum)
 			var arguments [][]int64
 			for _, c := range every(from(0, int64(count-1)), from(-half, half-1), []int64{-half, 0, half - 1}) {
 				arguments = append(arguments, slices.Concat(make([]int64, c[0]), c[1:2], slices.Repeat(c[2:], count-1-int(c[0]))))

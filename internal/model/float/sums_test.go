@@ -50,11 +50,11 @@ func TestSumsAreAsAccurateAsFloat32sOrAreMarked(t *testing.T) {
 		"awkward":         {finite, finite, true},
 	} {
 		for _, sum := range sums {
-			for _, n := range []int{1, 2, 16, 3000} {
+			for _, n := range []int{1, 2, 16, 3000, 40_000} {
 				t.Run(fmt.Sprint(name, "/", sum.name, "/", n), func(t *testing.T) {
 					t.Parallel()
 					r := rand.New(rand.NewPCG(3, 4))
-					weights, requests := make([]float32, n*k), make([][]float32, 40_000/(n+8))
+					weights, requests := make([]float32, n*k), make([][]float32, 1+40_000/(n+8))
 					for i := range weights {
 						weights[i] = c.weights(r)
 					}
@@ -135,6 +135,23 @@ func TestTheGreatestOfARowIsGos(t *testing.T) {
 	for i, in := range requests {
 		if got, want := results[i][0], slices.Max(in[:n]); got != want && (got == got || want == want) {
 			t.Fatalf("%x gives %x", in[:n], got)
+		}
+	}
+}
+
+// As in attention, where the greatest probability meets a value that a Relu has made zero.
+func TestAProductIsNotMarkedForOneSmallFactor(t *testing.T) {
+	var requests [][]float32
+	for depth := range 150 {
+		small := float32(math.Ldexp(1.3, -depth))
+		requests = append(requests, []float32{1, small, 0, 0, 0.03, 1})
+	}
+	for _, sum := range sums[1:] {
+		results, flags := build(t, 3, func(b *Builder, x, y Float) Float { return sum.got(b, x, y, []float32{0, 0.03, 1}) }).run(t, requests)
+		for i, in := range requests {
+			if want := float64(in[1]) * float64(in[4]); flags[i] || math.Abs(float64(results[i][0])-want) > want*0x1p-22+0x1p-149 {
+				t.Fatalf("%s: %v gives %v, with the flag %v", sum.name, in, results[i], flags[i])
+			}
 		}
 	}
 }
