@@ -28,9 +28,7 @@ var hostileFiles = flag.Int("hostile", usualFiles, "how many random and mutated 
 // that it takes, the outputs must be the same. It may refuse a few, for a kernel that it lacks or a fault in a part that
 // no output depends on: those have no second meaning. To look at a file, run testdata/hostile.py with its seed.
 func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
-	if os.Getenv("SLICEPROOF_PYTHON") == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
-	}
+	needPython(t)
 	const group = 1000
 	var all tally
 	t.Cleanup(func() { all.check(t) })
@@ -240,6 +238,12 @@ func differing(ours, theirs []float32, margin float64) float64 {
 
 func near(a, b float32, margin float64) bool {
 	return math.Abs(float64(a-b)) <= max(margin, 1e-5*math.Abs(float64(a)))
+}
+
+func needPython(t *testing.T) {
+	if os.Getenv("SLICEPROOF_PYTHON") == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
 }
 
 func python(t *testing.T, input []byte, args ...string) []byte {

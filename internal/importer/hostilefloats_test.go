@@ -3,7 +3,6 @@ package importer_test
 import (
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,9 +16,7 @@ import (
 // TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime gives random and mutated files to Import. ONNX Runtime must take
 // every request that we don't mark, and give the same outputs. To look at a file, run testdata/floats.py with its seed.
 func TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime(t *testing.T) {
-	if os.Getenv("SLICEPROOF_PYTHON") == "" {
-		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
-	}
+	needPython(t)
 	const group = 200
 	for first := 0; first < *hostileFiles/5; first += group {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {

@@ -10,9 +10,8 @@ from pathlib import Path
 
 import numpy as np
 import onnx
-from onnx import TensorProto, helper, numpy_helper
-
 from hostile import MUTATIONS
+from onnx import TensorProto, helper, numpy_helper
 
 Value = tuple[str, tuple[int, ...]]  # a name, and the shape of one request
 
@@ -62,11 +61,11 @@ class Graph:
         return self.r.randrange(-len(shape), len(shape))
 
     def step_unary(self, x: str, shape: tuple[int, ...]) -> Value:
-        op = self.r.choice("Neg Abs Round Floor Exp Log Sqrt Tanh Erf".split())
+        op = self.r.choice(["Neg", "Abs", "Round", "Floor", "Exp", "Log", "Sqrt", "Tanh", "Erf"])
         return self(op, self("Add", self("Abs", x), np.float32(0.1)) if op in ("Log", "Sqrt") else x), shape
 
     def step_binary(self, x: str, shape: tuple[int, ...]) -> Value:
-        return self(self.r.choice("Add Sub Mul Mul Div Max Min".split()), *self.r.sample([x, self.operand(shape)], 2)), shape
+        return self(self.r.choice(["Add", "Sub", "Mul", "Mul", "Div", "Max", "Min"]), *self.r.sample([x, self.operand(shape)], 2)), shape
 
     def step_where(self, x: str, shape: tuple[int, ...]) -> Value:
         condition = self(self.r.choice(["Less", "Less", "Equal"]), x, self.operand(shape))
@@ -74,7 +73,7 @@ class Graph:
 
     def step_cast(self, x: str, shape: tuple[int, ...]) -> Value:
         for _ in range(self.r.randint(1, 2)):
-            x = self("Cast", x, to=getattr(TensorProto, self.r.choice("BOOL INT64 INT32 INT8 UINT8 DOUBLE".split())))
+            x = self("Cast", x, to=getattr(TensorProto, self.r.choice(["BOOL", "INT64", "INT32", "INT8", "UINT8", "DOUBLE"])))
         return self("Cast", x, to=TensorProto.FLOAT), shape
 
     def step_reduce(self, x: str, shape: tuple[int, ...]) -> Value:
