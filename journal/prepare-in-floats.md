@@ -33,16 +33,33 @@ The prototype rounded them to float32, and the difference of two times in double
 
 An integer's parts are a multiple of 2^22 and the rest. The first idea was its nearest float32 and the rest, but the sum of two nearest floats can round at 2^24 + 1, and the rests then bring a wrong total back under the guard.
 
-RANDOM
+Of 1,500 random models of integers, floats and doubles, each with 483 requests that lie near its jumps, 1,100 were right in every request, and none had a result marked. In one the rounding of a sum of floats could decide, and some results differed.
+The other 399 were refused: 256 for their doubles, one for such a sum, and the rest for their integers or remainders. Of the first 500, the quantizing `prepare` took 342 with no miss. The default takes 279 of those, and `bits=` the other 63. The default also takes 78 that were refused, and 9 that had misses.
+Twelve that had misses, with 0 to 93% of their values right, are now refused unless `tolerance=` allows that.
 
 ## What the new tests found
 
-Models that were written afresh for the default showed three faults that the hard cases had not. ONNX's `Attention` gives zeros for a row that is hidden entirely, also by the least float32, and we gave the mean.
-A slice of a `ConvTranspose`'s spread-out operand became a matrix of 73,344 × 75,264 in the importer, so the zeros are now chosen by a `Where`. And a marked result could hold an int32 that was out of range.
+Models that were written afresh for the default showed five faults that the hard cases had not. ONNX's `Attention` gives zeros for a row that is hidden entirely, also by the least float32, and we gave the mean.
+A slice of a `ConvTranspose`'s spread-out operand became a matrix of 73,344 × 75,264 in the importer, so the zeros are now chosen by a `Where`. A marked result could hold an int32 that was out of range.
+Huge floats that were cast to int64 could overflow, or cancel in a sum, with no mark. And the check of the samples refused a right model of rare events, since ONNX Runtime's own `Sigmoid` is off by 10^-7.
 
 ## What it costs
 
-MEASURED
+The costs are the model's own estimates of what a row adds, in core-seconds. The errors are RMS, over the spread.
+
+| | Floats | Their error | `bits="auto"` | Its error |
+|---|---|---|---|---|
+| Logistic regression | 0.000057 | 1 × 10^-7 | 0.0000022 | 0.06% |
+| A small perceptron | 0.00016 | 1 × 10^-7 | 0.0000069 | 0.1% |
+| A small LSTM | 0.013 | 1 × 10^-6 | 0.00053 | 0.4% |
+| A small BERT | 0.049 | 3 × 10^-7 | 0.0016 | 0.2% |
+| MiniLM-L6, trained, 32 tokens | 9.2 | At most 2.9 × 10^-6 in any value of 8 texts, whose deviation is 0.35 | | 1.12% when split, so the default tolerance refuses it |
+
+Each batch also costs some seconds whatever its rows, so a user of the first two sees little difference. MiniLM was run and not proved. Preparing it took 12 s and under 1 GiB.
+38 of the 39 exports that the tests keep are taken in floats, and all 46 from PyTorch's three exporters, with no mark and errors of at most 7 × 10^-5. The other is a linear model in doubles.
+The tabular transformer of `examples/pytorch` had 200 claims proved on a cluster, each within 10^-7 of ONNX Runtime's. The example took 140 s, where it had taken 80 on other cores.
+
+`prepare` grew from 5,361 lines to 5,520.
 
 ## The tolerance
 

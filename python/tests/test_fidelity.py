@@ -209,6 +209,13 @@ class WideNumbersTest(FidelityTest):
         self.prepare(model("(uint8[N] a, uint8[N] b) => (uint8[N] y) { y = Add(a, b) }"), {name: np.uint8([1, 2]) for name in "ab"})
         self.assertEqual(["saturated" in r for r in self.results([{"a": np.uint8([200]), "b": np.uint8([b])} for b in (55, 56)])], [False, True])
 
+    def test_huge_floats_that_are_cast_to_integers_are_exact_or_marked(self) -> None:
+        for nodes, x in [("m = Mul(i, i)", [1e12, 1, 1]), ("m = ReduceSum(i, last)", [2.0**60, 1, -(2.0**60)])]:
+            with self.subTest(nodes):
+                text = f"(float[N, 3] x) => (float[N, K] y) {{ i = Cast<to = 7>(x) {nodes} y = Cast<to = 1>(m) }}"
+                self.faithful(model(text, last=[1]), {"x": 99 * normal(9, 3)})
+                self.assertIn("saturated", self.results([{"x": f32([x])}])[0])
+
     def test_doubles_are_standardized_without_losing_their_digits_or_showing_the_weights(self) -> None:
         text = """(double[N, 1] a, double[N, 1] b) => (float[N, 2] y) { x = Concat<axis = 1>(a, b)
             y = ai.onnx.ml.Scaler<offset = [1700000000.0, 12.625], scale = [0.37, 3.25]>(x) }"""
@@ -231,6 +238,7 @@ class WideNumbersTest(FidelityTest):
     def test_random_models_near_their_jumps(self) -> None:
         verdicts = Counter(random_models.verdict(seed, self.folder) for seed in range(100 if THOROUGH else 30))
         self.assertGreater(verdicts["right"], verdicts.total() / 2, verdicts)
+        self.assertLessEqual(verdicts["decided by rounding"] + verdicts["marked"], verdicts.total() / 100, verdicts)
 
 
 class WholeModelsTest(FidelityTest):
@@ -258,6 +266,13 @@ class WholeModelsTest(FidelityTest):
             report = self.prepare(graph, {"x": normal(2, tokens, 64)})
             self.assertTrue(0 < report.outputs["y"].greatest < 1e-5 and report.row_cost > 0)
             self.assertEqual("bits=" in str(report), is_dear)
+
+    def test_the_last_digits_of_onnx_runtime_refuse_no_model(self) -> None:
+        # Its Sigmoid is off by up to 10^-7, which is all of a rare event's probability.
+        self.prepare(model("(float[N, 2] x) => (float[N, 2] y) { y = Sigmoid(x) }"), {"x": normal(100, 2) - f32(17)})
+        # Two rows that are the same give a column near 0 no spread.
+        x, w = normal(1, 300), normal(300, 200)
+        self.prepare(model("(float[N, 300] x) => (float[N, 200] y) { y = Gemm(x, w, b) }", w=w, b=f32(np.arange(200) - x @ w)), {"x": np.r_[x, x]})
 
     def test_the_tolerance_chooses_the_bits_and_logits_have_an_agreement(self) -> None:
         graph, samples = model("(float[N, 8] x) => (float[N, 5] y) { h = Tanh(x) y = MatMul(h, w) }", w=normal(8, 5)), {"x": normal(2000, 8)}

@@ -344,7 +344,7 @@ class QuantizedTest(PrepareTest):
     def test_dynamic_quantization_is_undone(self):
         logging.disable(logging.WARNING)
         for name in ("roberta-script14", "lstm-script14", "cnn-keras", "perceptron-sklearn"):
-            quantize_dynamic(ZOO / f"{name}.onnx", self.folder / "dynamic.onnx", per_channel=True)
+            quantize_dynamic(onnx.load(ZOO / f"{name}.onnx"), self.folder / "dynamic.onnx", per_channel=True)
             samples = np.load(ZOO / f"{name}.npz")
             self.assertIn("quantized already", str(self.accurate(self.folder / "dynamic.onnx", samples, 0.02)))
             # The report's reference is our own reading of the file, so hold that against the float model too.
@@ -493,7 +493,7 @@ class QuantizedTest(PrepareTest):
         a, b = random.uniform(1, 3, (2, 400, 3)).astype(np.float32)
         a[:4, 0] = b[:4, 0] = 200
         self.out.write_text("an earlier file")
-        with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows.*leave out bits=.*greater tolerance="):
+        with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows.*greater tolerance=.*leave out bits="):
             self.prepare(model, {"a": a, "b": b}, self.out, quiet=True)
         self.assertEqual(self.out.read_text(), "an earlier file")
         self.assertEqual({path.name for path in self.folder.iterdir()}, {model.name, self.out.name})

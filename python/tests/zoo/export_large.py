@@ -82,4 +82,4 @@ if __name__ == "__main__":
         with tempfile.TemporaryDirectory() as folder:
             floats = Path(folder, "float.onnx")
             export(*globals()[name](), floats, "dynamo")
-            sliceproof.prepare(floats, np.load(floats.with_suffix(".npz")), out, bits=16, tolerance=0.05)
+            sliceproof.prepare(floats, np.load(floats.with_suffix(".npz")), out, bits="auto", tolerance=0.05)

@@ -167,7 +167,7 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
 
 
 def _refusal(missed: list[str], precision: Precision, bits: int | None, proved: Proved) -> str:
-    remedies = ["leave out bits= to prove the float model itself", *['try bits="auto"'] * bool(bits), "give a greater tolerance="]
+    remedies = [*['try bits="auto"'] * bool(bits), "give a greater tolerance="]
     clamped = f" In {proved.marked.sum()} of the samples tried a value was beyond the range of the others: give more that are like those."
     return (
         f"with {precision.bits} bits{' and split products' * precision.split} it is not accurate, so no file was written. "
