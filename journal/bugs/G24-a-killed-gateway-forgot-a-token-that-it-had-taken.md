@@ -1,5 +1,7 @@
 # G24. A killed gateway forgot a token that it had taken
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 **Who found it.** The independent tester who found G30, by reading.
 
 **How it showed.** In a test, a gateway took a new token while the write of its file hung. Killed then, and started with no quorum, it would have answered that token 503, though it promises to forget none. On a sound disk the gap was the length of one write.

@@ -1,5 +1,7 @@
 # G30. A stop dropped the token behind a slow write
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 **Who found it.** An independent tester, who tried to break the fix for G22.
 
 **How it showed.** Two tenants were added while a gateway's disk hung. The gateway was told to stop, its disk came back, and it exited 0. Started again with no quorum, it answered the second tenant 503.

@@ -1,5 +1,7 @@
 # A gateway that had missed a go-on served an outcome that was undone
 
+**Since fixed** by [the lease](../lease.md), the first of the three ways below, which replaced the telling of gateways. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning` and the scene `go-on` of `test/promises/left-behind.py` show it. The rest of this page is from before that.
+
 **Who found it.** The project's own design page admitted it, and an independent review listed it.
 
 **How it showed.** A store that was left out kept running. A gateway that had never reached the others since read an undone outcome from it. One that was left running through a `restore` served such outcomes from its memory too.

@@ -1,5 +1,7 @@
 # O131. On external storage, `store go-on` told no gateway
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 An independent tester found this bug.
 
 **How it showed.** A go-on gave up a segment while one gateway was cut off from the database and the bucket. That gateway went on serving the outcome from its memory, and the ID got another.

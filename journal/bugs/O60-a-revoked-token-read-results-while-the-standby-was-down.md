@@ -1,5 +1,7 @@
 # O60: a revoked token read results while the standby was down
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 An independent tester found this bug in the fix for T5.
 
 **How it showed.** A gateway was paused while a token was revoked, and woke with the standby and the other gateway down. It gave that token results, even later ones, for as long as the outage lasted.

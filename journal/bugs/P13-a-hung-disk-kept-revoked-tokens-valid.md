@@ -1,5 +1,7 @@
 # P13: a gateway whose disk hung went on serving revoked tokens and provers
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 An independent check of the promises found this bug at dfa11fa.
 
 **How it showed.** A gateway's data folder was frozen. Twenty seconds after `tenant revoke` had exited 0, the token read a result there and had a new request proved. Revoked provers were still given work.

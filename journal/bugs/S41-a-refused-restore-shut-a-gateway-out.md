@@ -1,5 +1,7 @@
 # A restore that refused left a gateway unable to serve while one store was down
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 **Who found it.** An independent review of the fix of K4.
 
 **How it showed.** `restore` told one gateway, and then refused because another was silent. The first then answered 503 to everything for as long as any one store was down, even with a quorum.

@@ -1,6 +1,6 @@
 # S85. Finished results can't be read while PostgreSQL has no primary
 
-This bug is open. It is what was left of [T5](T5-results-could-not-be-read-without-the-standby.md), and breaks promises 44 and 48.
+This is now intended: [the lease](../lease.md) withdrew promise 44, and the test below went with it. It is what was left of [T5](T5-results-could-not-be-read-without-the-standby.md), and broke promises 44 and 48.
 
 **How it shows.** The primary is stopped. A standby and the bucket run on, and both have the outcome. A gateway that does not have it in memory answers 503 until there is a primary again. Nothing is lost, and no answer is wrong.
 

@@ -1,5 +1,7 @@
 # T5. Finished results could not be read while the standby was down
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 An independent tester found this bug.
 
 **How it showed.** The only synchronous standby was killed. The primary and the bucket ran on, and a finished result was 503 at any gateway that did not have it in memory.

@@ -1,5 +1,7 @@
 # A gateway with an old disk took a revoked token while there was no quorum
 
+**Since fixed** for gateways by [the lease](../lease.md), which also has the retired keys. `TestAGatewayWithAnOldDiskNeverTakesARevokedToken`, and the scenes `old-disk` and `old-store` of `test/promises/left-behind.py`, show it. A store or a prover from an old folder still trusts a retired authority until it reaches a gateway: SECURITY.md says so. The rest of this page is from before the lease.
+
 **Who found it.** An independent review of the fixes for revoked tokens and keys.
 
 **How it showed.** A gateway was started with the file of tokens that it had before a revocation, while the stores had no quorum. It took the revoked token, and a lone store would have served that tenant's results. The promises only said never to put an old file back.

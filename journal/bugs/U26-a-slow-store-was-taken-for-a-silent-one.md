@@ -1,5 +1,7 @@
 # A gateway that had just started took a slow store for a silent one
 
+[The lease](../lease.md) has since replaced this fix, and lists what took the place of its tests.
+
 **Who found it.** A run of the tests under the race detector.
 
 **How it showed.** `TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission` failed once under the race detector, with a 503 that said that the token could not be checked.

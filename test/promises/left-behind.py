@@ -12,6 +12,7 @@ Usage, in the checkout's root after `make build servers`, as root:   left-behind
   minority   each minority is killed, paused and cut off in turn, and every client reads its results
 """
 import asyncio
+import itertools
 import json
 import os
 import shutil
@@ -234,13 +235,17 @@ async def read_by_every_client(turn: int) -> list[Any]:
         for argv in (submit, [PYTHON, "-c", PYTHON_CLIENT, cluster.dir, TENANT, VERSION])))
     check(8, submitted.returncode == scored.returncode == 0, submitted.stderr[-300:], scored.stderr[-300:])
     answers = [submitted.returncode or (out / "results.jsonl").read_bytes(), scored.stdout]
-    for ask in (lambda: clients.call("GET", "/v1/requests/line-0/receipt", TENANT), lambda: clients.infer(TENANT, "rows", rows, "00")):
-        answers.append((await clients.insist(ask, 30, (0, 429, 503)))[0]["sha"])
+    turns = itertools.cycle(gateways)  # a plain client must move on by itself
+    for ask in (lambda: clients.call("GET", "/v1/requests/line-0/receipt", TENANT, gateway=next(turns), seconds=3),
+                lambda: clients.infer(TENANT, "rows", rows, "00", gateway=next(turns), seconds=3)):
+        c = (await clients.insist(ask, 30, (0, 429, 503)))[0]
+        check(8, c["status"] == 200, c)
+        answers.append(c["sha"])
     return answers
 
 
 def minorities() -> Iterator[str]:
-    """Yields while each fault lasts. On PostgreSQL a minority is a gateway, or a primary whose standbys go on."""
+    """Yields while each fault lasts. The rig has two database servers, so one is lost only together with its failover."""
     def others(names: list[str]) -> list[str]:
         return [name for name in cluster.address if name not in names]
     for names in [["gateway-1", *stores[:1]], *([name] for name in stores[1:])]:
@@ -273,6 +278,8 @@ async def minority() -> None:
     want = await read_by_every_client(0)
     for turn, fault in enumerate(minorities(), 1):
         await asyncio.sleep(1.5)  # so that no earlier lease is left
+        ready, _, _ = await clients.insist(lambda: clients.call("GET", "/v2/health/ready", TENANT, gateway="gateway-2", seconds=1), 30)
+        check(42, ready["status"] == 200, "no answer within a second says ready, with", fault)
         began = now()
         check(8, await read_by_every_client(turn) == want, "the results differ, or can't be read, with", fault)
         say(f"{fault}; every client has read in {now() - began:.1f} s")
