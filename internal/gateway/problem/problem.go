@@ -80,7 +80,7 @@ func Explain(err error) *Problem {
 	}
 	switch {
 	case errors.Is(err, store.ErrWentBack):
-		return New(http.StatusServiceUnavailable, "%v; send it again later", store.ErrWentBack)
+		return New(http.StatusServiceUnavailable, "the stores wait for an operator; send it again later")
 	case errors.Is(err, store.ErrFull):
 		return New(http.StatusServiceUnavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
