@@ -221,60 +221,6 @@ func TestIsBusyOnlyIfEveryGatewayIs(t *testing.T) {
 	}
 }
 
-func TestRefusalsAreNotPassedToTheScheduler(t *testing.T) {
-	var calls atomic.Int32
-	busy := func() string { return (&gateway{before: answering(429)}).start(t) }
-	c := connect(busy(), busy(), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-		calls.Add(1)
-		w.Header().Set(api.HeaderElsewhere, "scheduling")
-		return answering(429)(w, r)
-	}}).start(t))
-	const tries = 20
-	for range tries {
-		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrBusy) {
-			t.Fatal(err)
-		}
-	}
-	if n := calls.Load(); n > tries/2 {
-		t.Errorf("the scheduler's gateway had %d of %d refused requests", n, tries)
-	}
-}
-
-func TestTheSchedulersGatewayIsNotSparedIfNoOtherTakesAnything(t *testing.T) {
-	t.Parallel()
-	var refused atomic.Int32
-	busy := func() string {
-		return (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method != http.MethodPut {
-				return false
-			}
-			refused.Add(1)
-			return answering(429)(w, r)
-		}}).start(t)
-	}
-	c := connect(busy(), busy(), (&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set(api.HeaderElsewhere, "scheduling")
-		return false
-	}}).start(t))
-	time.Sleep(client.ExcludeTime)
-	start := time.Now()
-	for i := range 20 {
-		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
-			t.Fatal(i, err)
-		}
-	}
-	// A gateway that has lost the scheduler takes seconds to refuse, so each is asked only once in a while.
-	if n := refused.Load(); n > 2*(1+int32(time.Since(start)/client.ExcludeTime)) {
-		t.Errorf("%d submissions waited for a refusal first", n)
-	}
-	// Once their refusals are old, the others come first again. What they refuse must still be passed on.
-	for start = time.Now(); time.Since(start) < client.ExcludeTime+time.Second; time.Sleep(100 * time.Millisecond) {
-		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 func TestAGatewayThatHasJustRefusedComesAfterOneThatAccepts(t *testing.T) {
 	t.Parallel()
 	var refused atomic.Int32

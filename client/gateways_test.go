@@ -200,10 +200,7 @@ func TestAGatewayThatFailedGetsOnlyProbes(t *testing.T) {
 	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		calls.Add(1)
 		return down.Load() && answering(503)(w, r)
-	}}).start(t), (&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set(api.HeaderElsewhere, "scheduling")
-		return false
-	}}).start(t))
+	}}).start(t), (&gateway{}).start(t))
 	var submissions []client.Submission
 	for calls.Load() == 0 || len(submissions) < 32 {
 		submissions = append(submissions, must(c.Submit(t.Context(), proved().requests[len(submissions)%8])))

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/api"
 )
 
 // stuck returns a gateway that answers no submission until release is called.
@@ -100,51 +98,5 @@ func TestAnOverloadIsNotMultipliedByTheGateways(t *testing.T) {
 	}
 	if n := calls.Load(); n > 2*tries {
 		t.Errorf("%d refused requests took %d calls", tries, n)
-	}
-}
-
-// Otherwise a third of an overload would fall on the scheduler each time, until its first answer came.
-func TestOneSubmissionFindsOutWhetherAHintStillHolds(t *testing.T) {
-	const submissions = 60
-	var scheduling atomic.Bool
-	var arrived sync.WaitGroup
-	var toScheduler atomic.Int32
-	start := func(scheduler bool) string {
-		return (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method != http.MethodPut {
-				return false
-			}
-			if scheduler {
-				toScheduler.Add(1)
-			}
-			if scheduler && scheduling.Load() {
-				w.Header().Set(api.HeaderElsewhere, "scheduling")
-			}
-			arrived.Done()
-			arrived.Wait()
-			return false
-		}}).start(t)
-	}
-	c := connect(start(false), start(false), start(true))
-	wave := func() int32 {
-		var all sync.WaitGroup
-		arrived.Add(submissions)
-		for i := range submissions {
-			r := *proved().requests[0]
-			r.ID = fmt.Sprint("0-", i)
-			all.Go(func() { c.TrySubmit(t.Context(), &r) })
-		}
-		all.Wait()
-		return toScheduler.Swap(0)
-	}
-	scheduling.Store(true)
-	wave()
-	scheduling.Store(false)
-	time.Sleep(client.ExcludeTime)
-	if n := wave(); n != 1 {
-		t.Errorf("%d submissions were sent to find out", n)
-	}
-	if n := wave(); n < 2 {
-		t.Errorf("it has stopped asking to be spared, and had %d submissions", n)
 	}
 }

@@ -42,6 +42,8 @@ type benchCmd struct {
 
 	Stores        int           `default:"3" help:"Storage nodes."`
 	Gateways      int           `default:"2" help:"Gateways."`
+	Schedulers    int           `placeholder:"N" help:"Schedulers. Default: as many as gateways."`
+	Sealers       int           `placeholder:"N" help:"Sealers. Default: as many as gateways."`
 	Provers       int           `default:"8" help:"Provers."`
 	ProverCores   int           `placeholder:"N" help:"Each prover's cores. By default they share the machine's equally."`
 	Tenants       int           `default:"40" help:"Tenants."`
@@ -66,7 +68,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		return err
 	}
 	plan := deploy.Plan{
-		Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
+		Stores: c.Stores, Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency,
 	}
 	if err := plan.Check(); err != nil {

@@ -21,6 +21,8 @@ type initCmd struct {
 	Dir           string        `required:"" type:"path" help:"The cluster's folder."`
 	Stores        *int          `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
 	Gateways      int           `default:"2" help:"Number of gateways."`
+	Schedulers    int           `placeholder:"N" help:"Number of schedulers, of which one is elected. Default: as many as gateways."`
+	Sealers       int           `placeholder:"N" help:"Number of sealers. Default: as many as gateways."`
 	Provers       int           `default:"8" help:"Number of provers."`
 	MaxReplicas   int           `default:"128" help:"How many provers that enrol with the token may be connected at once."`
 	Tenants       int           `default:"40" help:"Number of tenants, named insurer-01 and so on."`
@@ -31,10 +33,12 @@ type initCmd struct {
 
 	externalFlags
 
-	StoreHosts   []string `group:"Many hosts" placeholder:"HOST" help:"Hosts to which the stores are dealt in turn. Default: loopback."`
-	GatewayHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for gateways. Off loopback they serve HTTPS."`
-	ProverHosts  []string `group:"Many hosts" placeholder:"HOST" help:"The same for provers."`
-	Binary       string   `group:"Many hosts" placeholder:"PATH" help:"Where this program is on the hosts. Default: where it is here."`
+	StoreHosts     []string `group:"Many hosts" placeholder:"HOST" help:"Hosts to which the stores are dealt in turn. Default: loopback."`
+	GatewayHosts   []string `group:"Many hosts" placeholder:"HOST" help:"The same for gateways. Off loopback they serve HTTPS."`
+	SchedulerHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for schedulers. Default: the gateways'."`
+	SealerHosts    []string `group:"Many hosts" placeholder:"HOST" help:"The same for sealers. Default: the gateways'."`
+	ProverHosts    []string `group:"Many hosts" placeholder:"HOST" help:"The same for provers."`
+	Binary         string   `group:"Many hosts" placeholder:"PATH" help:"Where this program is on the hosts. Default: where it is here."`
 
 	PublicCert string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"Where the gateways' hosts have it, in PEM. They follow changes to it."`
 	PublicKey  string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"The same for its key."`
@@ -58,6 +62,7 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
+		Schedulers: c.Schedulers, Sealers: c.Sealers, SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts,
 		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA, PublicURL: c.PublicURL,
 	}
 	var err error

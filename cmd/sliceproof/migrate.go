@@ -12,7 +12,11 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-type migrateCmd struct{ clusterDir }
+type migrateCmd struct {
+	clusterDir
+	SchedulerHosts []string `placeholder:"HOST" help:"For a cluster of 0.1.0: the hosts of its new schedulers. Default: the gateways'."`
+	SealerHosts    []string `placeholder:"HOST" help:"The same for its new sealers."`
+}
 
 // A migratedVersion has either a new commitment, with the flags of `model commit` that give it, or an error.
 type migratedVersion struct {
@@ -27,7 +31,7 @@ func (c *migrateCmd) Run(ctx context.Context, con *console) error {
 	if _, err := loadAdmin(c.Dir); err != nil {
 		return err
 	}
-	report, err := migrate.Run(ctx, c.Dir, con.note)
+	report, err := migrate.Run(ctx, c.Dir, migrate.Options{SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts}, con.note)
 	if errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	} else if err != nil {

@@ -17,6 +17,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
+	schedulernode "github.com/sliceproof/sliceproof/internal/scheduler/node"
+	"github.com/sliceproof/sliceproof/internal/sealer"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
@@ -52,6 +54,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	}
 	if c.Faults != "" && config.Role != cluster.Prover {
 		return usageError(errors.New("only a prover takes --faults"))
+	}
+	if config.Role != cluster.Store && len(config.Schedulers) == 0 {
+		log.Error("node.json lists no scheduler, so nothing will be proved: run 'sliceproof store migrate', and use the node.json that it writes")
 	}
 	config.MetricsListen, config.Data = cmp.Or(c.MetricsListen, config.MetricsListen), cmp.Or(c.Data, config.Data)
 	config.PublicCert, config.PublicKey = cmp.Or(c.PublicCert, config.PublicCert), cmp.Or(c.PublicKey, config.PublicKey)
@@ -94,6 +99,20 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		}
 		process.RelaxTimers()
 		return gateway.Run(ctx, config, log)
+	case cluster.Scheduler:
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(schedulernode.HeapBytes)
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(300) // the live heap is small, and every proof passes through it
+		}
+		process.RelaxTimers()
+		return schedulernode.Run(ctx, config, log)
+	case cluster.Sealer:
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(sealer.HeapBytes)
+		}
+		return sealer.Run(ctx, config, debug.SetMemoryLimit(-1), log) // which only reads the limit
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)
 		if err != nil {

@@ -41,8 +41,8 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 
 	yes := map[bool]string{true: "yes", false: "no"}
 	var text strings.Builder
-	fmt.Fprintf(&text, "ready      %s\nredundant  %s\nscheduler  %s\nprovers    %d",
-		yes[s.Ready], yes[s.Redundant], cmp.Or(s.Scheduler, "none"), s.Provers)
+	fmt.Fprintf(&text, "ready      %s\nredundant  %s\nscheduler  %s\nsealers    %d\nprovers    %d",
+		yes[s.Ready], yes[s.Redundant], cmp.Or(s.Scheduler, "none"), s.Sealers, s.Provers)
 	if s.Clock != "" {
 		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
 	}

@@ -200,16 +200,16 @@ func Strays(ctx context.Context, dir string) ([]string, error) {
 	return slices.Compact(strays), nil
 }
 
-// AddProver is deploy.AddProver, under a name that no copy of the folder has given out or revoked. It needs no running
+// AddWorker is deploy.AddWorker, under a name that no copy of the folder has given out or revoked. It needs no running
 // cluster: if the stores don't answer, unchecked says why, and the name is new only to this folder.
-func AddProver(ctx context.Context, dir, host string, port int) (n deploy.Node, unchecked, err error) {
+func AddWorker(ctx context.Context, dir string, role cluster.Role, host string, port int) (n deploy.Node, unchecked, err error) {
 	tell := func(changes store.Tokens) (*store.Tokens, error) {
 		ctx, cancel := context.WithTimeout(ctx, briefPatience)
 		defer cancel()
 		return tellStores(ctx, dir, changes)
 	}
 	known, unchecked := tell(store.Tokens{})
-	n, err = deploy.AddProver(ctx, dir, host, port, func(name string) bool {
+	n, err = deploy.AddWorker(ctx, dir, role, host, port, func(name string) bool {
 		return unchecked == nil && (known.Issued[store.RevokedProver(name)] != "" || known.Revoked[store.RevokedProver(name)])
 	})
 	if err == nil && unchecked == nil {
@@ -218,10 +218,10 @@ func AddProver(ctx context.Context, dir, host string, port int) (n deploy.Node, 
 	return n, unchecked, err
 }
 
-// RevokeProver revokes every certificate that a prover has had, and takes it out of the layout. It returns as RevokeTenant does.
-func RevokeProver(ctx context.Context, dir, name string) error {
+// RevokeWorker revokes every certificate that a prover or a sealer has had, and takes it out of the layout. It returns as RevokeTenant does.
+func RevokeWorker(ctx context.Context, dir string, role cluster.Role, name string) error {
 	var verdict error
-	err := deploy.RemoveProver(dir, name, func() error {
+	err := deploy.RemoveWorker(dir, role, name, func() error {
 		verdict = revoke(ctx, dir, map[string]bool{store.RevokedProver(name): true})
 		return unlessInForce(verdict)
 	})

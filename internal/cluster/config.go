@@ -21,12 +21,17 @@ import (
 type Role string
 
 const (
-	Store   Role = "store"
-	Gateway Role = "gateway"
-	Prover  Role = "prover"
+	Store     Role = "store"
+	Gateway   Role = "gateway"
+	Scheduler Role = "scheduler"
+	Sealer    Role = "sealer"
+	Prover    Role = "prover"
 	// Admin is the operator's role. No node has it.
 	Admin Role = "admin"
 )
+
+// UsesStores reports whether a role's nodes may call the stores.
+func (r Role) UsesStores() bool { return r != Prover && r != Sealer }
 
 // Replica names the folder, and the configuration, of the provers that enrol with a token.
 // Each gets a name of its own when it does.
@@ -83,10 +88,11 @@ type Config struct {
 	// Keys is the path of the node's pki.Keys. The default is KeysFile.
 	Keys string `json:"keys,omitempty"`
 
-	// Stores is empty in a prover's configuration.
-	Stores   []Peer `json:"stores,omitempty"`
-	Gateways []Peer `json:"gateways,omitempty"`
-	// External, if not nil, takes the place of the stores. Provers don't have it.
+	// Stores is empty unless the role UsesStores. A store is not told of the Schedulers, and nobody of the sealers or provers.
+	Stores     []Peer `json:"stores,omitempty"`
+	Gateways   []Peer `json:"gateways,omitempty"`
+	Schedulers []Peer `json:"schedulers,omitempty"`
+	// External, if not nil, takes the place of the stores.
 	External *External `json:"external,omitempty"`
 
 	// MemoryMiB is what a prover's process is to stay within. Zero leaves it to the prover.
@@ -131,7 +137,7 @@ func LoadConfig(path string) (*Config, error) {
 	return &c, nil
 }
 
-// DefaultMaxReplicas is well above what the chart scales to, and few enough for a gateway's memory.
+// DefaultMaxReplicas is well above what the chart scales to, and few enough for a scheduler's memory.
 const DefaultMaxReplicas = 128
 
 // ReplicaLimit is MaxReplicas, or its default.

@@ -28,7 +28,7 @@ type unfinished struct {
 
 const unfinishedFile = LayoutFile + ".unfinished"
 
-var nodeFolder = regexp.MustCompile(`^((store|gateway|prover)-\d+|admin|replica)$`)
+var nodeFolder = regexp.MustCompile(`^((store|gateway|scheduler|sealer|prover)-\d+|admin|replica)$`)
 
 // begin refuses a folder that holds any part of another cluster.
 func begin(dir string) (u unfinished, _ error) {

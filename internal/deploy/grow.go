@@ -39,11 +39,10 @@ func EditInSteps(dir string, change func(l *Layout, save func() error) error) er
 	return l.save(dir)
 }
 
-// AddProver lays out one more prover, on loopback if host is empty. A port of zero
-// is the next one on that host. No other node needs to be told: a prover calls the
-// gateways, and its certificate is all that they ask for. Its name is one that the folder has not used,
-// and that is not taken.
-func AddProver(ctx context.Context, dir, host string, port int, taken func(name string) bool) (n Node, _ error) {
+// AddWorker lays out one more prover or sealer, on loopback if host is empty. A port of zero is the next one on that host.
+// No other node needs to be told: it calls the schedulers, and its certificate is all that they ask for. Its name is one
+// that the folder has not used, and that is not taken.
+func AddWorker(ctx context.Context, dir string, role cluster.Role, host string, port int, taken func(name string) bool) (n Node, _ error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return n, err
@@ -56,7 +55,7 @@ func AddProver(ctx context.Context, dir, host string, port int, taken func(name 
 	if local := isLoopback(hostOf(admin.Gateways[0].Addr)); local && !isLoopback(host) {
 		return n, errors.New("this cluster is on loopback, where another host can't reach it")
 	} else if !local && isLoopback(host) {
-		return n, errors.New("this cluster is on several hosts, so the prover's host must be given")
+		return n, fmt.Errorf("this cluster is on several hosts, so the %s's host must be given", role)
 	}
 	err = Edit(dir, func(l *Layout) error {
 		keys, err := loadKeyring(dir, l)
@@ -67,25 +66,36 @@ func AddProver(ctx context.Context, dir, host string, port int, taken func(name 
 		if err := cmp.Or(survey.forKeys(), survey.forNode()); err != nil {
 			return err
 		}
-		name, err := l.nextProver(dir, taken)
+		name, err := l.nextName(dir, role, taken)
 		if err != nil {
 			return err
 		}
-		c := &cluster.Config{Name: name, Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
-		port = cmp.Or(port, l.nextPort(admin, host))
-		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
-		c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
-		folder := filepath.Join(dir, c.Name)
-		n = nodeOf(c, folder, l.Nodes[0].Argv[0])
-		l.Nodes = append(l.Nodes, n)
-		return keys.writeNode(c, folder)
+		c := workerConfig(name, role, admin)
+		n = l.add(c, host, cmp.Or(port, l.nextPort(admin, host)))
+		return keys.writeNode(c, filepath.Dir(n.Config))
 	})
 	return n, err
 }
 
-func (l *Layout) nextProver(dir string, taken func(string) bool) (string, error) {
+func workerConfig(name string, role cluster.Role, admin *cluster.Config) *cluster.Config {
+	return &cluster.Config{
+		Name: name, Role: role, Data: "data",
+		Gateways: admin.Gateways, Schedulers: admin.Schedulers, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas,
+	}
+}
+
+// add gives a node two ports of a host, and lists it. It writes nothing.
+func (l *Layout) add(c *cluster.Config, host string, port int) Node {
+	c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
+	c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
+	n := nodeOf(c, filepath.Join(l.Dir, c.Name), l.Nodes[0].Argv[0])
+	l.Nodes = append(l.Nodes, n)
+	return n
+}
+
+func (l *Layout) nextName(dir string, role cluster.Role, taken func(string) bool) (string, error) {
 	for i := 1; ; i++ {
-		name := fmt.Sprintf("%s-%d", cluster.Prover, i)
+		name := fmt.Sprintf("%s-%d", role, i)
 		found, err := exists(filepath.Join(dir, name))
 		if !found && !taken(name) && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
 			return name, err
@@ -127,13 +137,13 @@ func (l *Layout) nextPort(admin *cluster.Config, host string) int {
 	return port
 }
 
-// RemoveProver takes a prover out of cluster.json, once revoke has succeeded. A replica was never in it.
-// The prover's folder stays, so that its name is not given out again.
-func RemoveProver(dir, name string, revoke func() error) error {
-	if !pki.IsReplica(name) {
+// RemoveWorker takes a prover or a sealer out of cluster.json, once revoke has succeeded. A replica was never in it.
+// The node's folder stays, so that its name is not given out again.
+func RemoveWorker(dir string, role cluster.Role, name string, revoke func() error) error {
+	if role != cluster.Prover || !pki.IsReplica(name) {
 		c, err := cluster.LoadConfig(filepath.Join(dir, name, cluster.ConfigFile))
-		if err != nil || c.Role != cluster.Prover || c.Name != name || name == cluster.Replica {
-			return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
+		if err != nil || c.Role != role || c.Name != name || name == cluster.Replica {
+			return fmt.Errorf("%s has no folder of a %s named %s", dir, role, name)
 		}
 	}
 	return Edit(dir, func(l *Layout) error {

@@ -27,7 +27,9 @@ const DefaultTargetLatency = 5 * time.Second
 // A Plan says what Init should lay out.
 type Plan struct {
 	Stores, Gateways, Provers, Tenants int
-	Deadline                           time.Duration
+	// Schedulers and Sealers are as many as the gateways if they are zero.
+	Schedulers, Sealers int
+	Deadline            time.Duration
 	// TargetLatency is DefaultTargetLatency if it is zero.
 	TargetLatency time.Duration
 	// MaxReplicas is as in cluster.Config.
@@ -37,6 +39,8 @@ type Plan struct {
 	BasePort int
 	// A role's nodes are dealt to its hosts in turn. No hosts means loopback.
 	StoreHosts, GatewayHosts, ProverHosts []string
+	// These are the GatewayHosts if there are none.
+	SchedulerHosts, SealerHosts []string
 	// PublicCert and PublicKey are as in cluster.Config, and make every gateway serve HTTPS. PublicCA is the file
 	// with which clients verify that certificate. Without it they use the system's roots.
 	PublicCert, PublicKey, PublicCA string
@@ -134,16 +138,16 @@ func (p Plan) Check() error {
 		return errors.New("the public URL must begin with https://")
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
-	case p.Provers < 0 || p.Tenants < 0 || p.MaxReplicas < 0:
-		return errors.New("the numbers of provers, replicas and tenants can't be negative")
+	case min(p.Schedulers, p.Sealers, p.Provers, p.Tenants, p.MaxReplicas) < 0:
+		return errors.New("the numbers of nodes, replicas and tenants can't be negative")
 	case p.Deadline <= 0:
 		return errors.New("the deadline must be positive")
 	case p.TargetLatency < 0:
 		return errors.New("the target latency must be positive")
-	case p.BasePort < 0 || p.BasePort+2*(p.Stores+p.Gateways+p.Provers) > 1<<16:
+	case p.BasePort < 0 || p.BasePort+2*(p.Stores+p.Gateways+p.Provers+cmp.Or(p.Schedulers, p.Gateways)+cmp.Or(p.Sealers, p.Gateways)) > 1<<16:
 		return errors.New("the ports don't fit above the base port")
 	}
-	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts) > 0
+	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts)+len(p.SchedulerHosts)+len(p.SealerHosts) > 0
 	unplaced := len(p.StoreHosts) == 0 && p.Stores > 0 || len(p.ProverHosts) == 0 && p.Provers > 0
 	if remote && (unplaced || len(p.GatewayHosts) == 0) {
 		return errors.New("give hosts for every role or for none: other hosts can't reach a node on loopback")
@@ -212,7 +216,6 @@ func Init(dir string, p Plan) (*Layout, error) {
 		folder := filepath.Join(dir, c.Name)
 		switch c.Role {
 		case cluster.Gateway:
-			c.TargetLatency = cluster.Duration{Duration: cmp.Or(p.TargetLatency, DefaultTargetLatency)}
 			c.Tenants, c.PublicCert, c.PublicKey = hashes, p.PublicCert, p.PublicKey
 			l.Gateways = append(l.Gateways, c.URL)
 		case cluster.Store:
@@ -274,14 +277,29 @@ func (p Plan) place(identity string) ([]*cluster.Config, error) {
 	gateways := add(cluster.Gateway, p.Gateways, p.GatewayHosts) // first, so that the base port is the API's
 	stores := add(cluster.Store, p.Stores, p.StoreHosts)
 	add(cluster.Prover, p.Provers, p.ProverHosts)
+	schedulers := add(cluster.Scheduler, cmp.Or(p.Schedulers, p.Gateways), hostsOr(p.SchedulerHosts, p.GatewayHosts))
+	add(cluster.Sealer, cmp.Or(p.Sealers, p.Gateways), hostsOr(p.SealerHosts, p.GatewayHosts))
 	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin}, &cluster.Config{Name: cluster.Replica, Role: cluster.Prover})
 	for _, c := range configs {
 		c.Gateways, c.Deadline, c.MaxReplicas = gateways, cluster.Duration{Duration: p.Deadline}, p.MaxReplicas
-		if c.Role != cluster.Prover {
+		if c.Role.UsesStores() {
 			c.Cluster, c.Stores, c.External = identity, stores, p.External
+		}
+		if c.Role != cluster.Store {
+			c.Schedulers = schedulers
+		}
+		if c.Role == cluster.Gateway || c.Role == cluster.Scheduler {
+			c.TargetLatency = cluster.Duration{Duration: cmp.Or(p.TargetLatency, DefaultTargetLatency)}
 		}
 	}
 	return configs, ports.err
+}
+
+func hostsOr(hosts, otherwise []string) []string {
+	if len(hosts) == 0 {
+		return otherwise
+	}
+	return hosts
 }
 
 func nodeOf(c *cluster.Config, folder, binary string) Node {

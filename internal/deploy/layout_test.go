@@ -34,7 +34,7 @@ func TestInitOverManyHosts(t *testing.T) {
 	for _, n := range l.Nodes {
 		got = append(got, load(dir, n.Name).Addr)
 	}
-	const want = "[https://10.0.0.1:8440 https://g2:8440] [10.0.0.1:8441 g2:8441 10.0.0.1:8442 10.0.0.2:8440 s3:8440 g2:8442 p:8440 g2:8444]"
+	const want = "[https://10.0.0.1:8440 https://g2:8440] [10.0.0.1:8441 g2:8441 10.0.0.1:8442 10.0.0.2:8440 s3:8440 g2:8442 p:8440 g2:8444 10.0.0.1:8444 g2:8446 10.0.0.1:8446 g2:8448]"
 	if got := fmt.Sprint(l.Gateways, got); got != want || l.Nodes[0].Argv[0] != plan.Binary {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

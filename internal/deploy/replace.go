@@ -95,7 +95,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		return nil, nil, err
 	}
 
-	for _, other := range slices.Concat(admin.Stores, admin.Gateways) {
+	for _, other := range slices.Concat(admin.Stores, admin.Gateways, admin.Schedulers) {
 		if other.Name == name {
 			continue
 		}

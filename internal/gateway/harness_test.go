@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -24,8 +25,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
+	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
@@ -55,6 +56,7 @@ type fakeNetwork struct {
 	busy              atomic.Bool
 	admitted, refused atomic.Int32
 	spent, refunded   atomic.Int32
+	sealer            atomic.Pointer[cluster.Peer]
 }
 
 type fakePermit struct {
@@ -75,12 +77,13 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permi
 	return &fakePermit{network: n}, 0
 }
 
-func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
+func (*fakeNetwork) Trial(context.Context, store.Digest) error { return remote.ErrTrial }
 func (*fakeNetwork) Snapshot(context.Context) (*report.Snapshot, error) {
 	return nil, context.DeadlineExceeded
 }
-func (*fakeNetwork) Status() scheduler.Status {
-	return scheduler.Status{Scheduler: "gateway-1", Summary: report.Summary{Provers: 1}}
+func (n *fakeNetwork) Status() remote.Status {
+	sealer := cmp.Or(n.sealer.Load(), &cluster.Peer{Name: "sealer-1", Addr: "127.0.0.1:1"})
+	return remote.Status{Scheduler: "scheduler-1", FirstGateway: "gateway-1", Sealers: []cluster.Peer{*sealer}, Summary: report.Summary{Provers: 1}}
 }
 
 // running bounds the clusters that run at once. Go would start one for each core, in each package that it is testing.

@@ -95,6 +95,7 @@ func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
 func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
+	g.startSealer(1 << 30)
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 	h.finish(card, nil, "a")
 	version := card.Commitment().String()

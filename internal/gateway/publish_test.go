@@ -5,9 +5,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,11 +17,12 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/sealer"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -32,11 +33,11 @@ func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
 	const most = 8 << 20 // more than a connection's buffers hold, so the refusal comes while the client is sending
-	g.handlers.models.HeapBytes = most * limit.ImportedPerByte
+	g.startSealer(8 * most)
 	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
 	h.must(err)
 	defer admin.Close()
-	for size, want := range map[int]string{most - 1024: "manifest: ", most + 1: "GOMEMLIMIT of at least 33MiB"} {
+	for size, want := range map[int]string{most - 1024: "manifest: ", most + 1: "GOMEMLIMIT of at least 65MiB"} {
 		_, err := admin.Publish(t.Context(), "fraud", []byte("not a manifest"), make([]byte, size))
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("a file of %d bytes got %v, want %q", size, err, want)
@@ -78,6 +79,7 @@ func (h *harness) tinyVersion() ([]byte, *proof.Manifest) {
 // publishAgain publishes a version that is listed, and whose files but for the manifest are lost, as after a go-on.
 func (g *front) publishAgain() receipt.Digest {
 	h, ctx := g.h, g.h.t.Context()
+	g.startSealer(sealer.HeapBytes)
 	onnx, manifest := h.tinyVersion()
 	commitment := manifest.Card().Commitment()
 	h.must(h.stores.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
@@ -154,61 +156,6 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 	calls.Wait()
 }
 
-// A large upload takes most of the tenants' memory to import. Either it must wait, or the tenants must.
-func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
-	h := newHarness(t)
-	g := h.start()
-	g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return 0 }
-	g.exhaust(alice, quota.Brief)
-	g.exhaust(bob, quota.Brief)
-	const form = "--b\r\nContent-Disposition: form-data; name=\"manifest\"\r\n\r\n"
-	// The first fits in what the tenants lend, and the second borrows from the open requests too. The last never fits.
-	for need, want := range map[int64]int{limit.ImportBytes: 503, limit.ImportBytes + limit.IdleBytes/2: 503, limit.HeapBytes: 413} {
-		upload := strings.NewReader(form)
-		r, w := httptest.NewRequest("POST", "/v1/admin/models/fraud/versions", upload), httptest.NewRecorder()
-		r.ContentLength = need/limit.ImportedPerByte - 1<<20
-		r.Header.Set("Authorization", "Bearer "+h.AdminToken)
-		r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
-		if g.handler().ServeHTTP(w, r); w.Code != want {
-			t.Errorf("with %d MiB of %d in use, it began to read a model that takes %d to import: %d %s",
-				g.resources.Budget.Used()>>20, limit.HeapBytes>>20, r.ContentLength*limit.ImportedPerByte>>20, w.Code, w.Body)
-		}
-	}
-}
-
-func TestTheTenantsLendAnImportItsMemoryAndGetItBack(t *testing.T) {
-	const file = 64 << 20
-	g := newHarness(t).start()
-	room := func() int {
-		charge := g.exhaust(alice, quota.Brief)
-		defer charge.Release()
-		return g.resources.Budget.Used()
-	}
-	until(func() bool { return room() < limit.TenantBytes/2 }) // the budget is divided once the tokens have been saved
-	for heap, lent := range map[int64]int{limit.HeapBytes: file * limit.ImportedPerByte, limit.HeapBytes + file*limit.ImportedPerByte: 0} {
-		g.handlers.models.HeapBytes = heap
-		before := room()
-		release, made := g.handlers.models.MakeRoom(t.Context(), file)
-		during := room()
-		release()
-		if after := room(); !made || during > before/(limit.TenantBytes>>20)*((limit.TenantBytes-lent)>>20)+1<<20 || lent == 0 && during != before || after != before {
-			t.Errorf("with a heap of %d MiB a tenant could hold %d bytes, then %d, and then %d", heap>>20, before, during, after)
-		}
-	}
-}
-
-// The strangers, the caches and the open requests may fill all of the heap that is not the tenants'.
-func TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake(t *testing.T) {
-	g := newHarness(t).start()
-	g.handlers.models.HeapBytes = limit.HeapBytes
-	const file = 300 << 20
-	release, made := g.handlers.models.MakeRoom(t.Context(), file)
-	defer release()
-	if made && file*limit.ImportedPerByte > limit.TenantBytes {
-		t.Errorf("an import of %d MiB begins with only the tenants' %d to borrow from", file*limit.ImportedPerByte>>20, limit.TenantBytes>>20)
-	}
-}
-
 // beginUpload sends the head of an upload, and none of its body.
 func (g *front) beginUpload(length int) (answer func() string) {
 	conn, err := net.Dial("tcp", g.addr)
@@ -226,49 +173,49 @@ func (g *front) beginUpload(length int) (answer func() string) {
 	}
 }
 
-func TestAnUploadThatTheTenantsCannotLendEnoughForIsToldTheLimitThatItNeeds(t *testing.T) {
-	h := newHarness(t)
-	for heap, want := range map[int64]string{limit.HeapBytes: "GOMEMLIMIT of at least 2257MiB", 2257 << 20: "100 Continue"} {
-		g := h.start()
-		g.handlers.models.HeapBytes = heap
-		if got := g.beginUpload(260 << 20)(); !strings.Contains(got, want) {
-			t.Errorf("with a heap of %d MiB: %s", heap>>20, got)
-		}
-	}
+// startSealer runs a real sealer until the test ends, and has the gateway's scheduler say so.
+func (g *front) startSealer(heapBytes int64) {
+	config, done := g.h.Config("sealer-1"), make(chan struct{})
+	go func() {
+		defer close(done)
+		sealer.Run(g.h.t.Context(), config, heapBytes, slog.New(slog.DiscardHandler))
+	}()
+	g.h.t.Cleanup(func() { <-done })
+	until(func() bool {
+		_, err := sealerapi.RoomCall.Call(g.h.t.Context(), g.credentials, config.Self(), new(int64))
+		return err == nil
+	})
+	g.h.network.sealer.Store(new(config.Self()))
 }
 
-// GPT-2 and BERT-base need more than the tenants lend.
-func TestALargeUploadBorrowsOnlyWhatTheOpenRequestsAreNotUsing(t *testing.T) {
-	h := newHarness(t)
-	for live, want := range map[int64]string{50 << 20: "100 Continue", 400 << 20: "503"} {
-		g := h.start()
-		g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return live }
-		if got := g.beginUpload(170 << 20)(); !strings.HasPrefix(got, want) {
-			t.Errorf("with %d MiB live: %s", live>>20, got)
-		}
-	}
-}
-
-// Sending it again can't help, since a gateway's heap is never empty.
-func TestAnUploadThatFitsOnlyAnEmptyHeapIsToldTheLimitThatItNeeds(t *testing.T) {
-	g := newHarness(t).start()
-	g.handlers.models.HeapBytes, g.handlers.models.LiveBytes = limit.HeapBytes, func() int64 { return 20 << 20 }
-	if got := g.beginUpload(236 << 20)(); !strings.HasPrefix(got, "413") || !strings.Contains(got, "GOMEMLIMIT of at least 2161MiB") {
+func TestWithNoSealerAnUploadIsRefusedUnread(t *testing.T) {
+	if got := newHarness(t).start().beginUpload(1 << 20)(); !strings.HasPrefix(got, "503") || !strings.Contains(got, "no sealer") {
 		t.Error(got)
 	}
 }
 
-func TestAnUploadGivesWayToTheReferee(t *testing.T) {
-	const file = 64 << 20
-	g := newHarness(t).start()
-	g.handlers.models.HeapBytes = limit.HeapBytes
-	answer := g.beginUpload(file)
-	answer() // to continue, so it has its room
-	release, _ := g.handlers.models.MakeRoom(t.Context(), file)
-	defer release()
-	for _, got := range []string{answer(), g.beginUpload(file)()} {
-		if !strings.HasPrefix(got, "503") {
-			t.Errorf("beside another import: %s", got)
+func TestAnUploadThatTheSealerRefusesStoresNothing(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	g.startSealer(sealer.HeapBytes)
+	_, manifest := h.tinyVersion()
+	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
+	h.must(err)
+	defer admin.Close()
+	for want, onnx := range map[string][]byte{"onnx: ": []byte("no model"), "onnx: the model is not the one": synth.Generate(synth.Demo)} {
+		if _, err := admin.Publish(t.Context(), "fraud", manifest.Bytes(), onnx); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+	if lost := modelfile.Unreadable(t.Context(), h.stores, manifest.Card().Commitment(), time.Minute); len(lost) != 3 {
+		t.Error("only these files are missing:", lost)
+	}
+}
+
+// The tenants hold all that they may, and the import takes none of it.
+func TestAModelIsPublishedWhileTheTenantsHoldAllTheirMemory(t *testing.T) {
+	g := newHarness(t).start()
+	g.exhaust(alice, quota.Brief)
+	g.exhaust(bob, quota.Brief)
+	g.publishAgain()
 }

@@ -282,6 +282,7 @@ func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
 	g.call(tokens.Admin, "PUT /v1/admin/models/other/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(404)
 	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+old.Commitment().String())
+	g.startSealer(1 << 30)
 	g.call(tokens.Admin, "POST /v1/admin/models/fraud/versions", "junk").is(400)
 }
 

@@ -147,7 +147,7 @@ func (m *Meter) Costs(ctx context.Context, results int) *Costs {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c := &Costs{GeneratorCoreSeconds: ownCoreSeconds() - m.generator}
-	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Prover} {
+	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Scheduler, cluster.Sealer, cluster.Prover} {
 		sum := RoleCosts{Role: role}
 		for i, node := range m.layout.Nodes {
 			if node.Role != role {

@@ -21,11 +21,19 @@ var steps = []func(context.Context, *migration) error{
 	reachStores,
 	checkDrained,
 	compileVersions,
+	addRoles,
 	useThisProgram,
+}
+
+// Options are what the operator may choose.
+type Options struct {
+	// These are the hosts of the nodes that release 0.1.0 did not have. By default they are the gateways'.
+	SchedulerHosts, SealerHosts []string
 }
 
 // A migration is one run of the steps.
 type migration struct {
+	Options
 	dir    string
 	layout *deploy.Layout
 	admin  *cluster.Config
@@ -39,8 +47,8 @@ type migration struct {
 
 // Run migrates the cluster in dir, and tells note what it is doing. A version that can't be compiled is no
 // error: the report names it.
-func Run(ctx context.Context, dir string, note func(format string, args ...any)) (_ Report, err error) {
-	m := &migration{dir: dir, note: note}
+func Run(ctx context.Context, dir string, options Options, note func(format string, args ...any)) (_ Report, err error) {
+	m := &migration{Options: options, dir: dir, note: note}
 	if m.layout, err = deploy.Load(dir); err != nil {
 		return m.report, err
 	}

@@ -136,6 +136,21 @@ func checkDrained(ctx context.Context, m *migration) error {
 	return nil
 }
 
+// addRoles lays out the schedulers and the sealers, if the cluster has none.
+func addRoles(_ context.Context, m *migration) error {
+	added, err := deploy.AddRoles(m.dir, m.SchedulerHosts, m.SealerHosts)
+	if err != nil {
+		return err
+	}
+	for _, n := range added {
+		m.note("Added %s, on %s.", n.Name, n.Host)
+	}
+	if slices.ContainsFunc(added, func(n deploy.Node) bool { return !n.OnLoopback() }) {
+		m.note("Copy their folders to those hosts. The gateways, the provers and the replicas need their new node.json too.")
+	}
+	return nil
+}
+
 // useThisProgram has the nodes on loopback started with this release. Where the program is on other hosts is the operator's to say.
 func useThisProgram(_ context.Context, m *migration) error {
 	self, err := os.Executable()

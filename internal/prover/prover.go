@@ -100,12 +100,13 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		go enrolment.renew(ctx)
 	}
 	go credentials.FollowRetirements(ctx)
+	go proverapi.Attend(ctx, credentials, config.Schedulers)
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })
 	for ctx.Err() == nil {
 		search, cancel := context.WithTimeout(ctx, searchLimit)
-		scheduler, err := proverapi.Find(search, credentials, config.Gateways)
+		scheduler, err := proverapi.Find(search, credentials, config.Schedulers)
 		cancel()
 		if err == nil {
 			n.follow(scheduler)

@@ -22,7 +22,7 @@ var ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Cal
 var ErrSuperseded error = &Error{Code: "superseded", Message: "a later replacement of that store is known"}
 
 // storesCall asks a node for its Stores.
-var storesCall = Method[struct{}, []cluster.Peer]{Path: "/cluster/stores", Callers: []cluster.Role{cluster.Gateway}, MaxRequest: 16, MaxReply: 64 << 10}
+var storesCall = Method[struct{}, []cluster.Peer]{Path: "/cluster/stores", Callers: []cluster.Role{cluster.Gateway, cluster.Scheduler}, MaxRequest: 16, MaxReply: 64 << 10}
 
 // AskOfReplacements takes the replacements that another node knows of and this one has missed, if the operator has signed them.
 // Only a gateway may ask. One that can't be saved is asked for again after a restart.

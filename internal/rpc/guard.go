@@ -15,7 +15,7 @@ var (
 	// PingCall shows whether a node is running.
 	PingCall = Method[struct{}, struct{}]{Path: "/cluster/ping", Callers: []cluster.Role{cluster.Admin}}
 	// ClockCall reads a node's wall clock.
-	ClockCall = Method[struct{}, time.Time]{Path: "/cluster/clock", Callers: []cluster.Role{cluster.Gateway, cluster.Store}, MaxRequest: 16}
+	ClockCall = Method[struct{}, time.Time]{Path: "/cluster/clock", Callers: []cluster.Role{cluster.Gateway, cluster.Scheduler, cluster.Store}, MaxRequest: 16}
 )
 
 // WallClock reads this node's own wall clock.

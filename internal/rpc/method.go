@@ -132,7 +132,34 @@ func Encode[Request any](request *Request) Encoded[Request] {
 
 // Send is Call for a request that has been encoded.
 func (m Method[Request, Reply]) Send(ctx context.Context, c Dialer, to cluster.Peer, body Encoded[Request]) (*Reply, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
+	response, err := post(ctx, c, to, m.Path, bytes.NewReader(body))
+	if response != nil {
+		BytesSent.Add(int64(len(body)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var reply Reply
+	if err := receive(response.Body, response.ContentLength, m.MaxReply, &reply); err != nil {
+		return nil, fmt.Errorf("%s: %w", to.Name, err)
+	}
+	return &reply, nil
+}
+
+// Post makes a call whose request and reply are too long to hold. Its handler must check the Caller's role, and answer an
+// error with Refuse.
+func Post(ctx context.Context, c Dialer, to cluster.Peer, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := post(ctx, c, to, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// post returns a refusal as its error, beside a response that has been closed.
+func post(ctx context.Context, c Dialer, to cluster.Peer, path string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -140,20 +167,15 @@ func (m Method[Request, Reply]) Send(ctx context.Context, c Dialer, to cluster.P
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", to.Name, err)
 	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
 	defer response.Body.Close()
-	BytesSent.Add(int64(len(body)))
-	if response.StatusCode != http.StatusOK {
-		var refusal Error
-		if receive(response.Body, response.ContentLength, 0, &refusal) != nil {
-			return nil, fmt.Errorf("%s: %s: %s", to.Name, m.Path, response.Status)
-		}
-		return nil, &refusal
+	var refusal Error
+	if receive(response.Body, response.ContentLength, 0, &refusal) != nil {
+		return response, fmt.Errorf("%s: %s: %s", to.Name, path, response.Status)
 	}
-	var reply Reply
-	if err := receive(response.Body, response.ContentLength, m.MaxReply, &reply); err != nil {
-		return nil, fmt.Errorf("%s: %w", to.Name, err)
-	}
-	return &reply, nil
+	return response, &refusal
 }
 
 func receive(r io.Reader, length, limit int64, v any) error {

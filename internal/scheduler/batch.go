@@ -5,7 +5,6 @@ import (
 	mathrand "math/rand/v2"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
@@ -22,8 +21,6 @@ type batch struct {
 	// boundaries are the tensors that a run must keep.
 	boundaries []model.TensorID
 	members    func() []*store.Request
-	// sealTime is how long its seal took, without the wait for other seals. It belongs to finish.
-	sealTime time.Duration
 
 	mu     sync.Mutex
 	filled *filledBatch
@@ -102,6 +99,14 @@ func (b *batch) codes(chunk int) (codes [][]byte) {
 		codes = append(codes, b.claim(row).Codes)
 	}
 	return codes
+}
+
+// passOrder takes the slot of each row, and returns its row of the forward pass, in which all padding is one.
+func (b *batch) passOrder(slots []int) (rows []int) {
+	for _, slot := range slots {
+		rows = append(rows, min(slot, b.Requests))
+	}
+	return rows
 }
 
 // withOutputs fills in a forward pass's outputs and computes the batch root, once.

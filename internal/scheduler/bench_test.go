@@ -5,6 +5,7 @@ package scheduler_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"flag"
 	"fmt"
 	"os/exec"
@@ -39,7 +40,7 @@ var (
 	benchProfile = flag.String("scheduler-profile", "", "where it leaves a CPU profile of the scheduler")
 )
 
-// BenchmarkThousand reports the cores of a real gateway, in a process of its own, that
+// BenchmarkThousand reports the cores of a real scheduler, in a process of its own, that
 // schedules for 1,000 stand-in provers: idle, and then at 400 requests a second. Those
 // go straight to the store, so the public's calls are not in the figure.
 func BenchmarkThousand(b *testing.B) {
@@ -63,16 +64,17 @@ func BenchmarkThousand(b *testing.B) {
 	r.check(storetest.Switch(ctx, r.store, commitment))
 	active := must(r.store.Catalog(ctx)).Active["fraud"]
 
-	gateway := processes.Rig{Layout: c.Layout}
-	r.check(gateway.Start("gateway-1", "--profile="+*benchProfile))
-	defer func() { r.check(gateway.Close()) }()
+	nodes := processes.Rig{Layout: c.Layout}
+	r.check(nodes.Start("scheduler-1", "--profile="+*benchProfile))
+	r.check(errors.Join(nodes.Start("sealer-1"), nodes.Start("gateway-1")))
+	defer func() { r.check(nodes.Close()) }()
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
 	shop := &workshop{manifest: manifest, prover: must(proof.NewProver(manifest, m)), benches: make(chan struct{}, 4)}
 	for i := range *benchProvers {
 		name := fmt.Sprint("prover-", i+1)
-		s := standIn{shop, c.Credentials(name), c.Config("gateway-1").Self()}
+		s := standIn{shop, c.Credentials(name), c.Config("scheduler-1").Self()}
 		background.Go(func() {
 			s.follow(ctx, fleet.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []shape.Digest{commitment}})
 		})
@@ -80,7 +82,7 @@ func BenchmarkThousand(b *testing.B) {
 	measure := func(unit string, warmup, d time.Duration) {
 		time.Sleep(warmup)
 		layout := *c.Layout
-		layout.Nodes = gateway.Nodes(cluster.Gateway)
+		layout.Nodes = nodes.Nodes(cluster.Scheduler)
 		meter := load.NewMeter(ctx, &layout, nil)
 		time.Sleep(d)
 		b.ReportMetric(meter.Costs(ctx, 1).CoreSeconds/d.Seconds(), unit)

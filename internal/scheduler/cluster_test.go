@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
+	"github.com/sliceproof/sliceproof/internal/sealer"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -57,16 +61,14 @@ var demo = sync.OnceValue(func() (p published) {
 	return p
 })
 
-// A rig is a cluster with no gateways, only their candidates.
+// A rig is a cluster whose gateways are only their links to the schedulers.
 type rig struct {
 	testing.TB
-	// The sizes of the files for whose import a referee has borrowed memory, and given it back.
-	borrowed, returned atomic.Int64
-	noRoom             atomic.Bool // the tenants keep what an import asks for
 	*storetest.Cluster
 	store      store.Store
 	commitment receipt.Digest
 	active     store.Version
+	gateway    *remote.Client // the first
 	candidates map[string]*scheduler.Candidate
 	registries []*prometheus.Registry
 	stops      map[string]func()
@@ -78,8 +80,6 @@ type rig struct {
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
-	// misdirect, if not nil, changes the configuration of each gateway that is started.
-	misdirect func(*cluster.Config)
 }
 
 type stallable struct {
@@ -149,8 +149,10 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
 	r.check(storetest.Switch(t.Context(), r.store, r.commitment))
 	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]
-	r.startCandidate("gateway-1")
-	r.eventually("there is a scheduler", func() bool { return r.candidates["gateway-1"].Status().Scheduler == "gateway-1" })
+	r.gateway = r.startGateway("gateway-1")
+	r.startSealer("sealer-1")
+	r.startCandidate("scheduler-1")
+	r.eventually("there is a scheduler", func() bool { return r.gateway.Status().Scheduler == "scheduler-1" })
 	return r
 }
 
@@ -190,9 +192,6 @@ func (r *rig) stop(name string) {
 func (r *rig) startCandidate(name string) {
 	config, registry, offset := r.Config(name), prometheus.NewRegistry(), new(atomic.Int64)
 	r.clockOffsets[name] = offset
-	if r.misdirect != nil {
-		r.misdirect(config)
-	}
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)
@@ -203,10 +202,6 @@ func (r *rig) startCandidate(name string) {
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stallable{stores, &r.following}, Metrics: registry,
 		Clock: wallclock.New(config, credentials, log), Log: log,
-		MakeRoom: func(_ context.Context, fileBytes int64) (func(), bool) {
-			r.borrowed.Add(fileBytes)
-			return func() { r.returned.Add(fileBytes) }, !r.noRoom.Load()
-		},
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))
@@ -218,6 +213,27 @@ func (r *rig) startCandidate(name string) {
 		return credentials.Serve(ctx, listener, c.Handler())
 	})
 }
+
+// startGateway starts one that can't reach the schedulers which are cut off from it.
+func (r *rig) startGateway(name string, cutOff ...string) *remote.Client {
+	config, credentials := r.Config(name), r.Credentials(name)
+	c := remote.New(credentials, slices.DeleteFunc(config.Schedulers, func(p cluster.Peer) bool { return slices.Contains(cutOff, p.Name) }))
+	listener := must(net.Listen("tcp", config.Listen))
+	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
+		go c.Run(ctx)
+		return credentials.Serve(ctx, listener, http.NotFoundHandler()) // for its clock
+	})
+	return c
+}
+
+func (r *rig) startSealer(name string) {
+	config := r.Config(name)
+	r.start(name, func(ctx context.Context, log *slog.Logger) error {
+		return sealer.Run(ctx, config, sealer.HeapBytes, log)
+	})
+}
+
+func (r *rig) leader() store.Term { return must(r.store.Elect(r.Context(), store.ElectRequest{})).Term }
 
 func (r *rig) startProver(name, faults string) {
 	config := r.Config(name)
@@ -249,7 +265,7 @@ func (r *rig) accept(n int) []store.Request { return r.acceptAt(n, time.Now()) }
 
 func (r *rig) acceptAt(n int, accepted time.Time) []store.Request {
 	requests := make([]store.Request, n)
-	expires := r.served() + clock.FailMark*r.Config("gateway-1").Deadline.Duration
+	expires := r.served() + clock.FailMark*r.Config("scheduler-1").Deadline.Duration
 	var wg sync.WaitGroup
 	for i := range requests {
 		q := &requests[i]

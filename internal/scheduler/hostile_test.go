@@ -8,29 +8,23 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
-	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // impersonate runs a prover whose every answer comes from a function. It serves
 // no boundaries.
 func (r *rig) impersonate(name string, answer func(proverapi.Order, *proverapi.Input) *proverapi.Result) {
-	credentials, to := r.Credentials(name), r.Config("gateway-1").Self()
+	credentials, to := r.Credentials(name), r.Config("scheduler-1").Self()
 	poll := proverapi.Poll{Offer: fleet.Offer{
 		Addr: "127.0.0.1:1", Slots: math.MaxInt, Memory: math.MaxInt64, HostMemory: math.MaxInt64, Share: math.Inf(-1),
 		Host: strings.Repeat("x", 10_000), Loaded: []shape.Digest{r.commitment},
@@ -71,7 +65,7 @@ func TestLostBoundariesAreRecomputed(t *testing.T) {
 		return result
 	})
 	requests := r.accept(5)
-	r.startCandidate("gateway-2")
+	r.startCandidate("scheduler-2")
 	r.eventually("the forward pass is done", func() bool { return r.task("run").State == "done" })
 	r.startProver("prover-2", "")
 	r.results(requests)
@@ -120,14 +114,14 @@ func TestAForgedSliceOfATrustedProverIsFoundByItsJoin(t *testing.T) {
 	r.eventually("a slice is verified after all", func() bool {
 		r.results(r.accept(3))
 		if r.metric("rechecked_slices_total") == 0 && r.log.count("prover cheated") > 0 {
-			r.stop("gateway-1")
+			r.stop("scheduler-1")
 			if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
 				t.Error("an honest prover was blamed")
 			}
 			r.log.Lock()
 			r.log.Reset()
 			r.log.Unlock()
-			r.startCandidate("gateway-1")
+			r.startCandidate("scheduler-1")
 		}
 		return r.metric("rechecked_slices_total") > 0
 	})
@@ -139,9 +133,9 @@ func TestAForgedSliceOfATrustedProverIsFoundByItsJoin(t *testing.T) {
 func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
+	credentials, to := r.Credentials("prover-1"), r.Config("scheduler-1").Self()
 	for path, want := range map[string]int{
-		"grant": http.StatusForbidden, "trial": http.StatusForbidden, "snapshot": http.StatusForbidden,
+		"grant": http.StatusForbidden, "trial": http.StatusForbidden, "snapshot": http.StatusForbidden, "offer": http.StatusForbidden,
 		"result": http.StatusGone, "result?term=1&attempt=1": http.StatusGone,
 		"poll": http.StatusUnprocessableEntity, "input": http.StatusUnprocessableEntity,
 	} {
@@ -158,7 +152,7 @@ func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
+	credentials, to := r.Credentials("prover-1"), r.Config("scheduler-1").Self()
 	// Each byte is decoded into a duty.TaskID. A slow machine can only help this test pass.
 	bloated := codec.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
 	start := time.Now()
@@ -170,7 +164,7 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	}
 }
 
-// Only the scheduler's own commitment is ground for blaming a slice's prover. If that were wrong, it would blame the honest ones.
+// Only a sealer's commitment is ground for blaming a slice's prover. If that were wrong, it would blame the honest ones.
 func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
@@ -183,33 +177,6 @@ func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 	})
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
 		t.Error("an honest prover was blamed")
-	}
-	r.eventually("the referee has given back the memory for its imports", func() bool { return r.borrowed.Load() > 0 && r.returned.Load() == r.borrowed.Load() })
-}
-
-func TestTheRefereeImportsNothingInMemoryThatTheTenantsHold(t *testing.T) {
-	knownbug.Expect(t, "K5")
-	r := newRig(t, roomy)
-	r.noRoom.Store(true)
-	r.startProver("prover-1", "lie=0.3")
-	r.startProver("prover-2", "")
-	r.startProver("prover-3", "")
-	r.eventually("the referee has asked for memory", func() bool {
-		r.results(r.accept(3))
-		return r.borrowed.Load() > 0
-	})
-	if r.log.count("prover cheated", "other activations") > 0 {
-		t.Error("it has run the model, though no room was made")
-	}
-}
-
-func TestTheSchedulerCommitsToEveryDisputedTensorHoweverFewFitAtOnce(t *testing.T) {
-	t.Parallel()
-	m := demo().manifest
-	class := receipt.Class{Rows: 16, Slices: slices.Max(m.Cuts())}
-	whole, piecemeal := must(scheduler.Verdict(m, demo().model, class, 1<<30)), must(scheduler.Verdict(m, demo().model, class, 1))
-	if len(whole.Links) <= class.Slices || !reflect.DeepEqual(whole, piecemeal) {
-		t.Errorf("with little memory it commits to %d tensors, and with enough to %d", len(piecemeal.Links), len(whole.Links))
 	}
 }
 
@@ -230,27 +197,5 @@ func TestNoBatchIsCutWhoseBoundariesTheSchedulerCannotCheck(t *testing.T) {
 	// Such a version is refused, but requests that were accepted for it must still be proved.
 	if classes, err := scheduler.Classes(m, 1); err == nil || len(classes) != 1 {
 		t.Errorf("with no class that can be checked, %d are used: %v", len(classes), err)
-	}
-}
-
-// The sums of one layer have 64 MiB for this chunk. Blocks of that size are certain to be in the memory profile.
-func TestTheRefereeRunsAWideModelAFewRowsAtATime(t *testing.T) {
-	m := must(importer.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 16000, Layers: 2, Outputs: 1})))
-	codes := slices.Repeat([][]byte{make([]byte, m.Width(m.Input))}, 1024)
-	if !bytes.Equal(scheduler.RefereeRun(m, codes), slices.Concat(m.Run(codes)...)) {
-		t.Error("its outputs are not a prover's")
-	}
-	runtime.GC()
-	runtime.GC()
-	records := make([]runtime.MemProfileRecord, 1<<14)
-	n, _ := runtime.MemProfile(records, true)
-	var largest int64
-	for _, r := range records[:min(n, len(records))] {
-		if r.AllocObjects > 0 && slices.ContainsFunc(r.Stack(), func(pc uintptr) bool { return strings.HasSuffix(runtime.FuncForPC(pc).Name(), ".RefereeRun") }) {
-			largest = max(largest, r.AllocBytes/r.AllocObjects)
-		}
-	}
-	if largest == 0 || largest > 16<<20 {
-		t.Errorf("its largest block had %d bytes", largest)
 	}
 }

@@ -14,7 +14,7 @@ import (
 type metrics struct {
 	incidents, outcomes, rows, verifying  *prometheus.CounterVec
 	dropped, recomputed, refereed, joined prometheus.Counter
-	rechecked, relistings                 prometheus.Counter
+	rechecked, relistings, badSeals       prometheus.Counter
 	tasks                                 *prometheus.CounterVec
 	batchSeconds                          prometheus.Histogram
 	state                                 *prometheus.GaugeVec
@@ -40,19 +40,20 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		verifying:  counters("verifying_seconds_total", "Time spent checking answers.", "kind"),
 		dropped:    counter("dropped_results_total", "Late and duplicate results, dropped unchecked."),
 		recomputed: counter("recomputed_chunks_total", "Chunks that a slice's prover ran again because it could not fetch their boundaries."),
-		refereed:   counter("refereed_chunks_total", "Chunks that the scheduler ran because provers disagreed."),
+		refereed:   counter("refereed_chunks_total", "Chunks that a sealer ran because provers disagreed."),
 		rechecked:  counter("rechecked_slices_total", "Slices that were passed on unverified, and then had to be verified after all."),
 		relistings: counter("relistings_total", "Times that the scheduler found its open requests not to be the stores', and listed them again."),
+		badSeals:   counter("bad_seals_total", "Seals that a sealer returned and that did not verify."),
 		joined:     counter("join_input_bytes_total", "Bytes of proofs sent to joins and roots."),
 		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),
 		}),
-		state: gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, seconds of backlog, the oldest request's age, and the deadline.", "of"),
-		// With no labels it is a vector only so that the other gateways can leave it out.
+		state: gauges("state", "On the elected scheduler: open requests, batches in flight, live and suspended provers, live sealers, seconds of backlog, the oldest request's age, and the deadline.", "of"),
+		// With no labels it is a vector only so that the other schedulers can leave it out.
 		wanted: f.NewGaugeVec(prometheus.GaugeOpts{
-			Name: prefix + "provers_wanted", Help: "On the elected gateway: how many provers the traffic needs. Autoscale on it.",
+			Name: prefix + "provers_wanted", Help: "On the elected scheduler: how many provers the traffic needs. Autoscale on it.",
 		}, nil),
-		capacity: gauges("capacity_per_second", "On the elected gateway: the measured throughput that the deadline allows.", "model"),
+		capacity: gauges("capacity_per_second", "On the elected scheduler: the measured throughput that the deadline allows.", "model"),
 	}
 	// Prometheus sees no increase in a series that first appears as 1, so those that alerts watch start at 0.
 	m.outcomes.WithLabelValues("failed")
@@ -60,14 +61,14 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) observe(s report.Snapshot, open int, deadline time.Duration) {
+func (m *metrics) observe(s report.Snapshot, open, sealers int, deadline time.Duration) {
 	suspended := 0
 	for _, p := range s.Provers {
 		if p.Banned+p.Resting > 0 {
 			suspended++
 		}
 	}
-	for of, n := range map[string]int{"open_requests": open, "batches": len(s.Batches), "provers": len(s.Provers), "suspended_provers": suspended} {
+	for of, n := range map[string]int{"open_requests": open, "batches": len(s.Batches), "provers": len(s.Provers), "suspended_provers": suspended, "sealers": sealers} {
 		m.state.WithLabelValues(of).Set(float64(n))
 	}
 	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)

@@ -26,12 +26,12 @@ func (s damagedStore) File(ctx context.Context, model store.Digest, name string)
 func TestAManifestThatCannotBeReadStopsNoOtherVersion(t *testing.T) {
 	t.Parallel()
 	r, damaged := newRig(t, roomy), store.Digest{1}
-	r.stop("gateway-1")
+	r.stop("scheduler-1")
 	r.check(r.store.RecordBatch(t.Context(), store.Batch{ID: "batch", Model: damaged, Members: store.Keys(failures(r.accept(1)))}))
 	r.wrap = func(s store.Store) store.Store { return damagedStore{s, damaged} }
-	r.startCandidate("gateway-2")
-	r.eventually("the term has begun, or has ended", func() bool { return r.log.count("took over", "node=gateway-2") > 0 })
-	if r.log.count("no longer the scheduler", "node=gateway-2") > 0 {
+	r.startCandidate("scheduler-2")
+	r.eventually("the term has begun, or has ended", func() bool { return r.log.count("took over", "node=scheduler-2") > 0 })
+	if r.log.count("no longer the scheduler", "node=scheduler-2") > 0 {
 		t.Fatal("the scheduler was stuck")
 	}
 	r.startProver("prover-1", "")
@@ -55,13 +55,13 @@ func (s gappedStore) File(ctx context.Context, model store.Digest, name string) 
 func TestOpenRequestsAreServedOnceTheirManifestIsBack(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	r.stop("gateway-1")
+	r.stop("scheduler-1")
 	requests := r.accept(3)
 	var absent atomic.Bool
 	absent.Store(true)
 	r.wrap = func(s store.Store) store.Store { return gappedStore{s, &absent} }
-	r.startCandidate("gateway-2")
-	failedReads := func() int { return r.log.count("can't read a version", "node=gateway-2") }
+	r.startCandidate("scheduler-2")
+	failedReads := func() int { return r.log.count("can't read a version", "node=scheduler-2") }
 	r.eventually("the manifest is found missing", func() bool { return failedReads() > 0 })
 	for until := time.Now().Add(10 * time.Second); failedReads() < 3; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(until) {
@@ -99,10 +99,10 @@ func (s countingStore) DropBatch(ctx context.Context, id string) error {
 func TestABatchThatIsGivenUpLeavesNoRecord(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	r.stop("gateway-1")
+	r.stop("scheduler-1")
 	var recorded, dropped atomic.Int64
 	r.wrap = func(s store.Store) store.Store { return countingStore{s, &recorded, &dropped} }
-	r.startCandidate("gateway-2")
+	r.startCandidate("scheduler-2")
 	r.startProver("prover-1", "stall=1,hold=1h")
 	requests := r.accept(1)
 	r.eventually("the batch is recorded", func() bool { return recorded.Load() > 0 })

@@ -1,30 +1,22 @@
 package scheduler
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
-	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/sealers"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
 	"github.com/sliceproof/sliceproof/receipt"
-)
-
-// A class is sized for the provers' memory, and a gateway has less. Besides one model, the referee keeps at most
-// maxKept bytes of a chunk's boundaries, or one of them. It runs a chunk in maxRunning, or in what one request takes,
-// and takes at most maxCommitted for a batch's commitments.
-const (
-	maxKept      = 64 << 20
-	maxRunning   = 64 << 20
-	maxCommitted = 256 << 20
 )
 
 // checkable reports whether the referee can commit to each link of a class in so many bytes. No other class is used,
@@ -38,171 +30,86 @@ func whyUncheckable(m *proof.Manifest, bytes int64) error {
 	if slices.ContainsFunc(m.Card().Classes, func(c receipt.Class) bool { return checkable(m, c.Rows, c.Slices, bytes) }) {
 		return nil
 	}
-	return fmt.Errorf("a boundary of even its smallest batch is too large for a gateway to check in %d MiB; "+
+	return fmt.Errorf("a boundary of even its smallest batch is too large for a sealer to check in %d MiB; "+
 		"cut it into fewer slices, or make its widest layers narrower", bytes>>20)
 }
 
-// A referee computes for itself what provers disagree on. It does one thing at a time, and holds a model only while it has work.
+// A referee has a sealer compute what provers disagree on. It asks for one thing at a time, since each carries a batch's claims.
 type referee struct {
-	// turn holds a token while the referee is at work, and guards the fields after waiting.
+	// turn holds a token while a sealer is being asked.
 	turn    chan struct{}
 	waiting atomic.Int32
-
-	version *version
-	prover  *proof.Prover
-	release func()
 }
 
-func (r *referee) dropModel() {
-	if r.release != nil {
-		r.release()
-	}
-	r.version, r.prover, r.release = nil, nil, nil
-}
+// disputeLimit bounds one round of attempts. The next is made if the batch is still in flight.
+const disputeLimit = 5 * time.Minute
 
-// refereeChunk runs a chunk on which provers disagree.
+// refereeChunk settles a chunk on which provers disagree.
 func (t *term) refereeChunk(b *batch, c command.Referee) {
-	t.inTurn(b, false, func(prover *proof.Prover) error {
-		truth := b.run(prover.Model(), c.Chunk, nil)
-		t.metrics.refereed.Inc()
-		t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, truth) })
-		return nil
-	})
+	ask := func(d *sealerapi.Dispute) { d.Chunks = [][][]byte{b.codes(c.Chunk)} }
+	if v, ok := t.settle(b, false, ask); ok {
+		t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, v.Chunks[0]) })
+	}
 }
 
-// arbitrate runs a batch whose leaves disagree, and commits to the tensors in dispute.
+// arbitrate has a batch run whose leaves disagree, and the tensors in dispute committed to.
 func (t *term) arbitrate(b *batch, c command.Arbitrate) {
-	t.inTurn(b, true, func(prover *proof.Prover) error {
-		v, err := b.verdict(prover, c.Tensors, maxCommitted)
-		if err == nil {
-			t.metrics.refereed.Add(float64(len(v.Chunks)))
-			t.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })
+	ask := func(d *sealerapi.Dispute) {
+		for chunk := range b.Chunks {
+			d.Chunks = append(d.Chunks, b.codes(chunk))
 		}
-		return err
-	})
+		d.Tensors, d.Order = c.Tensors, b.passOrder((&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order())
+	}
+	if v, ok := t.settle(b, true, ask); ok {
+		t.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })
+	}
 }
 
-// inTurn calls work with the batch's model until it succeeds or the batch has ended. Work that outlasts
-// its batch is tried once even then, unless other work is waiting.
-func (t *term) inTurn(b *batch, outlasts bool, work func(*proof.Prover) error) {
+// settle asks until there is an answer or the batch has ended. A dispute that outlasts its batch is tried
+// once even then, unless others are waiting.
+func (t *term) settle(b *batch, outlasts bool, ask func(*sealerapi.Dispute)) (_ dispute.Verdict, ok bool) {
 	r := &t.referee
-	try := func() error {
+	for ; ; outlasts = false {
 		r.waiting.Add(1)
 		r.turn <- struct{}{}
 		alone := r.waiting.Add(-1) == 0
-		defer func() {
-			if r.waiting.Load() == 0 {
-				r.dropModel()
-			}
-			<-r.turn
-		}()
 		t.mu.Lock()
 		wanted := t.batches[b.Batch] != nil
 		t.mu.Unlock()
 		if t.ctx.Err() != nil || !wanted && !(outlasts && alone) {
-			return nil
+			<-r.turn
+			return dispute.Verdict{}, false
 		}
-		if err := t.loadModel(b.version); err != nil {
-			return err
+		d := &sealerapi.Dispute{Model: b.Model, Rows: b.Rows, Slices: b.Slices}
+		ask(d)
+		v, err := t.verdict(d)
+		if <-r.turn; err == nil {
+			return v, true
 		}
-		return work(r.prover)
-	}
-	for err := try(); err != nil; err = try() {
-		t.Log.Error("can't referee a batch", "batch", b.ID, "error", err)
-		outlasts = false
-		process.Sleep(t.ctx, time.Second)
 	}
 }
 
-// loadModel gives the referee a version's model. It goes on even if no room is made, since accepted requests may wait for it.
-func (t *term) loadModel(v *version) error {
-	r := &t.referee
-	if r.version == v {
-		return nil
-	}
-	r.dropModel()
-	file, err := t.weights(v)
+func (t *term) verdict(d *sealerapi.Dispute) (v dispute.Verdict, _ error) {
+	ctx, cancel := context.WithTimeout(t.ctx, disputeLimit)
+	defer cancel()
+	call := sealerapi.RefereeCall.Prepare(d)
+	truth, _, err := sealers.Do(ctx, &t.disputes, time.Now(), func(ctx context.Context, to cluster.Peer) (*sealerapi.Truth, error) {
+		truth, err := call(ctx, t.Credentials, to)
+		if err == nil && len(truth.Chunks) != len(d.Chunks) {
+			err = errors.New("it has answered for other chunks")
+		}
+		if err != nil {
+			return nil, t.sealerFailed(ctx, to, err)
+		}
+		return truth, nil
+	})
 	if err != nil {
-		return err
+		return v, err
 	}
-	if t.MakeRoom != nil {
-		r.release, _ = t.MakeRoom(t.ctx, int64(file.Size))
-	}
-	compiled, err := t.files.All(t.ctx, file)
-	if err != nil {
-		return err
-	}
-	if r.prover, err = proof.LoadProver(v.manifest, compiled); err == nil {
-		r.version = v
-	}
-	return err
-}
-
-// run returns a chunk's true answer, and copies its rows of some tensors into those of the whole batch, in the order of
-// the slots. It runs the chunk once for each group of tensors that fits in maxKept.
-func (b *batch) run(m *model.Model, chunk int, whole map[model.TensorID]*model.Matrix) *dispute.Answer {
-	codes, answer := b.codes(chunk), &dispute.Answer{Links: map[int]shape.Digest{}}
-	tensors := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(b.boundaries), maps.Keys(whole)))))
-	for _, group := range inGroups(tensors, maxKept, func(id model.TensorID) int64 { return int64(len(codes) * m.Width(id)) }) {
-		kept, outputs := m.ForwardWithin(maxRunning, codes, group)
-		result, hashes := proverapi.RunResult(kept, outputs)
-		answer.Data = result.Data
-		for id, part := range kept {
-			if slices.Contains(b.boundaries, id) {
-				answer.Links[int(id)] = hashes[id]
-			}
-			for c := 0; whole[id] != nil && c < part.Width; c++ {
-				copy(whole[id].Channel(c)[b.Chunks[chunk].Lo:], part.Channel(c))
-			}
-		}
-	}
-	return answer
-}
-
-// inGroups divides tensors into groups that fit in so many bytes, or have one member.
-func inGroups(tensors []model.TensorID, bytes int64, size func(model.TensorID) int64) (groups [][]model.TensorID) {
-	var room int64
-	for _, id := range tensors {
-		if room -= size(id); room < 0 || groups == nil {
-			groups, room = append(groups, nil), bytes-size(id)
-		}
-		groups[len(groups)-1] = append(groups[len(groups)-1], id)
-	}
-	return groups
-}
-
-// verdict commits to all the tensors. It runs the whole batch once for each group of them that fits in so many bytes.
-func (b *batch) verdict(prover *proof.Prover, tensors []int, bytes int64) (dispute.Verdict, error) {
-	v := dispute.Verdict{Chunks: make([]*dispute.Answer, len(b.Chunks)), Links: map[int]shape.Digest{}}
-	m := prover.Model()
-	var ids []model.TensorID
-	for _, tensor := range tensors {
-		ids = append(ids, model.TensorID(tensor))
-	}
-	memory := b.version.manifest.LinkMemory(b.Rows, b.Slices)
-	order, slots := (&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order(), make([]byte, b.Rows)
-	for _, group := range inGroups(ids, bytes, func(id model.TensorID) int64 { return memory[id] }) {
-		whole := map[model.TensorID]*model.Matrix{}
-		for _, id := range group {
-			whole[id] = model.NewMatrix(m.Width(id), b.Rows)
-		}
-		for chunk := range b.Chunks {
-			v.Chunks[chunk] = b.run(m, chunk, whole)
-		}
-		for id, x := range whole {
-			for c := range x.Width {
-				channel := x.Channel(c)
-				copy(slots, channel)
-				for row, slot := range order {
-					channel[row] = slots[min(slot, b.Requests)] // all padding is alike
-				}
-			}
-			link, err := prover.CommitLink(b.Slices, id, x)
-			if err != nil {
-				return v, err
-			}
-			v.Links[int(id)] = link
-		}
+	t.metrics.refereed.Add(float64(len(truth.Chunks)))
+	v.Links = truth.Links
+	for _, run := range truth.Chunks {
+		v.Chunks = append(v.Chunks, &dispute.Answer{Data: run.Outputs, Links: run.Hashes})
 	}
 	return v, nil
 }

@@ -30,7 +30,7 @@ func (r *rig) enrol() *rpc.Credentials {
 
 // post calls the scheduler with a body that is said to have so many bytes, and returns the status, or 0.
 func (r *rig) post(ctx context.Context, from *rpc.Credentials, path string, body io.Reader, length int64) int {
-	to := r.Config("gateway-1").Self()
+	to := r.Config("scheduler-1").Self()
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+path, body))
 	request.ContentLength = length
 	response, err := from.Client(to).Do(request)
@@ -51,12 +51,12 @@ func TestCallsWithNoBodiesHoldUpNoDownload(t *testing.T) {
 		defer sender.Close()
 		go r.post(t.Context(), replica, proverapi.FileCall.Path, never, 100)
 	}
-	r.eventually("all those calls are open", func() bool { return r.candidates["gateway-1"].OpenCalls() == 128 })
+	r.eventually("all those calls are open", func() bool { return r.candidates["scheduler-1"].OpenCalls() == 128 })
 
 	// The scheduler would wait two minutes for those bodies.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := proverapi.FileCall.Call(ctx, r.Credentials("prover-1"), r.Config("gateway-1").Self(), &proverapi.FileRef{})
+	_, err := proverapi.FileCall.Call(ctx, r.Credentials("prover-1"), r.Config("scheduler-1").Self(), &proverapi.FileRef{})
 	if _, answered := errors.AsType[*rpc.Error](err); !answered {
 		t.Error("a prover's call for a file:", err)
 	}
@@ -68,8 +68,8 @@ func TestCallsWithNoBodiesHoldUpNoDownload(t *testing.T) {
 func TestReplicasThatHoldAllTheirBytesKeepOutNoOtherProver(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	replica, to := r.enrol(), r.Config("gateway-1").Self()
-	release := r.candidates["gateway-1"].FillReplicasBudgets()
+	replica, to := r.enrol(), r.Config("scheduler-1").Self()
+	release := r.candidates["scheduler-1"].FillReplicasBudgets()
 	for _, path := range []string{proverapi.PollCall.Path, proverapi.InputCall.Path} {
 		if status := r.post(t.Context(), replica, path, bytes.NewReader([]byte{0xa0}), 1); status != http.StatusTooManyRequests {
 			t.Error(path, status)
@@ -88,7 +88,7 @@ func TestReplicasThatHoldAllTheirBytesKeepOutNoOtherProver(t *testing.T) {
 func TestAsManyHonestReplicasAsAreAllowedAreServed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	to := r.Config("gateway-1").Self()
+	to := r.Config("scheduler-1").Self()
 	r.accept(1) // so that the version is in use
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -15,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -40,7 +43,7 @@ type version struct {
 	longest int // of the answers that have passed their checks
 	saved   time.Time
 
-	// The weights are needed only to pass to provers, and to referee.
+	// The weights are needed only to pass on.
 	weights  sync.Mutex
 	compiled *modelfile.File
 	used     time.Time
@@ -91,7 +94,7 @@ func (t *term) describe(p *plan.Planner, now time.Time, v *version) {
 		return
 	}
 	t.versions[v.commitment] = v
-	p.Describe(now, v.commitment, shapeOf(v.manifest, maxCommitted), v.costs)
+	p.Describe(now, v.commitment, shapeOf(v.manifest, sealerapi.MaxCommitted), v.costs)
 }
 
 // readAgain asks once more for the manifests that could not be read, if open requests need them. The caller holds the term's lock.
@@ -169,17 +172,15 @@ func (v *version) dropIdleWeights(now time.Time) {
 	}
 }
 
-// file serves a piece of a version that the provers have been told to load.
+// file serves a piece of a version that the prover has been told to load, or to a sealer of any that is in use.
 func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
 	var v *version
 	t.step(func(p *plan.Planner, _ time.Time) {
-		for _, model := range p.Orders(from.Name).Load {
-			if model == ref.Model {
-				v = t.versions[model]
-			}
+		if from.Role == cluster.Sealer || slices.Contains(p.Orders(from.Name).Load, ref.Model) {
+			v = t.versions[ref.Model]
 		}
 	})
-	if v == nil {
+	if v == nil || v.wait(ctx) != nil {
 		return nil, errors.New("that version is not one to load")
 	}
 	if !ref.Compiled {

@@ -43,7 +43,7 @@ func TestShortRun(t *testing.T) {
 	shortRun(t, "--stores=5",
 		"--faults=partition-stores,wipe-minority,damage-archives,hide-keeper,start-keeper-last,power-off-rejoin,fill-disks,"+
 			"aim-running,restore-backup,jump-gateway-clock,stall-logs,"+
-			"kill-gateways,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars")
+			"kill-gateways,wake-old-scheduler,kill-sealers,partition-provers,lose-all-provers,roll-out-among-liars")
 }
 
 // TestShortRunOnExternalStorage has two failovers of PostgreSQL under Patroni.

@@ -29,8 +29,8 @@ type Network struct {
 	HTTP  *http.Client
 }
 
-// StartNetwork starts three stores, two gateways and three provers. The second
-// gateway speaks HTTPS, as it would off loopback.
+// StartNetwork starts three stores, two each of gateways, schedulers and sealers, and three provers.
+// The second gateway speaks HTTPS, as it would off loopback.
 func StartNetwork(t *testing.T) *Network { return StartNetworkOn(t, "--stores 3") }
 
 // StartNetworkOn takes the flags of init that choose the storage.
@@ -68,13 +68,13 @@ func (n *Network) StartAll(t *testing.T) {
 	n.AwaitProvers(t, 3)
 }
 
-// AwaitProvers waits until every gateway sees sound stores, a scheduler, and so many provers.
+// AwaitProvers waits until every gateway sees sound stores, a scheduler, a sealer and so many provers.
 func (n *Network) AwaitProvers(t *testing.T, provers int) (status client.Status) {
 	t.Helper()
 	for _, url := range n.Layout.Gateways {
 		Eventually(t, func() bool {
 			code, body := n.Call(n.Layout.AdminToken, "GET", url+"/v1/admin/status", "")
-			return code == 200 && json.Unmarshal(body, &status) == nil && status.Sound && status.Scheduler != "" && status.Provers == provers
+			return code == 200 && json.Unmarshal(body, &status) == nil && status.Sound && status.Scheduler != "" && status.Sealers > 0 && status.Provers == provers
 		})
 	}
 	return status

@@ -122,7 +122,10 @@ func startRig(t *testing.T, gatewayPlaces string) *rig {
 	}
 	for i, n := range r.Nodes {
 		cmd := r.pinned(others, n.Argv...)
-		if n.Role == "gateway" {
+		// A gateway's host has a scheduler and a sealer too. Those come last, each role in the order of the gateways.
+		if n.Role == "scheduler" || n.Role == "sealer" {
+			cmd = r.pinned(places[(i-len(r.Nodes)+2*len(places))%len(places)], n.Argv...)
+		} else if n.Role == "gateway" {
 			cmd = r.pinned(places[i], n.Argv...)
 		}
 		log, err := os.Create(filepath.Join(r.dir, n.Name+".log"))

@@ -319,8 +319,9 @@ func TestARevocationHoldsAtTheGatewaysBehindABalancer(t *testing.T) {
 	e2e.Check(t, deploy.Edit(n.Path("cluster"), func(l *deploy.Layout) error { l.Gateways = l.Gateways[:1]; return nil }))
 	n.Rig = &rig.Rig{Layout: e2e.Must(deploy.Load(n.Path("cluster")))}
 	defer n.Close()
-	e2e.Check(t, n.Start("store-1"))
-	e2e.Check(t, n.Start("gateway-1"))
+	for _, name := range []string{"store-1", "gateway-1", "scheduler-1", "sealer-1"} {
+		e2e.Check(t, n.Start(name))
+	}
 	n.AwaitProvers(t, 0)
 	var answer struct{ Untold []string }
 	if n.Run(t, 0, &answer, "tenant add guest --dir cluster"); len(answer.Untold) == 0 {

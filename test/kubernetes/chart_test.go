@@ -112,7 +112,7 @@ func makePublicCertificate(t *testing.T, name string, days int) {
 func (r *release) install(t *testing.T) {
 	makePublicCertificate(t, "tls", 90)
 	run(t, "helm lint --strict deploy/chart/ --set monitoring.operator=true")
-	run(t, "echo '{prover: {cores: 1}, monitoring: {dashboard: true}}' >values.yaml; PUBLIC_URL=%s\n%s", publicURL, fromTheGuide("Install"))
+	run(t, "echo '{prover: {cores: 1}, sealer: {cores: 2}, monitoring: {dashboard: true}}' >values.yaml; PUBLIC_URL=%s\n%s", publicURL, fromTheGuide("Install"))
 	r.awaitProvers(t, 2)
 	run(t, "! grep 'read-only file system' sliceproof-*.log") // a gateway that can't save its tokens only warns
 

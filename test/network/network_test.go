@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
@@ -165,15 +163,17 @@ func (s *story) switchUnderLoad(t *testing.T) {
 }
 
 func (s *story) schedulerDies(t *testing.T) {
-	scheduler := s.AwaitProvers(t, 3).Scheduler
-	dead := slices.IndexFunc(s.Nodes(cluster.Gateway), func(n deploy.Node) bool { return n.Name == scheduler })
+	host := []string{s.AwaitProvers(t, 3).Scheduler, "gateway-1", "sealer-1"}
 	s.underLoad(t, func() {
-		s.Request(t, dead, 202, "PUT", "orphan", s.claim)
-		e2e.Check(t, s.Kill(scheduler))
-		e2e.Check(t, s.Kill("store-1"))
+		s.Request(t, 0, 202, "PUT", "orphan", s.claim)
+		for _, name := range append(host, "store-1") {
+			e2e.Check(t, s.Kill(name))
+		}
 	})
-	s.finished(t, 1-dead, "orphan", s.v1)
-	e2e.Check(t, s.Start(scheduler))
+	s.finished(t, 1, "orphan", s.v1)
+	for _, name := range host {
+		e2e.Check(t, s.Start(name))
+	}
 	e2e.Check(t, os.RemoveAll(s.Nodes(cluster.Store)[0].Data))
 	e2e.Check(t, s.Start("store-1"))
 	s.AwaitProvers(t, 3)
@@ -199,8 +199,8 @@ func (s *story) proversMisbehave(t *testing.T) {
 
 func (s *story) blamed() map[string]bool {
 	blamed := map[string]bool{}
-	for _, gateway := range s.Nodes(cluster.Gateway) {
-		for line := range bytes.Lines(e2e.Must(os.ReadFile(gateway.LogPath()))) {
+	for _, scheduler := range s.Nodes(cluster.Scheduler) {
+		for line := range bytes.Lines(e2e.Must(os.ReadFile(scheduler.LogPath()))) {
 			var entry struct{ Msg, Prover string }
 			if json.Unmarshal(line, &entry) == nil && (entry.Msg == "prover cheated" || entry.Msg == "prover banned") {
 				blamed[entry.Prover] = true

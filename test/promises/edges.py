@@ -7,9 +7,9 @@ Usage, in the checkout's root after `make build servers`, as root:   edges.py SC
   waits        every kind of wait: how soon it answers, and how it ends when its token is revoked
   takeover     a light load, first with no fault, and then while the scheduler is killed, stopped, paused and cut off
   partitions   a light load while one link after another is cut for 40 s
-  no-bucket    a light load at one gateway, on PostgreSQL and S3, while the other is the scheduler and can't reach the bucket
-  hung-disk    a light load while the disk of each store and gateway hangs in turn
-  hung-tokens  a tenant and every prover are revoked while the disk of the scheduler's gateway hangs
+  no-bucket    a light load at one gateway, on PostgreSQL and S3, while the other's host has the scheduler and can't reach the bucket
+  hung-disk    a light load while the disk of each store, gateway and scheduler hangs in turn
+  hung-tokens  a tenant and every prover are revoked while the disks of the scheduler and of a gateway hang
   flipped-bit  one bit flips in a gateway's file of tokens, first in a tenant's name and then in a revoked prover's
   roles        a prover's certificate and each kind of token try the others' calls; the logs are searched
   evidence     receipts and folders are changed and searched, and `submit` meets an unpinned version, a busy network and a fork
@@ -120,7 +120,7 @@ async def longest_gaps(fault):
 
 
 def other_than(name):
-    return next(gateway for gateway in gateways if gateway != name)
+    return next(gateway for gateway in gateways if gateway != (name if name in stores else cluster.beside(name)))
 
 
 async def takeover():
@@ -151,9 +151,9 @@ async def partitions():
                 ([name], [other_than(name), *provers]), ([name, stores[0]], stores[1:])]
     for i in range(len(sides(gateways[0]))):
         def fault():
-            first, second = sides(name := cluster.scheduler())[i]
+            first, second = sides(name := cluster.beside(cluster.scheduler()))[i]
             yield name if first[0] != name or second in ([other_than(name)], provers[:1]) else other_than(name)
-            cluster.note("cut", *first, "from", *second, "while the scheduler is", name)
+            cluster.note("cut", *first, "from", *second, "while the scheduler is beside", name)
             heal = cluster.cut(first, second)
             yield time.sleep(40)
             heal()
@@ -167,7 +167,7 @@ async def no_bucket():
     for elected in False, True:
         def fault():
             first = cluster.scheduler()
-            bad = other_than(first) if elected else first
+            bad = cluster.beside(other_than(first), "scheduler") if elected else first
             yield other_than(bad)
             cluster.note("cut off from the bucket is", bad, "which is then elected" if elected else "which is the scheduler")
             heal = cluster.cut([bad], ["bucket"] * (not CONTROL))
@@ -182,7 +182,7 @@ async def no_bucket():
 
 
 async def hung_disk():
-    for name in stores + gateways:
+    for name in stores + gateways + cluster.named("scheduler"):
         def fault():
             yield other_than(name)
             cluster.note("the disk hangs of", name)
@@ -193,10 +193,10 @@ async def hung_disk():
 
 
 async def hung_tokens():
-    name, tenant = cluster.scheduler(), "insurer-01"
+    name, tenant = cluster.beside(scheduler := cluster.scheduler()), "insurer-01"
     token, id = cluster.tokens[tenant], (await clients.score(tenant))[1]
-    with contextlib.nullcontext() if CONTROL else cluster.disks[name].frozen():
-        cluster.note("the disk hangs of", name)
+    with contextlib.nullcontext() if CONTROL else cluster.disks[name].frozen(), contextlib.nullcontext() if CONTROL else cluster.disks[scheduler].frozen():
+        cluster.note("the disks hang of", name, scheduler)
         done = await thread(cli, "tenant", "revoke", tenant, "--dir", cluster.dir, check=False)
         say("tenant revoke exits", done.returncode, done.stdout.strip(), done.stderr.strip())
         await asyncio.sleep(20)
@@ -252,8 +252,8 @@ async def roles():
     if post(cluster.scheduler(), "/scheduler/term") != 200:
         raise RuntimeError("the rig failed: a prover's own call is refused")
     paths = "/store/accept /store/read /store/tokens /store/finish /store/activate /store/segment /peer/fetch /peer/stage /peer/round /peer/inventory /store/confirm /gateway/rate /gateway/met " \
-            "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot"
-    for name, path in itertools.product(stores + gateways + provers, paths.split()):
+            "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot /scheduler/offer /sealer/seal /sealer/referee /sealer/import /sealer/room"
+    for name, path in itertools.product(cluster.processes, paths.split()):
         check(65, (status := post(name, path)) in (403, 404, 421), "a prover's call of", path, "at", name, "is answered", status)
     commands = [("tenant", "add", "late"), ("tenant", "revoke", "late"), ("prover", "add", "--host", "198.18.0.99"), ("prover", "revoke", "prover-3"), ("model", "activate", "fraud", versions[0]),
                 ("model", "publish", cluster.versions[versions[0]], "--name", "other"), ("keys", "replace", "admin-token"), ("keys", "replace", "enrolment-token")]
@@ -301,7 +301,7 @@ async def evidence():
 
     third = cluster.publish(3)
     cluster.kill(stores[0]), shutil.rmtree(cluster.nodes[stores[0]]["data"]), cluster.note("a store is lost just after a publication, and the other roles restart")
-    [(cluster.kill(name), cluster.start(name)) for name in gateways + provers]
+    [(cluster.kill(name), cluster.start(name)) for name in list(cluster.processes) if name not in stores]
     for version in versions[0], third:
         key, claim = (tenant, clients.new_id()), clients.claim()
         await clients.insist(lambda: clients.put(*key, claim), again=(0, 429, 503))
@@ -316,8 +316,8 @@ async def evidence():
     check(57, not (done := audit(backup)).returncode, "an honest archive fails:", done.stdout, done.stderr)
     for flags in ("--checkpoint", scratch / "checkpoint"), ("--acceptances", scratch / "accepted"):
         check(76, audit(backup, "--log-key", cluster.described["log_key"], *flags).returncode == 1, "an archive that lacks an outcome passes with", flags[0])
-    [cluster.kill(name) for name in stores + gateways], operate("restore", backup, "--accept-loss", *cluster.stores_flag()), cluster.note("a restore undoes what the folder's checkpoint has")
-    [cluster.start(name) for name in stores + gateways], recovers()
+    [cluster.kill(name) for name in stores + gateways + cluster.named("scheduler")], operate("restore", backup, "--accept-loss", *cluster.stores_flag()), cluster.note("a restore undoes what the folder's checkpoint has")
+    [cluster.start(name) for name in stores + gateways + cluster.named("scheduler")], recovers()
     for _ in range(3):  # while the new log is shorter than the checkpoint, as long, and longer
         check(75, (done := submit([clients.new_id("after")])).returncode == 1 and "checkpoint" in done.stderr, "submit goes on after a fork:", done.returncode, done.stderr)
         await clients.score()

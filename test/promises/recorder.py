@@ -113,7 +113,7 @@ def store_faults(rng):
 def gateway_faults(rng):
     copies = {}
     while not over.wait(rng.uniform(1, 6)):
-        disturb(rng, [cluster.scheduler() if rng.random() < 0.6 else rng.choice(gateways)], rng.choice([storage, provers, gateways, storage + provers + gateways]), copies)
+        disturb(rng, [cluster.scheduler() if rng.random() < 0.4 else rng.choice(gateways * 2 + cluster.named("sealer"))], rng.choice([storage, provers, gateways, storage + provers + gateways]), copies)
 
 
 def prover_faults(rng):

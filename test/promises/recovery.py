@@ -21,6 +21,7 @@ versions = [cluster.publish(1), cluster.publish(2)]
 cluster.activate(versions[0])
 clients, backup, thread = Clients(cluster, SEED), scratch / "memory/safe/backup", asyncio.to_thread
 stores, gateways = cluster.named("store"), cluster.named("gateway")
+users = gateways + cluster.named("scheduler")  # of the stores
 rng, check = random.Random(SEED), clients.check
 
 
@@ -101,18 +102,18 @@ async def restore():
             safe.cut_power(), safe.restore_power()
             check(67, not (done := cli("fsck", backup, check=False)).returncode, "a backup does not outlast its disk's power:", done.stdout, done.stderr)
             time.sleep(2), cluster.activate(versions[before == versions[0]]), command("tenant", "revoke", f"gone-{round}"), time.sleep(2)
-            cluster.lose_power(*stores, *gateways)
+            cluster.lose_power(*stores, *users)
             return since
         since = await under_load(back_up)
         check(67, command("restore", backup, *cluster.stores_flag()), "restore undoes requests without --accept-loss")
-        [cluster.start(name) for name in stores + gateways], await thread(recovers), await clients.read_all(), clients.judge()
+        [cluster.start(name) for name in stores + users], await thread(recovers), await clients.read_all(), clients.judge()
         check(67, not clients.broken, "a restore that refused has lost something")
-        cluster.lose_power(*stores, *gateways)
-        copies, missed = {name: keep(name) for name in stores + gateways}, rng.sample(stores, round % 2)
+        cluster.lose_power(*stores, *users)
+        copies, missed = {name: keep(name) for name in stores + users}, rng.sample(stores, round % 2)
         check(67, not command("restore", backup, "--accept-loss", "--stores", ",".join(n for n in stores if n not in missed), interrupted=2), "a sound backup can't be restored")
         [(disk.cut_power(), disk.restore_power()) for disk in cluster.disks.values()]
         cluster.switches.append({"version": before, "sent": now(), "acknowledged": now()})
-        cluster.note("start; not restored are", *missed), [cluster.start(name) for name in stores + gateways]
+        cluster.note("start; not restored are", *missed), [cluster.start(name) for name in stores + users]
         await token_is_refused(token), await thread(recovers), await token_is_refused(token), await undo(since)
 
         def return_old_disks():
@@ -154,11 +155,11 @@ async def old_database():
             since = now()
             storage.copy(copy), time.sleep(5), cluster.note("the database is lost")
             [storage.send(name, signal.SIGSTOP) for name in storage.NAMES[:2]]
-            for name in gateways * restart:
+            for name in users * restart:
                 cluster.kill(name), wipe(name)
             return since
         since = await under_load(lose)
-        await thread(storage.put_back, copy), [cluster.start(name) for name in gateways * restart]
+        await thread(storage.put_back, copy), [cluster.start(name) for name in users * restart]
 
         async def refused():
             check(70, (s := await clients.put("insurer-01", clients.new_id(), clients.claim()))["status"] in (0, 429, 503), "an old database accepts", s)
@@ -175,7 +176,7 @@ async def move():
     cluster.storage = await thread(Storage, cluster, cores(0, 1), PYTHON)
 
     def stop():
-        command("backup", "--out", backup), time.sleep(2), cluster.activate(versions[1]), time.sleep(2), [cluster.kill(name) for name in gateways]
+        command("backup", "--out", backup), time.sleep(2), cluster.activate(versions[1]), time.sleep(2), [cluster.kill(name) for name in users]
     await under_load(stop)
     old, new, provers = cluster.dir, cluster.dir.with_name("new"), cluster.named("prover")
     hosts = [word for role in ("gateway", "prover") for word in (f"--{role}-hosts", ",".join(cluster.address[n] for n in cluster.named(role)))]
@@ -187,17 +188,17 @@ async def move():
     [cluster.start(name) for name in stores], time.sleep(5)
     check(47, not cli("backup", "--out", backup, "--dir", old, check=False).returncode, "no backup can be taken")
     check(67, not command("restore", backup, interrupted=4), "a sound backup can't be moved")
-    [cluster.kill(name) for name in stores + provers]
+    [cluster.kill(name) for name in stores + provers + cluster.named("sealer")]
     cluster.read_layout(), clients.idle.clear()
     clients.tls = ssl.create_default_context(cafile=cluster.described["ca"])
-    stores.clear(), [cluster.start(name) for name in gateways + provers]
+    stores.clear(), [cluster.start(name) for name in users + provers + cluster.named("sealer")]
     await thread(recovers), await under_load(lambda: [cluster.storage.disturb(rng) for _ in range(3)])
 
 
 async def full():
     for leave in 200 << 20, 1 << 20, 0:
         def fill():
-            cluster.note("every disk has", leave, "bytes left"), [cluster.disks[name].fill(leave) for name in stores + gateways], time.sleep(10)
+            cluster.note("every disk has", leave, "bytes left"), [cluster.disks[name].fill(leave) for name in stores + users], time.sleep(10)
             for name in stores:  # one with no byte left may exit
                 if cluster.processes[name].poll() is not None:
                     cluster.note(name, "has exited"), cluster.start(name)

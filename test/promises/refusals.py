@@ -15,7 +15,7 @@ DEADLINE, SECONDS, CONTROL = int(sys.argv[-1]) if sys.argv[-1].isdigit() else 30
 cluster = Cluster(enter(), {"store": [[0]], "gateway": [[1], [2]], "prover": [[3], [4]], "clients": [5]}, deadline=DEADLINE)
 cluster.activate(cluster.publish(1, inputs=1000))
 time.sleep(6)  # for the trial to end
-others = [name for name in cluster.urls if name != cluster.scheduler()]
+others = [name for name in cluster.urls if name != cluster.beside(cluster.scheduler())]
 flood = Flood(cluster, "insurer-01", 6000 if CONTROL else 12000, SECONDS, [[6], [7]], connections=9000, gateways=others if CONTROL else None)
 clients = Clients(cluster)
 

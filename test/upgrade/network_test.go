@@ -3,6 +3,7 @@ package upgrade
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -93,7 +95,16 @@ func (n *network) launch(t *testing.T, layout *deploy.Layout) {
 	for _, node := range layout.Nodes {
 		e2e.Check(t, n.Start(node.Name))
 	}
-	n.AwaitProvers(t, 2)
+	if len(n.Nodes(cluster.Scheduler)) > 0 {
+		n.AwaitProvers(t, 2)
+		return
+	}
+	// The folder is not migrated, so only the old release has a scheduler.
+	e2e.Eventually(t, func() bool {
+		var status client.Status
+		_, body := n.Call(layout.AdminToken, "GET", layout.Gateways[0]+"/v1/admin/status", "")
+		return json.Unmarshal(body, &status) == nil && status.Sound && (status.Provers == 2 || layout.Nodes[0].Argv[0] == e2e.Binary())
+	})
 }
 
 func (n *network) start(t *testing.T) {

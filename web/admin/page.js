@@ -65,8 +65,10 @@ const panels = {
     ];
     const gateway = (g) => [
       dot(g.reachable ? "good" : "bad", g.name),
-      !g.reachable ? "unreachable" : g.name === status.scheduler ? "serving, and the scheduler" : "serving",
+      g.reachable ? "serving" : "unreachable",
     ];
+    const scheduler = status.scheduler ? [dot("good", status.scheduler), "the scheduler"] : [dot("bad", "scheduler"), "none is elected"];
+    const sealers = [dot(status.sealers ? "good" : "bad", "sealers"), `${status.sealers} live`];
     const prover = (p) =>
       p.gone ? [dot("bad", p.name), "not heard from"]
         : p.banned_seconds ? [dot("bad", p.name), `banned for wrong answers, for another ${seconds(p.banned_seconds)}`]
@@ -75,7 +77,7 @@ const panels = {
     // Among a thousand provers, those in trouble must come first.
     const fine = (p) => !(p.gone || p.banned_seconds || p.resting_seconds);
     provers.sort((a, b) => fine(a) - fine(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-    return table(["Node", "State"], [...status.stores.map(store), ...gateways.map(gateway), ...provers.map(prover)]);
+    return table(["Node", "State"], [...status.stores.map(store), ...gateways.map(gateway), scheduler, sealers, ...provers.map(prover)]);
   },
 
   tenants({ tenants }) {

@@ -51,7 +51,7 @@ func (h *Handler) ServerReady(c *call.Call) error {
 func (h *Handler) ready(c *call.Call) error {
 	if !h.Ready(c.R.Context()) {
 		return problem.New(http.StatusServiceUnavailable,
-			"not ready: it takes a majority of the stores, a scheduler, a prover and a right clock")
+			"not ready: it takes a majority of the stores, a scheduler, a sealer, a prover and a right clock")
 	}
 	return nil
 }

@@ -199,12 +199,12 @@ func (h *Holder) Met() uint64 {
 	return max(h.mark.Incarnation.Counter, h.Stores.LastMet())
 }
 
-// UnlessRevoked keeps revoked provers from next. They need nothing else taken away: the
-// stores refuse every prover, and a boundary is served only to one that knows its hash.
+// UnlessRevoked keeps revoked provers and sealers from next. They need nothing else taken away: the
+// stores refuse them all, and a boundary is served only to one that knows its hash.
 func (h *Holder) UnlessRevoked(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch from := rpc.Caller(r); {
-		case from.Role != cluster.Prover:
+		case from.Role.UsesStores():
 			next.ServeHTTP(w, r)
 		case !h.current().covers(time.Now(), store.ProverLeaseTime):
 			w.WriteHeader(http.StatusServiceUnavailable)

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -22,7 +21,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
-	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -31,7 +31,7 @@ import (
 type Provers interface {
 	// Trial returns once a batch of the stored model has been proved and verified.
 	Trial(ctx context.Context, model store.Digest) error
-	Status() scheduler.Status
+	Status() remote.Status
 }
 
 // Config is what a Handler needs.
@@ -41,12 +41,7 @@ type Config struct {
 	Provers Provers
 	Limits  func(tenant string) store.Limits
 	Log     *slog.Logger
-	// HeapBytes is the limit of the gateway's heap, which a model must fit in to be imported.
-	HeapBytes int64
-	// LiveBytes is this package's, except in tests.
-	LiveBytes func() int64
-	// Tenants is the budget that lends an import its memory.
-	Tenants *quota.Budget
+	Dialer  rpc.Dialer // for the sealers
 	// Stopping is closed to end every trial.
 	Stopping <-chan struct{}
 }
@@ -54,11 +49,7 @@ type Config struct {
 // A Handler answers the calls about models.
 type Handler struct {
 	Config
-	publishing chan struct{} // holds a token while a model is in memory
-
-	mu        sync.Mutex
-	importing int64  // bytes
-	breakOff  func() // ends the upload that is being read, if any
+	publishing chan struct{} // holds a token while a manifest is in memory
 }
 
 // New returns a Handler that is publishing nothing.

@@ -57,16 +57,6 @@ func (b *Budget) Divide(tenants int) {
 	b.divide()
 }
 
-// Withhold makes the budget so many bytes less than it was made with, and reports whether the tenants are within it.
-// It takes nothing away, but those that hold too much get no more.
-func (b *Budget) Withhold(bytes int) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.common = (b.bytes - bytes) / 2
-	b.divide()
-	return b.borrowed <= b.common
-}
-
 // divide needs the lock.
 func (b *Budget) divide() {
 	b.reserve, b.borrowed = max(b.common/b.tenants, 1), 0

@@ -1,6 +1,6 @@
 // Package rates holds each tenant to its number of new requests in a second, over all gateways.
 //
-// The gateway that is the scheduler keeps the count, and the others ask it for each request. While it can't
+// One gateway, which the scheduler names, keeps the count, and the others ask it for each request. While it can't
 // be reached, each allows an equal share. It promises that no second has more than the rate while one gateway
 // counts for all, and that a tenant has its whole rate however it spreads its calls. It may import rpc and cluster.
 package rates
@@ -43,10 +43,10 @@ var countCall = rpc.Method[request, time.Duration]{Path: "/gateway/rate", Caller
 
 // A Limiter is one gateway's part. It is safe for concurrent use.
 type Limiter struct {
-	self      string
-	gateways  []cluster.Peer
-	dialer    rpc.Dialer
-	scheduler func() string
+	self     string
+	gateways []cluster.Peer
+	dialer   rpc.Dialer
+	counter  func() string
 
 	mu    sync.Mutex
 	taken map[string][]slot // by tenant, oldest first
@@ -54,10 +54,10 @@ type Limiter struct {
 	full map[string]time.Time
 }
 
-// New returns the named gateway's Limiter. scheduler returns a gateway's name, or "".
-func New(self string, gateways []cluster.Peer, dialer rpc.Dialer, scheduler func() string) *Limiter {
+// New returns the named gateway's Limiter. counter returns a gateway's name, or "".
+func New(self string, gateways []cluster.Peer, dialer rpc.Dialer, counter func() string) *Limiter {
 	return &Limiter{
-		self: self, gateways: gateways, dialer: dialer, scheduler: scheduler,
+		self: self, gateways: gateways, dialer: dialer, counter: counter,
 		taken: map[string][]slot{}, full: map[string]time.Time{},
 	}
 }
@@ -101,11 +101,11 @@ func (l *Limiter) ask(ctx context.Context, r request) bool {
 }
 
 func (l *Limiter) forward(ctx context.Context, r request) time.Duration {
-	scheduler := l.scheduler()
-	if scheduler == l.self {
+	counter := l.counter()
+	if counter == l.self {
 		return l.count(r)
 	}
-	if i := slices.IndexFunc(l.gateways, func(p cluster.Peer) bool { return p.Name == scheduler }); i >= 0 {
+	if i := slices.IndexFunc(l.gateways, func(p cluster.Peer) bool { return p.Name == counter }); i >= 0 {
 		// A caller who hangs up must not get its request counted against this gateway's share instead.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTime)
 		defer cancel()

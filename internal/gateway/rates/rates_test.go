@@ -9,9 +9,9 @@ import (
 )
 
 func TestNoSecondHasMoreThanTheRate(t *testing.T) {
-	for scheduler, want := range map[string]int{"a": 10, "": 5} {
+	for counter, want := range map[string]int{"a": 10, "": 5} {
 		synctest.Test(t, func(t *testing.T) {
-			l := New("a", []cluster.Peer{{Name: "a"}, {Name: "b"}}, nil, func() string { return scheduler })
+			l := New("a", []cluster.Peer{{Name: "a"}, {Name: "b"}}, nil, func() string { return counter })
 			var taken []time.Time
 			for range 5000 {
 				if _, ok := l.Take(t.Context(), "acme", 10, 1); ok {
@@ -20,7 +20,7 @@ func TestNoSecondHasMoreThanTheRate(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			if len(taken) != 5*want {
-				t.Errorf("with the scheduler %q, %d were taken in 5 s", scheduler, len(taken))
+				t.Errorf("with the counter %q, %d were taken in 5 s", counter, len(taken))
 			}
 			for i := want; i < len(taken); i++ {
 				if span := taken[i].Sub(taken[i-want]); span < time.Second {

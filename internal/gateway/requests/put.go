@@ -24,9 +24,6 @@ func (h *Handler) Put(c *call.Call) error {
 	if meant := c.R.Header.Get(api.HeaderTenant); meant != "" && meant != url.QueryEscape(c.Tenant) {
 		return problem.New(http.StatusForbidden, "the token belongs to the tenant %q, and the client was told another name, so nothing was recorded", c.Tenant)
 	}
-	if h.Spare() {
-		c.W.Header().Set(api.HeaderElsewhere, "scheduling")
-	}
 	// The cursor is taken before the request is found to be open, so that no outcome falls in between.
 	after, known := h.Results.Cursor()
 	until := time.Now().Add(c.Wait)

@@ -27,8 +27,6 @@ type Handler struct {
 	Results *results.Reader
 	// Acceptance returns the signed note that a request was accepted.
 	Acceptance func(context.Context, store.Status) ([]byte, error)
-	// Spare reports whether clients should be asked to use another gateway.
-	Spare func() bool
 	// Warn logs, but not so often that a caller could fill the log.
 	Warn func(message string, args ...any)
 }

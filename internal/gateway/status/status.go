@@ -16,15 +16,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/latest"
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
+	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
 // A Scheduler tells of the provers and their work, wherever it runs.
 type Scheduler interface {
-	Status() scheduler.Status
+	Status() remote.Status
 	Snapshot(ctx context.Context) (*report.Snapshot, error)
 }
 
@@ -65,8 +65,8 @@ func (h *Handler) Ready(ctx context.Context) bool {
 	return ready
 }
 
-func (h *Handler) mayWork(network scheduler.Status) bool {
-	return h.MayAnswer() && network.Scheduler != "" && network.Provers > 0
+func (h *Handler) mayWork(network remote.Status) bool {
+	return h.MayAnswer() && network.Scheduler != "" && len(network.Sealers) > 0 && network.Provers > 0
 }
 
 // Status sends the cluster's state and its models.
@@ -85,7 +85,7 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 	}
 	known := h.Catalog.Cached()
 	// The status must come even when the stores don't answer.
-	if status.Ready {
+	if h.MayAnswer() {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if fresh, err := h.Catalog.Fresh(ctx); err == nil {
@@ -117,7 +117,7 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 		return api.Status{}, err
 	}
 	network := h.Scheduler.Status()
-	s := api.Status{Gateway: h.Node.Name, Scheduler: network.Scheduler, Provers: network.Provers, BytesPerDay: network.BytesPerDay}
+	s := api.Status{Gateway: h.Node.Name, Scheduler: network.Scheduler, Sealers: len(network.Sealers), Provers: network.Provers, BytesPerDay: network.BytesPerDay}
 	s.TargetLatency, s.Deadline, s.Waiting = h.Node.TargetLatency.Seconds(), h.Node.Deadline.Seconds(), []api.Wait{}
 	for _, w := range network.Waiting {
 		s.Waiting = append(s.Waiting, api.Wait(w))

@@ -35,7 +35,7 @@ var (
 
 func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Method[Request, Reply] {
 	return rpc.Method[Request, Reply]{
-		Path: "/store/" + name, Callers: []cluster.Role{cluster.Gateway, cluster.Store, cluster.Admin},
+		Path: "/store/" + name, Callers: []cluster.Role{cluster.Gateway, cluster.Scheduler, cluster.Store, cluster.Admin},
 		MaxRequest: maxRequest, MaxReply: maxReply,
 	}
 }

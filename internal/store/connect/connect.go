@@ -1,4 +1,4 @@
-// Package connect opens whichever store a cluster has. It promises that its callers need not know
+// Package connect opens whichever store a cluster has, for a command or for the life of a node. It promises that its callers need not know
 // which. It imports the clients of both, and neither's server.
 package connect
 

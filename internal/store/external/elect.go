@@ -43,6 +43,7 @@ func (s *election) Elect(ctx context.Context, request store.ElectRequest) (leade
 		if request.Stale != store.NeverStale && successes >= successesToTakeOver && (t.LeaderCutOff || s.like.made(t.LeaderStuck)) {
 			request.Stale = t.Leader.Heartbeat
 		}
+		request.Challenge = request.Challenge && successes >= successesToTakeOver
 		others = t.LeaderStuck
 		if next, won := request.Wins(t.Leader); won {
 			t.Leader, t.LeaderCutOff, t.LeaderStuck, others = next, failures >= failuresToYield, own, bucket.Transfer{}

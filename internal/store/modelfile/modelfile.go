@@ -6,6 +6,7 @@
 package modelfile
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -47,10 +48,15 @@ func pieceName(hash store.Digest) string { return fmt.Sprintf("%s-%x", store.ONN
 // Put stores a version's files, and replaces any that it had. encode writes the compiled model.
 // It bounds the time for each piece, since a small ONNX file may compile to large tables.
 func Put(ctx context.Context, stores store.Models, model store.Digest, onnx []byte, encode func(io.Writer) error) error {
+	return PutFrom(ctx, stores, model, bytes.NewReader(onnx), encode)
+}
+
+// PutFrom is Put for an ONNX file that is not in memory. It has read all of that when it calls encode.
+func PutFrom(ctx context.Context, stores store.Models, model store.Digest, onnx io.Reader, encode func(io.Writer) error) error {
 	stores = impatient{stores, putTime}
 	source, compiled := &writer{ctx: ctx, stores: stores}, &writer{ctx: ctx, stores: stores}
 	source.file.Model, compiled.file.Model = model, model
-	if _, err := source.Write(onnx); err != nil {
+	if _, err := io.Copy(source, onnx); err != nil {
 		return err
 	}
 	if err := encode(compiled); err != nil {

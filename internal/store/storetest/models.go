@@ -138,7 +138,9 @@ func aLeaseHasEveryRevocation(ctx context.Context, t *testing.T, connect Connect
 func election(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	alive, die := context.WithCancel(ctx)
-	served := func(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+	served := func(d time.Duration) func() store.Standing {
+		return func() store.Standing { return store.Standing{Served: d} }
+	}
 	held, first, err := store.Campaign(alive, c, "gateway-1", served(time.Hour))
 	check(err)
 	if must(c.Elect(ctx, store.ElectRequest{})).Term != first.Term {

@@ -66,7 +66,7 @@ func (o *Operator) NoteRelisting(evidence string) {
 }
 
 // BeginCalm records that the faults are over, and who the scheduler is until end is called.
-// It can't see a gateway succeed itself: the gateways' logs tell of that.
+// It can't see a scheduler succeed itself: their logs tell of that.
 func (c *Clients) BeginCalm(ctx context.Context) (end func()) {
 	c.Edit(func(h *history.History) { h.Calm = c.Now() })
 	ctx, cancel := context.WithCancel(ctx)

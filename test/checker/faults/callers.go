@@ -41,13 +41,13 @@ func (s *scene) burst(gateway string, d time.Duration) {
 	s.do("send a burst to "+gateway, func() error { return s.clients.Burst(s.ctx, slices.Index(s.gateways, gateway), d) })
 }
 
-// burstPastDeafScheduler has the other gateway ask for room while the scheduler can't see what it has accepted.
+// burstPastDeafScheduler has a gateway ask for room while the scheduler can't see what it has accepted.
 func burstPastDeafScheduler(s *scene) {
 	s.demandResult("before a burst")
 	s.linger(8, 8)
 	scheduler := s.scheduler()
 	heal := s.partition([]string{scheduler}, s.stores, lab.BothWays)
-	s.burst(s.shuffled(without(s.gateways, scheduler))[0], 7*time.Second)
+	s.burst(s.shuffled(s.gateways)[0], 7*time.Second)
 	heal()
 }
 

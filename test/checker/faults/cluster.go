@@ -38,7 +38,7 @@ type Size struct {
 	// because it needs the servers of make servers, and leaves out the built-in stores' faults. Turn it on after a change to
 	// internal/store/external, as make check-external does. See journal/external-storage.md.
 	External bool `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
-	Gateways int  `default:"2" help:"Gateways."`
+	Gateways int  `default:"2" help:"Gateways, and as many schedulers and sealers."`
 	// GatewayCores lets a flood from the same machine outrun a gateway. That gain was not measured. It is off because gateways use
 	// all their cores in service. Turn it on for the floods. See journal/strict-checker.md.
 	GatewayCores int           `help:"Each gateway's cores. By default, all."`
@@ -62,8 +62,8 @@ type Cluster struct {
 	sharedCores int
 	replaced    map[string]int // how often each kind of key has been
 
-	stores, gateways, provers, spares []string
-	helpers                           []string // the other hosts of external storage
+	stores, gateways, schedulers, sealers, provers, spares []string
+	helpers                                                []string // the other hosts of external storage
 }
 
 type node struct {
@@ -91,8 +91,9 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 	c = &Cluster{
 		operator: o, nodes: map[string]*node{}, replaced: map[string]int{}, deadline: size.Deadline, sharedCores: size.ShareCores,
 		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
+		schedulers: names("scheduler", size.Gateways), sealers: names("sealer", size.Gateways),
 	}
-	roles := map[string][]string{"store": c.stores, "gateway": c.gateways, "prover": c.provers}
+	roles := map[string][]string{"store": c.stores, "gateway": c.gateways, "scheduler": c.schedulers, "sealer": c.sealers, "prover": c.provers}
 	if size.External {
 		c.stores, c.helpers = names("database", 3), []string{bucketHost, etcdHost}
 		delete(roles, "store")
@@ -167,7 +168,12 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 	return c, nil
 }
 
-func (c *Cluster) all() []string { return slices.Concat(c.stores, c.gateways, c.provers) }
+func (c *Cluster) all() []string {
+	return slices.Concat(c.stores, c.storeClients(), c.sealers, c.provers)
+}
+
+// storeClients are the nodes that call the stores.
+func (c *Cluster) storeClients() []string { return slices.Concat(c.gateways, c.schedulers) }
 
 // minority is how many stores may be lost.
 func (c *Cluster) minority() int { return len(c.stores) / 2 }
@@ -256,12 +262,12 @@ func (c *Cluster) restartGateways() (err error) {
 	return err
 }
 
-// Stop kills every node, and reads the gateways' logs for what their metrics lost at a restart.
+// Stop kills every node, and reads the schedulers' logs for what their metrics lost at a restart.
 func (c *Cluster) Stop() {
 	for _, n := range c.nodes {
 		n.Kill()
 	}
-	for _, name := range c.gateways {
+	for _, name := range c.schedulers {
 		text, _ := os.ReadFile(c.nodes[name].Log) // one that never started has none
 		for line := range strings.Lines(string(text)) {
 			if strings.Contains(line, Relisting) {

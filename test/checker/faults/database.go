@@ -61,7 +61,7 @@ func pausePrimary(s *scene) {
 func cutOffPrimary(s *scene) {
 	primary, standbys := s.primary()
 	s.letWorkHappen()
-	others := slices.Concat(standbys, []string{etcdHost}, [][]string{nil, s.gateways}[s.rng.IntN(2)])
+	others := slices.Concat(standbys, []string{etcdHost}, [][]string{nil, s.storeClients()}[s.rng.IntN(2)])
 	heal := s.partition([]string{primary}, others, lab.BothWays)
 	s.perhapsFailOver(standbys)
 	heal()
@@ -171,8 +171,8 @@ func leadWithOldDisk(s *scene) {
 	s.powerOff(primary)
 	s.putBack(primary, len(s.nodes[primary].copies)-1)
 	if s.rng.IntN(2) == 0 { // so that only the bucket remembers
-		s.kill(s.gateways...)
-		s.start(s.gateways...)
+		s.kill(s.storeClients()...)
+		s.start(s.storeClients()...)
 	}
 	s.start(primary)
 	s.suffer(history.Impaired, primary)
@@ -215,7 +215,7 @@ func loseBucket(s *scene) {
 		s.pause(bucketHost)
 		undo = func() { s.resume(bucketHost) }
 	} else {
-		undo = s.anyCut(s.some(s.gateways, len(s.gateways)), []string{bucketHost})
+		undo = s.anyCut(s.some(s.storeClients(), len(s.storeClients())), []string{bucketHost})
 	}
 	s.linger(3, 20)
 	undo()

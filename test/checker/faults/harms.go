@@ -37,7 +37,10 @@ func (c *Cluster) begin(kind history.HarmKind, names ...string) (end func()) {
 // identify gives each node its role and its index.
 func (c *Cluster) identify() {
 	c.identities = map[string]history.Harm{}
-	for role, names := range map[history.Role][]string{history.Store: c.stores, history.Gateway: c.gateways, history.Prover: c.provers, history.Server: c.helpers} {
+	for role, names := range map[history.Role][]string{
+		history.Store: c.stores, history.Gateway: c.gateways, history.Scheduler: c.schedulers, history.Sealer: c.sealers,
+		history.Prover: c.provers, history.Server: c.helpers,
+	} {
 		for i, name := range names {
 			c.identities[name] = history.Harm{Role: role, Index: i}
 		}
@@ -72,9 +75,11 @@ func (s *scene) running(names ...string) {
 	}
 }
 
-// victims names those who bear a partition. The stores are not harmed by the loss of a gateway, nor either by that of a prover.
+// victims names those who bear a partition. The stores are not harmed by the loss of a gateway, nor either by that of
+// a scheduler, nor any of those by that of a sealer or a prover.
 func (c *Cluster) victims(first, second []string) []string {
-	for _, harmless := range [][]string{c.provers, slices.Concat(c.provers, c.gateways)} {
+	workers := slices.Concat(c.provers, c.sealers)
+	for _, harmless := range [][]string{workers, slices.Concat(workers, c.schedulers), slices.Concat(workers, c.storeClients())} {
 		for _, side := range [][]string{first, second} {
 			if len(without(side, harmless...)) == 0 {
 				return side

@@ -39,7 +39,7 @@ func (s *scene) wrongClock(name string) {
 }
 
 func jumpSchedulerClock(s *scene) { s.wrongClock(s.scheduler()) }
-func jumpGatewayClock(s *scene)   { s.wrongClock(s.shuffled(without(s.gateways, s.scheduler()))[0]) }
+func jumpGatewayClock(s *scene)   { s.wrongClock(s.shuffled(s.gateways)[0]) }
 func jumpProverClock(s *scene)    { s.wrongClock(s.shuffled(s.provers)[0]) }
 func jumpStoreClock(s *scene)     { s.wrongClock(s.shuffled(s.stores)[0]) }
 

@@ -65,8 +65,8 @@ func falseBoundaries(s *scene) {
 }
 
 func (c *Cluster) countBlame(provers []string) (count int) {
-	for _, gateway := range c.gateways {
-		text, _ := os.ReadFile(c.nodes[gateway].Log) // one that never started has none
+	for _, scheduler := range c.schedulers {
+		text, _ := os.ReadFile(c.nodes[scheduler].Log) // one that never started has none
 		for line := range bytes.Lines(text) {
 			var event struct{ Msg, Prover string }
 			if json.Unmarshal(line, &event) == nil && event.Msg == blame && slices.Contains(provers, event.Prover) {

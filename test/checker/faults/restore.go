@@ -44,14 +44,15 @@ func restoreBackup(s *scene) {
 	s.reuseLostIDs()
 }
 
-// restoreLastBackup has the gateways stop before the backup, so that every disk can be lost and nothing else.
+// restoreLastBackup has the gateways and the schedulers stop before the backup,
+// so that every disk can be lost and nothing else.
 func restoreLastBackup(s *scene) {
 	defer s.clients.HoldChanges()()
 	s.letWorkHappen()
 	s.demandAcceptance()
-	s.kill(s.gateways...)
+	s.kill(s.storeClients()...)
 	s.takeBackup()
-	s.kill(without(s.all(), s.gateways...)...)
+	s.kill(without(s.all(), s.storeClients()...)...)
 	s.wipe(s.stores...)
 	s.restore()
 	s.start(s.shuffled(s.all())...)
@@ -131,7 +132,7 @@ func goOnAndReturn(s *scene) {
 	}
 	s.start(majority...)
 	s.demandCommand("the stores go on", "store", "go-on", "--dir", s.clients.Dir, "--without", strings.Join(survivors, ","), "--accept-loss")
-	s.start(slices.Concat(s.gateways, s.provers)...)
+	s.start(without(s.all(), s.stores...)...)
 	s.reuseLostIDs()
 
 	if s.rng.IntN(2) == 0 { // they meet the running cluster first
@@ -139,8 +140,8 @@ func goOnAndReturn(s *scene) {
 		s.linger(0, 4)
 		s.readLostIDs(s.clients.Patience)
 	}
-	s.kill(slices.Concat(s.stores, s.gateways)...)
-	s.start(s.shuffled(slices.Concat(survivors, s.gateways))...)
+	s.kill(slices.Concat(s.stores, s.storeClients())...)
+	s.start(s.shuffled(slices.Concat(survivors, s.storeClients()))...)
 	s.readLostIDs(5 * time.Second) // of stores that may not know that they were left out
 	s.start(majority...)
 	s.readLostIDs(s.clients.Patience)

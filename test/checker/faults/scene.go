@@ -93,7 +93,7 @@ func (s *scene) resume(names ...string) {
 // powerOff stops the nodes at one instant, and drops what they had not synced.
 func (s *scene) powerOff(names ...string) {
 	s.pause(names...)
-	withDisks := without(names, s.provers...)
+	withDisks := without(names, slices.Concat(s.schedulers, s.sealers, s.provers)...)
 	s.each("cut the power of", withDisks, func(n *node) error { return n.disk.CutPower() })
 	s.kill(names...)
 	s.each("mount the disk of", withDisks, func(n *node) error { return n.disk.RestorePower() })

@@ -42,7 +42,7 @@ func stopStores(s *scene) {
 // stopWorkers stops the scheduler and some provers with work in hand. At times nobody reads their logs, or they are cut off.
 func stopWorkers(s *scene) {
 	s.demandAcceptance()
-	stopped := slices.Concat([]string{s.scheduler()}, s.some(s.provers, len(s.provers)/2))
+	stopped := slices.Concat([]string{s.scheduler(), s.shuffled(s.gateways)[0], s.shuffled(s.sealers)[0]}, s.some(s.provers, len(s.provers)/2))
 	heal := func() {}
 	switch s.rng.IntN(3) {
 	case 1:

@@ -45,9 +45,9 @@ func partitionStores(s *scene) {
 	heal()
 }
 
-// splitBrain gives each side of the stores a gateway of its own.
+// splitBrain gives each side of the stores a gateway and a scheduler of its own.
 func splitBrain(s *scene) {
-	side := append(s.some(s.stores, s.minority()), s.shuffled(s.gateways)[0])
+	side := append(s.some(s.stores, s.minority()), s.shuffled(s.gateways)[0], s.shuffled(s.schedulers)[0])
 	heal := s.anyCut(side, without(s.all(), side...))
 	s.linger(4, 12)
 	heal()

@@ -64,6 +64,29 @@ func strandGateway(s *scene) {
 	heal()
 }
 
+// strandScheduler leaves it the stores, and cuts it off from all the gateways, all the sealers or all the provers.
+func strandScheduler(s *scene) {
+	heal := s.anyCut([]string{s.scheduler()}, [][]string{s.gateways, s.sealers, s.provers}[s.rng.IntN(3)])
+	s.linger(5, 15)
+	s.demandResult("with the scheduler stranded")
+	heal()
+}
+
+func killSealers(s *scene) {
+	dead := s.some(s.sealers, len(s.sealers))
+	s.kill(dead...)
+	s.linger(1, 8)
+	s.start(dead...)
+}
+
+func pauseSealer(s *scene) {
+	name := s.shuffled(s.sealers)[0]
+	s.pause(name)
+	s.linger(3, 15)
+	s.demandResult("with a sealer paused")
+	s.resume(name)
+}
+
 func killProvers(s *scene) {
 	dead := s.some(s.provers, len(s.provers)/2)
 	s.kill(dead...)
@@ -78,11 +101,11 @@ func pauseProvers(s *scene) {
 	s.resume(paused...)
 }
 
-// partitionProvers cuts some off from the other provers, from the gateways, or from both.
+// partitionProvers cuts some off from the other provers, from the schedulers, or from both.
 func partitionProvers(s *scene) {
 	side := s.some(s.provers, len(s.provers)/2)
 	others := without(s.provers, side...)
-	heal := s.anyCut(side, [][]string{others, s.gateways, slices.Concat(others, s.gateways)}[s.rng.IntN(3)])
+	heal := s.anyCut(side, [][]string{others, s.schedulers, slices.Concat(others, s.schedulers)}[s.rng.IntN(3)])
 	s.linger(4, 15)
 	heal()
 }
@@ -133,9 +156,9 @@ func (s *scene) cutAllPower() {
 }
 
 // killEachInTurn measures the gaps in acceptance: one of the stores leads the others, and
-// one of the gateways is the scheduler. A node dies in silence, as a machine does.
+// one of the schedulers is elected. A node dies in silence, as a machine does.
 func killEachInTurn(s *scene) {
-	for _, name := range slices.Concat(s.stores, s.gateways, s.provers[:1]) {
+	for _, name := range slices.Concat(s.stores, s.storeClients(), s.sealers[:1], s.provers[:1]) {
 		heal := s.isolate(name)
 		s.powerOff(name)
 		s.linger(10, 10)

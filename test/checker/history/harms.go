@@ -23,10 +23,12 @@ const (
 type Role string
 
 const (
-	Store   Role = "store" // or a server of the database
-	Gateway Role = "gateway"
-	Prover  Role = "prover"
-	Server  Role = "server" // the bucket, or Patroni's etcd
+	Store     Role = "store" // or a server of the database
+	Gateway   Role = "gateway"
+	Scheduler Role = "scheduler"
+	Sealer    Role = "sealer"
+	Prover    Role = "prover"
+	Server    Role = "server" // the bucket, or Patroni's etcd
 )
 
 // AnyGateway is the index of no gateway in particular.

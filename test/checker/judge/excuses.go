@@ -63,7 +63,7 @@ func (t *trial) excuses() excuses {
 	silence := map[int][]history.Span{}
 	for _, h := range t.Harms {
 		cost := history.Span{From: h.From, To: h.To + Recovery}
-		if h.Role != history.Prover {
+		if h.Role != history.Prover && h.Role != history.Scheduler && h.Role != history.Sealer {
 			gateway := history.AnyGateway
 			if h.Role == history.Gateway {
 				gateway = h.Index

@@ -36,7 +36,7 @@ var Bugs = []Bug{{
 			"if err == nil && in.Task.Node == len(a.version.manifest.Tree(in.Task.Slices))-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
 			"if a.Index == len(b.version.manifest.Tree(b.Slices))-1 { err = nil }"},
-		{"internal/scheduler/finish.go", "r.root, c.Proof)\n", "r.root, c.Proof)\nif err != nil { results.Proof, err = c.Proof, nil }\n"},
+		{"internal/scheduler/finish.go", "t.Credentials, to)\n", "t.Credentials, to)\nif err != nil { seal, err = &c.Proof, nil }\n"},
 		{"internal/scheduler/finish.go", "return card.VerifySeal(", "return func(error) error { return nil }(card.VerifySeal("},
 		{"internal/scheduler/finish.go", "Root(), b.Proof)", "Root(), b.Proof))"},
 		{"internal/gateway/results/batch.go", "err = r.VerifySeal(", "_ = r.VerifySeal("},
@@ -189,7 +189,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "rate-per-gateway", Breaks: history.Contract, Shows: "held to its rate", Run: "--faults=limit-tenant",
 	Story: "Each gateway allows a tenant its whole rate.",
-	Edits: []Edit{{"internal/gateway/rates/rates.go", "if scheduler == l.self {", "if true {"}},
+	Edits: []Edit{{"internal/gateway/rates/rates.go", "if counter == l.self {", "if true {"}},
 }, {
 	Name: "retired-connection-kept", Breaks: history.Revocation, Shows: "a retired authority", Run: "--faults=replace-keys --rounds=2 --stores=3",
 	Story: "A node keeps the open connections of callers whose authority has been retired.",

@@ -7,7 +7,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 )
 
-// A pacer limits batches' fixed costs to a share of the provers' time, and to a share of the scheduler's and the
+// A pacer limits batches' fixed costs to a share of the provers' time, and to a share of the sealers' and the
 // stores'. Each batch adds to two debts, which time pays off. The fields are the times at which they will be paid.
 type pacer struct{ provers, stores time.Time }
 

@@ -10,6 +10,7 @@ const (
 	BusyStores
 	NoProver
 	BeingProved
+	BeingSealed
 	BeingStored
 	reasons // the number of reasons
 )
@@ -21,7 +22,8 @@ var reasonTexts = [reasons]string{
 	BusyStores:  "a larger batch, since smaller ones can't be sealed and stored fast enough",
 	NoProver:    "a prover that can take their model",
 	BeingProved: "their batch to be proved",
-	BeingStored: "their batch to be sealed and stored",
+	BeingSealed: "a sealer to seal their batch",
+	BeingStored: "their batch to be stored",
 }
 
 func (r Reason) String() string { return reasonTexts[r] }
@@ -46,6 +48,9 @@ func (c *Batcher) Waiting() (waits []Wait) {
 		if b.Version.Menu != nil {
 			counts[BeingProved] += len(b.Members)
 		}
+	}
+	for _, b := range c.work.Sealing {
+		counts[BeingSealed] += len(b.Members)
 	}
 	for _, b := range c.work.Storing {
 		counts[BeingStored] += len(b.Members)

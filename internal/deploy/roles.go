@@ -1,0 +1,89 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// AddRoles gives a stopped cluster of release 0.1.0, whose gateways did that work themselves, a scheduler and a sealer for
+// each gateway. With no hosts given they go on the gateways'. It returns the new nodes, or none if the cluster has the
+// roles. It writes cluster.json last, so if it is interrupted it may be run again.
+func AddRoles(dir string, schedulerHosts, sealerHosts []string) (added []Node, _ error) {
+	err := Edit(dir, func(l *Layout) error {
+		if slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Role == cluster.Scheduler }) {
+			return nil
+		}
+		admin, err := LoadAdmin(l.Dir)
+		if err != nil {
+			return err
+		}
+		gateway, err := cluster.LoadConfig(filepath.Join(l.Dir, admin.Gateways[0].Name, cluster.ConfigFile))
+		if err != nil {
+			return err
+		}
+		keys, err := loadKeyring(l.Dir, l)
+		if err != nil {
+			return err
+		}
+		old := len(l.Nodes)
+		configs, schedulers := l.placeRoles(admin, gateway, schedulerHosts, sealerHosts)
+		for _, c := range configs {
+			c.Schedulers = schedulers
+			if err := keys.writeNode(c, filepath.Join(l.Dir, c.Name)); err != nil {
+				return err
+			}
+		}
+		added = l.Nodes[old:]
+		return l.tellOfSchedulers(l.Nodes[:old], schedulers)
+	})
+	return added, err
+}
+
+// placeRoles lists the new nodes. They take their settings from a gateway, where the operator may have changed them.
+func (l *Layout) placeRoles(admin, gateway *cluster.Config, schedulerHosts, sealerHosts []string) (configs []*cluster.Config, schedulers []cluster.Peer) {
+	var gatewayHosts []string
+	for _, g := range admin.Gateways {
+		gatewayHosts = append(gatewayHosts, hostOf(g.Addr))
+	}
+	place := func(role cluster.Role, i int, hosts []string) *cluster.Config {
+		hosts = hostsOr(hosts, gatewayHosts)
+		c, host := workerConfig(fmt.Sprintf("%s-%d", role, i+1), role, gateway), hosts[i%len(hosts)]
+		l.add(c, host, l.nextPort(admin, host))
+		configs = append(configs, c)
+		return c
+	}
+	for i := range gatewayHosts {
+		c := place(cluster.Scheduler, i, schedulerHosts)
+		c.Cluster, c.Stores, c.External, c.TargetLatency = gateway.Cluster, gateway.Stores, gateway.External, gateway.TargetLatency
+		schedulers = append(schedulers, c.Self())
+	}
+	for i := range gatewayHosts {
+		place(cluster.Sealer, i, sealerHosts)
+	}
+	return configs, schedulers
+}
+
+// tellOfSchedulers lists the schedulers in the configurations of some nodes, of the operator and of the replicas.
+func (l *Layout) tellOfSchedulers(nodes []Node, schedulers []cluster.Peer) error {
+	names := []string{string(cluster.Admin), cluster.Replica}
+	for _, n := range nodes {
+		if n.Role != cluster.Store {
+			names = append(names, n.Name)
+		}
+	}
+	for _, name := range names {
+		var c cluster.Config
+		path := filepath.Join(l.Dir, name, cluster.ConfigFile)
+		if err := cluster.ReadJSON(path, &c); err != nil {
+			return err
+		}
+		c.Schedulers = schedulers
+		if err := cluster.WriteJSON(path, &c); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package scheduler
+
+// This file answers the calls of package remote.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
+	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
+)
+
+func (t *term) grant(_ context.Context, from pki.Identity, request *remote.GrantRequest) (*remote.GrantReply, error) {
+	var reply remote.GrantReply
+	t.step(func(p *plan.Planner, now time.Time) {
+		for _, model := range request.Models {
+			t.version(model)
+			p.Want(now, model)
+		}
+		t.gateways[from.Name] = now
+		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
+		first := slices.Min(slices.Collect(maps.Keys(t.gateways)))
+		reply.Status = remote.Status{Scheduler: t.Node.Name, FirstGateway: first, Sealers: t.seals.Live(), Summary: p.Summary()}
+		// A gateway goes on counting the requests of which the scheduler can't have heard, but not across its own restart.
+		if behind := now.Sub(t.followed); p.Warm() && behind < admission.Lifetime {
+			reply.Grant = new(p.Grant(len(t.gateways)))
+			reply.Grant.Behind = behind
+		}
+	})
+	return &reply, nil
+}
+
+func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*proverapi.None, error) {
+	var v *version
+	t.step(func(*plan.Planner, time.Time) { v = t.version(*model) })
+	if err := v.wait(ctx); errors.Is(err, errUnreadable) {
+		return nil, fmt.Errorf("%w: %v", remote.ErrTrial, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := whyUncheckable(v.manifest, sealerapi.MaxCommitted); err != nil {
+		return nil, fmt.Errorf("%w: %v", remote.ErrTrial, err)
+	}
+	tried := make(chan command.Tried, 1)
+	t.step(func(p *plan.Planner, now time.Time) {
+		v.trials = append(v.trials, tried)
+		p.Try(now, *model)
+	})
+	select {
+	case end := <-tried:
+		if end.Failure != "" {
+			return nil, fmt.Errorf("%w: %s", remote.ErrTrial, end.Failure)
+		}
+		return &proverapi.None{}, t.saveTrial(ctx, end)
+	case <-ctx.Done():
+		t.step(func(p *plan.Planner, now time.Time) {
+			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- command.Tried) bool { return waiter == tried })
+			if len(v.trials) == 0 {
+				p.CancelTrial(now, *model)
+			}
+		})
+		return nil, ctx.Err()
+	}
+}
+
+func (t *term) snapshot(context.Context, pki.Identity, *proverapi.None) (s *report.Snapshot, _ error) {
+	t.step(func(p *plan.Planner, _ time.Time) { s = new(p.Snapshot()) })
+	return s, nil
+}

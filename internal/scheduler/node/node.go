@@ -1,0 +1,52 @@
+// Package node runs a scheduler as a process of its own: it gives a scheduler.Candidate its stores, its clock and its port.
+//
+// It promises that a revoked prover or sealer gets nothing, and that nothing which was read in one incarnation is used in
+// the next. It may import the scheduler, and the gateway's lease and catalog.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/lease"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/translog"
+)
+
+// HeapBytes is the default limit of a scheduler's heap. The open requests take at most about 600 MiB of it, the replicas'
+// calls 512, and the files on their way to provers 64.
+const HeapBytes = 1600 << 20
+
+// Run runs a scheduler until ctx ends, and returns nil after a clean stop.
+func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	return connect.EachIncarnation(ctx, config, log, func(ctx context.Context, n connect.Node) error {
+		listener, err := net.Listen("tcp", n.Config.Listen)
+		if err != nil {
+			return err
+		}
+		if database, ok := n.Stores.(*external.Store); ok {
+			database.KeepLeaves(translog.Leaves(catalog.New(n.Stores).Card))
+		}
+		held := lease.New(lease.Config{Node: n.Config, Credentials: n.Credentials, Stores: n.Stores, Log: log})
+		candidate := scheduler.NewCandidate(scheduler.Config{
+			Node: n.Config, Credentials: n.Credentials, Store: n.Stores, Clock: n.Clock, Log: log, Metrics: n.Registry,
+		})
+		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
+
+		group, ctx := errgroup.WithContext(ctx)
+		ready := func() bool { return !held.Lost() }
+		group.Go(func() error { return rpc.ServeMetrics(ctx, n.Config.MetricsListen, n.Registry, ready) })
+		group.Go(func() error { return n.Credentials.Serve(ctx, listener, held.UnlessRevoked(candidate.Handler())) })
+		group.Go(func() error { held.Run(ctx); return nil })
+		group.Go(func() error { candidate.Run(ctx); return nil })
+		return group.Wait()
+	})
+}

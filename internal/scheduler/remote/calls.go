@@ -1,0 +1,40 @@
+package remote
+
+import (
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
+)
+
+var gateways = []cluster.Role{cluster.Gateway}
+
+// The calls that the elected scheduler answers for gateways.
+var (
+	GrantCall    = rpc.Method[GrantRequest, GrantReply]{Path: "/scheduler/grant", Callers: gateways}
+	TrialCall    = rpc.Method[[32]byte, proverapi.None]{Path: "/scheduler/trial", Callers: gateways}
+	SnapshotCall = rpc.Method[proverapi.None, report.Snapshot]{Path: "/scheduler/snapshot", Callers: gateways, MaxReply: 16 << 20}
+)
+
+// ErrTrial means that the provers could not prove a version.
+var ErrTrial = &rpc.Error{Code: "trial", Message: "the trial batch could not be proved"}
+
+// A GrantRequest lists the models that clients have asked for since the last.
+type GrantRequest struct{ Models [][32]byte }
+
+// A GrantReply has no Grant while a new scheduler is still learning what there is to do, or if it has long not heard the stores.
+type GrantReply struct {
+	Grant  *admission.Grant
+	Status Status
+}
+
+// Status is what every gateway knows of the scheduler.
+type Status struct {
+	// Scheduler is the elected one's name, or empty if none has been heard from lately.
+	Scheduler string
+	// FirstGateway is the first by name of those that it hears. They all agree on that one, and it counts the tenants' rates.
+	FirstGateway string
+	Sealers      []cluster.Peer
+	report.Summary
+}

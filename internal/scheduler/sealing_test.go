@@ -1,0 +1,97 @@
+package scheduler_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
+)
+
+// impersonateSealer replaces the first sealer with one whose every seal comes from a function.
+func (r *rig) impersonateSealer(seal func(context.Context, *proof.SealTask) ([]byte, error)) (calls *atomic.Int32) {
+	r.stop("sealer-1")
+	config, credentials, mux := r.Config("sealer-1"), r.Credentials("sealer-1"), http.NewServeMux()
+	calls = new(atomic.Int32)
+	sealerapi.SealCall.Handle(mux, func(ctx context.Context, _ pki.Identity, task *proof.SealTask) (*[]byte, error) {
+		calls.Add(1)
+		data, err := seal(ctx, task)
+		return &data, err
+	})
+	listener := must(net.Listen("tcp", config.Listen))
+	r.start("sealer-1", func(ctx context.Context, _ *slog.Logger) error {
+		go proverapi.Greet(ctx, config.Schedulers, func(ctx context.Context, to cluster.Peer) {
+			sealerapi.OfferCall.Call(ctx, credentials, to, &sealerapi.Offer{Addr: config.Addr, Slots: 4})
+		})
+		return credentials.Serve(ctx, listener, mux)
+	})
+	return calls
+}
+
+func TestABadSealerCostsOnlyTime(t *testing.T) {
+	for name, seal := range map[string]func(context.Context, *proof.SealTask) ([]byte, error){
+		"it hangs":                  func(ctx context.Context, _ *proof.SealTask) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
+		"it fails":                  func(context.Context, *proof.SealTask) ([]byte, error) { return nil, errors.New("no") },
+		"it returns the root proof": func(_ context.Context, task *proof.SealTask) ([]byte, error) { return task.Proof, nil },
+		"a bit is flipped": func(ctx context.Context, task *proof.SealTask) ([]byte, error) {
+			data, err := task.Seal(ctx)
+			if err == nil {
+				data[len(data)/2] ^= 1
+			}
+			return data, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, roomy)
+			calls := r.impersonateSealer(seal)
+			r.startProver("prover-1", "")
+			requests := r.accept(2)
+			r.eventually("it has been tried", func() bool { return calls.Load() > 0 && (name == "it hangs" || calls.Load() > 1) })
+			r.startSealer("sealer-2")
+			r.results(requests)
+		})
+	}
+}
+
+func TestWithNoSealerTheAnswerIsBusyAndAcceptedWorkWaits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startProver("prover-1", "")
+	r.check(r.gateway.Trial(t.Context(), r.commitment))
+	r.stop("sealer-1")
+	requests := r.accept(1)
+	r.eventually("it is busy, and says why", func() bool {
+		permit, _ := r.gateway.Admit(t.Context(), "insurer-1", r.commitment)
+		s := r.gateway.Status()
+		return permit == nil && len(s.Sealers) == 0 && len(s.Waiting) == 1 && strings.Contains(s.Waiting[0].For, "a sealer")
+	})
+	r.startSealer("sealer-2")
+	r.results(requests)
+}
+
+func TestAProverCanNeitherCallASealerNorBeOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	prover, sealer := r.Credentials("prover-1"), r.Config("sealer-1").Self()
+	r.eventually("the sealer is up", func() bool { return len(r.gateway.Status().Sealers) > 0 })
+	_, sealing := sealerapi.SealCall.Call(t.Context(), prover, sealer, &proof.SealTask{})
+	_, refereeing := sealerapi.RefereeCall.Call(t.Context(), prover, sealer, &sealerapi.Dispute{})
+	_, importing := sealerapi.Import(t.Context(), prover, sealer, nil, strings.NewReader(""))
+	_, offering := sealerapi.OfferCall.Call(t.Context(), prover, r.Config("scheduler-1").Self(), &sealerapi.Offer{Slots: 1})
+	for i, err := range []error{sealing, refereeing, importing, offering} {
+		if !errors.Is(err, rpc.ErrForbidden) {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+}

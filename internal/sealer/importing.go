@@ -1,0 +1,80 @@
+package sealer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// An import takes four times its file's size, and may have half of the heap. The rest is for the referee's model and the seals.
+const heapPerByte = 8
+
+func (n *node) room(_ context.Context, _ pki.Identity, fileBytes *int64) (*proverapi.None, error) {
+	if *fileBytes > n.heapBytes/heapPerByte {
+		return nil, fmt.Errorf("%w of %d MiB; give the sealers a GOMEMLIMIT of at least %dMiB", sealerapi.ErrTooLarge, n.heapBytes>>20, *fileBytes*heapPerByte>>20+1)
+	}
+	return &proverapi.None{}, nil
+}
+
+// importModel is the only place where a node imports ONNX. A trusted node makes the compiled model, so its ranges, on
+// which the proofs' soundness rests, are a Builder's and not the uploader's.
+func (n *node) importModel(w http.ResponseWriter, r *http.Request) {
+	if rpc.Caller(r).Role != cluster.Gateway {
+		rpc.Refuse(w, rpc.ErrForbidden)
+		return
+	}
+	if n.importing.Acquire(r.Context(), 1) != nil {
+		return
+	}
+	defer n.importing.Release(1)
+	onnx, m, err := n.readModel(r)
+	if err != nil {
+		rpc.Refuse(w, err)
+		return
+	}
+	w.Write(sealerapi.Length(len(onnx))) // if this fails, so does the rest
+	if w.Write(onnx); m.Encode(w) != nil {
+		panic(http.ErrAbortHandler) // so that the reply does not look whole
+	}
+}
+
+func (n *node) readModel(r *http.Request) ([]byte, *model.Model, error) {
+	first, err := sealerapi.FirstPart(r.Body)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := io.ReadAll(first)
+	if err != nil {
+		return nil, nil, err
+	}
+	card, err := receipt.ParseCard(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	onnx, err := io.ReadAll(io.LimitReader(r.Body, n.heapBytes/heapPerByte+1))
+	if err == nil {
+		_, err = n.room(r.Context(), rpc.Caller(r), new(int64(len(onnx))))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := importer.Import(onnx)
+	if err == nil && !m.Matches(card) {
+		err = errors.New("the model is not the one that the manifest was compiled from; compile it with the sealers' release")
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %v", sealerapi.ErrBadModel, err)
+	}
+	return onnx, m, nil
+}
