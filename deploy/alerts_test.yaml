@@ -119,6 +119,32 @@ tests:
         eval_time: 1m
         exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
 
+  - name: SliceproofNoSealers
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_scheduler_state{of="sealers",namespace="bad"}', values: 0x9}
+      - {series: 'sliceproof_scheduler_state{of="sealers",namespace="good"}', values: 0 1x8}
+    promql_expr_test:
+      - expr: &noSealers count by (namespace, severity) (ALERTS{alertname="SliceproofNoSealers",alertstate="firing"})
+        eval_time: 0m
+        exp_samples: []
+      - expr: *noSealers
+        eval_time: 1m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
+
+  - name: SliceproofBadSeal
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_scheduler_bad_seals_total{namespace="bad"}', values: 0 0 1}
+      - {series: 'sliceproof_scheduler_bad_seals_total{namespace="good"}', values: 1 1 0}
+    promql_expr_test:
+      - expr: &badSeal count by (namespace, severity) (ALERTS{alertname="SliceproofBadSeal",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: *badSeal
+        eval_time: 2m
+        exp_samples: [{labels: '{namespace="bad",severity="warning"}', value: 1}]
+
   - name: SliceproofBusy
     interval: 1m
     input_series:

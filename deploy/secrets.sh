@@ -11,7 +11,9 @@ store() {
 	printf '%s\n' "$secret" | kubectl apply --server-side --namespace "$namespace" --filename -
 }
 
-for folder in "$1"/gateway-[0-9]*; do
+grep -q "\"$release-scheduler-1\\." "$1/scheduler-1/node.json" ||
+	{ echo "$1 has no scheduler in the chart's pods: give init, or store migrate, --scheduler-hosts and --sealer-hosts" >&2; exit 1; }
+for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]* "$1"/sealer-[0-9]*; do
 	store "${folder##*/}" "$folder"
 done
 store prover "$1/replica"

@@ -13,7 +13,7 @@ logLevel: info
 gateway:
   # This must be the number that was given to `sliceproof init --gateways`.
   count: 2
-  # A Secret whose keys become the gateways' environment: PGPASSWORD, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+  # A Secret whose keys become the environment of the gateways and the schedulers: PGPASSWORD, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
   storageSecret: sliceproof-storage
   # A Secret of type kubernetes.io/tls, with the certificate that tenants see. It must name the
   # host that was given to `sliceproof init --public-url`.
@@ -22,11 +22,31 @@ gateway:
     type: ClusterIP
     port: 8440
     annotations: {}
-  # Any gateway may be elected scheduler, which also makes the seals.
   resources:
     requests: {cpu: 4, memory: 3Gi}
     limits: {memory: 3Gi}
-  # GOMEMLIMIT, if not the default of 1600MiB. A model's file may be 200 MiB, and a quarter of what you add. Keep it 448 MiB or more below the limit above.
+  # GOMEMLIMIT, if not the default of 1600MiB. Keep it 448 MiB or more below the limit above.
+  heapLimit: ""
+  nodeSelector: {}
+  tolerations: []
+
+scheduler:
+  # This must be the number that was given to `sliceproof init --schedulers`. One is elected, and the others stand by.
+  count: 2
+  cores: 2
+  memory: 2Gi
+  # GOMEMLIMIT, if not the default of 1600MiB.
+  heapLimit: ""
+  nodeSelector: {}
+  tolerations: []
+
+sealer:
+  # The folder must have this many, from `sliceproof init --sealers` and `sliceproof sealer add`.
+  count: 2
+  # A sealer makes one seal at a time for every two cores, and at most four.
+  cores: 4
+  memory: 4Gi
+  # GOMEMLIMIT, if not the default of 2GiB. A model's file may have an eighth of it. Keep it 2 GiB below the memory above.
   heapLimit: ""
   nodeSelector: {}
   tolerations: []

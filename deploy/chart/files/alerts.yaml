@@ -43,13 +43,24 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No gateway is the scheduler, so nothing is proved. Check the gateways, their clocks and the storage.
+          summary: No scheduler is elected, so nothing is proved. Check the schedulers, their clocks and the storage.
       - alert: SliceproofNoProvers
         expr: sliceproof_scheduler_state{of="provers"} - ignoring (of) sliceproof_scheduler_state{of="suspended_provers"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No prover can be given work, so new requests are refused.
+      - alert: SliceproofNoSealers
+        expr: sliceproof_scheduler_state{of="sealers"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The scheduler hears no sealer, so no result is finished and new requests are refused.
+      - alert: SliceproofBadSeal
+        expr: increase(sliceproof_scheduler_bad_seals_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A sealer returned a seal that did not verify, and it was made again. The scheduler's log names it. Check its machine.
       - alert: SliceproofBusy
         expr: |
           sum by (namespace) (rate(sliceproof_gateway_submissions_total{answer="busy"}[5m]))

@@ -5,7 +5,7 @@ app.kubernetes.io/instance: {{ (first .).Release.Name }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
-{{/* What the pods of both roles have in common. The argument is (list $ role). */}}
+{{/* What the pods of all roles have in common. The argument is (list $ role). */}}
 {{- define "sliceproof.pod" -}}
 {{- $values := (first .).Values -}}
 {{- $role := get $values (last .) -}}
@@ -27,6 +27,26 @@ nodeSelector: {{ toJson . }}
 {{- with $role.tolerations }}
 tolerations: {{ toJson . }}
 {{- end }}
+{{- end }}
+
+{{/* Spreads a role's pods over the zones and the hosts. The argument is (list $ role). */}}
+{{- define "sliceproof.spread" -}}
+topologySpreadConstraints:
+  {{- range $key := list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+  - maxSkew: 1
+    topologyKey: {{ $key }}
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{- include "sliceproof.selector" $ | nindent 8 }}
+  {{- end }}
+{{- end }}
+
+{{/* The flag of init that places a role's nodes in its pods. The argument is (list $ role). */}}
+{{- define "sliceproof.hosts" -}}
+{{- $release := (first .).Release -}}
+{{- $name := printf "%s-%s" $release.Name (last .) -}}
+{{- $count := (get (first .).Values (last .)).count | int -}}
+--{{ last . }}s {{ $count }} --{{ last . }}-hosts {{ range $i := until $count }}{{ if $i }},{{ end }}{{ $name }}-{{ add1 $i }}.{{ $name }}.{{ $release.Namespace }}.svc{{ end }}
 {{- end }}
 
 {{/* What their containers have in common. */}}

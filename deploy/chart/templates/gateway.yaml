@@ -21,12 +21,7 @@ spec:
       labels: {{- include "sliceproof.selector" (list . "gateway") | nindent 8 }}
     spec:
       {{- include "sliceproof.pod" (list . "gateway") | nindent 6 }}
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {{- include "sliceproof.selector" (list . "gateway") | nindent 14 }}
+      {{- include "sliceproof.spread" (list . "gateway") | nindent 6 }}
       containers:
         - name: gateway
           {{- include "sliceproof.container" . | nindent 10 }}

@@ -21,6 +21,7 @@ spec:
       labels: {{- include "sliceproof.selector" (list . "prover") | nindent 8 }}
     spec:
       {{- include "sliceproof.pod" (list . "prover") | nindent 6 }}
+      {{- include "sliceproof.spread" (list . "prover") | nindent 6 }}
       containers:
         - name: prover
           {{- include "sliceproof.container" . | nindent 10 }}

@@ -1,0 +1,86 @@
+{{- range $role := list "scheduler" "sealer" }}
+{{- $name := printf "%s-%s" $.Release.Name $role }}
+{{- $values := get $.Values $role }}
+{{- $ordinals := untilStep 1 (add1 $values.count | int) 1 }}
+---
+# Each scheduler and each sealer has a name and a certificate of its own, as a gateway has. Only the schedulers reach the storage.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
+spec:
+  serviceName: {{ $name }}
+  replicas: {{ $values.count }}
+  ordinals: {start: 1}
+  podManagementPolicy: Parallel
+  # The other nodes may remember a replaced pod's old address for this long.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {{- include "sliceproof.selector" (list $ $role) | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "sliceproof.selector" (list $ $role) | nindent 8 }}
+    spec:
+      {{- include "sliceproof.pod" (list $ $role) | nindent 6 }}
+      {{- include "sliceproof.spread" (list $ $role) | nindent 6 }}
+      containers:
+        - name: {{ $role }}
+          {{- include "sliceproof.container" $ | nindent 10 }}
+          args:
+            - node
+            - --config=/etc/sliceproof/$(POD_NAME)/node.json
+            - --data=/var/lib/sliceproof
+            - --metrics-listen=:8442
+            - --log-level={{ $.Values.logLevel }}
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: GOMAXPROCS, value: {{ quote $values.cores }}}
+            {{- with $values.heapLimit }}
+            - {name: GOMEMLIMIT, value: {{ quote . }}}
+            {{- end }}
+          {{- if eq $role "scheduler" }}
+          envFrom:
+            - secretRef: {name: {{ $.Values.gateway.storageSecret }}}
+          {{- end }}
+          ports:
+            - {name: nodes, containerPort: 8440}
+            - {name: metrics, containerPort: 8442}
+          resources:
+            requests: {cpu: {{ $values.cores }}, memory: {{ $values.memory }}}
+            limits: {memory: {{ $values.memory }}}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/sliceproof}
+            {{- range $ordinals }}
+            - {name: {{ $role }}-{{ . }}, mountPath: /etc/sliceproof/{{ $name }}-{{ . }}, readOnly: true}
+            {{- end }}
+      volumes:
+        - {name: data, emptyDir: {}}
+        {{- range $ordinals }}
+        - {name: {{ $role }}-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440}}
+        {{- end }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
+  ports:
+    - {name: nodes, port: 8440, targetPort: nodes}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  labels: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {{- include "sliceproof.selector" (list $ $role) | nindent 6 }}
+{{- end }}
