@@ -1,7 +1,5 @@
 # K5: an import was outside the gateway's budget
 
-This bug is partly fixed.
-
 **How it showed.** It was found by reading. An import takes about four times the model's file, and floods alone had taken a gateway to 1,938 MiB of its 2,048. A test then showed that a gateway whose tenants held
 all their memory still began to read an upload that needed the whole heap.
 
@@ -19,7 +17,8 @@ What is also left is that the referee goes on if the tenants keep their memory f
 batch that is in dispute. To overflow the heap, the strangers and the open requests must be near their bounds at the same time.
 
 **Test.** In `internal/gateway/publish_test.go`: `TestAModelIsNotImportedInMemoryThatTheTenantsHold`, `TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake`, `TestAnUploadGivesWayToTheReferee` and their neighbours.
-The scheduler's `TestTheRefereeImportsNothingInMemoryThatTheTenantsHold` is expected to fail.
 
 **Cost.** While a model is uploaded, imported and stored, that gateway's tenants have less memory: about half with the 60M model, and at least a quarter. An overloaded gateway may refuse an upload.
 A file of over 240 MiB needs a higher `GOMEMLIMIT` than the default, where an idle gateway had taken 400.
+
+**How it ended.** [Sealers import and referee](../roles.md), and a gateway holds no model, so all that lending is deleted, with the tests above. `TestAModelIsPublishedWhileTheTenantsHoldAllTheirMemory` shows it.

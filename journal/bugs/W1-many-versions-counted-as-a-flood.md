@@ -14,4 +14,6 @@
 
 **Cost.** With many versions in use the backlog is deeper than it was, up to the same mark as for light tenants. In the first test the seals take 80% of the time, the slowest result takes 73 s, and a few percent of the heavy tenant's requests are refused.
 
-**What is still open.** The review's reproduction on real processes, with 16 versions, a gateway of one core and a deadline of 30 s, still has 52% of its requests refused on idle cores. We have not traced that, and no test in the project shows it.
+**What was left.** The review's reproduction on real processes, with 16 versions, a gateway of one core and a deadline of 30 s, still has 52% of its requests refused on idle cores. We have not traced that, and no test in the project shows it.
+
+**How it ended.** The cause was that one seal was made at a time: sixteen of 1.2 s fill all that a deadline of 30 s admits. [Sealers](../roles.md) make many at once. `TestMoreSealersServeMoreVersionsWithinTheTarget` shows it.

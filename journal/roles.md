@@ -1,0 +1,34 @@
+# The scheduler and the sealers as roles of their own
+
+**The problem.** An elected gateway scheduled, sealed, refereed and imported, in the 2 GiB and the cores that also served the public. So it made one seal at a time, resigned if that was slow, borrowed its tenants' memory for
+a model, and asked clients to go elsewhere. Four bugs were left beside those guards (W1, K5, T51, T54), and at 500 requests a second over 200 versions a quarter were refused while the provers were 4% busy.
+
+## How a sealer gets its work
+
+| Option | Outcome |
+|---|---|
+| A prover with another certificate, whose seal is one more node of the batch's tree | It shares the polls and the planner's copies. But each task there belongs to one batch of one loaded version, and is judged as if it might be a lie. A seal needs no model, and will cover many batches |
+| Sealers listed in each scheduler's configuration | None could be added without a restart |
+| **Sealers greet every scheduler with their address and slots, and each task is one call to them** | `sealers.Do` has the retries and copies for any kind of task, in about 300 lines. The planner needs only the slots and the time of a seal. The scheduler must be able to dial the sealers |
+
+A sealer has no way to the stores. It fetches a disputed model from the scheduler, as provers do. For an import the gateway pipes the upload to it, and the sealer sends the file back before the compiled model.
+That moves the file twice, but nothing is stored of an upload that is refused, and the gateway holds one piece at a time.
+
+The planner first measured only how long a batch held up the next. That can never find more sealers: it closes batches no faster than it has seen them leave. So it is told the slots.
+
+## The election
+
+The aim was that a scheduler keeps its office only while most gateways reach it, and it is idle or finishing work. Neither half works as it stands.
+
+- With two gateways and one dead, no scheduler has most, so each would resign for ever.
+- Beside slow provers, or one batch that can't be proved, none finishes work. Each election would throw away tasks that were nearly done.
+
+So schedulers are compared, and only the better one takes over. That needs standbys to know whom they could serve, hence the greetings: one small call a second from each node to each scheduler.
+Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none. "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
+
+## What remains
+
+- **S86 stays, and so do the probes of the bucket** in `store/external/elect.go`. Its test wants a takeover within 3 s of the first lost call, and reach takes 20 s to notice a stuck write. Without the rival's probes, a limit on
+  bodies that all schedulers share would cause an election every 25 s, and a scheduler that can't read one model would keep its office.
+- A scheduler that is starved of processor time, but ticks within 10 s, keeps its office. It no longer seals, so it needs far less.
+- Gateways and schedulers can't be added or revoked, since every node lists them.
