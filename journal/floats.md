@@ -68,6 +68,9 @@ These were each proved once, with random weights, on three cores of a very busy 
 | 140, 64, 32, 1 | 1.8 | 0.0023 of 4,096 |
 | 15 layers of 984, 14.5M weights | 8.8 | 0.32 of 64 |
 
+Of the 39 exports in `python/tests/zoo`, `prepare` takes 38 in floats, and refuses the one that computes in doubles. Each of the 38 was proved for three requests, and its first receipt verified with the outputs of `model run`.
+All 39, as 0.1.0 prepares them, give the scores that they gave in 0.1.0.
+
 A deep and narrow model pays for its nodes: one of 200 layers of 16 is estimated at 12 alone, and `model inspect` takes 74 s and 2.7 GB for it.
 
 To make floats cheaper, start with the tables that each node pays for in every batch, the second rounding where a range rules out an underflow, a byte's input in one code, and a `Floor` that needs no three sums.
