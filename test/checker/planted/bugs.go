@@ -169,8 +169,11 @@ var Bugs = []Bug{{
 	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.holders[hash], v.tenants[tenant] = tenant, true\n"}},
 }, {
 	Name: "no-lease", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
-	Story: "A gateway that reaches no store answers by the tokens on its disk.",
-	Edits: []Edit{{"internal/gateway/routes.go", "c.Lease = g.lease.Check", ""}, {"internal/gateway/lease/memory.go", "readFile[store.Tokens](h.path(\"tokens\"))", "store.Tokens{}"}},
+	Story: "A gateway that reaches no store answers by the tokens on its disk, which has missed a revocation.",
+	Edits: []Edit{
+		{"internal/gateway/routes.go", "c.Lease = g.lease.Check", ""},
+		{"internal/gateway/lease/memory.go", `readFile[store.Tokens](h.path("tokens"))`, `store.Tokens{Issued: readFile[store.Tokens](h.path("tokens")).Issued}`},
+	},
 }, {
 	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=restart-gateways-in-outage",
 	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
