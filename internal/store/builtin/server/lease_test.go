@@ -150,3 +150,19 @@ func TestStoresThatHaveStoppedAreNotBackedUpNorRestoredUnasked(t *testing.T) {
 	check(d.show(seen))
 	d.expect("kept", "proof")
 }
+
+// The gateway has missed the third store's replacement, and the old machine still runs. The second may since have been
+// replaced too, and then the two know of nothing that the cluster has done.
+func TestAMachineThatAnotherKnowsToBeReplacedIsNoPartOfAMajority(t *testing.T) {
+	t.Parallel()
+	d := withResults(t)
+	gateway, operator := d.startGateway(), d.config("admin")
+	d.awaitLease(gateway)
+	successor := operator.Stores[2]
+	successor.Generation++
+	d.kill(0)
+	must(rpc.ReplacedCall.Call(d.ctx, must(rpc.LoadCredentials(operator)), operator.Stores[1], &successor))
+	d.expectNoLease(gateway)
+	d.start(0)
+	d.awaitLease(gateway)
+}
