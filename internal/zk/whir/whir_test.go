@@ -162,7 +162,8 @@ func TestStrataAreSampledEqually(t *testing.T) {
 
 func TestEveryElementIsBound(t *testing.T) {
 	params := threeRounds()
-	for _, params.Wide = range []bool{false, true} {
+	for i := range 3 {
+		params.Wide, params.Outer = i == 1, i == 2
 		// The first matrix's rows end in the middle of a block, at either width.
 		o := newOpening(t, params, 1, []size{{700, 3}, {5, 90}, {1 << params.LogRows, 14}}, []size{{16, 43}})
 		o.mustHold(t)

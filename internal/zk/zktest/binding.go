@@ -112,6 +112,12 @@ func (w *watcher) Absorb(state machine.Digest, block machine.Block) machine.Dige
 	return out
 }
 
+func (w *watcher) Outer(exts []machine.Wire, swap machine.Wire) machine.Digest {
+	out := w.Native.Outer(exts, swap)
+	w.hashes = append(w.hashes, append(machine.Exts(out), exts...))
+	return out
+}
+
 func (w *watcher) AssertEqual(a, b machine.Wire, _ error) {
 	w.equal = append(w.equal, [2]machine.Wire{a, b})
 }
