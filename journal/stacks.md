@@ -75,6 +75,34 @@ These held.
 | A twin's low index from the limit up to 2^b | The tables are zero there, and H* has room for it, since b ≤ vars(R) |
 | Another run with the same value, under a table of that value | The table is composed with the run's value, and never with its number |
 
+## The first implementation
+
+`zk/circuit` proves and verifies stacks, and `zk/seal` seals them. A stack shares the bus and the tables' checks with a lone circuit, whose proofs did not change by a byte. The compiler, the receipt and the scheduler don't use either yet.
+
+`BenchmarkStack` fills stacks with the last joins of perceptrons of 7K, 100K and 2M parameters and of 500 trees, at 1 and 64 rows in two slices. With protocol 8's slices those take 4 to 6 units each.
+These are core-seconds, as means of three, on four threads of a Zen 5 that was running other work. A byte of the seal is priced at 9 µs.
+
+| Units | Members | Stack | Seal | Seal's size | Checking it |
+|---|---|---|---|---|---|
+| 4 | 1 | 0.45 | 0.48 | 157 KB | 6 ms |
+| 8 | 2 | 0.72 | | | |
+| 16 | 4 | 1.33 | | | |
+| 32 | 7 | 2.8 | 1.1 | 177 KB | 7 ms |
+
+So a member of a full stack costs 0.56 in all and 25 KB, before its slices are made cheaper. The seal's rate trades its time for its size:
+
+| The seal's rate | 4 units | 32 units |
+|---|---|---|
+| 1/4 | 0.31, 211 KB | 0.60, 247 KB |
+| **1/8** | 0.48, 157 KB | 1.1, 177 KB |
+| 1/16 | 0.89, 134 KB | 1.9, 150 KB |
+
+The times of checking are from the first of those. The trees use the standard library's SHA-256, at 7.0 ns an element against 11.3 for Poseidon2 on that busy machine. Most of that goes on turning columns into rows of bytes.
+The prototype's kernel, which hashes sixteen rows side by side, took an eighth of Poseidon2's time, so it is the next thing to try. Each hash first clears the upper halves of the vector registers, which the runtime restores after a preemption. That made SHA-256
+over 100 times slower on a Xeon. It can't be shown on a Zen 5, and the rest of the program's SHA-256 does not do so yet.
+
+The key audit called 30 wires of the seal free. They were hashes of bound wires, which pass through a gate before they reach the public digest, and the audit followed hashes only backwards. It now counts a hash of bound wires as computed.
+
 ## Left to choose
 
 The unit's form, the kinds and their openings, and `whole`. In the prototype a unit had 4,096 hashes, 32,768 gates and 2,048 wide hashes, at rate 1/16, and a third of a stack's rows were padding.

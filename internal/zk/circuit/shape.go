@@ -107,18 +107,20 @@ func (s Shape) lists() (lists []logup.Shape) {
 // Profile is what the soundness of a proof depends on. It fails if the bus is too
 // long to be sound at all.
 func (s Shape) Profile() (soundness.Profile, error) {
-	lists := s.lists()
-	fractions, err := logup.Fractions(append(lists, logup.Shape{Len: publicWires}))
-	// The longest random combinations: of a table's constraints and claims, of
-	// the trees' two claims each, and of the claims opened.
-	degree := 0
+	fractions, err := logup.Fractions(append(s.lists(), logup.Shape{Len: publicWires}))
+	return soundness.New(s.Opening, s.Layouts(s.Opening.LogRows), fractions, s.degree()), err
+}
+
+// degree bounds the longest random combinations: of a table's constraints and claims, of
+// the trees' two claims each, and of the claims opened.
+func (s Shape) degree() (degree int) {
 	for _, t := range s.tables() {
-		degree = max(degree, t.witness+2*len(lists))
+		degree = max(degree, t.witness+2*len(s.lists()))
 	}
 	if s.Opening.Hiding {
 		degree = max(degree, veil.MaxAssertions)
 	}
-	return soundness.New(s.Opening, s.Layouts(s.Opening.LogRows), fractions, degree), err
+	return degree
 }
 
 func (s Shape) busGrind() int {

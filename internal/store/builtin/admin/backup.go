@@ -34,13 +34,9 @@ const backupPatience = 15 * time.Second
 func (r Running) Contents(ctx context.Context) (c *store.Contents, err error) {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < backupPatience; process.Sleep(ctx, 200*time.Millisecond) {
 		for _, peer := range r.credentials.Stores() {
-			switch c, err = r.contentsOf(ctx, peer); {
-			case err != nil:
-			case c.Sealed: // they lack all that the cluster has confirmed since
+			if c, err = r.contentsOf(ctx, peer); err == nil && c.Sealed { // they lack all that the cluster has confirmed since
 				return nil, voter.ErrSealed
-			case c.WentBack:
-				return nil, fmt.Errorf("%w: see `sliceproof status`", store.ErrWentBack)
-			default:
+			} else if err == nil {
 				return c, nil
 			}
 		}

@@ -239,6 +239,11 @@ func (a *audit) spread() bool {
 	for _, h := range slices.Backward(a.wides) {
 		down(h[:6], h[6:])
 	}
+	for _, h := range a.hashes {
+		if all(h[:4]...) && all(h[6]) {
+			a.bound[h[4]], a.bound[h[5]] = true, true
+		}
+	}
 	for _, g := range a.gates {
 		product := g.k == machine.Constants[ones] && g.c == zero
 		switch {
