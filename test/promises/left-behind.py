@@ -267,6 +267,7 @@ def minorities() -> Iterator[str]:
         yield f"killed, and the other gateway has restarted: {names}"
         for name in names:
             cluster.start(name)
+        recovers()  # or the next fault would be a second one
     if EXTERNAL:
         storage.send(storage.primary, signal.SIGSTOP)
         storage.promote()
