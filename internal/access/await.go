@@ -13,9 +13,9 @@ import (
 )
 
 // Await waits a few seconds for every gateway to answer a token with 200, and to report limits with
-// at least the given serial number. It returns the gateways that did not.
+// at least the given serial number. It returns the gateways that did not. Even those no longer call the token invalid.
 func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, serial uint64) []string {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, store.NewTokenEnd)
 	defer cancel()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
 	answers := func(gateway string) bool {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -84,4 +85,22 @@ func TestAGatewayThatCanSaveNothingFollowsTheTokens(t *testing.T) {
 		g.call(alice, "GET /v1/models", "").is(401)
 		g.call("new", "GET /v1/models", "").is(200)
 	}
+}
+
+// The gateway makes no renewal meanwhile, as when it is paused. A client takes a 401 for final.
+func TestAGatewayThatSleptThroughANewTokenDoesNotCallItInvalid(t *testing.T) {
+	h := newHarness(t)
+	paused := h.newGateway()
+	h.renew(paused)
+	server := httptest.NewServer(paused.handler())
+	defer server.Close()
+	g := &front{h: h, addr: server.Listener.Addr().String()}
+	h.Tenants["new"] = "a new token"
+	h.change(store.Tokens{Issued: map[string]string{cluster.HashToken(h.Tenants["new"]): "carol"}})
+	time.Sleep(store.NewTokenEnd) // as `tenant add` does
+	g.call("new", "GET /v1/models", "").is(503)
+	h.renew(paused)
+	g.call("new", "GET /v1/models", "").is(200)
+	h.renew(paused)
+	g.call("nobody", "GET /v1/models", "").is(401)
 }

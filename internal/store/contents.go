@@ -30,12 +30,15 @@ type Blob = Head
 // A Target is storage that a backup can be restored to.
 type Target interface {
 	// Load puts the contents and their blobs in place, for a new incarnation. It may be called again after an interruption.
-	// Unless acceptLoss is set, it returns ErrNewer if it holds something that the contents lack.
+	// Unless acceptLoss is set, it returns ErrNewer if it holds something that the contents lack, and ErrMayLack if it has gone back.
 	Load(ctx context.Context, c *Contents, blobs Blobs, acceptLoss bool) error
 }
 
 // ErrNewer means that a restore would undo something.
 var ErrNewer = errors.New("holds something newer than the backup")
+
+// ErrMayLack means that a restore would hide a loss.
+var ErrMayLack = fmt.Errorf("%w. The backup may lack what they have lost: add --accept-loss to go on from it", ErrWentBack)
 
 // Contents are what a ledger held at one instant. They leave out the leader and the recorded batches, which a new scheduler can do without.
 type Contents struct {
@@ -49,6 +52,8 @@ type Contents struct {
 	Taken time.Time
 	// Sealed says that release 0.1.0 had moved the cluster away from this ledger.
 	Sealed bool
+	// WentBack says that a gateway has shown this ledger to have lost something. No backup is taken of it.
+	WentBack bool
 
 	Head    Head
 	Time    time.Time // of the head's segment

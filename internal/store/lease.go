@@ -14,6 +14,10 @@ const (
 	// outage of the stores throws no work away.
 	ProverLeaseTime = resignAfter
 	ProverLeaseEnd  = ProverLeaseTime * 5 / 4
+	// NewTokenTime and NewTokenEnd are the same for a gateway's word that a token is not valid. They are longer, since
+	// a stranger's call may not wait for a renewal.
+	NewTokenTime = 4 * time.Second
+	NewTokenEnd  = NewTokenTime * 5 / 4
 )
 
 // A Lease is what a majority of the stores have told one caller of Confirm. The caller must not change it.

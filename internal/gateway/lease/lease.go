@@ -192,6 +192,12 @@ func (h *Holder) Lost() bool {
 	return t.began.IsZero() || t.silence() >= h.patience()
 }
 
+// MayLackTokens reports whether a token that the node does not know could be a new one. A node that has just been
+// resumed has had no renewal go unanswered, so only the last one's age shows that. It never waits.
+func (h *Holder) MayLackTokens() bool {
+	return h.Lost() || !h.current().covers(time.Now(), store.NewTokenTime)
+}
+
 // Met returns the highest counter of an incarnation that the node has seen.
 func (h *Holder) Met() uint64 {
 	h.mu.Lock()

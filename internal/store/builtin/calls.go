@@ -107,6 +107,8 @@ type CachedValue struct {
 type Confirmation struct {
 	Sum             uint64
 	Tokens, Pending store.Tokens
+	// Stores are as this one knows them. The Sum does not cover them, and they are never left out.
+	Stores []cluster.Peer
 }
 
 // A CatalogUpdate publishes Model under Name, or with a Switch activates it.

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
+var errReplaced = errors.New("a store has been replaced, and this node has yet to hear of its successor")
+
 // Confirm implements store.Store. A majority begins an incarnation, and a majority logs each change of tokens, so any
 // other majority has a store that knows of both. The stores answer from memory, whether they are voting or not.
+//
+// A machine does not count if another knows it to be replaced. Machines that were replaced in turn could otherwise be a
+// majority that has missed all that came since. A successor joins only through a majority that know of it, so one of them knows.
 //
 // Only a quorum can tell stores that have gone back from one that lags. So seen goes with the later calls that need one.
 func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
@@ -23,26 +29,35 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	defer cancel()
 	type answer struct {
 		*Confirmation
-		err error
+		from cluster.Peer
+		err  error
 	}
 	stores := c.credentials.Stores()
 	answers := make(chan answer, len(stores))
 	for _, peer := range stores {
 		go func() {
 			confirmation, err := c.confirmAt(ctx, peer)
-			answers <- answer{confirmation, err}
+			answers <- answer{confirmation, peer, err}
 		}()
 	}
 	var lease store.Lease
 	var failures []error
-	for confirmed := 0; 2*confirmed <= len(stores); {
-		if a := <-answers; a.err == nil {
-			lease.Tokens.Merge(a.Tokens)
-			lease.Pending.Merge(a.Pending)
-			confirmed++
-		} else if failures = append(failures, a.err); 2*len(failures) >= len(stores) {
-			return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, errors.Join(failures...))
+	var confirming []cluster.Peer
+	for awaited, latest := len(stores), stores; 2*len(confirming) <= len(stores); awaited-- {
+		if 2*(len(confirming)+awaited) <= len(stores) {
+			return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, cmp.Or(errors.Join(failures...), errReplaced))
 		}
+		a := <-answers
+		if a.err != nil {
+			failures = append(failures, a.err)
+			continue
+		}
+		lease.Tokens.Merge(a.Tokens)
+		lease.Pending.Merge(a.Pending)
+		for _, peer := range a.Stores {
+			latest = cluster.WithStore(latest, peer)
+		}
+		confirming = slices.DeleteFunc(append(confirming, a.from), func(p cluster.Peer) bool { return !slices.Contains(latest, p) })
 	}
 	if lease.Mark = c.fence.mark(); lease.Mark.Incarnation != c.fence.current() {
 		return nil, fmt.Errorf("%w: this gateway has seen %v", store.ErrWentBack, lease.Mark)
@@ -59,7 +74,7 @@ func (c *Client) confirmAt(ctx context.Context, peer cluster.Peer) (*Confirmatio
 		return nil, err
 	}
 	if reply.Sum == last.Sum {
-		return last, nil
+		reply.Tokens, reply.Pending = last.Tokens, last.Pending
 	}
 	c.confirmations.Store(peer.Name, reply)
 	return reply, nil

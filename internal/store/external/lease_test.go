@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
@@ -58,4 +59,24 @@ func TestStorageThatIsBehindAGatewaysMarkStopsUntilAGoOn(t *testing.T) {
 			must(open(t, config).Confirm(ctx, seen))
 		})
 	}
+}
+
+// The backup has all that the database and the bucket still hold, and lacks what the gateway had seen.
+func TestStorageThatHasStoppedIsNotRestoredUnasked(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	decide(t, s, storetest.Activate(ctx, s, "v1"), 1)
+	m, seen := must(backUp(t, s, t.TempDir())), must(s.Confirm(ctx, store.Mark{})).Mark
+	seen.Changes++
+	s.Confirm(ctx, seen)
+	restore := func(acceptLoss bool) error {
+		return m.Restore(ctx, config.Cluster, external.Loader{Store: open(t, config)}, acceptLoss)
+	}
+	if err := restore(false); !errors.Is(err, store.ErrWentBack) {
+		t.Fatalf("a restore that accepts no loss says %v", err)
+	}
+	refuses(t, open(t, config), "a gateway had seen")
+	check(restore(true))
+	must(open(t, config).Confirm(ctx, seen))
 }

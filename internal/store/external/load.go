@@ -109,8 +109,11 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 			return errUsed
 		case !acceptLoss && (!markersFit || max(t.changeName(), backedUp) < unknownChange):
 			return errLost // which the new incarnation would hide
+		case !acceptLoss && !slices.Contains([]string{"", emptied, loading}, t.Old):
+			return store.ErrMayLack
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
+		t.Leader.Served = 0                           // by which the backup's requests were not stamped
 		return nil
 	}, readHeaders(&held.Open), readChanges(&held.Changes))
 }

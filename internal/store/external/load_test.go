@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -222,5 +223,22 @@ func TestASecondRestoreUndoesNothingThatTheFirstBrought(t *testing.T) {
 			t.Errorf("%s was undone", name)
 		}
 		check(restore(first, 2))
+	}
+}
+
+// The other cluster has run for longer than the backup's, with nothing to do.
+func TestARestoredRequestDoesNotExpireByAnotherClustersServedTime(t *testing.T) {
+	t.Parallel()
+	s, other, ctx := open(t, found(t, shared.Primary)), found(t, shared.Primary), t.Context()
+	v := storetest.Activate(ctx, s, "v1")
+	r := storetest.Request(1, v)
+	r.Expires = time.Hour
+	must(s.Accept(ctx, r, v))
+	for range 2 { // which wins the election, and then saves the count
+		must(open(t, other).Elect(ctx, store.ElectRequest{Holder: "scheduler-1", Token: "token", Standing: store.Standing{Served: 2 * time.Hour}}))
+	}
+	check(must(backUp(t, s, t.TempDir())).Restore(ctx, other.Cluster, external.Loader{Store: open(t, other)}, false))
+	if served := must(open(t, other).Elect(ctx, store.ElectRequest{})).Served; served != 0 {
+		t.Errorf("the request has already lost %v of its hour", served)
 	}
 }

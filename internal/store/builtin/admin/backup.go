@@ -34,9 +34,13 @@ const backupPatience = 15 * time.Second
 func (r Running) Contents(ctx context.Context) (c *store.Contents, err error) {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < backupPatience; process.Sleep(ctx, 200*time.Millisecond) {
 		for _, peer := range r.credentials.Stores() {
-			if c, err = r.contentsOf(ctx, peer); err == nil && c.Sealed { // they lack all that the cluster has confirmed since
+			switch c, err = r.contentsOf(ctx, peer); {
+			case err != nil:
+			case c.Sealed: // they lack all that the cluster has confirmed since
 				return nil, voter.ErrSealed
-			} else if err == nil {
+			case c.WentBack:
+				return nil, fmt.Errorf("%w: see `sliceproof status`", store.ErrWentBack)
+			default:
 				return c, nil
 			}
 		}

@@ -92,7 +92,12 @@ func checkMayLoad(ctx context.Context, config *cluster.Config, old incarnation.R
 	case own && c.Sealed:
 		return fmt.Errorf("the backup is of sealed stores: %w", voter.ErrSealed)
 	case !own || acceptLoss:
-	case newer(ctx, config.Data, old, c, blobs):
+		return nil
+	}
+	switch promised, err := voter.Promised(config.Data); {
+	case err == nil && promised.WentBack:
+		return fmt.Errorf("%s: %w", config.Name, store.ErrMayLack)
+	case err != nil || newer(ctx, config.Data, old, promised, c, blobs):
 		return fmt.Errorf("%s %w, or can't be read: add --accept-loss to undo that", config.Name, store.ErrNewer)
 	case replaced >= 0:
 		return fmt.Errorf("%s has been replaced since, and its earlier machine perhaps %w: add --accept-loss to undo that",
@@ -111,7 +116,7 @@ func hasNeverRun(data string) bool {
 
 // newer reports whether a store's data folder holds something that the backup lacks. Data that can't be read
 // counts as newer.
-func newer(ctx context.Context, data string, old incarnation.Record, c *store.Contents, blobs store.Blobs) bool {
+func newer(ctx context.Context, data string, old incarnation.Record, promised, c *store.Contents, blobs store.Blobs) bool {
 	// A lower counter proves nothing, since whoever began that incarnation may not have known of the backup's.
 	if old.Begun() && old.Counter >= c.Incarnation.Counter && (store.Incarnation{Counter: old.Counter, ID: old.Value}) != c.Incarnation {
 		return true
@@ -122,10 +127,6 @@ func newer(ctx context.Context, data string, old incarnation.Record, c *store.Co
 	}
 	if reader, err := archive.NewReader(filepath.Join(data, archive.Folder)); err == nil && reader.Last > c.Head.Number {
 		return true // though it is damaged
-	}
-	promised, err := voter.Promised(data)
-	if err != nil {
-		return true
 	}
 	includes, _ := c.Includes(ctx, blobs, promised)
 	return !includes

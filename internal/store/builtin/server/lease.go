@@ -24,9 +24,11 @@ func (s *server) confirm(_ context.Context, known uint64) (builtin.Confirmation,
 	case notes == nil:
 		return builtin.Confirmation{}, errors.New("this store has yet to read a state, so it knows of no revocation")
 	case notes.Sum == known:
-		return builtin.Confirmation{Sum: known}, s.stopped()
+		return builtin.Confirmation{Sum: known, Stores: s.peers.Stores()}, s.stopped()
 	default:
-		return notes.Confirmation, s.stopped()
+		whole := notes.Confirmation
+		whole.Stores = s.peers.Stores()
+		return whole, s.stopped()
 	}
 }
 

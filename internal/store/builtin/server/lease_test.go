@@ -128,3 +128,41 @@ func TestReadinessWaitsForNoStoreThatAMajorityCanDoWithout(t *testing.T) {
 		return d.client.Ready(ctx) && ctx.Err() == nil
 	})
 }
+
+// The backup has all that the stores still hold, and lacks what the gateway had seen.
+func TestStoresThatHaveStoppedAreNotBackedUpNorRestoredUnasked(t *testing.T) {
+	t.Parallel()
+	d := withResults(t, "kept")
+	dir, seen := d.newBackup(), d.seen()
+	seen.Changes++
+	eventually(t, "they stop", func() bool { return d.show(seen) != nil && !d.client.Health(d.ctx).Ready })
+	if err := d.takeBackup(t.TempDir()); !errors.Is(err, store.ErrWentBack) {
+		t.Errorf("a backup would claim to have all that was acknowledged: %v", err)
+	}
+	d.kill(d.all()...)
+	if err := d.restore(dir, false, d.all()...); !errors.Is(err, store.ErrWentBack) {
+		t.Fatalf("a restore that accepts no loss says %v", err)
+	}
+	check(d.restore(dir, true, d.all()...))
+	d.start(d.all()...)
+	d.client = d.startGateway()
+	d.awaitRedundant()
+	check(d.show(seen))
+	d.expect("kept", "proof")
+}
+
+// The gateway has missed the third store's replacement, and the old machine still runs. The second may since have been
+// replaced too, and then the two know of nothing that the cluster has done.
+func TestAMachineThatAnotherKnowsToBeReplacedIsNoPartOfAMajority(t *testing.T) {
+	t.Parallel()
+	d := withResults(t)
+	gateway, operator := d.startGateway(), d.config("admin")
+	d.awaitLease(gateway)
+	successor := operator.Stores[2]
+	successor.Generation++
+	d.kill(0)
+	must(rpc.ReplacedCall.Call(d.ctx, must(rpc.LoadCredentials(operator)), operator.Stores[1], &successor))
+	d.expectNoLease(gateway)
+	d.start(0)
+	d.awaitLease(gateway)
+}

@@ -74,7 +74,7 @@ func (c *collector) add(key, value []byte) (err error) {
 
 func (c *collector) finish(m Meta) *store.Contents {
 	c.Term, c.Index, c.Promises, c.Sealed, c.Head, c.Time = m.Applied.Term, m.Applied.Index, m.Promises, m.Sealed, m.Head, m.Time
-	c.Catalog.Published = inOrder(c.publications)
+	c.Catalog.Published, c.WentBack = inOrder(c.publications), m.Stop != Stop{}
 	return &c.Contents
 }
 
