@@ -260,7 +260,12 @@ var Bugs = []Bug{{
 }, {
 	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",
 	Story: "A backup lacks segments that its state names, and passes fsck.",
-	Edits: []Edit{{"internal/store/history/backup.go", "archive.Inventory{Head: c.Head, Files", "archive.Inventory{Files"}},
+	Edits: []Edit{
+		{"internal/store/history/backup.go", "archive.Inventory{Head: c.Head, Files", "archive.Inventory{Files"},
+		// A restore would otherwise miss the segments, and refuse.
+		{builtin + "admin/load.go", "archive.Inventory{Head: c.Head, Files", "archive.Inventory{Files"},
+		{builtin + "admin/load.go", ", Start: c.Head}", "}"},
+	},
 }, {
 	Name: "origin-kept", Breaks: history.Logged, Run: "--faults=restore-backup --rounds=4 --stores=3 --wave=0",
 	Story: "After a restore the log signs another history under the same origin. This one was never real.",
