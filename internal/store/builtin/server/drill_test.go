@@ -76,7 +76,7 @@ func layOut(t testing.TB, stores int) *drill { return layOutFrom(t, stores, nil)
 func layOutFrom(t testing.TB, stores int, old *deploy.Layout) *drill {
 	defer storetest.NoForks()()
 	d := &drill{t: t, ctx: testContext(t), dir: t.TempDir(), running: make([]*exec.Cmd, stores)}
-	d.nodes = must(deploy.Init(d.dir, deploy.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute, From: old})).Nodes[1:]
+	d.nodes = must(deploy.Init(d.dir, deploy.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute, From: old})).Nodes[1 : 1+stores]
 	for _, n := range d.nodes {
 		storetest.SpareBallast(t, n.Data)
 	}
