@@ -160,6 +160,9 @@ func (im *importer) writeFloats(x *activation) *activation {
 	if isInteger(x.typ) {
 		y = im.floats.Trunc(y)
 	}
+	if x.typ == onnx.Int64 { // Outputs are float64, and JSON spells a larger one with too few digits for an integer.
+		y = im.floats.Between(y, -0x1p53, 0x1p53)
+	}
 	// Any value outside the bounds raises the flag.
 	e := &expr{kind: ending, size: x.size, shape: y.Shape, bounds: interval{-math.MaxFloat32, math.MaxFloat32}}
 	e.tensor, e.stages = im.floats.Write(y)

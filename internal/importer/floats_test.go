@@ -54,6 +54,7 @@ func floatOutcome(t *testing.T, file []byte, values []float64) string {
 
 func TestWhatAFileInFloatsMeans(t *testing.T) {
 	type graph = func(g *testGraph) string
+	negativeZero := math.Copysign(0, -1)
 	across := func() map[string]any { return map[string]any{"axis": 1} }
 	lookUp := func(g *testGraph) string {
 		index := g.cast(g.node("Add", g.proved(onnx.Int64, 1), g.proved(onnx.Int32, 1)), onnx.Int64)
@@ -108,6 +109,21 @@ func TestWhatAFileInFloatsMeans(t *testing.T) {
 		"an infinity from the card": {func(g *testGraph) string {
 			return g.node("Exp", g.border(g.node("Log", g.input(onnx.Float, 1, 1))))
 		}, []float64{0}, "[0]."},
+		"a limit of infinity in the card": {func(g *testGraph) string {
+			x := g.node("Max", g.node("Log", g.input(onnx.Float, 1, 2)), g.floats([]int{2}, -infinity, -8))
+			return g.node("Exp", g.node("Mul", g.border(x), g.float(0x1p-128)))
+		}, []float64{0, 0}, "[0 1]."},
+		"one in an ending": {func(g *testGraph) string {
+			y := g.node("Min", g.node("Exp", g.border(g.proved(onnx.Float, 1))), g.float(infinity))
+			return g.node("Div", g.float(0x1p127), y)
+		}, []float64{100}, "[0]."},
+		"both zeros in the card": {func(g *testGraph) string {
+			x := g.node("Div", g.input(onnx.Float, 1, 4), g.floats([]int{4}, 0, negativeZero, 0, 0))
+			return g.node("Less", g.border(x), g.float(0))
+		}, []float64{1, 1, 1, 1}, "[0 1 0 0]."},
+		"a greatest value of −0": {func(g *testGraph) string {
+			return g.node("Less", g.node("Div", g.float(1), g.node("ReduceMax", g.node("Neg", g.proved(onnx.Float, 2)))), g.float(0))
+		}, []float64{0, 1}, "[1]."},
 		"a missing value": {func(g *testGraph) string {
 			x := g.proved(onnx.Float, 2)
 			return g.node("Where", g.node("Equal", x, x), x, g.float(7))
@@ -119,14 +135,18 @@ func TestWhatAFileInFloatsMeans(t *testing.T) {
 		"a cast to bytes":       {cast(onnx.Uint8), []float64{-0.9, 255.9}, "[0 255]."},
 		"a byte too large":      {cast(onnx.Uint8), []float64{7, 256}, "[7 0] marked."},
 		"a cast of NaN":         {cast(onnx.Int64), []float64{7, nan}, "[7 0] marked."},
-		"a cast to bool":        {cast(onnx.Bool), []float64{0, 1e-44}, "[0 1]."},
-		"a cast and back":       {func(g *testGraph) string { return g.cast(cast(onnx.Int32)(g), onnx.Float) }, []float64{-2.7, 1e9}, "[-2 1e+09]."},
-		"a cast in the card":    {truncatedByTheCard, []float64{2.9}, "[1]."},
-		"one that overflows":    {truncatedByTheCard, []float64{1e30}, "turns 1e+30 into NaN"},
-		"labels":                {label, []float64{1, -0.5}, "[yes no]."},
-		"a negative class":      {label, []float64{1, -1}, "marked."},
-		"a guard that holds":    {guarded, []float64{0, 1}, "[0 1]."},
-		"a guard that fails":    {guarded, []float64{1, -1}, "[1 -1] marked."},
+		"the least int32":       {cast(onnx.Int32), []float64{-0x1p31, 0}, "[-2.14748365e+09 0]."},
+		"the next below it":     {cast(onnx.Int32), []float64{-0x1p31 - 256, 0}, "[0 0] marked."},
+		"the least int64":       {func(g *testGraph) string { return g.cast(cast(onnx.Int64)(g), onnx.Float) }, []float64{-0x1p63, 0}, "[-9.22337204e+18 0]."},
+		"an integer that JSON would spell as another": {cast(onnx.Int64), []float64{0x1p62, 0x1.fffffep52}, "[0 9.00719872e+15] marked."},
+		"a cast to bool":     {cast(onnx.Bool), []float64{0, 1e-44}, "[0 1]."},
+		"a cast and back":    {func(g *testGraph) string { return g.cast(cast(onnx.Int32)(g), onnx.Float) }, []float64{-2.7, 1e9}, "[-2 1e+09]."},
+		"a cast in the card": {truncatedByTheCard, []float64{2.9}, "[1]."},
+		"one that overflows": {truncatedByTheCard, []float64{1e30}, "turns 1e+30 into NaN"},
+		"labels":             {label, []float64{1, -0.5}, "[yes no]."},
+		"a negative class":   {label, []float64{1, -1}, "marked."},
+		"a guard that holds": {guarded, []float64{0, 1}, "[0 1]."},
+		"a guard that fails": {guarded, []float64{1, -1}, "[1 -1] marked."},
 		"an ending": {func(g *testGraph) string {
 			p := g.node("Softmax", g.border(g.node("Neg", g.proved(onnx.Float, 3))))
 			return g.node("ArrayFeatureExtractor", g.ints(7, 8, 9), g.with("ArgMax", across(), p))
