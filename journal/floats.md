@@ -52,6 +52,31 @@ We had guessed that the widest would double a transformer's cost. A matrix of mo
 
 **A layer for each lookup.** `Cut` began a layer at every lookup and elementwise product, so a perceptron of three layers got 64 slices, and took 23 s to compile. Now those begin one only after 1 ms of work for each request. It gets 4 slices, and takes 5.8 s.
 
+## The second reading
+
+Each lemma was read again beside its code, with every caller of `within` and `BoundedSum`, every table's name, and the exponents that stand for special values. No range was false, and none is stated without a lemma.
+
+| Tried | Found |
+|---|---|
+| 1,883 files that the importer takes, random, mutated, or of one sum with up to 250,000 terms. Each ran on 8 to 512 requests of awkward keys, with every tensor held to its range | Nothing |
+| 620 of those proved and verified on such keys, some in several slices. A range check runs modulo 2^32, and only a proof shows that a value is the same modulo p | Nothing |
+| `Sqrt`, `Log`, `Exp`, `Tanh` and `Erf` on 31 to 58 million values each, with every fraction of a few exponents for all but `Exp` | At most 0.71, 1.71, 2.06, 0.93 and 1.01 units from the true value. A copy of `Exp`'s steps, on every float from 2^-29 to 128 in size, was never 3 from the rounded one |
+| 65,000 sums of up to 15,000 terms, against 64 bits of precision | All within the tolerance. The worst was 410 · 2^-24 · Σ\|term\|, where ONNX Runtime's was 5. Limbs are cut towards zero, and weights that are all of one size get a window of only 26 to 28 bits. Adding log2 n bits to such a window should end that; it was not tried |
+| 3,000 files of exact operations, in the card, the proof and the ending, against ONNX Runtime bit for bit, with infinities and NaN turned into unmarked outputs | The first fault below |
+
+That search and the reading found five faults, all outside the lemmas. Each is now a case of `TestWhatAFileInFloatsMeans`.
+
+| Fault | Now |
+|---|---|
+| A card is JSON, so its `Max` and `Min` took the greatest float for an infinite limit. A quantization hides that, but a float keeps it: 0.37 came out for 0, with no mark | The card computes ±1 / 0 |
+| A card's lists were shortened as if −0 were 0, so a division by one gave the other infinity | They are compared by their bits |
+| `ReduceMax` gave 0 for −0 | A negative value's rank has its bits flipped, and so is never 0 |
+| An `INT64` output of 2^62 was printed as 4611686018427388000 | From 2^53 on it is marked. Printing it exactly would have changed every client |
+| A cast of −2^31 to int32, or of −2^63 to int64, was marked | The bound is the float below it |
+
+**Left as it is.** A −0 that the card computes enters the proof as 0, since a key has no −0. Keeping it would take one more code for each value, and ONNX Runtime's own `Where` gave 0 for −0.
+It shows only after a division by that zero.
+
 ## Costs
 
 By the cost model, one value of each operation takes:
