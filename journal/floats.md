@@ -58,11 +58,11 @@ Each lemma was read again beside its code, with every caller of `within` and `Bo
 
 | Tried | Found |
 |---|---|
-| 1,883 files that the importer takes, random, mutated, or of one sum with up to 250,000 terms. Each ran on 8 to 512 requests of awkward keys, with every tensor held to its range | Nothing |
+| 1,883 files that the importer takes, random, mutated, or of one sum with up to 250,000 terms. 619 were quantized files that claimed to be in floats. Each ran on 8 to 512 requests of awkward keys, with every tensor held to its range | Nothing |
 | 620 of those proved and verified on such keys, some in several slices. A range check runs modulo 2^32, and only a proof shows that a value is the same modulo p | Nothing |
 | `Sqrt`, `Log`, `Exp`, `Tanh` and `Erf` on 31 to 58 million values each, with every fraction of a few exponents for all but `Exp` | At most 0.71, 1.71, 2.06, 0.93 and 1.01 units from the true value. A copy of `Exp`'s steps, on every float from 2^-29 to 128 in size, was never 3 from the rounded one |
 | 65,000 sums of up to 15,000 terms, against 64 bits of precision | All within the tolerance. The worst was 410 · 2^-24 · Σ\|term\|, where ONNX Runtime's was 5. Limbs are cut towards zero, and weights that are all of one size get a window of only 26 to 28 bits. Adding log2 n bits to such a window should end that; it was not tried |
-| 3,000 files of exact operations, in the card, the proof and the ending, against ONNX Runtime bit for bit, with infinities and NaN turned into unmarked outputs | The first fault below |
+| 3,000 files that compute in the card, the proof or the ending, against ONNX Runtime, and bit for bit where their operations are exact. Most turned infinities and NaN into unmarked outputs | The first fault below, and four files where `Max`, `Min` or `Where` gave the other zero |
 
 That search and the reading found five faults, all outside the lemmas. Each is now a case of `TestWhatAFileInFloatsMeans`.
 
