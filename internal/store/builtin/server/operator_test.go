@@ -36,6 +36,8 @@ func TestReplacingAStore(t *testing.T) {
 	credentials := must(rpc.LoadCredentials(gateway))
 	d.client = builtin.NewClient(gateway, credentials)
 	go credentials.Serve(d.ctx, must(net.Listen("tcp", gateway.Listen)), nil)
+	scheduler := d.config("scheduler-1")
+	go must(rpc.LoadCredentials(scheduler)).Serve(d.ctx, must(net.Listen("tcp", scheduler.Listen)), nil)
 
 	// The old machine has its own copy of the folder.
 	here, old := d.nodes[1], filepath.Join(t.TempDir(), "old")
