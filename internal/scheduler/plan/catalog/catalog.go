@@ -83,7 +83,8 @@ type Catalog struct {
 	fleet    *fleet.Fleet
 	meter    *capacity.Meter
 
-	loads []*Version // those that provers should keep loaded, the longest in use first
+	byModel map[shape.Digest]*Version
+	loads   []*Version // those that provers should keep loaded, the longest in use first
 	// versions bounds the memory that those may take together.
 	versions, pair ceiling
 	// refreshed is when the forecasts were made, or zero if they are out of date.
@@ -92,7 +93,7 @@ type Catalog struct {
 
 // New returns a catalog with no versions.
 func New(clock *clock.Clock, out *command.Outbox, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter) *Catalog {
-	return &Catalog{clock: clock, out: out, requests: requests, fleet: fleet, meter: meter}
+	return &Catalog{clock: clock, out: out, requests: requests, fleet: fleet, meter: meter, byModel: map[shape.Digest]*Version{}}
 }
 
 // Invalidate has the forecasts made again at the next tick.
@@ -111,13 +112,11 @@ func (c *Catalog) ForgetProver(prover *fleet.Prover) {
 
 // Version returns a model commitment's version, and adds it if it is new.
 func (c *Catalog) Version(model shape.Digest) *Version {
-	for _, v := range c.Versions {
-		if v.Model == model {
-			return v
-		}
+	if v := c.byModel[model]; v != nil {
+		return v
 	}
 	v := &Version{Model: model, Queue: c.requests.Queue(model)}
-	c.Versions = append(c.Versions, v)
+	c.Versions, c.byModel[model] = append(c.Versions, v), v
 	return v
 }
 

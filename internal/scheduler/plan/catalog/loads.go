@@ -171,6 +171,7 @@ func (c *Catalog) reviseLoads() {
 			return false
 		}
 		c.requests.Forget(v.Model)
+		delete(c.byModel, v.Model)
 		c.out.Emit(command.Forget{Model: v.Model})
 		v.Forgotten = true
 		return true
