@@ -36,7 +36,7 @@ type filledBatch struct {
 
 // newBatch needs the term's lock.
 func (t *term) newBatch(of *command.Batch, seed [32]byte) *batch {
-	b := &batch{Batch: of, version: t.versions[of.Model], seed: seed}
+	b := &batch{Batch: of, version: t.library.versions[of.Model], seed: seed}
 	b.boundaries = b.version.manifest.Boundaries(of.Slices)
 	members := make([]*store.Request, len(of.Members))
 	for i, key := range of.Members {
@@ -47,6 +47,12 @@ func (t *term) newBatch(of *command.Batch, seed [32]byte) *batch {
 		b.members = sync.OnceValue(b.madeUp)
 	}
 	return b
+}
+
+func (t *term) inFlight(b *batch) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.batches[b.Batch] != nil
 }
 
 // open records a new batch. Its proving doesn't wait: the record only saves work

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
@@ -24,7 +25,7 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *remote.Grant
 	var reply remote.GrantReply
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, model := range request.Models {
-			t.version(model)
+			t.library.version(model)
 			p.Want(now, model)
 		}
 		t.gateways[from.Name] = now
@@ -42,7 +43,7 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *remote.Grant
 
 func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*proverapi.None, error) {
 	var v *version
-	t.step(func(*plan.Planner, time.Time) { v = t.version(*model) })
+	t.step(func(*plan.Planner, time.Time) { v = t.library.version(*model) })
 	if err := v.wait(ctx); errors.Is(err, errUnreadable) {
 		return nil, fmt.Errorf("%w: %v", remote.ErrTrial, err)
 	} else if err != nil {
@@ -61,7 +62,9 @@ func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*pro
 		if end.Failure != "" {
 			return nil, fmt.Errorf("%w: %s", remote.ErrTrial, end.Failure)
 		}
-		return &proverapi.None{}, t.saveTrial(ctx, end)
+		var speeds capacity.Record
+		t.step(func(p *plan.Planner, _ time.Time) { speeds = p.Record() })
+		return &proverapi.None{}, t.measurements.saveTrial(ctx, end, speeds)
 	case <-ctx.Done():
 		t.step(func(p *plan.Planner, now time.Time) {
 			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- command.Tried) bool { return waiter == tried })

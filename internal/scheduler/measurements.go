@@ -11,8 +11,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
-// What the planner has measured is kept in the stores' cached values, as JSON, so that the next scheduler
+// measurements keeps what the planner has measured in the stores' cached values, as JSON, so that the next scheduler
 // can admit requests at once. Each version has one for its costs.
+type measurements struct {
+	*tenure
+	speedsSaved time.Time // belongs to the term's lock
+}
+
 const (
 	costsName  = "costs"
 	speedsName = "speeds"
@@ -22,39 +27,37 @@ const (
 // fleetKey stands in for a model commitment in the key of the provers' speeds.
 var fleetKey shape.Digest
 
-// loadMeasured leaves value as it is if it can't be read, since it can be measured again.
-func (t *term) loadMeasured(model shape.Digest, name string, value any) {
-	if data, err := t.Store.Cached(t.ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
-		t.Log.Warn("saved measurements are unreadable", "name", name)
+// load leaves value as it is if it can't be read, since it can be measured again.
+func (m *measurements) load(model shape.Digest, name string, value any) {
+	if data, err := m.Store.Cached(m.ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
+		m.Log.Warn("saved measurements are unreadable", "name", name)
 	}
 }
 
-func (t *term) saveMeasured(ctx context.Context, model shape.Digest, name string, value any) error {
+func (m *measurements) save(ctx context.Context, model shape.Digest, name string, value any) error {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return t.Store.PutCached(ctx, model, name, data)
+	return m.Store.PutCached(ctx, model, name, data)
 }
 
-// measured saves a version's costs and the provers' speeds now and then. It needs the term's lock.
-func (t *term) measured(c command.Measured) {
-	if v := t.versions[c.Model]; time.Since(v.saved) > saveEvery {
+// update saves a version's costs and the provers' speeds now and then. It needs the term's lock.
+func (m *measurements) update(p *plan.Planner, v *version, costs capacity.Costs) {
+	if time.Since(v.saved) > saveEvery {
 		v.saved = time.Now()
-		go t.saveMeasured(t.ctx, c.Model, costsName, c.Costs)
+		go m.save(m.ctx, v.commitment, costsName, costs)
 	}
-	if time.Since(t.speedsSaved) > saveEvery {
-		t.speedsSaved = time.Now()
-		go t.saveMeasured(t.ctx, fleetKey, speedsName, t.planner.Record())
+	if time.Since(m.speedsSaved) > saveEvery {
+		m.speedsSaved = time.Now()
+		go m.save(m.ctx, fleetKey, speedsName, p.Record())
 	}
 }
 
 // saveTrial saves all that a trial has measured.
-func (t *term) saveTrial(ctx context.Context, end command.Tried) error {
-	var record capacity.Record
-	t.step(func(p *plan.Planner, _ time.Time) { record = p.Record() })
-	if err := t.saveMeasured(ctx, fleetKey, speedsName, record); err != nil {
+func (m *measurements) saveTrial(ctx context.Context, end command.Tried, speeds capacity.Record) error {
+	if err := m.save(ctx, fleetKey, speedsName, speeds); err != nil {
 		return err
 	}
-	return t.saveMeasured(ctx, end.Model, costsName, end.Costs)
+	return m.save(ctx, end.Model, costsName, end.Costs)
 }

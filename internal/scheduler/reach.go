@@ -24,7 +24,7 @@ const (
 )
 
 func (c *Candidate) reach() int {
-	if t := c.serving.Load(); t != nil && t.writes.stuckFor(time.Now()) > stuckLimit {
+	if t := c.serving.Load(); t != nil && t.recorder.writes.stuckFor(time.Now()) > stuckLimit {
 		return 0
 	}
 	gateways, anyProver := c.callers.count()

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"net/http"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -83,13 +82,4 @@ func (c *budgetedCall) Write(p []byte) (int, error) {
 		return 0, http.ErrBodyNotAllowed
 	}
 	return c.ResponseWriter.Write(p)
-}
-
-// forgetLimiters drops those of the provers that have made no call for a minute. It needs the term's lock.
-func (t *term) forgetLimiters(now time.Time) {
-	for name, p := range t.limiters {
-		if p.polls.open+p.bulk.open == 0 && now.Sub(p.used) > time.Minute {
-			delete(t.limiters, name)
-		}
-	}
 }

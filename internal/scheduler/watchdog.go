@@ -17,6 +17,6 @@ var errStuck = errors.New("the scheduler has stopped making progress")
 
 // watch ends the term, and so lets another be elected, unless done is called within limit. The timer
 // takes no lock and writes no log, so it fires whatever has stopped the duty.
-func (t *term) watch(duty string, limit time.Duration) (done func() bool) {
+func (t *tenure) watch(duty string, limit time.Duration) (done func() bool) {
 	return time.AfterFunc(limit, func() { t.resign(fmt.Errorf("%w: %s took over %v", errStuck, duty, limit)) }).Stop
 }

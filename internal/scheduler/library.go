@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -27,6 +28,19 @@ import (
 const weightsIdleAfter = 10 * time.Second
 
 var errUnreadable = errors.New("the version's manifest is missing or wrong")
+
+// A library reads the versions' manifests for the planner, and passes their files on to provers and sealers.
+type library struct {
+	*tenure
+	step         stepper
+	measurements *measurements
+	files        *modelfile.Reader
+
+	// These belong to the term's lock.
+	versions map[shape.Digest]*version
+	// unread is set if a manifest could not be read since readAgain last looked.
+	unread bool
+}
 
 // A version is what the scheduler needs of one model commitment.
 type version struct {
@@ -55,21 +69,21 @@ func newVersion(commitment shape.Digest) *version {
 
 // version returns what is known of a commitment, and starts to find out if that
 // is nothing. The caller holds the term's lock.
-func (t *term) version(commitment shape.Digest) *version {
-	if v := t.versions[commitment]; v != nil {
+func (l *library) version(commitment shape.Digest) *version {
+	if v := l.versions[commitment]; v != nil {
 		return v
 	}
 	v := newVersion(commitment)
-	t.versions[commitment] = v
+	l.versions[commitment] = v
 	go func() {
-		v.read(t.ctx, t)
-		t.step(func(p *plan.Planner, now time.Time) { t.describe(p, now, v) })
+		l.read(l.ctx, v)
+		l.step(func(p *plan.Planner, now time.Time) { l.describe(p, now, v) })
 	}()
 	return v
 }
 
-func (v *version) read(ctx context.Context, t *term) {
-	v.file, v.err = t.Store.File(ctx, v.commitment, store.ManifestFile)
+func (l *library) read(ctx context.Context, v *version) {
+	v.file, v.err = l.Store.File(ctx, v.commitment, store.ManifestFile)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
 	}
@@ -77,32 +91,32 @@ func (v *version) read(ctx context.Context, t *term) {
 		v.err = errors.New("it is another version's")
 	}
 	if v.err == nil {
-		t.loadMeasured(v.commitment, costsName, &v.costs)
-	} else if t.ctx.Err() == nil {
+		l.measurements.load(v.commitment, costsName, &v.costs)
+	} else if l.ctx.Err() == nil {
 		v.err = fmt.Errorf("%w: %v", errUnreadable, v.err)
 	}
 }
 
-func (t *term) describe(p *plan.Planner, now time.Time, v *version) {
+func (l *library) describe(p *plan.Planner, now time.Time, v *version) {
 	defer close(v.described)
 	if v.err != nil {
-		if t.ctx.Err() == nil && t.logLimiter.Allow() {
-			t.Log.Error("can't read a version", "model", receipt.Digest(v.commitment), "error", v.err)
+		if l.ctx.Err() == nil && l.logLimiter.Allow() {
+			l.Log.Error("can't read a version", "model", receipt.Digest(v.commitment), "error", v.err)
 		}
-		delete(t.versions, v.commitment)
-		t.unread = true
+		delete(l.versions, v.commitment)
+		l.unread = true
 		return
 	}
-	t.versions[v.commitment] = v
+	l.versions[v.commitment] = v
 	p.Describe(now, v.commitment, shapeOf(v.manifest, sealerapi.MaxCommitted), v.costs)
 }
 
 // readAgain asks once more for the manifests that could not be read, if open requests need them. The caller holds the term's lock.
-func (t *term) readAgain() {
-	if t.unread {
-		t.unread = false
-		for _, r := range t.requests {
-			t.version(r.Header.Model)
+func (l *library) readAgain(open map[queue.Key]*store.Request) {
+	if l.unread {
+		l.unread = false
+		for _, r := range open {
+			l.version(r.Header.Model)
 		}
 	}
 }
@@ -149,11 +163,11 @@ func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 }
 
 // weights opens the version's compiled model, unless it is open.
-func (t *term) weights(v *version) (*modelfile.File, error) {
+func (l *library) weights(v *version) (*modelfile.File, error) {
 	v.weights.Lock()
 	defer v.weights.Unlock()
 	if v.compiled == nil {
-		list, err := t.files.Open(t.ctx, v.commitment)
+		list, err := l.files.Open(l.ctx, v.commitment)
 		if err != nil {
 			return nil, err
 		}
@@ -163,21 +177,24 @@ func (t *term) weights(v *version) (*modelfile.File, error) {
 	return v.compiled, nil
 }
 
-func (v *version) dropIdleWeights(now time.Time) {
-	if v.weights.TryLock() {
-		defer v.weights.Unlock()
-		if now.Sub(v.used) > weightsIdleAfter {
-			v.compiled = nil
+// dropIdleWeights needs the term's lock.
+func (l *library) dropIdleWeights(now time.Time) {
+	for _, v := range l.versions {
+		if v.weights.TryLock() {
+			if now.Sub(v.used) > weightsIdleAfter {
+				v.compiled = nil
+			}
+			v.weights.Unlock()
 		}
 	}
 }
 
 // file serves a piece of a version that the prover has been told to load, or to a sealer of any that is in use.
-func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
+func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
 	var v *version
-	t.step(func(p *plan.Planner, _ time.Time) {
+	l.step(func(p *plan.Planner, _ time.Time) {
 		if from.Role == cluster.Sealer || slices.Contains(p.Orders(from.Name).Load, ref.Model) {
-			v = t.versions[ref.Model]
+			v = l.versions[ref.Model]
 		}
 	})
 	if v == nil || v.wait(ctx) != nil {
@@ -187,9 +204,9 @@ func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileR
 		return pieceOf(v.file[min(max(ref.Offset, 0), len(v.file)):], len(v.file)), nil
 	}
 	var rest []byte
-	compiled, err := t.weights(v)
+	compiled, err := l.weights(v)
 	if err == nil {
-		rest, err = t.files.From(ctx, compiled, ref.Offset)
+		rest, err = l.files.From(ctx, compiled, ref.Offset)
 	}
 	if errors.Is(err, store.ErrNotFound) {
 		return &proverapi.FilePiece{}, nil // for the prover to report, as it would any bad file

@@ -6,23 +6,40 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 )
 
-// A proverLimiter bounds what one prover can cost the
-// scheduler, before any message is read. The limits are far above what an honest
+// A gate bounds what provers' calls can cost a term, before any message is read. It knows nothing of the plan but whether a result is wanted.
+type gate struct {
+	next        http.Handler
+	wanted      func(prover string, ref proverapi.Ref) bool
+	downloading chan struct{} // holds a token for each piece of a file that is being sent
+	replicas    replicaLimits
+
+	mu       sync.Mutex
+	limiters map[string]*proverLimiter
+}
+
+// newGate returns a gate before next, for a cluster that allows so many replicas. It calls wanted, with no lock held, before it reads a result.
+func newGate(next http.Handler, replicas int, wanted func(prover string, ref proverapi.Ref) bool) *gate {
+	return &gate{
+		next: next, wanted: wanted, downloading: make(chan struct{}, maxDownloads),
+		replicas: newReplicaLimits(replicas), limiters: map[string]*proverLimiter{},
+	}
+}
+
+// A proverLimiter bounds what one prover can cost. The limits are far above what an honest
 // prover needs, and polls have their own, so that bulk never holds up a heartbeat.
 type proverLimiter struct {
 	polls, bulk callLimiter
@@ -55,21 +72,41 @@ const (
 
 var longBodies = map[string]int64{proverapi.PollCall.Path: proverapi.PollCall.MaxRequest, proverapi.ResultCall.Path: proverapi.ResultCall.MaxRequest}
 
-// limiter needs the term's lock.
-func (t *term) limiter(name string) *proverLimiter {
-	if t.limiters[name] == nil {
-		t.limiters[name] = &proverLimiter{
+// limiter needs the gate's lock.
+func (g *gate) limiter(name string) *proverLimiter {
+	if g.limiters[name] == nil {
+		g.limiters[name] = &proverLimiter{
 			polls:     callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
 			bulk:      callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
 	}
-	return t.limiters[name]
+	return g.limiters[name]
 }
 
-func (p *proverLimiter) wake() {
+// news returns a channel that the prover's next wake closes.
+func (g *gate) news(prover string) <-chan struct{} {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.limiter(prover).news
+}
+
+// wake ends a prover's wait for new orders.
+func (g *gate) wake(prover string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.limiter(prover)
 	close(p.news)
 	p.news = make(chan struct{})
+}
+
+// forgetIdle drops what is kept of the provers that have made no call for a minute.
+func (g *gate) forgetIdle(now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.limiters, func(_ string, p *proverLimiter) bool {
+		return p.polls.open+p.bulk.open == 0 && now.Sub(p.used) > time.Minute
+	})
 }
 
 // A callInfo is what handlers learn of a prover's call besides its message.
@@ -83,16 +120,8 @@ type callInfoKey struct{}
 
 func callInfoOf(ctx context.Context) callInfo { return ctx.Value(callInfoKey{}).(callInfo) }
 
-func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	defer context.AfterFunc(t.ctx, cancel)()
-	from := rpc.Caller(r)
-	if from.Role != cluster.Prover {
-		t.mux.ServeHTTP(w, r.WithContext(ctx))
-		return
-	}
-
+func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, from := r.Context(), rpc.Caller(r)
 	// A body that waits unread is held in memory, so one that is too long must not wait.
 	if r.ContentLength < 0 || r.ContentLength > cmp.Or(longBodies[r.URL.Path], maxShortBody) {
 		w.WriteHeader(http.StatusRequestEntityTooLarge)
@@ -101,34 +130,34 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var v callInfo
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
-	p, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
+	p, l, leave, refusal := g.enter(from.Name, r.URL.Path, v.ref)
 	if refusal != 0 {
 		w.WriteHeader(refusal)
 		return
 	}
 	defer leave()
-	control, downloading := http.NewResponseController(w), t.downloading
+	control, downloading := http.NewResponseController(w), g.downloading
 	control.SetReadDeadline(time.Now().Add(callLimit))
 	var budgeted *budgetedCall
 	if pki.IsReplica(from.Name) {
 		size := r.ContentLength
-		budgeted = &budgetedCall{ResponseWriter: w, budget: t.replicas.bulk}
+		budgeted = &budgetedCall{ResponseWriter: w, budget: g.replicas.bulk}
 		if l == &p.polls {
-			budgeted.budget, size = t.replicas.polls, pollSwell*size
+			budgeted.budget, size = g.replicas.polls, pollSwell*size
 		}
 		if !budgeted.take(size) {
 			w.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
 		defer budgeted.release()
-		w, downloading = budgeted, t.replicas.downloading
+		w, downloading = budgeted, g.replicas.downloading
 	}
 	var turns []chan struct{}
 	switch path := r.URL.Path; {
 	case path == proverapi.FileCall.Path:
 		turns = []chan struct{}{p.downloading, downloading}
 	case budgeted != nil && (path == proverapi.InputCall.Path || path == proverapi.ClaimsCall.Path):
-		turns = []chan struct{}{t.replicas.building}
+		turns = []chan struct{}{g.replicas.building}
 	}
 	if l.limiter.WaitN(ctx, 1+int(min(r.ContentLength/l.requestBytes, tokenBurst/2))) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -144,7 +173,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		budgeted.built = endTurns // from then on the budget bounds the reply
 	}
 	control.SetWriteDeadline(time.Now().Add(callLimit))
-	t.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callInfoKey{}, v)))
+	g.next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callInfoKey{}, v)))
 	sent, _ := strconv.Atoi(w.Header().Get("Content-Length"))
 	l.limiter.ReserveN(time.Now(), min(sent/bytesPerToken, tokenBurst))
 }
@@ -177,51 +206,33 @@ func awaitTurns(ctx context.Context, r *http.Request, turns []chan struct{}) (en
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (t *term) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.limiters[name] == nil && pki.IsReplica(name) && !t.replicas.names.Allow() {
+func (g *gate) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
+	isResult := path == proverapi.ResultCall.Path
+	unwanted := isResult && !g.wanted(name, ref)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.limiters[name] == nil && pki.IsReplica(name) && !g.replicas.names.Allow() {
 		return nil, nil, nil, http.StatusTooManyRequests
 	}
-	p = t.limiter(name)
+	p = g.limiter(name)
 	p.used = time.Now()
 	if l = &p.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
 		l = &p.polls
 	}
-	isResult := path == proverapi.ResultCall.Path
 	switch {
 	case l.open >= maxOpenCalls || isResult && p.uploading[ref.Attempt]:
 		return nil, nil, nil, http.StatusTooManyRequests
-	case isResult && t.attempt(name, ref) == nil:
-		t.metrics.dropped.Inc()
+	case unwanted:
 		return nil, nil, nil, http.StatusGone
 	case isResult:
 		p.uploading[ref.Attempt] = true
 	}
 	l.open++
 	return p, l, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		g.mu.Lock()
+		defer g.mu.Unlock()
 		if l.open--; isResult {
 			delete(p.uploading, ref.Attempt)
 		}
 	}, 0
-}
-
-// attempt needs the term's lock.
-func (t *term) attempt(name string, ref proverapi.Ref) *command.Attempt {
-	if ref.Term != t.number {
-		return nil
-	}
-	return t.planner.Attempt(name, ref.Attempt)
-}
-
-// clip makes a prover's text safe to keep, and to show on one line.
-func clip(text string) string {
-	return strings.Map(func(r rune) rune {
-		if !strconv.IsPrint(r) {
-			return ' '
-		}
-		return r
-	}, strings.Clone(text[:min(len(text), 300)]))
 }

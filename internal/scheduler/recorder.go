@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A recorder stores outcomes, and knows whether it can. The planner counts towards a request's failure only the time in which
+// the stores could have recorded its result.
+type recorder struct {
+	*tenure
+	writes   writes
+	noBucket atomic.Bool
+}
+
+// quorumLasts is how long an answer of the stores stands for a quorum. So slow stores delay failures, but can't prevent them.
+const quorumLasts = 2 * time.Second
+
+// decide keeps trying for as long as the term lasts. After that the requests are
+// still open, and so are the next scheduler's.
+func (r *recorder) decide(f store.Finish) bool {
+	rand.Read(f.Seed[:])
+	defer r.writes.begin()()
+	for {
+		agreed, ok := r.agreedTime()
+		if !ok {
+			return false
+		}
+		f.Time = agreed
+		var err error
+		f.Incarnation, err = r.Store.Incarnation(r.ctx)
+		if err == nil {
+			_, err = r.Store.Finish(r.ctx, f)
+		}
+		if err == nil || r.ctx.Err() != nil {
+			return err == nil
+		}
+		if r.logLimiter.Allow() {
+			r.Log.Error("can't store outcomes", "batch", f.Batch, "error", err)
+		}
+		if errors.Is(err, store.ErrInvalid) || !process.Sleep(r.ctx, time.Second) {
+			return false
+		}
+	}
+}
+
+// expire fails requests explicitly. It needs the term's lock.
+func (r *recorder) expire(keys []queue.Key, open map[queue.Key]*store.Request) {
+	why := fmt.Sprintf("no proof was made within %v, forty deadlines", clock.FailMark*r.Node.Deadline.Duration)
+	outcomes := make([]store.Outcome, len(keys))
+	for i, key := range keys {
+		outcomes[i] = store.Outcome{Header: open[key].Header, Failure: why}
+	}
+	go func() {
+		for group := range slices.Chunk(outcomes, 8192) {
+			if r.decide(store.Finish{Outcomes: group}) {
+				r.Log.Warn("requests failed", "requests", len(group), "why", why)
+				r.metrics.outcomes.WithLabelValues("failed").Add(float64(len(group)))
+			}
+		}
+	}()
+}
+
+// working reports whether the stores are taking outcomes.
+func (r *recorder) working(now time.Time) bool {
+	return r.writes.stuckFor(now) < quorumLasts && !r.noBucket.Load()
+}
+
+// watchBucket asks after the bucket while any request is late, until the term ends. A scheduler that has no result to
+// store would not notice an outage otherwise. So at most a deadline of one is counted.
+func (r *recorder) watchBucket(step stepper) {
+	for ok := true; ok; ok = process.Sleep(r.ctx, time.Second) {
+		var late bool
+		step(func(p *plan.Planner, _ time.Time) { late = p.AnyLate() })
+		r.noBucket.Store(late && r.Store.Health(r.ctx).NoBucket)
+	}
+}
+
+// writes are the calls that store outcomes. Those can hang while the stores still answer reads, as when the bucket is down.
+type writes struct {
+	mu    sync.Mutex
+	open  int
+	moved time.Time // when the first began, or the last ended
+}
+
+func (w *writes) begin() (end func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open++; w.open == 1 {
+		w.moved = time.Now()
+	}
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.open, w.moved = w.open-1, time.Now()
+	}
+}
+
+// stuckFor is how long writes have been open with none ending.
+func (w *writes) stuckFor(now time.Time) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open == 0 {
+		return 0
+	}
+	return now.Sub(w.moved)
+}
