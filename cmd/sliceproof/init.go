@@ -38,6 +38,7 @@ type initCmd struct {
 	SchedulerHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for schedulers. Default: the gateways'."`
 	SealerHosts    []string `group:"Many hosts" placeholder:"HOST" help:"The same for sealers. Default: the gateways'."`
 	ProverHosts    []string `group:"Many hosts" placeholder:"HOST" help:"The same for provers."`
+	Zones          []string `group:"Many hosts" placeholder:"ZONE" help:"Zones to which each role's nodes are dealt in turn. So far they are only labels in cluster.json."`
 	Binary         string   `group:"Many hosts" placeholder:"PATH" help:"Where this program is on the hosts. Default: where it is here."`
 
 	PublicCert string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"Where the gateways' hosts have it, in PEM. They follow changes to it."`
@@ -61,7 +62,7 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 	plan := deploy.Plan{
 		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
-		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
+		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts, Zones: c.Zones,
 		Schedulers: c.Schedulers, Sealers: c.Sealers, SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts,
 		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA, PublicURL: c.PublicURL,
 	}

@@ -67,6 +67,8 @@ type Config struct {
 
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Zone names the nodes that may be lost together. It may be empty.
+	Zone string `json:"zone,omitempty"`
 	// Data is the folder that holds all of the node's state. It may be missing.
 	Data string `json:"data,omitempty"`
 

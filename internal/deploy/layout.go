@@ -41,6 +41,8 @@ type Plan struct {
 	StoreHosts, GatewayHosts, ProverHosts []string
 	// These are the GatewayHosts if there are none.
 	SchedulerHosts, SealerHosts []string
+	// A role's nodes are dealt to the Zones in turn too, if there are any.
+	Zones []string
 	// PublicCert and PublicKey are as in cluster.Config, and make every gateway serve HTTPS. PublicCA is the file
 	// with which clients verify that certificate. Without it they use the system's roots.
 	PublicCert, PublicKey, PublicCA string
@@ -93,6 +95,7 @@ type Node struct {
 	Name    string       `json:"name"`
 	Role    cluster.Role `json:"role"`
 	Host    string       `json:"host"`
+	Zone    string       `json:"zone,omitempty"`
 	Argv    []string     `json:"argv"`
 	Config  string       `json:"config"`
 	Data    string       `json:"data"`
@@ -140,6 +143,8 @@ func (p Plan) Check() error {
 		return errors.New("a cluster needs a gateway")
 	case min(p.Schedulers, p.Sealers, p.Provers, p.Tenants, p.MaxReplicas) < 0:
 		return errors.New("the numbers of nodes, replicas and tenants can't be negative")
+	case slices.Contains(p.Zones, "") || len(slices.Compact(slices.Sorted(slices.Values(p.Zones)))) < len(p.Zones):
+		return errors.New("each zone needs a name of its own")
 	case p.Deadline <= 0:
 		return errors.New("the deadline must be positive")
 	case p.TargetLatency < 0:
@@ -257,6 +262,9 @@ func (p Plan) place(identity string) ([]*cluster.Config, error) {
 				host = hosts[i%len(hosts)]
 			}
 			c := &cluster.Config{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Data: "data"}
+			if len(p.Zones) > 0 {
+				c.Zone = p.Zones[i%len(p.Zones)]
+			}
 			peer := cluster.Peer{Name: c.Name}
 			if role == cluster.Gateway {
 				public := ports.next(host)
@@ -305,7 +313,7 @@ func hostsOr(hosts, otherwise []string) []string {
 func nodeOf(c *cluster.Config, folder, binary string) Node {
 	path := filepath.Join(folder, cluster.ConfigFile)
 	n := Node{
-		Name: c.Name, Role: c.Role, Host: hostOf(c.Addr), URL: c.URL, Metrics: c.URL + "/metrics",
+		Name: c.Name, Role: c.Role, Zone: c.Zone, Host: hostOf(c.Addr), URL: c.URL, Metrics: c.URL + "/metrics",
 		Argv: []string{binary, "node", "--config", path}, Config: path, Data: filepath.Join(folder, "data"),
 	}
 	if _, port, err := net.SplitHostPort(c.MetricsListen); err == nil {

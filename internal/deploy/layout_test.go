@@ -23,6 +23,27 @@ func load(dir, name string) *cluster.Config {
 	return must(cluster.LoadConfig(filepath.Join(dir, name, "node.json")))
 }
 
+func TestEachRoleIsDealtToTheZones(t *testing.T) {
+	dir := t.TempDir()
+	plan := Plan{Stores: 3, Gateways: 2, Provers: 4, Sealers: 3, Deadline: time.Minute, Zones: []string{"a", "b", "c"}}
+	must(Init(dir, plan))
+	if _, _, err := Replace(t.Context(), dir, "store-2", "", 0); err != nil {
+		t.Fatal(err)
+	}
+	got := map[cluster.Role]string{}
+	for _, n := range must(Load(dir)).Nodes {
+		got[n.Role] += n.Zone
+	}
+	if want := "map[gateway:ab prover:abca scheduler:ab sealer:abc store:abc]"; fmt.Sprint(got) != want {
+		t.Errorf("got  %v\nwant %s", got, want)
+	}
+	for _, plan.Zones = range [][]string{{"a", ""}, {"a", "b", "a"}} {
+		if plan.Check() == nil {
+			t.Errorf("the zones %q are taken", plan.Zones)
+		}
+	}
+}
+
 func TestInitOverManyHosts(t *testing.T) {
 	dir := t.TempDir()
 	plan := Plan{

@@ -69,7 +69,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		defer lock.Close()
 	}
 	c := &cluster.Config{
-		Name: name, Role: cluster.Store, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
+		Name: name, Role: cluster.Store, Zone: l.Nodes[i].Zone, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
 		Cluster: admin.Cluster, Addr: moveAddr(peer.Addr, host, port),
 	}
 	_, portText, _ := net.SplitHostPort(c.Addr)
