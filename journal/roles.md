@@ -26,9 +26,29 @@ The aim was that a scheduler keeps its office only while most gateways reach it,
 So schedulers are compared, and only the better one takes over. That needs standbys to know whom they could serve, hence the greetings: one small call a second from each node to each scheduler.
 Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none. "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
 
+## Measured
+
+Each is one run, on four cores that other work shared.
+
+**W1, on real processes.** Sixteen small versions, 684 requests in 90 s, a deadline of 30 s, and one prover. One core had the gateway and the store, and later the scheduler too.
+
+| | The other three cores | Refused | Median | Worst | Gateway's peak memory |
+|---|---|---|---|---|---|
+| 0.1.0 | The prover | 141 | 12.2 s | 25.3 s | 513 MiB |
+| With the roles | One for the prover, two for two sealers | 4 | 7.7 s | 14.4 s | 149 MiB |
+
+The one core of the prover was then the limit, so seals seldom overlapped. That many at once serve more is shown only in simulation. The scheduler took 129 MiB, and each sealer about 370.
+
+**The pause in results** at 8 requests a second (`edges.py takeover`) was 2.8 s when the scheduler was stopped, 4.3 s when it was killed or paused, and 3.5 s when it was cut off. One that stops gives up its office at once,
+but its tasks in flight are done again, so the aim of 1 s is not met.
+
+**200 versions on 48 simulated provers.** `Prover.Has` searched a list, in a quarter of the planner's time. With maps there and in the catalog, a quarter of a second's traffic takes 7.9 ms, from 11.7 (`BenchmarkTwoHundredVersions`).
+
 ## What remains
 
 - **S86 stays, and so do the probes of the bucket** in `store/external/elect.go`. Its test wants a takeover within 3 s of the first lost call, and reach takes 20 s to notice a stuck write. Without the rival's probes, a limit on
   bodies that all schedulers share would cause an election every 25 s, and a scheduler that can't read one model would keep its office.
 - A scheduler that is starved of processor time, but ticks within 10 s, keeps its office. It no longer seals, so it needs far less.
 - Gateways and schedulers can't be added or revoked, since every node lists them.
+- A zone is only a label. `status` has neither `nodes` nor `zone_redundant`.
+- The chart with the new roles has been rendered and linted, but not run on Kubernetes.
