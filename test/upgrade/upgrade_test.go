@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/mod/sumdb/note"
+
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -187,7 +189,10 @@ func (n *network) checkRefusesNewRequests(t *testing.T, version string) {
 	}
 }
 
-var originAndSignature = regexp.MustCompile(`(?m)/\d+-[0-9a-f]{16}$|^— .*$`)
+var (
+	originAndSignature = regexp.MustCompile(`(?m)/\d+-[0-9a-f]{16}$|^— .*$`)
+	problemCode        = regexp.MustCompile(`"code":"[a-z_]+",`)
+)
 
 // checkOldAnswers requires the same cards, outcomes, receipts and inclusion files, and that the old IDs are spent.
 func (n *network) checkOldAnswers(t *testing.T) {
@@ -196,14 +201,20 @@ func (n *network) checkOldAnswers(t *testing.T) {
 	}
 	for path, want := range n.Answers {
 		code, answer := n.call(t, "GET", path, "")
-		// The failed request has no receipt. Its problem is not stored, and may gain fields.
-		if failed := path == "/v1/requests/claim-2/receipt"; failed && code != 410 || !failed && sha256.Sum256(answer) != want {
+		if code == 410 { // a problem is not stored, and has gained this one field
+			answer = problemCode.ReplaceAll(answer, nil)
+		}
+		if sha256.Sum256(answer) != want {
 			t.Errorf("%s has changed: %d %.200q", path, code, answer)
 		}
 	}
 	for id, body := range n.Requests {
 		got, want := n.get(t, "/v1/requests/"+id+"/inclusion"), n.Read("old/"+id+".inclusion")
 		if n.restored { // which signs the same tree under a new origin
+			_, checkpoint, _ := bytes.Cut(got, []byte("\n\n"))
+			if _, err := note.Open(checkpoint, note.VerifierList(e2e.Must(note.NewVerifier(n.Layout.LogKey)))); err != nil || bytes.Equal(got, want) {
+				t.Errorf("the inclusion file of %s has its old origin, or is not signed by the log's key: %v", id, err)
+			}
 			got, want = originAndSignature.ReplaceAll(got, nil), originAndSignature.ReplaceAll(want, nil)
 		}
 		if !bytes.Equal(got, want) {
