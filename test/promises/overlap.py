@@ -1,0 +1,200 @@
+#!/usr/bin/env python3
+"""Random faults that overlap, which recorder.py never plays on the stores: it waits for redundancy after each of theirs.
+
+Usage, in the checkout's root after `make build servers`, as root:   overlap.py [--seed 1] [--seconds 150] [--stores 3] [--external]
+
+Each store, gateway, scheduler and sealer has a lane of its own, so any number are down, paused or cut off at once, also in one direction
+or from one peer. At most a minority of the stores are wiped or old at a time, and an old disk may be of any age.
+Meanwhile versions are switched, by commands that are often interrupted, and tokens are issued and revoked. It exits 1 if a promise was broken.
+"""
+import argparse
+import asyncio
+import concurrent.futures
+import math
+import os
+import random
+import shutil
+import subprocess
+import sys
+import threading
+import time
+
+from machines import Storage
+from rig import BINARY, Clients, Cluster, cli, enter, now, say
+
+Key = tuple[str, str]
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+for flag, default in {"seed": 1, "seconds": 150, "stores": 3, "rate": 15}.items():
+    parser.add_argument("--" + flag, type=int, default=default)
+parser.add_argument("--external", action="store_true")
+args = parser.parse_args()
+scratch = enter()
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[3], [4]], "clients": [5]}, 0 if args.external else args.stores, 3, net=True)
+versions = [cluster.publish(1), cluster.publish(2)]
+cluster.activate(versions[0])
+clients, over, lock = Clients(cluster, args.seed), threading.Event(), threading.Lock()
+stores, gateways, check = cluster.named("store"), cluster.named("gateway"), clients.check
+impaired: dict[str, float] = {}  # by store, when it was started again
+receipts: dict[Key, str] = {}
+KINDS = ["kill", "kill", "kill", "stop", "pause", "pause", "cut", "deafen", "mute", "wipe", "roll back", "roll back"]
+
+
+def may_impair(name: str) -> bool:
+    with lock:
+        if name in stores and (name in impaired or len(impaired) < len(stores) // 2):
+            impaired[name] = math.inf
+        return name in impaired or name not in stores
+
+
+def cut(name: str, kind: str, seconds: float, rng: random.Random) -> None:
+    peers = [n for n in (stores or Storage.NAMES) + gateways * rng.randint(0, 1) if cluster.address[n] != cluster.address[name]]
+    peers = rng.choice([peers, rng.sample(peers, 1)])
+    with lock:
+        heal = cluster.cut(peers, [name], one_way=True) if kind == "deafen" else cluster.cut([name], peers, one_way=kind == "mute")
+    time.sleep(seconds)
+    heal()
+
+
+def lane(name: str) -> None:
+    rng, data = random.Random(f"{args.seed} {name}"), cluster.nodes[name]["data"]
+    copies: list[str] = []
+    while not over.wait(rng.expovariate(1 / (9 if name in stores else 20 if name in gateways else 40))):
+        kind, seconds = rng.choice(KINDS), rng.choice([0.1, 0.5, 2, 5, 12])
+        if kind in ("wipe", "roll back") and not may_impair(name):
+            kind = "kill"
+        cluster.note(kind, name, f"for {seconds} s")
+        if kind in ("cut", "deafen", "mute"):
+            cut(name, kind, seconds, rng)
+            continue
+        if kind == "pause":
+            cluster.pause(name)
+            time.sleep(seconds)
+            cluster.resume(name)
+            continue
+        if kind == "stop":
+            check(41, cluster.stop(name) == 0, name, "does not end with 0")
+        else:
+            cluster.kill(name)
+        old = rng.choice(copies) if copies and kind == "roll back" else None
+        if len(copies) < 3 and os.path.isdir(data):
+            copies.append(f"{scratch}/{name}.{len(copies)}")
+            subprocess.run(["cp", "-a", "--sparse=always", data, copies[-1]], check=True)
+        if kind in ("wipe", "roll back"):
+            shutil.rmtree(data, ignore_errors=True)
+        if old:
+            subprocess.run(["cp", "-a", old, data], check=True)
+        time.sleep(seconds)
+        cluster.start(name)
+        with lock:
+            if impaired.get(name) == math.inf:
+                impaired[name] = now()
+
+
+def storage_faults() -> None:
+    rng = random.Random(f"{args.seed} storage")
+    while cluster.storage and not over.wait(rng.uniform(1, 8)):
+        cluster.storage.disturb(rng)
+
+
+def watch() -> None:
+    while not over.wait(0.3):
+        began, status = now(), cluster.status() or {}
+        with lock:
+            for name, back in list(impaired.items()):
+                if status.get("redundant") and back < began:
+                    del impaired[name]
+
+
+def switches() -> None:
+    """An interrupted switch may take effect until the next is acknowledged."""
+    rng = random.Random(args.seed)
+    while not over.wait(rng.expovariate(1 / 4)):
+        if rng.random() < 0.5:
+            cluster.switches.append({"version": (version := rng.choice(versions)), "sent": now(), "acknowledged": math.inf})
+            abandoned, limit = cluster.switches[-1], f"{rng.choice([rng.uniform(0.02, 0.3), 2]):.3f}"
+            subprocess.run(["timeout", "-s", "KILL", limit, BINARY, "model", "activate", "fraud", version, "--dir", cluster.dir], capture_output=True)
+            cluster.activate(rng.choice(versions))
+            abandoned["acknowledged"] = cluster.switches[-1]["acknowledged"]
+        else:
+            cluster.activate(rng.choice(versions))
+
+
+async def tokens() -> None:
+    """From the exit of `tenant add` no gateway calls the token invalid, and from that of `tenant revoke` none takes it."""
+    valid: list[str] = []
+    revoked: list[str] = []
+
+    async def command(verb: str, tenant: str) -> str:
+        while (done := await asyncio.to_thread(cli, "tenant", verb, tenant, "--dir", cluster.dir, check=False)).returncode == 3:
+            await asyncio.sleep(0.5)
+        check(83, done.returncode == 0, done)
+        return done.stdout
+
+    async def probe() -> None:
+        for promise, wrong, held in (85, 401, valid), (83, 200, revoked):
+            if held:
+                token = clients.rng.choice(held[-3:])
+                c = (await clients.call("GET", "/v1/checkpoint", "turning", token=token))[0]
+                check(promise, c["status"] != wrong or token not in held, c)
+
+    probing = asyncio.ensure_future(clients.offer(10, args.seconds, probe))
+    while not over.is_set():
+        valid.append((await command("add", tenant := clients.new_id("t"))).split()[0])
+        await asyncio.sleep(3)
+        token = valid.pop()
+        await command("revoke", tenant)
+        revoked.append(token)
+    await probing
+
+
+async def receipt(key: Key) -> None:
+    c = (await clients.insist(lambda: clients.call("GET", f"/v1/requests/{key[1]}/receipt", key[0])))[0]
+    check(7, c["status"] == 200 and receipts.setdefault(key, c["sha"]) == c["sha"], "a receipt is missing, or has changed", c)
+
+
+async def plain() -> None:
+    key = (await clients.score())[:2]
+    if clients.said[key][-1].get("state") == "done":
+        await receipt(key)
+
+
+async def race() -> None:
+    key, claims = (clients.rng.choice(clients.tenants), clients.new_id("r")), [clients.claim(), clients.claim()]
+    for _ in range(3):
+        await asyncio.gather(*(clients.put(*key, clients.rng.choice(claims), gateway=g, seconds=4) for g in gateways), clients.get(*key))
+        await asyncio.sleep(clients.rng.expovariate(1 / 6))
+
+
+async def main() -> bool:
+    asyncio.ensure_future(clients.watch_stalls())
+    asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(32))
+    harmed = [name for name in cluster.nodes if not name.startswith("prover")]
+    lanes = asyncio.gather(*(asyncio.to_thread(lane, name) for name in harmed), *map(asyncio.to_thread, (storage_faults, watch, switches)), tokens())
+    await asyncio.gather(clients.offer(args.rate, args.seconds, plain), clients.offer(args.rate / 3, args.seconds, race))
+    over.set()
+    await lanes
+    await clients.settle()
+    recovered = cluster.until(lambda s: s["ready"] and s["redundant"])
+    for promise in 40, 84:  # stores that have stopped stay so
+        check(promise, recovered, "the cluster does not recover:", cluster.status())
+    timeliness = clients.timeliness([key for key in clients.said if key[1][0] == "c"])
+    await clients.read_all()
+    clients.audit()
+    check(46, not cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False).returncode, "fsck finds damage")
+    for name in clients.rng.sample(stores, len(stores) // 2) + gateways:
+        cluster.kill(name)
+    for name in gateways:
+        shutil.rmtree(cluster.nodes[name]["data"], ignore_errors=True)
+        cluster.start(name)
+    await clients.read_all()
+    await clients.each(list(receipts), receipt)
+    await clients.verify_receipts(100)
+    clients.judge()
+    held: bool = clients.verdict()
+    say("plain requests:", timeliness)
+    print(f"{len(cluster.faults)} faults, {len(cluster.switches)} switches, {clients.timeliness()['accepted']} accepted; broken: {sorted(clients.broken) or 'none'}")
+    return held
+
+
+sys.exit(not asyncio.run(main()))
