@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -103,4 +104,30 @@ func TestAGatewayThatSleptThroughANewTokenDoesNotCallItInvalid(t *testing.T) {
 	g.call("new", "GET /v1/models", "").is(200)
 	h.renew(paused)
 	g.call("nobody", "GET /v1/models", "").is(401)
+}
+
+// The third store has missed the token, and the second comes back with a disk from before it. Those two are a majority.
+func TestAStoreWithAnOldDiskMakesNoNewTokenInvalid(t *testing.T) {
+	h := newHarnessOfThree(t)
+	data, image := h.Config("store-2").Data, filepath.Join(t.TempDir(), "image")
+	h.revoke(bob)
+	h.StopStore("store-2")
+	h.must(os.CopyFS(image, os.DirFS(data)))
+	h.StartStore("store-2")
+	h.WaitRedundant()
+	h.StopStore("store-3")
+	h.Tenants["new"] = "a new token"
+	h.change(store.Tokens{Issued: map[string]string{cluster.HashToken(h.Tenants["new"]): "carol"}})
+	h.StopStore("store-1")
+	h.StopStore("store-2")
+	h.must(errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(image))))
+	h.StartStore("store-2")
+	h.StartStore("store-3")
+	g := h.start()
+	g.await(alice, "GET /v1/admin/status", 403)
+	g.call("new", "GET /v1/admin/status", "").is(503)
+	g.call(bob, "GET /v1/admin/status", "").is(401)
+	h.StartStore("store-1")
+	g.await("new", "GET /v1/admin/status", 403)
+	g.await("nobody", "GET /v1/admin/status", 401)
 }

@@ -52,6 +52,8 @@ type Holder struct {
 	mark store.Mark   // the latest state that has been seen, by this process or before it
 	met  time.Time    // when the first renewal in this incarnation ended
 	held store.Tokens // as of the last renewal
+	// whole is when the last renewal that was not Partial began.
+	whole time.Time
 	term
 }
 
@@ -116,6 +118,9 @@ func (h *Holder) Renew(ctx context.Context) error {
 		}
 	}
 	h.mark = h.mark.Later(lease.Mark)
+	if !lease.Partial && began.After(h.whole) {
+		h.whole = began
+	}
 	if began.After(h.began) {
 		close(h.renewed)
 		h.began, h.renewed = began, make(chan struct{})
@@ -192,10 +197,12 @@ func (h *Holder) Lost() bool {
 	return t.began.IsZero() || t.silence() >= h.patience()
 }
 
-// MayLackTokens reports whether a token that the node does not know could be a new one. A node that has just been
-// resumed has had no renewal go unanswered, so only the last one's age shows that. It never waits.
+// MayLackTokens reports whether a token that the node has never heard of could have been issued. A node that has just been
+// resumed is not Lost, and nor is one whose majority has a store with an old disk. It never waits.
 func (h *Holder) MayLackTokens() bool {
-	return h.Lost() || !h.current().covers(time.Now(), store.NewTokenTime)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !term{began: h.whole}.covers(time.Now(), store.NewTokenTime)
 }
 
 // Met returns the highest counter of an incarnation that the node has seen.

@@ -107,8 +107,9 @@ type CachedValue struct {
 type Confirmation struct {
 	Sum             uint64
 	Tokens, Pending store.Tokens
-	// Stores are as this one knows them. The Sum does not cover them, and they are never left out.
+	// These are never left out, and the Sum does not cover them. Stores are as this one knows them.
 	Stores []cluster.Peer
+	Voting bool
 }
 
 // A CatalogUpdate publishes Model under Name, or with a Switch activates it.

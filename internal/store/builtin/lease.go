@@ -54,6 +54,7 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 		}
 		lease.Tokens.Merge(a.Tokens)
 		lease.Pending.Merge(a.Pending)
+		lease.Partial = lease.Partial || !a.Voting
 		for _, peer := range a.Stores {
 			latest = cluster.WithStore(latest, peer)
 		}

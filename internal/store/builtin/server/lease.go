@@ -20,16 +20,16 @@ import (
 
 // confirm answers builtin.ConfirmCall. The guard in front of it vouches for the incarnation.
 func (s *server) confirm(_ context.Context, known uint64) (builtin.Confirmation, error) {
-	switch notes := s.member.Disk.Notes(); {
-	case notes == nil:
+	voting := s.member.Voter() != nil // before the notes are read, so that they are a voter's
+	notes := s.member.Disk.Notes()
+	if notes == nil {
 		return builtin.Confirmation{}, errors.New("this store has yet to read a state, so it knows of no revocation")
-	case notes.Sum == known:
-		return builtin.Confirmation{Sum: known, Stores: s.peers.Stores()}, s.stopped()
-	default:
-		whole := notes.Confirmation
-		whole.Stores = s.peers.Stores()
-		return whole, s.stopped()
 	}
+	reply := builtin.Confirmation{Sum: notes.Sum, Stores: s.peers.Stores(), Voting: voting}
+	if notes.Sum != known {
+		reply.Tokens, reply.Pending = notes.Tokens, notes.Pending
+	}
+	return reply, s.stopped()
 }
 
 // stopped returns a store.ErrWentBack if this incarnation has had a state.Stop.
