@@ -148,6 +148,7 @@ check-promises: build .venv/installed checked servers
 	@# This scene is expected to fail, since it shows the known issue T70.
 	test/promises/scenes.py strangers || test -z "$$SLICEPROOF_KNOWN_BUGS_FAIL"
 	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
+		'overlap.py --seed $(SEED)' 'overlap.py --seed $(SEED) --external' \
 		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py \
 		$(LEFT_BEHIND:%='left-behind.py %') $(patsubst %,'left-behind.py % external',$(filter-out old-store,$(LEFT_BEHIND))); do \
 		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \

@@ -113,7 +113,8 @@ def switches() -> None:
         if rng.random() < 0.5:
             cluster.switches.append({"version": (version := rng.choice(versions)), "sent": now(), "acknowledged": math.inf})
             abandoned, limit = cluster.switches[-1], f"{rng.choice([rng.uniform(0.02, 0.3), 2]):.3f}"
-            subprocess.run(["timeout", "-s", "KILL", limit, BINARY, "model", "activate", "fraud", version, "--dir", cluster.dir], capture_output=True)
+            argv = ["timeout", "-s", "KILL", limit, BINARY, "model", "activate", "fraud", version, "--dir", cluster.dir]
+            subprocess.run(argv, capture_output=True, check=False)
             cluster.activate(rng.choice(versions))
             abandoned["acknowledged"] = cluster.switches[-1]["acknowledged"]
         else:
