@@ -79,7 +79,7 @@ These held.
 
 `zk/circuit` proves and verifies stacks, and `zk/seal` seals them. A stack shares the bus and the tables' checks with a lone circuit, whose proofs did not change by a byte. The compiler, the receipt and the scheduler don't use either yet.
 
-`BenchmarkStack` fills stacks with the last joins of perceptrons of 7K, 100K and 2M parameters and of 500 trees, at 1 and 64 rows in two slices. With protocol 8's slices those take 4 to 6 units each.
+`BenchmarkStack` fills stacks with the last joins of perceptrons of 7K, 100K and 2M parameters and of 500 trees, at 1 and 64 rows in two slices. Before the next section's changes those took 4 to 6 units each.
 These are core-seconds, as means of three, on four threads of a Zen 5 that was running other work. A byte of the seal is priced at 9 µs.
 
 | Units | Members | Stack | Seal | Seal's size | Checking it |
@@ -103,6 +103,24 @@ over 100 times slower on a Xeon. It can't be shown on a Zen 5, and the rest of t
 
 The key audit called 30 wires of the seal free. They were hashes of bound wires, which pass through a gate before they reach the public digest, and the audit followed hashes only backwards. It now counts a hash of bound wires as computed.
 
+## The key's own opening, and whole links
+
+Both are in protocol 8. Only links are sent whole, and the bound is a constant of 2,048 elements, so the tuner sees it and no two leaves can differ. The key is not kept in memory as the prototype's was, so the tuner gives a large one the rate 1/2.
+It has one commitment for all classes of a lowering, where it had one for each height.
+
+These are core-seconds for the slices, the ends and the last join together, as means of three batches, with the three builds run side by side on a busy Zen 5. Runs vary by about a tenth, so the join's rows say more.
+
+| Model, slices, rows | Before | Own opening | And whole links | The join's hashes, gates and wide hashes, in thousands |
+|---|---|---|---|---|
+| 7K, 2, 1 | 0.33 | 0.25 | 0.24 | 14, 67, 5 → 10, 65, 4 → 7, 63, 2 |
+| 7K, 2, 64 | 0.32 | 0.28 | 0.31 | 16, 68, 4 → 12, 74, 5 → 11, 74, 4 |
+| 2M, 2, 1 | 0.55 | 0.51 | 0.47 | 20, 113, 7 → 16, 107, 5 → 11, 114, 4 |
+| 500 trees, 2, 1 | 0.46 | 0.36 | 0.26 | 22, 82, 6 → 17, 82, 5 → 8, 81, 3 |
+| 60M, 2, 64 | 3.77 | 3.50 | 3.55 | 42, 355, 30 → 30, 292, 14 → 28, 292, 14 |
+| 60M, 4, 256 | 5.58 | 5.69 | 5.62 | 65, 447, 36 → 62, 472, 28 → 57, 472, 27 |
+
+A small batch of one row now takes 2 to 4 units, where it took 4 to 6. The large model in four slices gains nothing. Gates now decide a member's units, so the next step is fewer gates in a slice's verifier, or a form with more.
+
 ## Left to choose
 
-The unit's form, the kinds and their openings, and `whole`. In the prototype a unit had 4,096 hashes, 32,768 gates and 2,048 wide hashes, at rate 1/16, and a third of a stack's rows were padding.
+The unit's form, and the kinds and their openings. In the prototype a unit had 4,096 hashes, 32,768 gates and 2,048 wide hashes, at rate 1/16, and a third of a stack's rows were padding.

@@ -27,28 +27,34 @@ func (c class) calledFor(node int) (want keyaudit.Counts) {
 		}
 		want.Transcripts++
 		want.GrindBits += alphas * p.LookupGrind
-		vars := p.Opening.LogRows
-		for i, o := range p.Opening.Oracles {
-			exts := []int{1 << o.Fold} // of each tree's rows
-			if i == 0 {
-				exts = nil
-				for _, l := range c.layouts(child) {
-					exts = append(exts, l.Exts())
-				}
-			}
-			vars -= o.Fold
-			want.GrindBits += max(1, o.Fold)*o.FoldGrind + o.QueryGrind
-			for d := range bits.Len(uint(o.Queries)) {
-				want.MerkleSteps += len(exts) * (o.Queries & (1 << d)) * (vars + o.LogRate - min(d, o.Strata))
-			}
-			for _, n := range exts {
-				if p.Opening.Wide {
-					want.WideHashes += o.Queries * ((n + 3) / 4)
-				}
-			}
+		for _, opening := range c.openings(child) {
+			opening.addCalledFor(&want)
 		}
 	}
 	return want
+}
+
+func (p opening) addCalledFor(want *keyaudit.Counts) {
+	vars := p.LogRows
+	for i, o := range p.Oracles {
+		exts := []int{1 << o.Fold} // of each tree's rows
+		if i == 0 {
+			exts = nil
+			for _, l := range p.trees {
+				exts = append(exts, l.Exts())
+			}
+		}
+		vars -= o.Fold
+		want.GrindBits += max(1, o.Fold)*o.FoldGrind + o.QueryGrind
+		for d := range bits.Len(uint(o.Queries)) {
+			want.MerkleSteps += len(exts) * (o.Queries & (1 << d)) * (vars + o.LogRate - min(d, o.Strata))
+		}
+		for _, n := range exts {
+			if p.Wide {
+				want.WideHashes += o.Queries * ((n + 3) / 4)
+			}
+		}
+	}
 }
 
 func TestNoKeyLeavesAWireFree(t *testing.T) {

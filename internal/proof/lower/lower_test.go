@@ -54,7 +54,8 @@ func (a *attempt) prove() ([]field.Ext, func(*machine.Machine)) {
 	goal, logRows := whir.Goal{Bits: 30, Hash: 100, Wide: true}.Choose([]whir.Code{{LogRate: 1}}, layouts)
 	key := slice.Key{Statements: a.Statements, Rows: a.Rows}
 	key.Opening, _ = goal.Tune(layouts(logRows)...)
-	constants := a.CommitConstants(a.memory, key.Opening, a.Constants, nil)
+	key.KeyOpening, _ = goal.Tune(a.KeyLayouts(logRows)...)
+	constants := a.CommitConstants(a.memory, key.KeyOpening, a.Constants, nil)
 	key.Constants = constants.Root()
 	var links []*whir.Matrix
 	for _, id := range a.Links {

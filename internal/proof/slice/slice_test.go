@@ -63,7 +63,8 @@ func (a *attempt) prove(ctx context.Context) ([]field.Ext, func(*machine.Machine
 	defer memory.Release()
 	key := Key{Statements: a.Statements, Rows: a.rows}
 	key.Opening, _ = whir.Goal{Bits: 30, First: whir.Code{LogRate: 1}, Hash: 100}.Tune(a.Layouts(a.rows, 8)...)
-	constants := a.CommitConstants(&memory, key.Opening, a.arrays, nil)
+	key.KeyOpening, _ = whir.Goal{Bits: 30, First: whir.Code{LogRate: 2, Honest: true}, Hash: 100}.Tune(a.KeyLayouts(7)...)
+	constants := a.CommitConstants(&memory, key.KeyOpening, a.arrays, nil)
 	key.Constants = constants.Root()
 	a.key = key
 	p := &prover{ctx: ctx, witness: a.NewWitness(&memory, a.rows, a.arrays), meddle: a.prover.meddle}

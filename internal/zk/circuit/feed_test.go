@@ -48,7 +48,7 @@ func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
 	}
 	a := newAttempt(t, c, fit(c), values)
 	for i, f := range shapes {
-		feeds[i].Matrix = whir.CommitAlone(a.memory, a.key.Opening, committed[i].fed(f).Array, nil)
+		feeds[i].Matrix = whir.CommitAlone(a.memory, a.key.Opening, []int{f.Rows, f.Width}, committed[i].fed(f).Read, nil)
 	}
 	a.feeds = feeds
 	return a
