@@ -58,7 +58,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, layout: h.layout, reader: newReader(text, h.separator), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -72,6 +72,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 		}
 		request, err := t.request(row)
 		if err == nil {
+			t.sums.add(request, card.Inputs)
 			err = yield(row.line, request)
 		}
 		if err != nil {
@@ -84,8 +85,9 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 type table struct {
 	*layout
 	card    *receipt.Card
-	reader  *csv.Reader
+	reader  reader
 	numbers numbers
+	sums    sums
 
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
@@ -161,6 +163,9 @@ func (t *table) finish() error {
 	isCategory := slices.ContainsFunc(t.card.Inputs, func(p receipt.Port) bool { return slices.Contains(p.Vocabulary, label) })
 	if totals.MatchString(label) && !isCategory && !slices.Equal(t.last.cells, t.header) {
 		return fmt.Errorf("line %d: %w", t.last.line, errTotals)
+	}
+	if t.sums.isTotal && t.id < 0 {
+		return fmt.Errorf(`line %d has the sums of the rows above it: remove it, or add a column "id" if it is a claim`, t.last.line)
 	}
 	if t.numbers.sure || t.numbers.mark == '.' && t.reader.Comma == ',' {
 		return nil

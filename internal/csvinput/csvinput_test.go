@@ -150,6 +150,13 @@ func TestWhatCouldBeMisreadIsRefusedWithItsLine(t *testing.T) {
 		"an empty ID":             {pair, "id,amount,age\n,1,2\n", `refused: line 2, column "id"`},
 		"totals as an ID":         {pair, "id,amount,age\nc,1,2\nTotal,1,2\nd,1,2\n", `refused: line 3, column "id": it looks like a row of totals`},
 		"totals in a spare cell":  {pair, "who,amount,age\nc,1,2\nGrand total:,1,2\n\n", "refused: line 3: it looks like a row of totals"},
+		"totals with no label":    {pair, "amount,age\n0.1,30\n0.2,41\n0.3,71\n", "refused: line 4 has the sums of the rows above it"},
+		"a sum beside gaps":       {pipeline, "amount,região\n5,north\n,north\n-1,north\n2,north\n6,\n", "refused: line 6 has the sums"},
+		"a sum with an ID":        {pair, "id,amount,age\na,1,3\nb,2,4\nc,3,7\n", "a[1 3] b[2 4] c[3 7]"},
+		"a sum with a category":   {pipeline, "amount,região\n1,a\n1,a\n1,a\n3,a\n", `[1]["a"] [1]["a"] [1]["a"] [3]["a"]`},
+		"a sum in one column":     {pair, "amount,age\n1,1\n1,1\n1,1\n3,1\n", "[1 1] [1 1] [1 1] [3 1]"},
+		"counting":                {single, "x\n1\n2\n3\n", "[1] [2] [3]"},
+		"a row twice":             {append(pair, single...), "amount,age,x\n1,2,3\n1,2,3\n", "[1 2][3] [1 2][3]"},
 		"a category called total": {pipeline, "região,amount\nTotal,1\n", `[1]["Total"]`},
 		"a claim above":           {pair, "1,2\namount,age\n3,4\n", "refused: line 1 stands above the header"},
 		"the header again":        {pair, "amount,age\n1,2\namount,age\n", "refused: line 3 repeats the header"},
@@ -171,6 +178,8 @@ func TestValues(t *testing.T) {
 		"gaps":                    {pair, "amount,age\nNA,NaN\n,1\n", "[NaN NaN] [NaN 1]"},
 		"a missing string":        {[]receipt.Port{one("a", "BYTES", "nan"), one("b", "BYTES", "", "nan"), one("x", "FP32")}, "a,b,x\n,,1\n", `["nan"][""][1]`},
 		"spaces":                  {pipeline, "id, amount, região\n c , 1 , north\n", `c[1][" north"]`},
+		"truth values as numbers": {count, "n,x\nTrue,FALSE\nfalse,True\n", "[1][0] [0][1]"},
+		"a letter as a number":    {count, "n,x\n1,F\n", `refused: line 2, column "x"`},
 		"a minus sign":            {pair, "amount,age\n\u22121,2\n", "[-1 2]"},
 		"a word":                  {pair, "amount,age\n1,2\n3,four\n", `refused: line 3, column "age": "four" is not`},
 		"an infinity":             {pair, "amount,age\ninf,2\n", `refused: line 2, column "amount"`},
@@ -220,4 +229,40 @@ func TestMemoryGrowsNoFasterThanTheFile(t *testing.T) {
 	if small, large := allocated(2000), allocated(32000); large > 32*small {
 		t.Errorf("16 times the file takes %.0f times the memory", large/small)
 	}
+}
+
+// endless repeats a text for ever, and counts what is read of it.
+type endless struct {
+	text string
+	read int
+}
+
+func (e *endless) Read(p []byte) (int, error) {
+	if e.read > 2*maxRowBytes {
+		return 0, io.EOF
+	}
+	for i := range p {
+		p[i], e.read = e.text[e.read%len(e.text)], e.read+1
+	}
+	return len(p), nil
+}
+
+func TestARowPastTheLimitsIsRefusedBeforeItsEnd(t *testing.T) {
+	for _, c := range []struct {
+		start, rest, want string
+		most              int
+	}{
+		{"", ",", "line 1 has over 100000 more cells", 2 * maxSpare},
+		{"title\n", ",", "line 2 has over 100000 more cells", 2 * maxSpare},
+		{"x\n1\n", "\"a\",", "line 3 has over 100000 more cells", 5 * maxSpare},
+		{"x;y\n1;2\n\"", "a", "line 3 is in a row of over 64 MiB", maxRowBytes + 1<<16},
+	} {
+		rest := &endless{text: c.rest}
+		err := Read(io.MultiReader(strings.NewReader(c.start), rest), receipt.PortsCard(single, nil), Options{}, func(int, *receipt.Request) error { return nil })
+		if err == nil || !strings.Contains(err.Error(), c.want) || rest.read > c.most {
+			t.Errorf("after %q and %d bytes of %q: %.200v", c.start, rest.read, c.rest, err)
+		}
+	}
+	spare := strings.Repeat(",", maxSpare)
+	try(t, Options{}, map[string]trial{"at the limit": {single, "x" + spare + "\n1" + spare + "\n2" + spare, "[1] [2]"}})
 }

@@ -36,12 +36,6 @@ type heading struct {
 	err       error // why there is no layout
 }
 
-func newReader(text io.Reader, separator rune) *csv.Reader {
-	r := csv.NewReader(text)
-	r.Comma, r.FieldsPerRecord = separator, -1
-	return r
-}
-
 // findHeader returns a heading that has a layout, and the text again from its start. It returns io.EOF for an empty file.
 func findHeader(text io.Reader, inputs []receipt.Port) (*heading, io.Reader, error) {
 	var seen bytes.Buffer
@@ -68,9 +62,9 @@ func (h *heading) compare(other *heading) int {
 	return cmp.Or(cmp.Compare(h.found, other.found), cmp.Compare(len(h.header.cells), len(other.header.cells)))
 }
 
-// readHeading returns an error only if the file can't be read.
+// readHeading returns an error only if the file can't be read, or a row is past the limits.
 func readHeading(text io.Reader, separator rune, inputs []receipt.Port) (*heading, error) {
-	reader, best := newReader(text, separator), &heading{}
+	reader, best := newReader(text, separator, inputs), &heading{}
 	var titles []record
 	for len(titles) <= maxTitles {
 		cells, err := reader.Read()

@@ -21,12 +21,17 @@ const decimalAdvice = "write numbers without separators of thousands, and if tha
 
 var (
 	// missing has the spellings of spreadsheets, R, pandas and databases. Package strconv knows NaN.
-	missing       = []string{"", "NA", "N/A", "n/a", "<NA>", "NULL", "null", `\N`}
+	missing = []string{"", "NA", "N/A", "n/a", "<NA>", "NULL", "null", `\N`}
+	// truths are numbers too, as in the columns that pandas' get_dummies makes.
+	truths        = map[string]string{"True": "1", "TRUE": "1", "true": "1", "False": "0", "FALSE": "0", "false": "0"}
 	mayBeThousand = regexp.MustCompile(`^[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 )
 
 func (n *numbers) parse(datatype, cell string) (value float64, err error) {
 	text := strings.Replace(strings.TrimSpace(cell), "\u2212", "-", 1) // the minus sign of some locales
+	if digit, ok := truths[text]; ok {
+		text = digit
+	}
 	switch datatype {
 	case "FP32", "FP64":
 		value, err = n.parseFloat(text)
