@@ -1,6 +1,6 @@
 package receipt
 
-// This file is what an input makes of a string that is not in its vocabulary.
+// This file is what an input makes of a value that is none of its categories.
 
 import (
 	"slices"
@@ -34,6 +34,9 @@ func (c *Card) noteUnknown(list *Saturations, port int, t *Tensor) {
 		}
 	}
 }
+
+// listsCategories reports whether a stage looks values up among categories. One key is only a test, as for a missing value.
+func (s Stage) listsCategories() bool { return s.Op == "Find" && len(s.Values) > 1 }
 
 // A nearIndex has, for each input, its vocabulary by skeleton. It is made when a string is first unknown.
 type nearIndex struct {

@@ -25,3 +25,19 @@ func TestAnUnknownCategoryIsListedWithItsNearMatch(t *testing.T) {
 		t.Errorf("a model that compares no string lists %s", got)
 	}
 }
+
+func TestANumberThatIsNoneOfItsColumnsCategoriesIsListed(t *testing.T) {
+	find := func(keys ...float64) []Stage {
+		return []Stage{{Op: "Pick", Values: []float64{1}}, {Op: "Find", Values: keys}}
+	}
+	port := Port{Name: "x", Datatype: "INT64", Shape: []int{3}, Columns: []string{"deductible", "age", "days"}, Readings: []Reading{
+		{Columns: []int{2, 0}, Stages: find(300, 400, 500), Key: 4},
+		{Stages: find(-999), Key: 4}, // which only tests for one value
+	}}
+	for deductible, want := range map[float64]string{300: "", 500: "", 450: `"x"[0] ("deductible", unknown)`} {
+		request := &Request{Inputs: []Tensor{{Name: "x", Datatype: port.Datatype, Shape: port.Shape, Data: []float64{deductible, 30, 7}}}}
+		if got := must(PortsCard([]Port{port}, nil).Quantize(request)).Saturated.String(); got != want {
+			t.Errorf("%v: got %s, want %s", deductible, got, want)
+		}
+	}
+}

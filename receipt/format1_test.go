@@ -25,7 +25,7 @@ func TestReceiptsAndCardsOfFormat1StillVerify(t *testing.T) {
 			t.Fatalf("%s: %v", name, err)
 		}
 		if name == "trees" { // which that release didn't list
-			want.Saturated = Saturations{{Input: "area", Unknown: true}}
+			want.Saturated = Saturations{{Input: "area", Unknown: true}, {Input: "agent", Unknown: true}}
 		}
 		if !reflect.DeepEqual(*got, want) {
 			t.Errorf("%s: got %+v, and want %+v", name, *got, want)

@@ -84,7 +84,7 @@ func (r Reading) check(values int) (codes, work int, err error) {
 	return width * digits, work, err
 }
 
-// appendCodes takes all the values of some ports, and notes those that saturate.
+// appendCodes takes all the values of some ports, and notes those that saturate, and the numbers that are unknown categories.
 func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) ([]byte, error) {
 	x := in.data
 	if len(r.Columns) > 0 {
@@ -93,23 +93,39 @@ func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) (
 			x[i] = in.data[column]
 		}
 	}
-	column := func(i int) int {
-		if i = origin(r.Stages, len(x), i); len(r.Columns) > 0 {
+	column := func(stages []Stage, i int) int {
+		if i = origin(stages, len(x), i); len(r.Columns) > 0 {
 			return r.Columns[i]
 		}
 		return i
 	}
 	digits, bitsEach := r.Digits()
 	noted := 0
-	for i, v := range RunStages(r.Stages, x) {
+	note := func(stages []Stage, i int, unknown bool) {
+		if noted++; noted <= MaxSaturations {
+			if t, index, name := in.find(column(stages, i)); !unknown || t.Datatype != "BYTES" { // strings go by their vocabulary
+				list.add(Saturation{Input: t.Name, Index: index, Column: name, Unknown: unknown})
+			}
+		}
+	}
+	vectors := runStages(r.Stages, x)
+	for k, s := range r.Stages {
+		if !s.listsCategories() {
+			continue
+		}
+		for i, place := range vectors[k+1] {
+			if int(place) == len(s.Values) {
+				note(r.Stages[:k+1], i, true)
+			}
+		}
+	}
+	for i, v := range vectors[len(r.Stages)] {
 		number, saturated, ok := r.number(v)
 		if !ok {
-			return nil, r.refuse(in, column(i), v)
+			return nil, r.refuse(in, column(r.Stages, i), v)
 		}
-		if saturated && noted < MaxSaturations {
-			t, index, name := in.find(column(i))
-			list.add(Saturation{Input: t.Name, Index: index, Column: name})
-			noted++
+		if saturated {
+			note(r.Stages, i, false)
 		}
 		for range digits {
 			codes, number = append(codes, byte(number&(1<<bitsEach-1))), number>>bitsEach

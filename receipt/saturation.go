@@ -8,13 +8,13 @@ import (
 )
 
 // A Saturation names a value that the model was not made for: a number outside its range, which it saw as the nearest
-// one inside, or a string that is none of its categories. The result is proved, but may be a poor answer to the request.
+// one inside, or a value that is none of its categories. The result is proved, but may be a poor answer to the request.
 type Saturation struct {
 	Input string `json:"input"`
 	Index int    `json:"index"` // in the input's flat data
 	// Column is the value's name, if the input has Columns.
 	Column string `json:"column,omitempty"`
-	// Unknown marks a string. Near is a category that differs from it only in case, accents or spaces, if there is one.
+	// Unknown marks the latter. Near is a category that differs from a string only in case, accents or spaces, if there is one.
 	Unknown bool   `json:"unknown,omitempty"`
 	Near    string `json:"near,omitempty"`
 }

@@ -144,12 +144,15 @@ func (s Stage) group(width int) int {
 }
 
 // RunStages returns what some stages, which a card's checks would pass, make of x.
-func RunStages(stages []Stage, x []float64) []float64 {
+func RunStages(stages []Stage, x []float64) []float64 { return runStages(stages, x)[len(stages)] }
+
+// runStages returns x, and each stage's result.
+func runStages(stages []Stage, x []float64) [][]float64 {
 	vectors := [][]float64{x}
 	for _, s := range stages {
 		vectors = append(vectors, s.Apply(operands(s, vectors)...))
 	}
-	return vectors[len(stages)]
+	return vectors
 }
 
 func (s Stage) round(v float64) float64 {
