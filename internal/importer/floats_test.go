@@ -188,3 +188,32 @@ func TestOnlyAFileThatSaysSoIsProvedInFloats(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Values are spread out with zeros, as in a transposed convolution, or repeated, as in upsampling. Then each row is cropped.
+func TestACropOfValuesThatAreSpreadOutNeedsNoMatrix(t *testing.T) {
+	const rows, width = 40, 400
+	for _, zeros := range []int{0, 1, 2} {
+		var g testGraph
+		x := g.node("Reshape", g.proved(onnx.Float, rows*width), g.ints(rows, width, 1))
+		spread, step := g.node("Expand", x, g.ints(1, 1, 2)), 2
+		if zeros > 0 {
+			spread, step = g.with("Concat", map[string]any{"axis": 2}, x, g.floats([]int{rows, width, zeros}, 0)), 1+zeros
+		}
+		cropped := g.node("Slice", g.node("Reshape", spread, g.ints(rows, -1)), g.ints(1), g.ints(-4), g.ints(1))
+		var values, want []float64
+		for i := range rows * width * step {
+			if i%step == 0 {
+				values = append(values, float64(1+i/step))
+			}
+			if column := i % (width * step); 1 <= column && column < width*step-4 {
+				want = append(want, 0)
+				if zeros == 0 || i%step == 0 {
+					want[len(want)-1] = values[i/step]
+				}
+			}
+		}
+		if got := floatOutcome(t, g.file(g.node("Reshape", cropped, g.ints(1, -1))), values); got != fmt.Sprintf("%.9g.", want) {
+			t.Errorf("with %d zeros: %.300s", zeros, got)
+		}
+	}
+}

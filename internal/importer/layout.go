@@ -112,10 +112,11 @@ func (im *importer) concatenate(e *expr, shape tensor.Shape, axis int, starts []
 	return im.b.Concat(axis, runs...)
 }
 
-// arrangeIrregular cuts an axis wherever its stride changes. Failing that, it multiplies by a matrix that selects.
+// arrangeIrregular cuts an axis wherever its stride changes, or folds one that has a period. Failing that, it multiplies by
+// a matrix that selects.
 func (im *importer) arrangeIrregular(e *expr, shape tensor.Shape) model.TensorID {
 	const fewRuns = 8
-	from := e.elements()
+	from, large := e.elements(), e.size*e.shape.Len() > 1<<16
 	for axis := range shape {
 		inner, starts := shape[axis+1:].Len(), []int{0}
 		step := func(index int) int32 { return from[index*inner] - from[(index-1)*inner] }
@@ -124,18 +125,32 @@ func (im *importer) arrangeIrregular(e *expr, shape tensor.Shape) model.TensorID
 				starts = append(starts, index)
 			}
 		}
-		large := e.size*e.shape.Len() > 1<<16
 		if len(starts) > 1 && (len(starts) <= fewRuns || large && len(starts) <= maxRuns) {
 			return im.concatenate(e, shape, axis, starts)
 		}
 	}
+	for axis := 0; large && axis < len(shape) && len(shape) < tensor.MaxRank; axis++ {
+		period := from.period(shape[axis], shape[axis+1:].Len())
+		switch folds := shape[axis] / period; {
+		case period == 1:
+		case folds*period < shape[axis]:
+			return im.concatenate(e, shape, axis, []int{0, folds * period})
+		default:
+			return im.b.Reshape(im.arrange(e, slices.Concat(shape[:axis], tensor.Shape{folds, period}, shape[axis+1:])), shape...)
+		}
+	}
+	if axis := slices.Index(shape, 2); large && axis >= 0 { // whose two halves may have different strides
+		return im.concatenate(e, shape, axis, []int{0, 1})
+	}
 	n := e.shape.Len()
 	matrix := &tensor.Array{Shape: tensor.Shape{e.size, n}, Rows: 1}
-	if e.size*n <= 1<<26 && im.afford(0) == nil { // or else the builder refuses it
+	if e.size*n <= 1<<26 && im.afford(0) == nil {
 		matrix.Shorts = make([]int16, e.size*n)
 		for i, source := range from {
 			matrix.Shorts[i*n+int(source)] = 1
 		}
+	} else {
+		im.b.Refuse("it takes %d of %d values in an order that has no pattern, which would need too large a matrix", e.size, n)
 	}
 	flat := tensor.View{Tensor: e.tensor, Indices: []tensor.Index{{Axes: len(e.shape), Steps: []tensor.Step{{Var: 1, Stride: 1}}}}}
 	selected := tensor.Term{Coef: 1, Summed: []int{n}, Factors: []tensor.View{tensor.At(im.b.Constant(matrix), 0, 1), flat}}

@@ -121,3 +121,19 @@ func (o order) ownShape() (dims []int) {
 	}
 	return dims
 }
+
+// period returns the least p for which every p-th element along an axis is strided, wherever one begins. It returns 1 if
+// there is none, or none that is quickly found.
+func (o order) period(length, stride int) int {
+	at := func(i int) int32 { return o[i*stride] }
+	for p, tries := 1, 256*length; 3*p <= length && tries > 0; p++ {
+		i := 2 * p
+		for i < length && at(i)-at(i-p) == at(i-p)-at(i-2*p) {
+			i, tries = i+1, tries-1
+		}
+		if i == length {
+			return p
+		}
+	}
+	return 1
+}
