@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/sealer"
@@ -45,6 +46,23 @@ func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
 		if err := admin.CheckRoom(t.Context(), size); (err == nil) != (size < most) || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("asked about %d bytes, the gateway says %v", size, err)
 		}
+	}
+}
+
+func TestASmallFileWhoseModelWouldFillTheHeapIsRefused(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	g.startSealer(1 << 20)
+	_, manifest := h.tinyVersion()
+	floats := &onnx.Graph{
+		Opset: 21, Floats: true, Inputs: []onnx.Value{{Name: "x", Type: onnx.Float, Dims: []int{1, 3}}}, Outputs: []onnx.Value{{Name: "y"}},
+		Nodes: []*onnx.Node{{Op: "Identity", In: []string{"x"}, Out: []string{"p"}}, {Op: "Exp", In: []string{"p"}, Out: []string{"y"}}},
+	}
+	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
+	h.must(err)
+	defer admin.Close()
+	if _, err := admin.Publish(t.Context(), "fraud", manifest.Bytes(), floats.Encode()); err == nil || !strings.Contains(err.Error(), "a GOMEMLIMIT of 1025MiB") {
+		t.Error(err)
 	}
 }
 

@@ -36,19 +36,27 @@ var (
 	errTangled    = errors.New("it joins the same values too many times over: put a product between the nodes that join them")
 )
 
+// ErrNoRoom refuses a model that a caller with more memory might import.
+var ErrNoRoom = errors.New("the model needs more memory than this import has")
+
+// MostKept is the memory that any import of a file of so many bytes may keep, beside the file.
+func MostKept(fileBytes int) int { return baseBudget + budgetPerByte*fileBytes }
+
 // A budget counts the bytes that an import keeps, each once, and the work that it does.
 type budget struct {
 	left     int
 	workLeft int
+	short    bool         // whether the caller has less room than the file may have
+	spent    bool         // whether something was refused for want of memory
 	counted  map[any]bool // expressions, and the first elements of lists
 }
 
-func newBudget(g *onnx.Graph, fileBytes int) *budget {
-	b := &budget{counted: map[any]bool{}}
+func newBudget(g *onnx.Graph, fileBytes, room int) *budget {
+	b := &budget{short: room < MostKept(fileBytes), counted: map[any]bool{}}
 	for _, t := range g.Initializers {
 		b.keep(&constant{Tensor: t})
 	}
-	b.left, b.workLeft = baseBudget+budgetPerByte*fileBytes, baseWork+workPerByte*fileBytes
+	b.left, b.workLeft = min(room, MostKept(fileBytes)), baseWork+workPerByte*fileBytes
 	return b
 }
 
@@ -124,6 +132,7 @@ func (im *importer) afford(bytes int) error {
 		return errOverworked
 	}
 	if im.b.Bytes()+bytes > im.budget.left {
+		im.budget.spent = true
 		return errOverBudget
 	}
 	return nil

@@ -17,7 +17,8 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// An import takes four times its file's size, and may have half of the heap. The rest is for the referee's model and the seals.
+// An import may have half of the heap. The rest is for the referee's model and the seals. A quantized file takes four times its
+// size. One in floats takes more, which only its import shows.
 const heapPerByte = 8
 
 func (n *node) room(_ context.Context, _ pki.Identity, fileBytes *int64) (*proverapi.None, error) {
@@ -69,7 +70,11 @@ func (n *node) readModel(r *http.Request) ([]byte, *model.Model, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := importer.Import(onnx)
+	m, err := importer.ImportWithin(onnx, int(n.heapBytes/2)-len(onnx))
+	if errors.Is(err, importer.ErrNoRoom) {
+		enough := 2 * (len(onnx) + importer.MostKept(len(onnx)))
+		return nil, nil, fmt.Errorf("%w of %d MiB; give the sealers a GOMEMLIMIT of %dMiB", sealerapi.ErrTooLarge, n.heapBytes>>20, enough>>20+1)
+	}
 	if err == nil && !m.Matches(card) {
 		err = errors.New("the model is not the one that the manifest was compiled from; compile it with the sealers' release")
 	}
