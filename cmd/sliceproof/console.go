@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -81,21 +82,27 @@ func (c *console) note(format string, args ...any) {
 	}, fmt.Sprintf(format, args...)))
 }
 
-// noteSaturated warns of a request's values that the model clamps, if it has any.
-func (c *console) noteSaturated(id string, values receipt.Saturations) {
-	var unknown, clamped receipt.Saturations
-	for _, value := range values {
-		if value.Unknown {
-			unknown = append(unknown, value)
-		} else {
-			clamped = append(clamped, value)
+// noteSaturated warns of each kind of saturation at the first of some requests that has it, and counts the others.
+func (c *console) noteSaturated(ids []string, byID map[string]receipt.Saturations) {
+	for _, kind := range []struct {
+		isNot func(receipt.Saturation) bool
+		says  string
+	}{
+		{func(s receipt.Saturation) bool { return !s.Unknown }, "has a category that the model doesn't know at %v; it was scored as none of them"},
+		{func(s receipt.Saturation) bool { return s.Unknown || s == receipt.Activation }, "is outside the model's range at %v; the model saw the nearest value inside it"},
+		{func(s receipt.Saturation) bool { return s != receipt.Activation }, "is marked at %v, so its outputs may mean nothing: a value overflowed or is undefined, as after a missing input"},
+	} {
+		count := 0
+		for _, id := range ids {
+			if values := slices.DeleteFunc(slices.Clone(byID[id]), kind.isNot); len(values) > 0 {
+				if count++; count == 1 {
+					c.note("warning: request %s "+kind.says, id, values)
+				}
+			}
 		}
-	}
-	if unknown != nil {
-		c.note("warning: request %s has a category that the model doesn't know at %v; it was scored as none of them", id, unknown)
-	}
-	if clamped != nil {
-		c.note("warning: request %s is outside the model's range at %v; the model saw the nearest value inside it", id, clamped)
+		if count > 1 {
+			c.note("warning: %d requests have such values; --json lists them", count)
+		}
 	}
 }
 

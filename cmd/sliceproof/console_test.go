@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // An error may quote a gateway, its certificate, or a file that somebody else has made.
@@ -15,6 +17,18 @@ func TestANoteHasNoEscapeCodes(t *testing.T) {
 	(&console{stderr: &text}).note("two\n\tlines: %s", "\x1b[2K\r\u009b2K")
 	if got := text.String(); got != "two\n\tlines: ?[2K??2K\n" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnUnknownCategoryHidesNoResultThatMeansNothing(t *testing.T) {
+	var text strings.Builder
+	unknown := receipt.Saturation{Input: "make", Unknown: true}
+	(&console{stderr: &text}).noteSaturated([]string{"a", "b", "c"}, map[string]receipt.Saturations{"a": {unknown}, "b": {unknown}, "c": {receipt.Activation}})
+	lines := strings.Split(text.String(), "\n")
+	for i, want := range []string{"request a has a category", "2 requests have such", "request c is marked at an activation, so its outputs may mean nothing"} {
+		if len(lines) != 4 || !strings.Contains(lines[i], want) {
+			t.Fatal(text.String())
+		}
 	}
 }
 

@@ -110,22 +110,16 @@ func repeatedID(lines []requestLine) (id string, found bool) {
 	return "", false
 }
 
-// noteSaturatedLines warns of the first request that saturates, and returns them all by ID.
+// noteSaturatedLines warns of the requests that saturate, and returns them by ID.
 func noteSaturatedLines(con *console, lines []requestLine) map[string]receipt.Saturations {
-	byID, count := map[string]receipt.Saturations{}, 0
+	var ids []string
+	byID := map[string]receipt.Saturations{}
 	for _, line := range lines {
-		if len(line.claim.Saturated) == 0 {
-			continue
+		if len(line.claim.Saturated) > 0 {
+			ids, byID[line.id] = append(ids, line.id), line.claim.Saturated
 		}
-		if count == 0 {
-			con.noteSaturated(line.id, line.claim.Saturated)
-		}
-		byID[line.id] = line.claim.Saturated
-		count++
 	}
-	if count > 1 {
-		con.note("warning: %d of the %d requests have such values", count, len(lines))
-	}
+	con.noteSaturated(ids, byID)
 	return byID
 }
 

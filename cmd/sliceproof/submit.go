@@ -176,12 +176,7 @@ func reportSubmission(con *console, s submitReport) error {
 		}
 	}
 	con.result(s, "%s%d of %d verified, in %s", &outputs, s.Verified, s.Requests, s.Results)
-	if ids := slices.Sorted(maps.Keys(s.Saturated)); len(ids) > 0 {
-		con.noteSaturated(ids[0], s.Saturated[ids[0]])
-		if len(ids) > 1 {
-			con.note("%d more requests have such values; --json lists them", len(ids)-1)
-		}
-	}
+	con.noteSaturated(slices.Sorted(maps.Keys(s.Saturated)), s.Saturated)
 	if len(s.Refusals) == 0 {
 		return nil
 	}

@@ -84,7 +84,7 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	con.result(object, "verified, with %d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)\n"+
 		"  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
-	con.noteSaturated(result.ID, result.Saturated)
+	con.noteSaturated([]string{result.ID}, map[string]receipt.Saturations{result.ID: result.Saturated})
 	return nil
 }
 

@@ -85,11 +85,14 @@ function show({ kind, detail, result, logged }, milliseconds) {
       `It says that it is for request ${result.id} of ${ascii(result.tenant)}, and a model that begins ${result.model_commitment.slice(0, 12)}.`));
   }
   if (kind === "verified") {
-    const marked = (unknown) => (result.saturated ?? []).filter((s) => !!s.unknown === unknown)
-      .map((s) => s.index < 0 ? "an activation" : `${ascii(s.input)}[${s.index}]${s.near ? ` (near ${ascii(s.near)})` : ""}`).join(", ");
+    const marked = (unknown) => (result.saturated ?? []).filter((s) => s.index >= 0 && !!s.unknown === unknown)
+      .map((s) => `${ascii(s.input)}[${s.index}]${s.near ? ` (near ${ascii(s.near)})` : ""}`).join(", ");
     if (marked(false)) {
       $("verdict").append(html("p", {},
         `The claim is outside the model's range at ${marked(false)}. The model saw the nearest value inside it.`));
+    }
+    if (result.saturated?.some((s) => s.index < 0)) {
+      $("verdict").append(html("p", {}, "The result is marked, so its outputs may mean nothing: a value in the model overflowed or is undefined."));
     }
     if (marked(true)) {
       $("verdict").append(html("p", {}, `The claim has a category that the model doesn't know at ${marked(true)}.`));
