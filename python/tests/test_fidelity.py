@@ -18,6 +18,12 @@ import numpy as np
 import onnx
 import onnxruntime
 import pandas
+from skl2onnx import to_onnx
+from sklearn.compose import make_column_transformer
+from sklearn.impute import SimpleImputer
+from sklearn.linear_model import LinearRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import OneHotEncoder
 
 import random_models
 import sliceproof
@@ -183,6 +189,37 @@ class OperatorsTest(FidelityTest):
             with self.subTest(kind):
                 self.faithful(model(text % (kind, normal(6).tolist(), labels)), {"x": normal(50, 2)})
 
+    def test_a_support_vector_machines_probabilities_are_libsvms(self) -> None:
+        text = """(float[N, 1] x) => (float[N, 2] p) { y, p = ai.onnx.ml.SVMClassifier<kernel_type = "LINEAR", kernel_params = [0.0, 0.0, 0.0],
+            support_vectors = [1.0, -1.0], vectors_per_class = [1, 1], coefficients = [0.5, -0.5], rho = [0.1],
+            prob_a = [-1.0], prob_b = [0.2], classlabels_ints = [0, 1]>(x) }"""
+        x = f32(np.r_[-2, 2, np.linspace(-6, 6, 200), np.linspace(0, 0.2, 50), -30, -8, 8, 30])
+        self.faithful(model(text), {"x": x[:, None]}, rtol=1e-4, atol=2e-7)
+
+    def test_strings_are_imputed_before_they_are_encoded(self) -> None:
+        frame = pandas.DataFrame({name: random.choice(["a", "a", "b", "c", ""], 300).astype(object) for name in ("make", "town")})
+        for imputer in (SimpleImputer(missing_values="", strategy=strategy) for strategy in ("constant", "most_frequent")):
+            encoder = make_column_transformer((make_pipeline(imputer, OneHotEncoder(handle_unknown="ignore")), list(frame)))
+            graph = to_onnx(make_pipeline(encoder, LinearRegression()).fit(frame, normal(300)), frame)
+            for bits, error in ((None, 1e-6), (16, 1e-3)):
+                with self.subTest(imputer.strategy, bits=bits):
+                    self.prepare(graph, frame, bits=bits)
+                    self.agrees({name: frame[[name]].to_numpy() for name in frame}, atol=error)
+
+    def test_strings_that_are_chosen_and_not_encoded_are_refused_by_name(self) -> None:
+        graph = model("(bool[N] c, string[N] a, string[N] b) => (string[N] y) { y = Where(c, a, b) }")
+        with self.assertRaisesRegex(sliceproof.Refused, r"node 'y' \(Where\) chooses among strings"):
+            self.prepare(graph, {"c": np.array([True, False]), "a": ["p", "q"], "b": ["r", "s"]})
+
+    def test_a_value_of_float16_is_rounded_to_it(self) -> None:
+        halves = np.arange(0, 0x7C00, 37, np.uint16)
+        ties = (f32(halves.view(np.float16)) + f32((halves + 1).view(np.float16))) / 2
+        x = np.r_[spread_out(300, -9, 4.8), f32(np.r_[ties, -np.nextafter(ties, 0), 65519.99])[:, None]]
+        graph = model("(float[N, 1] x) => (float[N, 1] y) { h = Cast<to = 10>(x) p = Mul(h, k) y = Cast<to = 1>(p) }", k=np.float16(0.3))
+        self.prepare(graph, {"x": x[:7]})
+        np.testing.assert_array_equal(sliceproof.run(self.out, {"x": x})["y"], f32(np.float16(x) * np.float16(0.3)))
+        self.assertIn("saturated", self.results([{"x": f32([[65520]])}])[0])
+
     def test_categories_are_found_among_computed_values(self) -> None:
         text = """(int64[N] a, int64[N] b) => (float[N] y) { s = Add(a, b)
             y = ai.onnx.ml.LabelEncoder<keys_int64s = [3, 4, -1], values_floats = [0.1, 0.2, 0.3], default_float = -7.0>(s) }"""
@@ -221,6 +258,11 @@ class WideNumbersTest(FidelityTest):
             y = ai.onnx.ml.Scaler<offset = [1700000000.0, 12.625], scale = [0.37, 3.25]>(x) }"""
         self.faithful(model(text), {"a": 1.7e9 + np.float64(spread_out(200, -6, 8)), "b": random.normal(12.625, 1e-6, (207, 1))}, rtol=3e-7)
         self.assertNotRegex(json.dumps(sliceproof.inspect(self.out, slices=1)), r"12\.625|3\.25\b")
+
+    def test_a_jump_after_a_function_of_a_double_is_within_its_tolerance(self) -> None:
+        for nodes, jump in [("f = Log(x) c = Greater(f, one)", np.e), ("e = Sub(x, one) f = Exp(e) c = Less(f, one)", 1)]:
+            graph = model(f"(double[N, 1] x) => (bool[N, 1] c) {{ {nodes} }}", one=np.array(1.0))
+            self.faithful(graph, {"x": jump * (1 + np.array([-0.5, 0.5, -1e-12, 1e-12])[:, None])})
 
     def test_what_needs_more_than_float32_is_refused_by_name(self) -> None:
         doubles = {name: random.normal(size=(400, 2)) for name in "ab"}
@@ -285,16 +327,18 @@ class WholeModelsTest(FidelityTest):
             with self.assertRaises(ValueError):
                 self.prepare(graph, samples, **options)
 
-    def test_float16_and_quantized_activations_need_bits(self) -> None:
-        for nodes, reason in [
-            ("h = Cast<to = 10>(x) p = MatMul(h, half) y = Cast<to = 1>(p)", "computes in float16"),
-            ("q, s, z = DynamicQuantizeLinear(x) p = MatMulInteger(q, codes, z) f = Cast<to = 1>(p) y = Mul(f, s)", "is quantized already"),
-        ]:
-            with self.subTest(reason):
-                graph = model(f"(float[N, 3] x) => (float[N, 1] y) {{ {nodes} }}", half=np.float16([[0.3], [-0.7], [0.2]]), codes=np.int8([[3], [-70], [2]]))
-                with self.assertRaisesRegex(sliceproof.Refused, f"{reason}.*bits="):
-                    self.prepare(graph, {"x": normal(200, 3)})
-                self.assertEqual(self.prepare(graph, {"x": normal(200, 3)}, bits="auto").saturated, 0)
+    def test_a_model_in_float16_is_taken_either_way(self) -> None:
+        text = "(float[N, 3] x) => (float[N, 1] y) { h = Cast<to = 10>(x) p = MatMul(h, w) y = Cast<to = 1>(p) }"
+        for bits in (None, "auto"):
+            self.prepare(model(text, w=np.float16([[0.3], [-0.7], [0.2]])), {"x": normal(200, 3)}, bits=bits)
+            self.agrees({"x": normal(50, 3) / 2}, atol=2e-3)
+
+    def test_quantized_activations_need_bits(self) -> None:
+        text = "(float[N, 3] x) => (float[N, 1] y) { q, s, z = DynamicQuantizeLinear(x) p = MatMulInteger(q, w, z) f = Cast<to = 1>(p) y = Mul(f, s) }"
+        graph = model(text, w=np.int8([[3], [-70], [2]]))
+        with self.assertRaisesRegex(sliceproof.Refused, "is quantized already.*bits="):
+            self.prepare(graph, {"x": normal(200, 3)})
+        self.assertEqual(self.prepare(graph, {"x": normal(200, 3)}, bits="auto").saturated, 0)
 
     def test_a_dynamically_quantized_file_is_not_refused_for_its_own_noise(self) -> None:
         text = "(float[N, 2] x) => (float[N, 1] y) { q, s, z = DynamicQuantizeLinear(x) p = MatMulInteger(q, w, z) f = Cast<to = 1>(p) y = Mul(f, s) }"

@@ -91,7 +91,7 @@ class PrepareTest(unittest.TestCase):
         (self.folder / "rows.jsonl").write_text("".join(json.dumps(request) + "\n" for request in requests))
         results = sliceproof._program.run(["model", "run", str(self.out), "--requests", str(self.folder / "rows.jsonl")], {})["results"]
         proved = np.concatenate([y for result in results for y in from_tensors(result["outputs"]).values()])
-        marked = np.array(["saturated" in result for result in results])
+        marked = np.array([any(not value.get("unknown") for value in result.get("saturated", [])) for result in results])
         np.testing.assert_allclose(proved[~marked], self.run_all(model, inputs)[~marked], **tolerance)
         return marked.mean()
 
@@ -174,6 +174,17 @@ class FloatTest(PrepareTest):
         self.accurate(model, {"x": x[:1500]})
         self.agrees(model, {"x": x[1500:]}, rtol=0.005, atol=5)
         self.agrees(model, {"x": np.float32([[amount, 40] for amount in np.geomspace(100, 1e7, 200)])}, rtol=0.005, atol=5)
+
+    def test_a_mask_that_raises_a_score_or_hides_a_row_in_a_few_samples_is_added_as_it_is(self):
+        for gain, rules in [(1e4, [0] * 299 + [1]), (-1e4, [0, 0, 1] * 99 + [1] * 3)]:
+            marked = self.with_rules("z = Add(x, p)", gain, rules)
+            self.assertEqual([marked(0, 0, 0), marked(0, 0, 1), marked(1, 1, 1), marked(1, 2, 2)], [0] * 4)
+
+    def test_any_byte_is_scored_though_the_samples_are_0_or_1(self):
+        for dtype in (np.uint8, np.int8):
+            for nodes in ("y = MatMul(b, w)", "c = MatMul(b, v) d = Relu(c) y = MatMul(d, w)"):
+                with self.subTest(dtype=dtype, nodes=nodes):
+                    self.scores_any_byte(dtype, "a = MatMul(f, v) b = Relu(a) " + nodes, 1)
 
     def test_a_few_large_samples_leave_ordinary_scores_accurate_where_most_are_zero(self):
         text, w = "(float[N, 2] x) => (float[N, 1] y) { %s }", np.float32([[0.8], [0]])
@@ -435,6 +446,13 @@ class QuantizedTest(PrepareTest):
         with self.assertRaisesRegex(sliceproof.Refused, "scores of a softmax span"):
             self.prepare(self.model(text, w=w, v=v), samples, self.out)
 
+    def test_a_hidden_layer_that_a_few_large_samples_ruin_is_refused(self):
+        x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
+        x[::100, 0] = random.uniform(5e6, 1e7, 20)
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { s = MatMul(x, w) y = Abs(s) }", w=np.float32([[0.8], [2]]))
+        with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows"):
+            self.prepare(model, {"x": x}, self.out, quiet=True)
+
     def test_products_are_split_where_16_bits_miss(self):
         # Large weights that cancel leave a small result, which their rounding would drown.
         w, basis = normal(4, 4), np.linalg.qr(normal(2000, 8))[0].astype(np.float32)
@@ -444,7 +462,8 @@ class QuantizedTest(PrepareTest):
         samples = {"x": normal(200, 8) @ basis.T}
         with self.assertRaisesRegex(sliceproof.Refused, "not accurate"):
             self.prepare(model, samples, self.out, bits=16, quiet=True)
-        self.assertIn("split in two", str(self.accurate(model, samples, 0.023)))
+        plain = self.prepare(model, samples, self.out, bits=16, tolerance=math.inf, quiet=True).outputs["y"].error
+        self.assertIn("split in two", str(self.accurate(model, samples, plain / 3)))
 
     def test_operators_on_images(self):
         for nodes in [
@@ -844,7 +863,7 @@ class EitherTest(PrepareTest):
         text = "(float[N, 1] x) => (int64[N, 1] y) { d = Cast<to = 11>(x) y = ai.onnx.ml.LabelEncoder<keys_tensor = double[101] {0.1, %s}, values_int64s = %s>(d) }"
         model = self.model(text % (", ".join(f"{i}.0" for i in range(100)), list(range(101))))
         self.accurate(model, {"x": np.float32(random.integers(0, 100, (200, 1)))})
-        self.agrees(model, {"x": np.float32([[0.1], [7], [7.5]])})
+        self.assertEqual(self.marked_unless_right(model, {"x": np.float32([[0.1], [7], [7.5]])}), 0)
 
     def test_a_constant_that_is_scaled_down_afterwards_is_no_mask(self):
         self.with_rules("s = Add(x, p) z = Div(s, heat)", -1e4, [0] * 3)(0, 0, 1)
@@ -871,7 +890,7 @@ class EitherTest(PrepareTest):
             y = ai.onnx.ml.LabelEncoder<keys_tensor = double[3] {1.0, 2.0, %s}, values_int64s = [10, 20, 30]>(d) }"""
         samples = {"x": np.float32(random.integers(0, 4, 200))}
         self.accurate(model := self.model(text % "0.1"), samples)
-        self.agrees(model, {"x": np.float32([1, 2, 0.1])}, atol=0.1)
+        self.assertEqual(self.marked_unless_right(model, {"x": np.float32([1, 2, 0.1])}, atol=0.1), 0)
         with self.assertRaisesRegex(sliceproof.Refused, "lists a key twice"):
             self.prepare(self.model(text % "2.0"), samples, self.out, quiet=True)
 
@@ -1245,8 +1264,8 @@ class EitherTest(PrepareTest):
         for x, kind, node in [
             (floats, "float[N, 2]", "l, p = ai.onnx.ml.LinearClassifier<coefficients = [1.0, 0.0, 0.0, 1.0], intercepts = [0.0, 0.0], classlabels_ints = [3, 8]>"),
             (floats, "float[N, 2]", "l, p = ai.onnx.ml.SVMClassifier<%s, coefficients = [1.0, -1.0], classlabels_ints = [3, 8]>" % machine),
-            (words, "string[N]", 'l = ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b", "c"], cats_int64s = [5, 9, -1]>'),
-            (words, "string[N]", 'l = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b", "c"], values_tensor = int64[3] {5, 9, -3}, default_tensor = int64[1] {-3}>'),
+            (words, "string[N]", 'l = ai.onnx.ml.CategoryMapper<cats_strings = ["a", "b"], cats_int64s = [5, 9]>'),
+            (words, "string[N]", 'l = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b"], values_tensor = int64[2] {5, 9}, default_tensor = int64[1] {-3}>'),
         ]:
             for op, k in (("Div", 2), ("Mod", -7)):
                 with self.subTest(node, op=op):

@@ -105,6 +105,13 @@ def _hard_sigmoid(x: Value, alpha: float = 0.2, beta: float = 0.5) -> Value:
     return apply("Min", apply("Max", add(mul(x, alpha), beta), 0), 1)
 
 
+def _half(x: Value) -> Value:
+    """Rounds to float16: by Veltkamp's splitting, or if that is subnormal to a multiple of 2^-24."""
+    size, scaled = apply("Abs", x), mul(x, 2**13 + 1)
+    finite = where(less(size, 2.0**-14), mul(apply("Round", mul(x, 2.0**24)), 2.0**-24), sub(scaled, sub(scaled, x)))
+    return where(less(size, 65520), finite, mul(x, np.inf))
+
+
 # Each takes a node's arguments and attributes.
 FUNCTIONS: dict[str, Callable[..., Value]] = {
     "Atan": _atan,
@@ -114,6 +121,7 @@ FUNCTIONS: dict[str, Callable[..., Value]] = {
     "Cosh": _cosh,
     "Elu": _elu,
     "Gelu": _gelu,
+    "Half": _half,
     "HardSigmoid": _hard_sigmoid,
     "HardSwish": lambda x: mul(x, _hard_sigmoid(x, 1 / 6)),
     "LeakyRelu": lambda x, alpha=0.01: where(less(x, 0), mul(x, alpha), x),

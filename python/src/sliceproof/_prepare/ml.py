@@ -84,9 +84,8 @@ def _svm_classifier(n: Node) -> tuple[Value, Value]:
     one_hot = np.eye(len(labels))
     votes = g.add(g.matmul(apply("Less", 0, margins), one_hot[first] - one_hot[second]), one_hot[second].sum(0))
     if n.get("prob_a"):
-        scores = apply(
-            "Sigmoid", g.mul(g.add(g.mul(margins, n.get("prob_a")[0]), n.get("prob_b")[0]), np.array([-1, 1]))
-        )
+        logits = g.mul(g.add(g.mul(margins, n.get("prob_a")[0]), n.get("prob_b")[0]), np.array([-1, 1]))
+        scores = apply("Coupled", apply("Sigmoid", logits))
     else:
         scores = _transform(n, g.mul(margins, np.array([-1, 1])) if len(labels) == 2 else margins)
     return g.gather(labels, g.argmax(votes, -1)), scores
@@ -178,7 +177,7 @@ def _array_feature_extractor(n: Node) -> Value:
 
 
 def _trees(n: Node) -> Any:
-    raise Unsupported("trees need no preparing: give the float file to sliceproof as it is")
+    raise Unsupported("trees need no preparing: give the float file to sliceproof as it is. If it refuses another part, make that a model of its own")
 
 
 OPERATORS: dict[str, Operator] = {
