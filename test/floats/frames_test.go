@@ -1,0 +1,22 @@
+package floats
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+func TestFromADataFrameToScoresByName(t *testing.T) {
+	t.Parallel()
+	for name, storage := range map[string]func(*testing.T) string{
+		"built in": func(*testing.T) string { return "--stores 3" },
+		"external": func(t *testing.T) string { return e2e.StartStorage(t).Flags(t, "frames") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := e2e.StartNetworkOn(t, storage(t))
+			e2e.InstallPackage(t, n.Dir)(t, e2e.Must(filepath.Abs("testdata/from_a_frame.py")), "cluster")
+		})
+	}
+}
