@@ -32,7 +32,7 @@ The encoding is one call of `golang.org/x/text`: a byte order mark, or else UTF-
 | Doubt | Tried or considered | Chosen |
 |---|---|---|
 | `1,234` | The separator implies the mark. But semicolons come with points in Switzerland, and `1.234` is then a thousand in Germany | Some other number in the file must show the mark, or `--decimal` must. Every command reads the whole table first, so this takes no second pass |
-| A row of totals | Comparing the last row with the sums. That refuses the honest column 1, 2, 3 | A label such as `Total`. It is refused, not skipped. One with no label, in a table with no IDs, gets a score of its own |
+| A row of totals | Comparing the last row with the sums. That refuses the honest column 1, 2, 3 | A label such as `Total`. It is refused, not skipped. One with no label is [found by its sums](fresh-models.md) |
 | A row of empty cells | Skipping it. But pandas writes a claim whose values are all missing so, and every later result would then belong to another row | Skipped if there are IDs, or if it ends the file and the model could not score it |
 | Spaces around a string | Trimming them. But the ONNX file says that they count, and a category may have them | Kept, and listed as unknown with the near match |
 | A missing string | Always the empty string. That was my first guess, and it is wrong: skl2onnx exports an encoder's category for NaN as `nan` | `nan` if the model knows that and not the empty string. A category `None` may be a real one, so it is not guessed |
@@ -42,7 +42,6 @@ Turning lone carriage returns into line feeds first counted quotes. A title with
 `model run` of 400,000 rows took 3.4 core-seconds against 9.5 in release 0.1.0 (one run each), since rows no longer pass through JSON.
 
 Of 69 and 44 variants of two tables, and 48 of a file of requests, none crashed, and none gave another score without a warning. Numbers with units, brackets or separators of thousands are refused with their line and column.
-A category that is a number, such as an agent's code, is not listed when it is unknown: the card has no vocabulary for it.
 
 ## Unknown fields of a request
 
