@@ -25,7 +25,7 @@
 | A row of totals with no label was scored | | With no IDs, a last row of only sums and gaps is refused. Three terms must agree, so the column 1, 2, 3 passes, and 1, 2, 3, 6 needs IDs. One with an average in it is still scored, as the claim that it looks like |
 | 40 MB of commas took 3.4 GB | Package `csv` keeps about 80 bytes for each cell | The cells and the bytes of a row are counted as it is read |
 | `True` in a column of numbers, as `get_dummies` writes it, and requests with lone carriage returns were refused | | Both are read |
-| A sealer took any file of an eighth of its heap | That ratio is of quantized files. `model inspect` of float files of 16, 64 and 224 MiB peaked at 242, 767 and 2,208 MiB, and at 1,122 for the second with a tenth of its weights zero | The import itself is held to half of the heap. A greater ratio would refuse quantized files that fit, and would miss a small file's tables |
+| A sealer took any file of an eighth of its heap | That ratio is of quantized files. `model inspect` of float files of 16, 64 and 224 MiB peaked at 242, 767 and 2,208 MiB, and at 1,122 for the second with a tenth of its weights zero. On a cluster, publishing the second took the sealer to 872 MiB, the gateway to 112, a prover to 3,298 and the command to 3,094 | The import itself is held to half of the heap. A greater ratio would refuse quantized files that fit, and would miss a small file's tables |
 
 ## Left as it is
 
