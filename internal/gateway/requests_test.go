@@ -219,7 +219,7 @@ func TestTenantsAreInvisibleToEachOther(t *testing.T) {
 		t.Error("the metrics name another tenant")
 	}
 	remote := &call.Call{R: &http.Request{RemoteAddr: "192.0.2.1:1234"}, Tenant: bob}
-	if err := g.handlers.metrics.Serve(remote); err == nil || problem.Explain(err).Status != 403 {
+	if err := g.handlers.metrics.Serve(remote); err == nil || problem.Explain(err).Kind != problem.Forbidden {
 		t.Errorf("a tenant on another machine asked for the metrics: %v", err)
 	}
 }

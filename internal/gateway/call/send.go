@@ -80,24 +80,41 @@ func Encode(v any) []byte {
 	return append(data, '\n')
 }
 
+var statuses = map[problem.Kind]int{
+	problem.Invalid:       http.StatusBadRequest,
+	problem.NoToken:       http.StatusUnauthorized,
+	problem.Forbidden:     http.StatusForbidden,
+	problem.NotFound:      http.StatusNotFound,
+	problem.WrongMethod:   http.StatusMethodNotAllowed,
+	problem.TooSlow:       http.StatusRequestTimeout,
+	problem.Conflict:      http.StatusConflict,
+	problem.RequestFailed: http.StatusGone,
+	problem.NotListed:     http.StatusPreconditionFailed,
+	problem.TooLarge:      http.StatusRequestEntityTooLarge,
+	problem.Unprovable:    http.StatusUnprocessableEntity,
+	problem.NoRoom:        http.StatusTooManyRequests,
+	problem.Unavailable:   http.StatusServiceUnavailable,
+}
+
 // SendProblem answers with a refusal or an error.
 func (c *Call) SendProblem(p *problem.Problem) {
-	switch p.Status {
-	case http.StatusUnauthorized:
+	switch p.Kind {
+	case problem.NoToken:
 		c.W.Header().Set("WWW-Authenticate", "Bearer")
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case problem.NoRoom, problem.Unavailable:
 		seconds := max(1, (p.RetryAfter+time.Second-1)/time.Second)
 		c.W.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
 	}
 	// Many clients read nothing until they have sent everything, and would see a broken pipe in place of the 413.
 	// So answer at once, and then read the rest of the body.
-	if p.Status == http.StatusRequestEntityTooLarge && c.R.ProtoMajor == 1 {
+	if p.Kind == problem.TooLarge && c.R.ProtoMajor == 1 {
 		c.W.Header().Set("Connection", "close")
 		http.NewResponseController(c.W).EnableFullDuplex()
 		defer io.CopyN(io.Discard, c.R.Body, limit.MaxModel)
 	}
-	c.write(p.Status, "application/problem+json", Encode(api.Problem{
-		Type: "about:blank", Title: http.StatusText(p.Status), Status: p.Status, Code: p.Code, Detail: p.Detail, Error: p.Detail,
+	status := statuses[p.Kind]
+	c.write(status, "application/problem+json", Encode(api.Problem{
+		Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail, Error: p.Detail,
 	}))
 }
 

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -60,7 +59,7 @@ func (h *Handler) readRows(c *call.Call) (in *inference, _ []*intake.Submission,
 		}
 		name := c.R.PathValue("name")
 		if request.Model != "" && request.Model != name {
-			return problem.New(http.StatusBadRequest, "model: the body says %.128q and the path %q", request.Model, name)
+			return problem.New(problem.Invalid, "model: the body says %.128q and the path %q", request.Model, name)
 		}
 		in.ID = cmp.Or(request.ID, rand.Text())
 		request.ID, request.Model = in.ID, name
@@ -114,7 +113,7 @@ func (h *Handler) awaitRow(c *call.Call, in *inference, r *row, until time.Time)
 		r.status, err = h.Results.Wait(c.R.Context(), key, until)
 	}
 	if err != nil || r.status.State != store.Decided {
-		return problem.New(http.StatusServiceUnavailable,
+		return problem.New(problem.Unavailable,
 			"request %s was accepted and has no outcome yet; send the call again with the id %s", key.ID, in.ID).WithCode("still_pending")
 	}
 	if r.status.Failure != "" {
@@ -157,7 +156,7 @@ func joinOutputs(rows []row) ([]receipt.Tensor, error) {
 	}
 	for _, r := range rows {
 		if !slices.EqualFunc(first, r.outcome.Outputs, sameKind) {
-			return nil, problem.New(http.StatusConflict,
+			return nil, problem.New(problem.Conflict,
 				"the rows were accepted for versions with different outputs; fetch each by its ID, such as %s", r.outcome.ID)
 		}
 		for i, t := range r.outcome.Outputs {
@@ -202,7 +201,7 @@ func (h *Handler) checkAccepted(c *call.Call, in *inference, header store.Header
 		return err
 	}
 	if checkVersion(c, card) != nil {
-		return problem.New(http.StatusConflict,
+		return problem.New(problem.Conflict,
 			"version: that ID was accepted for %v; the first request stands", card.Commitment())
 	}
 	if p := in.checkOutputs(card); p != nil {
@@ -215,7 +214,7 @@ func (h *Handler) checkAccepted(c *call.Call, in *inference, header store.Header
 func (in *inference) checkOutputs(card *receipt.Card) *problem.Problem {
 	for _, asked := range in.Outputs {
 		if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
-			return problem.New(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
+			return problem.New(problem.Invalid, "outputs: the model has none named %q", asked.Name)
 		}
 	}
 	return nil

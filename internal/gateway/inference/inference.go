@@ -50,7 +50,7 @@ func (h *Handler) ServerReady(c *call.Call) error {
 
 func (h *Handler) ready(c *call.Call) error {
 	if !h.Ready(c.R.Context()) {
-		return problem.New(http.StatusServiceUnavailable,
+		return problem.New(problem.Unavailable,
 			"not ready: it takes a majority of the stores, a scheduler, a sealer, a prover and a right clock")
 	}
 	return nil
@@ -66,7 +66,7 @@ func (h *Handler) ModelReady(c *call.Call) error {
 		return p
 	}
 	if err := card.Provable(); err != nil {
-		return problem.New(http.StatusServiceUnavailable, "not ready: %v", err)
+		return problem.New(problem.Unavailable, "not ready: %v", err)
 	}
 	if err := h.ready(c); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (h *Handler) activeCard(c *call.Call) (*receipt.Card, error) {
 // checkVersion refuses a path that names a version other than the active one.
 func checkVersion(c *call.Call, active *receipt.Card) *problem.Problem {
 	if v := c.R.PathValue("version"); v != "" && v != active.Commitment().String() {
-		return problem.New(http.StatusNotFound, "version: the active one is %v", active.Commitment())
+		return problem.New(problem.NotFound, "version: the active one is %v", active.Commitment())
 	}
 	return nil
 }

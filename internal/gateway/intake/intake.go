@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -26,9 +25,9 @@ import (
 
 var (
 	errNoRoom = problem.Busy("you have too much in progress at this gateway", 0)
-	errKnown  = problem.New(http.StatusServiceUnavailable,
+	errKnown  = problem.New(problem.Unavailable,
 		"that ID was accepted, but this gateway had no room to answer; send it again")
-	errConflict = problem.New(http.StatusConflict,
+	errConflict = problem.New(problem.Conflict,
 		"that ID was accepted with other values, another salt or another model name; the first request stands").WithCode("id_conflict")
 )
 
@@ -161,7 +160,7 @@ func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, erro
 		status := s.known
 		refusal, refused := errors.AsType[*problem.Problem](err)
 		switch {
-		case refused && refusal.Status == http.StatusTooManyRequests:
+		case refused && refusal.Kind == problem.NoRoom:
 			// Under overload most calls come this way, so they hold little and wait for one read at
 			// most. Another version may have room, but that is for the next attempt to find.
 			if s.unpaid || parsedSize(s.request) > keptBytes && !in.resent.has(key) {
@@ -218,7 +217,7 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 	defer cancel()
 	now, err := in.Clock.Now(ctx)
 	if err != nil {
-		return problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
+		return problem.New(problem.Unavailable, "%v; send it to another gateway", err)
 	}
 	for i := range requests {
 		requests[i].Accepted = now
@@ -267,13 +266,13 @@ func (in *Intake) quantizeAll(ctx context.Context, all []*Submission, version st
 	size := 0
 	for _, s := range all {
 		r, err := in.quantize(ctx, s, version)
-		if p, ok := errors.AsType[*problem.Problem](err); ok && p.Status == http.StatusBadRequest && s.label != "" {
+		if p, ok := errors.AsType[*problem.Problem](err); ok && p.Kind == problem.Invalid && s.label != "" {
 			return nil, problem.Malformed(fmt.Errorf("%s: %w", s.label, p))
 		} else if err != nil {
 			return nil, err
 		}
 		if size += len(r.Codes); size > store.MaxCodesTogether {
-			return nil, problem.New(http.StatusRequestEntityTooLarge,
+			return nil, problem.New(problem.TooLarge,
 				"inputs: %d new rows, and one call takes at most %d of this version's", len(all), len(requests))
 		}
 		requests = append(requests, r)
@@ -291,7 +290,7 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 		return store.Request{}, NoModel(header.ModelName)
 	}
 	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
-		return store.Request{}, problem.New(http.StatusPreconditionFailed,
+		return store.Request{}, problem.New(problem.NotListed,
 			"commitments: the active version is %v, which is not listed; nothing was recorded", receipt.Digest(version.Model))
 	}
 	card, err := in.Catalog.Card(ctx, version.Model)
@@ -299,7 +298,7 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 		return store.Request{}, err
 	}
 	if err := card.Provable(); err != nil {
-		return store.Request{}, problem.New(http.StatusServiceUnavailable, "%v; nothing was recorded", err)
+		return store.Request{}, problem.New(problem.Unavailable, "%v; nothing was recorded", err)
 	}
 	if s.Check != nil {
 		if p := s.Check(card); p != nil {
@@ -317,5 +316,5 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 
 // NoModel refuses a name that has no active version.
 func NoModel(name string) *problem.Problem {
-	return problem.New(http.StatusNotFound, "model: none named %q is active", name).WithCode("no_such_model")
+	return problem.New(problem.NotFound, "model: none named %q is active", name).WithCode("no_such_model")
 }

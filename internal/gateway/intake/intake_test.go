@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,10 +44,10 @@ func TestQuantizingRowsDoesNotUseUpTheStoresTime(t *testing.T) {
 			rows = append(rows, &Submission{Check: slow, header: newHeader("acme", request), request: request})
 		}
 		rows[len(rows)-1].Check = func(*receipt.Card) *problem.Problem {
-			return problem.New(http.StatusTeapot, "the last row was reached")
+			return problem.New(problem.Unprovable, "the last row was reached")
 		}
 		err = in.record(t.Context(), store.Version{Model: card.Commitment(), Since: 1}, rows...)
-		if p, ok := errors.AsType[*problem.Problem](err); !ok || p.Status != http.StatusTeapot {
+		if p, ok := errors.AsType[*problem.Problem](err); !ok || p.Kind != problem.Unprovable {
 			t.Error(err)
 		}
 	})

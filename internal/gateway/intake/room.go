@@ -3,7 +3,6 @@ package intake
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
@@ -15,7 +14,7 @@ import (
 func (in *Intake) reserve(ctx context.Context, tenant string, model store.Digest, n int) (_ []Permit, _ rates.Ticket, err error) {
 	rate := in.Limits(tenant).Rate
 	if rate > 0 && n > rate {
-		return nil, 0, problem.New(http.StatusRequestEntityTooLarge,
+		return nil, 0, problem.New(problem.TooLarge,
 			"inputs: %d new rows, and your limit is %d new requests a second", n, rate)
 	}
 	var permits []Permit

@@ -3,7 +3,6 @@ package intake
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
@@ -38,7 +37,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		outputs += p.Width()
 	}
 	if most := min(limit.MaxRows, store.MaxTogether, max(1, limit.MaxOutputs/max(outputs, 1))); n > most {
-		refusal := problem.New(http.StatusRequestEntityTooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
+		refusal := problem.New(problem.TooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
 		if resent {
 			refusal = partly(s.header.Key.ID, 0, refusal)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -58,7 +57,7 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 			continue // they are all known now, or another call has just taken some
 		}
 		refusal, refused := errors.AsType[*problem.Problem](err)
-		if refused && refusal.Status != http.StatusTooManyRequests || errors.Is(err, store.ErrSwitched) {
+		if refused && refusal.Kind != problem.NoRoom || errors.Is(err, store.ErrSwitched) {
 			tried := version
 			if version, err = in.nextVersion(ctx, name, tried); err == nil {
 				switch {
@@ -87,12 +86,12 @@ func (in *Intake) nextVersion(ctx context.Context, name string, tried store.Vers
 // partly answers a call whose new rows were refused, and one of whose IDs another call has used, as a PUT or a shorter
 // infer can. The refusal's own status would say that none of its rows is recorded.
 func partly(id string, stands int, refusal *problem.Problem) *problem.Problem {
-	if refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable {
-		p := problem.New(http.StatusServiceUnavailable, "only some rows were accepted, by another call; send the call again with the id %s (%v)", id, refusal)
+	if refusal.Kind == problem.NoRoom || refusal.Kind == problem.Unavailable {
+		p := problem.New(problem.Unavailable, "only some rows were accepted, by another call; send the call again with the id %s (%v)", id, refusal)
 		p.RetryAfter = refusal.RetryAfter
 		return p
 	}
-	return problem.New(http.StatusConflict,
+	return problem.New(problem.Conflict,
 		"another call has used some of these rows' IDs, and the rest can't be added; fetch each by its ID, such as %s (%v)", rowID(id, stands), refusal)
 }
 
@@ -131,7 +130,7 @@ func EachRow(n int, f func(i int) error) error {
 			}()
 			err = f(i)
 			if p, ok := errors.AsType[*problem.Problem](err); ok {
-				return problem.New(p.Status, "row %d: %v", i, p).WithCode(p.Code)
+				return problem.New(p.Kind, "row %d: %v", i, p).WithCode(p.Code)
 			}
 			return err
 		})

@@ -87,12 +87,12 @@ func HungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canc
 func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, status store.Status, err error) {
 	answer := "accepted"
 	if err != nil {
-		switch problem.Explain(err).Status {
-		case http.StatusTooManyRequests:
+		switch problem.Explain(err).Kind {
+		case problem.NoRoom:
 			answer = "busy"
-		case http.StatusConflict:
+		case problem.Conflict:
 			answer = "conflict"
-		case http.StatusServiceUnavailable:
+		case problem.Unavailable:
 			answer = "unavailable"
 			if HungUp(ctx) {
 				answer = "abandoned"
@@ -124,7 +124,7 @@ func (m *Metrics) Serve(c *call.Call) error {
 	case c.Tenant == "":
 		return call.ErrNoToken
 	default:
-		return problem.New(http.StatusForbidden, "this call takes the admin's token")
+		return problem.New(problem.Forbidden, "this call takes the admin's token")
 	}
 	families, err := sources.Gather()
 	if err != nil {

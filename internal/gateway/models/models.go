@@ -74,7 +74,7 @@ func (h *Handler) List(c *call.Call) error {
 
 // Card sends the card of a published version.
 func (h *Handler) Card(c *call.Call) error {
-	errNoVersion := problem.New(http.StatusNotFound, "no published version that you may use has that commitment")
+	errNoVersion := problem.New(problem.NotFound, "no published version that you may use has that commitment")
 	commitment, err := receipt.ParseDigest(c.R.PathValue("commitment"))
 	if err != nil {
 		return errNoVersion
@@ -124,7 +124,7 @@ func (h *Handler) mayRead(ctx context.Context, commitment receipt.Digest, limits
 func modelName(c *call.Call) (string, error) {
 	name := c.R.PathValue("name")
 	if receipt.CheckID(name) != nil {
-		return "", problem.New(http.StatusBadRequest, "name: must be "+receipt.IDRule)
+		return "", problem.New(problem.Invalid, "name: must be "+receipt.IDRule)
 	}
 	return name, nil
 }
@@ -141,7 +141,7 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	var v api.Version
 	if err := json.Unmarshal(body, &v); err != nil {
-		return problem.New(http.StatusBadRequest, "body: %v", err)
+		return problem.New(problem.Invalid, "body: %v", err)
 	}
 	if err := c.CheckToken(); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (h *Handler) Activate(c *call.Call) error {
 	defer cancel()
 	// Without a card the version is not published, or has lost its files. The stores tell which.
 	if card, err := h.Catalog.Card(ctx, v.Commitment); err == nil && card.Provable() != nil {
-		return problem.New(http.StatusUnprocessableEntity, "not activated: %v", card.Provable())
+		return problem.New(problem.Unprovable, "not activated: %v", card.Provable())
 	} else if errors.Is(err, store.ErrUnavailable) {
 		return err
 	}
@@ -160,11 +160,11 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	switch err := h.Stores.Activate(ctx, to); {
 	case errors.Is(err, store.ErrNotFound):
-		return problem.New(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
+		return problem.New(problem.NotFound, "%v is not a published version of %q", v.Commitment, name)
 	case errors.Is(err, store.ErrSwitched) && v.After != nil:
-		return problem.New(http.StatusConflict, "after: the last switch of %q is not %d; GET /v1/models has its number", name, to.After)
+		return problem.New(problem.Conflict, "after: the last switch of %q is not %d; GET /v1/models has its number", name, to.After)
 	case errors.Is(err, store.ErrSwitched): // and only the caller knows whether it still wants this one
-		return problem.New(http.StatusServiceUnavailable, "another switch of %q came first; send it again", name)
+		return problem.New(problem.Unavailable, "another switch of %q came first; send it again", name)
 	case err != nil:
 		return err
 	}

@@ -58,7 +58,7 @@ func (h *Handler) Publish(c *call.Call) error {
 func (h *Handler) Room(c *call.Call) error {
 	length, err := strconv.ParseUint(c.R.URL.Query().Get("bytes"), 10, 63)
 	if err != nil {
-		return problem.New(http.StatusBadRequest, "bytes: must be a whole number")
+		return problem.New(problem.Invalid, "bytes: must be a whole number")
 	}
 	if _, err := h.sealerFor(c.R.Context(), int64(length)); err != nil {
 		return err
@@ -129,16 +129,16 @@ func (h *Handler) trial(ctx context.Context, commitment receipt.Digest) error {
 		select {
 		case err := <-done:
 			if errors.Is(err, remote.ErrTrial) {
-				return problem.New(http.StatusUnprocessableEntity, "not published: %v", err)
+				return problem.New(problem.Unprovable, "not published: %v", err)
 			}
 			return err
 		case <-h.Stopping:
-			return problem.New(http.StatusServiceUnavailable, "this gateway is stopping; send it again")
+			return problem.New(problem.Unavailable, "this gateway is stopping; send it again")
 		case <-time.After(time.Second):
 			if h.Provers.Status().Provers > 0 {
 				lastProver = time.Now()
 			}
 		}
 	}
-	return problem.New(http.StatusUnprocessableEntity, "not published: no prover is alive to prove its trial batch")
+	return problem.New(problem.Unprovable, "not published: no prover is alive to prove its trial batch")
 }

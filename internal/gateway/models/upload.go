@@ -24,7 +24,7 @@ const roomTime = 2 * time.Second
 // too much of it has been.
 func (h *Handler) sealerFor(ctx context.Context, upload int64) (cluster.Peer, error) {
 	if upload > limit.MaxModel+limit.MaxManifest {
-		return cluster.Peer{}, problem.New(http.StatusRequestEntityTooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
+		return cluster.Peer{}, problem.New(problem.TooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
 	}
 	refusal := errors.New("none is live")
 	for _, sealer := range h.Provers.Status().Sealers {
@@ -42,11 +42,11 @@ func (h *Handler) sealerFor(ctx context.Context, upload int64) (cluster.Peer, er
 func importProblem(err error) error {
 	switch {
 	case errors.Is(err, sealerapi.ErrTooLarge):
-		return problem.New(http.StatusRequestEntityTooLarge, "body: %v", err)
+		return problem.New(problem.TooLarge, "body: %v", err)
 	case errors.Is(err, sealerapi.ErrBadModel):
-		return problem.New(http.StatusBadRequest, "%v", err)
+		return problem.New(problem.Invalid, "%v", err)
 	}
-	return problem.New(http.StatusServiceUnavailable, "no sealer could import the model; send it again: %v", err)
+	return problem.New(problem.Unavailable, "no sealer could import the model; send it again: %v", err)
 }
 
 // An upload is a manifest, and a sealer's reply: the ONNX file, and in the rest the model that both are of.
@@ -77,7 +77,7 @@ func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer) (*upload, e
 	}
 	u := &upload{}
 	if u.manifest, err = proof.ParseManifest(data); err != nil {
-		return nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
+		return nil, problem.New(problem.Invalid, "manifest: %v", err)
 	}
 	if part, err = nextPart(form, store.ONNXFile, limit.MaxModel); err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ type formPart struct {
 func nextPart(form *multipart.Reader, name string, limit int64) (*formPart, error) {
 	part, err := form.NextPart()
 	if err != nil || part.FormName() != name {
-		return nil, problem.New(http.StatusBadRequest, "%s: must be the form's next part", name)
+		return nil, problem.New(problem.Invalid, "%s: must be the form's next part", name)
 	}
 	return &formPart{part, limit, limit}, nil
 }
@@ -113,7 +113,7 @@ func nextPart(form *multipart.Reader, name string, limit int64) (*formPart, erro
 func (p *formPart) Read(b []byte) (int, error) {
 	n, err := p.Part.Read(b)
 	if p.left -= int64(n); p.left < 0 {
-		return n, problem.New(http.StatusRequestEntityTooLarge, "%s: larger than %d bytes", p.FormName(), p.limit)
+		return n, problem.New(problem.TooLarge, "%s: larger than %d bytes", p.FormName(), p.limit)
 	} else if err != nil && err != io.EOF {
 		return n, call.Unreadable(err)
 	}

@@ -19,7 +19,7 @@ func Admin(c *call.Call) error { return send(c, web.Admin()) }
 func Verify(c *call.Call) error {
 	page, err := web.Verify()
 	if err != nil {
-		return problem.New(http.StatusNotFound, "%v", err)
+		return problem.New(problem.NotFound, "%v", err)
 	}
 	return send(c, page)
 }

@@ -4,19 +4,38 @@
 package problem
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
+// A Kind says what a caller should do about a problem. Each protocol has its own status for each.
+// Its text is the code of the problems that have none of their own (docs/reference/api.md, "Errors").
+type Kind string
+
+// The kinds. NoRoom says that the request is new and was not recorded. After Unavailable it may have been.
+const (
+	Invalid       Kind = "malformed"
+	NoToken       Kind = "no_valid_token"
+	Forbidden     Kind = "forbidden"
+	NotFound      Kind = "not_found"
+	WrongMethod   Kind = "method_not_allowed"
+	TooSlow       Kind = "body_too_slow"
+	Conflict      Kind = "conflict"
+	RequestFailed Kind = "request_failed"
+	NotListed     Kind = "version_not_listed"
+	TooLarge      Kind = "too_large"
+	Unprovable    Kind = "unprovable"
+	NoRoom        Kind = "busy"
+	Unavailable   Kind = "unavailable"
+)
+
 // A Problem is an error that is fit to be shown to the caller.
 type Problem struct {
-	Status     int
+	Kind       Kind
 	Code       string // for programs: it never changes, as Detail may
 	Detail     string
 	RetryAfter time.Duration
@@ -25,51 +44,34 @@ type Problem struct {
 func (p *Problem) Error() string { return p.Detail }
 
 // New formats a problem, and cuts its text short if that is long.
-func New(status int, format string, args ...any) *Problem {
+func New(kind Kind, format string, args ...any) *Problem {
 	const maxDetail = 1024 // it may quote the caller
 	detail := fmt.Sprintf(format, args...)
 	if len(detail) > maxDetail {
 		detail = detail[:maxDetail] + "…"
 	}
-	return &Problem{Status: status, Code: cmp.Or(codes[status], "error"), Detail: detail}
+	return &Problem{Kind: kind, Code: string(kind), Detail: detail}
 }
 
-// codes has the code of each status, for the problems that are given none of their own (docs/reference/api.md, "Errors").
-var codes = map[int]string{
-	http.StatusBadRequest:            "malformed",
-	http.StatusUnauthorized:          "no_valid_token",
-	http.StatusForbidden:             "forbidden",
-	http.StatusNotFound:              "not_found",
-	http.StatusMethodNotAllowed:      "method_not_allowed",
-	http.StatusRequestTimeout:        "body_too_slow",
-	http.StatusConflict:              "conflict",
-	http.StatusGone:                  "request_failed",
-	http.StatusPreconditionFailed:    "version_not_listed",
-	http.StatusRequestEntityTooLarge: "too_large",
-	http.StatusUnprocessableEntity:   "unprovable",
-	http.StatusTooManyRequests:       "busy",
-	http.StatusServiceUnavailable:    "unavailable",
-}
-
-// WithCode tells a new problem from others of its status, where a caller would act differently.
+// WithCode tells a new problem from others of its kind, where a caller would act differently.
 func (p *Problem) WithCode(code string) *Problem {
 	p.Code = code
 	return p
 }
 
-// Malformed is a 400 that quotes err.
-func Malformed(err error) *Problem { return New(http.StatusBadRequest, "%v", err) }
+// Malformed refuses what could not be read, and quotes err.
+func Malformed(err error) *Problem { return New(Invalid, "%v", err) }
 
 // Busy refuses a request that is known to be new.
 func Busy(why string, retryAfter time.Duration) *Problem {
-	p := New(http.StatusTooManyRequests, "busy: %s, and it was not recorded", why)
+	p := New(NoRoom, "busy: %s, and it was not recorded", why)
 	p.RetryAfter = retryAfter
 	return p
 }
 
 // Failed answers a call that wants the result of a request which has failed.
 func Failed(status store.Status) *Problem {
-	return New(http.StatusGone, "request %s failed: %s", status.Header.Key.ID, status.Failure)
+	return New(RequestFailed, "request %s failed: %s", status.Header.Key.ID, status.Failure)
 }
 
 // Explain turns any error into what the caller is told. What the stores say of
@@ -80,11 +82,11 @@ func Explain(err error) *Problem {
 	}
 	switch {
 	case errors.Is(err, store.ErrWentBack):
-		return New(http.StatusServiceUnavailable, "the stores wait for an operator; send it again later")
+		return New(Unavailable, "the stores wait for an operator; send it again later")
 	case errors.Is(err, store.ErrFull):
-		return New(http.StatusServiceUnavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
+		return New(Unavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return New(http.StatusServiceUnavailable, "the stores could not be reached in time; send it again")
+		return New(Unavailable, "the stores could not be reached in time; send it again")
 	}
-	return New(http.StatusServiceUnavailable, "this gateway could not get a trustworthy answer from the stores; send it again")
+	return New(Unavailable, "this gateway could not get a trustworthy answer from the stores; send it again")
 }

@@ -22,7 +22,7 @@ func (h *Handler) Put(c *call.Call) error {
 		return err
 	}
 	if meant := c.R.Header.Get(api.HeaderTenant); meant != "" && meant != url.QueryEscape(c.Tenant) {
-		return problem.New(http.StatusForbidden, "the token belongs to the tenant %q, and the client was told another name, so nothing was recorded", c.Tenant)
+		return problem.New(problem.Forbidden, "the token belongs to the tenant %q, and the client was told another name, so nothing was recorded", c.Tenant)
 	}
 	// The cursor is taken before the request is found to be open, so that no outcome falls in between.
 	after, known := h.Results.Cursor()
@@ -87,9 +87,9 @@ func parseRequest(body []byte, id string) (*receipt.Request, error) {
 	case err != nil:
 		return nil, problem.Malformed(err)
 	case request.ID != "" && request.ID != id:
-		return nil, problem.New(http.StatusBadRequest, "id: the body says %q and the path %q", request.ID, id)
+		return nil, problem.New(problem.Invalid, "id: the body says %q and the path %q", request.ID, id)
 	case request.Model == "":
-		return nil, problem.New(http.StatusBadRequest, "model: missing")
+		return nil, problem.New(problem.Invalid, "model: missing")
 	}
 	request.ID = id
 	return request, nil

@@ -78,7 +78,7 @@ func readWanted(c *call.Call) (ids []string, after uint64, err error) {
 	return ids, wanted.After, nil
 }
 
-var errTooManyIDs = problem.New(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
+var errTooManyIDs = problem.New(problem.Invalid, "ids: there must be from 1 to %d", api.MaxWanted)
 
 // sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
 // on, so that they hide no others. The answer's cursor stays before any outcome that it leaves out.

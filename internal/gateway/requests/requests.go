@@ -19,7 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-var errNoRequest = problem.New(http.StatusNotFound, "you have no request with that ID").WithCode("no_such_request")
+var errNoRequest = problem.New(problem.NotFound, "you have no request with that ID").WithCode("no_such_request")
 
 // A Handler answers the calls about requests.
 type Handler struct {
@@ -118,7 +118,7 @@ func (h *Handler) Receipt(c *call.Call) error {
 func wants(c *call.Call, part string) (bool, error) {
 	value := c.R.URL.Query().Get(part)
 	if value != "" && value != "omit" {
-		return false, problem.New(http.StatusBadRequest, "%s: can only be \"omit\"", part)
+		return false, problem.New(problem.Invalid, "%s: can only be \"omit\"", part)
 	}
 	return value == "", nil
 }

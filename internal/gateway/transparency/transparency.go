@@ -46,14 +46,14 @@ func (h *Handler) Consistency(c *call.Call) error {
 	from, badFrom := strconv.ParseUint(c.R.URL.Query().Get("from"), 10, 63)
 	to, badTo := strconv.ParseUint(c.R.URL.Query().Get("to"), 10, 63)
 	if badFrom != nil || badTo != nil || from > to {
-		return problem.New(http.StatusBadRequest, "from, to: must be two sizes of the log, the smaller first")
+		return problem.New(problem.Invalid, "from, to: must be two sizes of the log, the smaller first")
 	}
 	var noHead error
 	if to > h.Results.Head() {
 		noHead = h.Results.AskHead(c.R.Context())
 	}
 	if size := h.Results.Head(); to > size && noHead == nil {
-		return problem.New(http.StatusBadRequest, "to: the log has only %d entries", size)
+		return problem.New(problem.Invalid, "to: the log has only %d entries", size)
 	}
 	return h.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) {
 		// Only a quorum knows where the log ends. But a client needs this proof to believe a result, which is served without one.
