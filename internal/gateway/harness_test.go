@@ -39,8 +39,8 @@ import (
 
 const alice, bob = "insurer-01", "insurer-02"
 
-// caller is not http.DefaultClient, whose connections are closed whenever another test closes an httptest.Server.
-var caller = &http.Client{Transport: new(http.Transport)}
+// httpClient is not http.DefaultClient, whose connections are closed whenever another test closes an httptest.Server.
+var httpClient = &http.Client{Transport: new(http.Transport)}
 
 type harness struct {
 	*storetest.Cluster
@@ -264,7 +264,7 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response, err := caller.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		r.body = err.Error()
 		return r

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
@@ -52,7 +53,7 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 }
 
 func TestATenantParsesOneBodyAtATimeAndPaysForItsValues(t *testing.T) {
-	l := call.NewResources()
+	l := caller.NewResources()
 	const values = 100_000
 	var parsing atomic.Int32
 	var wg sync.WaitGroup
@@ -126,7 +127,7 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	r, _ := http.NewRequestWithContext(ctx, "PUT", "http://"+g.addr+"/v1/requests/b", strings.NewReader(claim("1")))
 	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-	go caller.Do(r)
+	go httpClient.Do(r)
 	until(func() bool { return h.network.admitted.Load() == 2 })
 	hangUp()
 	until(func() bool { return g.resources.Calls.Load() == 0 })

@@ -81,7 +81,7 @@ func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {
 	until(func() bool { return g.resources.Calls.Load() == 0 })
 	idle := g.resources.Budget.Used()
 
-	g.handlers.requests.Intake.Stores = troubledStores{Store: h.stores, read: func() error {
+	g.intake.Stores = troubledStores{Store: h.stores, read: func() error {
 		if held := g.resources.Budget.Used() - idle; held >= len(body) {
 			t.Errorf("it holds %d bytes", held)
 		}
@@ -107,7 +107,7 @@ func (troubledStores) Accept(context.Context, store.Request, store.Version) (sto
 func TestSlowStoresMeanBusyAndNotAnOutage(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
-	g.handlers.requests.Intake.Stores = troubledStores{Store: h.stores, read: func() error { return nil }}
+	g.intake.Stores = troubledStores{Store: h.stores, read: func() error { return nil }}
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(429)
 	if h.network.refunded.Load() != 1 {
 		t.Error("its permit was not given back")

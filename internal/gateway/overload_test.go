@@ -43,7 +43,7 @@ func TestAGatewayThatIsBehindIsBusyLongBeforeItsMemoryIsFull(t *testing.T) {
 
 	stores := &stalledStores{Store: h.stores, resume: make(chan struct{})}
 	stores.left.Store(hers)
-	g.handlers.requests.Intake.Stores = stores
+	g.intake.Stores = stores
 	resume := sync.OnceFunc(func() { close(stores.resume) })
 	defer resume()
 	replies := make(chan reply, hers)

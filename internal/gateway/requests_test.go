@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -218,7 +219,7 @@ func TestTenantsAreInvisibleToEachOther(t *testing.T) {
 	if m := g.call(bob, "GET /metrics", "").is(200, `submissions_total{answer="accepted"} 2`); strings.Contains(m.body, alice) {
 		t.Error("the metrics name another tenant")
 	}
-	remote := &call.Call{R: &http.Request{RemoteAddr: "192.0.2.1:1234"}, Tenant: bob}
+	remote := &call.Call{R: &http.Request{RemoteAddr: "192.0.2.1:1234"}, Caller: &caller.Caller{Tenant: bob}}
 	if err := g.handlers.metrics.Serve(remote); err == nil || problem.Explain(err).Kind != problem.Forbidden {
 		t.Errorf("a tenant on another machine asked for the metrics: %v", err)
 	}

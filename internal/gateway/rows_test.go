@@ -95,7 +95,7 @@ func TestACallThatIsOvertakenByItselfAndASwitchIsNotScoredTwice(t *testing.T) {
 	whole := h.activatePorts(wholeTensor, nil)
 	body := rowsCall("a", 2, "[1, 2, 3, 4]")
 	var first reply
-	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a", func() {
+	g.intake.Stores = overtaken(h.stores, "a", func() {
 		first = h.infer(other, whole, body, "a")
 		h.activate(2)
 		h.network.busy.Store(true)
@@ -153,7 +153,7 @@ func TestRowsThatStandAreNotCalledTooMany(t *testing.T) {
 func TestEveryRowIsCheckedByTheVersionThatIsGivenRoom(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
-	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4.5]")).is(400, "row 1")
 	h.noneRecorded("a.0", "a.1")
 }
@@ -162,7 +162,7 @@ func TestRowsAreAcceptedAllOrNone(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
 	body := rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")
-	in, room := g.handlers.inference.Intake, make(chan struct{}, 3)
+	in, room := g.intake, make(chan struct{}, 3)
 	in.Admit = func(ctx context.Context, tenant string, model store.Digest) (intake.Permit, time.Duration) {
 		select {
 		case <-room:
@@ -225,7 +225,7 @@ func TestARowThatConflictsKeepsTheOthersFromBeingRecorded(t *testing.T) {
 func TestAPanicInOneRowEndsOnlyItsCall(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
-	g.handlers.inference.Intake.Stores = panickingStores{h.stores}
+	g.intake.Stores = panickingStores{h.stores}
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(503)
 	g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202)
 }
@@ -272,7 +272,7 @@ func TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			g, named := h.start(), h.activate(2)
-			g.handlers.inference.Intake.Stores = afterAccepting{h.stores, "a.0", func() error {
+			g.intake.Stores = afterAccepting{h.stores, "a.0", func() error {
 				h.activatePorts(integers, nil)
 				for _, id := range []string{"a.0", "a.1"} {
 					if h.status(id).Known() {
@@ -293,7 +293,7 @@ func TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded(t *testing.T) {
 func TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll(t *testing.T) {
 	h := newHarness(t)
 	g, named := h.start(), h.activate(2)
-	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
 	g.call(alice, inferVersion(named), rowsCall("a", 2, "[1, 2, 3, 4]")).is(404)
 	h.noneRecorded("a.0", "a.1")
 	if spent := h.network.spent.Load(); spent != 0 {
@@ -304,13 +304,13 @@ func TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll(t *testing.T) {
 func TestARowThatIsTakenAfterItWasLookedUp(t *testing.T) {
 	h := newHarness(t)
 	g, other, card := h.start(), h.start(), h.activate(2)
-	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { other.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202) })
+	g.intake.Stores = overtaken(h.stores, "a.1", func() { other.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202) })
 	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 1")
 	h.noneRecorded("a.0", "a.2")
 
 	g = h.start()
 	twin := overtaken(h.stores, "b.1", func() { other.call(alice, "PUT /v1/requests/b.1", claim("3, 4")).is(202) })
-	g.handlers.inference.Intake.Stores = afterAccepting{twin, "b.0", func() error { h.finish(card, nil, "b.0", "b.1", "b.2"); return nil }}
+	g.intake.Stores = afterAccepting{twin, "b.0", func() error { h.finish(card, nil, "b.0", "b.1", "b.2"); return nil }}
 	g.call(alice, inferFraud, rowsCall("b", 3, "[1, 2, 3, 4, 5, 6]")).is(200)
 }
 

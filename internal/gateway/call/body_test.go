@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
@@ -36,7 +37,7 @@ func TestABodyMayBeSlowButMustKeepComing(t *testing.T) {
 			link := &slowLink{rate: rate, deadline: time.Now().Add(limit.BodyTime)}
 			r := httptest.NewRequest("PUT", "/", link)
 			r.ContentLength = limit.MaxSubmission
-			c := New(link, r, NewResources(), func(*http.Request) string { return "alice" })
+			c := New(link, r, caller.NewResources(), func(*http.Request) string { return "alice" })
 			if _, err := c.ReadBody(quota.Submission); (err == nil) != arrives {
 				t.Errorf("at %d bytes a second: %v", rate, err)
 			}
@@ -51,7 +52,7 @@ func TestAnInflatedBodyTakesTurnsForAllItsBytes(t *testing.T) {
 	w.Close()
 	r := httptest.NewRequest("PUT", "/", &zipped)
 	r.Header.Set("Content-Encoding", "gzip")
-	c := New(httptest.NewRecorder(), r, NewResources(), func(*http.Request) string { return "alice" })
+	c := New(httptest.NewRecorder(), r, caller.NewResources(), func(*http.Request) string { return "alice" })
 	var work time.Duration
 	c.TakeTurn = func(cost time.Duration) { work += cost }
 	if _, err := c.ReadBody(quota.Submission); err != nil || work < limit.MaxBody*limit.ByteWork {

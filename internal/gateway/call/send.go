@@ -11,19 +11,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
-	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/receipt"
 )
-
-// Hold charges the call for an answer of so many bytes, in place of all else that it has been charged since it was
-// admitted. A handler calls it before it makes a long answer, since thousands may be in the making at once.
-func (c *Call) Hold(bytes int) error {
-	const paid = limit.CallBytes / 4 // by every call
-	if c.admitted > 0 && !c.Charge.Resize(c.admitted+max(bytes-paid, 0), quota.Brief) {
-		return ErrCrowded
-	}
-	return nil
-}
 
 // Send answers with the concatenation of parts, which it doesn't copy, unless the tenant has no room for them.
 // Even a part that calls share is charged, since a slow reader keeps it after the cache has let it go.

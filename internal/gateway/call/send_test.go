@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 )
 
 func (l *slowLink) SetWriteDeadline(t time.Time) error { l.deadline = t; return nil }
@@ -23,7 +25,7 @@ func TestAnAnswerMayBeReadSlowlyButMustKeepBeingRead(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const size = 1 << 20
 			w := httptest.NewRecorder()
-			c := New(&slowLink{ResponseWriter: w, rate: rate}, httptest.NewRequest("GET", "/", nil), NewResources(), func(*http.Request) string { return "alice" })
+			c := New(&slowLink{ResponseWriter: w, rate: rate}, httptest.NewRequest("GET", "/", nil), caller.NewResources(), func(*http.Request) string { return "alice" })
 			if c.Send(http.StatusOK, "text/plain", make([]byte, size)); (w.Body.Len() == size) != arrives {
 				t.Errorf("at %d bytes a second, %d arrived", rate, w.Body.Len())
 			}

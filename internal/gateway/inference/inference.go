@@ -2,7 +2,7 @@
 // A model's version, in that protocol, is its commitment.
 //
 // It promises that each row of a call is a request like any other, with its own ID and receipt.
-// It may import call, intake, results and catalog, but no other handlers.
+// It may import call and core, but no other handlers.
 package inference
 
 import (
@@ -11,21 +11,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
-	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
-	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/core"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
-	"github.com/sliceproof/sliceproof/internal/gateway/results"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A Handler answers the protocol's calls.
 type Handler struct {
-	Intake  *intake.Intake
-	Results *results.Reader
-	Catalog *catalog.Catalog
-	Limits  func(tenant string) store.Limits
-	Ready   func(context.Context) bool
+	Core  *core.Core
+	Ready func(context.Context) bool
 }
 
 // ServerMetadata names the server and its extensions.
@@ -62,9 +56,6 @@ func (h *Handler) ModelReady(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	if p := checkVersion(c, card); p != nil {
-		return p
-	}
 	if err := card.Provable(); err != nil {
 		return problem.New(problem.Unavailable, "not ready: %v", err)
 	}
@@ -80,9 +71,6 @@ func (h *Handler) ModelMetadata(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	if p := checkVersion(c, card); p != nil {
-		return p
-	}
 	describe := func(ports []receipt.Port) (tensors []wireTensor) {
 		for _, p := range ports {
 			tensors = append(tensors, wireTensor{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape})
@@ -96,23 +84,5 @@ func (h *Handler) ModelMetadata(c *call.Call) error {
 }
 
 func (h *Handler) activeCard(c *call.Call) (*receipt.Card, error) {
-	ctx, cancel := c.StoreContext()
-	defer cancel()
-	catalog, err := h.Catalog.Fresh(ctx)
-	if err != nil {
-		return nil, err
-	}
-	version, ok := catalog.Active[c.R.PathValue("name")]
-	if !ok || !h.Limits(c.Tenant).Allow(c.R.PathValue("name")) {
-		return nil, intake.NoModel(c.R.PathValue("name"))
-	}
-	return h.Catalog.Card(ctx, version.Model)
-}
-
-// checkVersion refuses a path that names a version other than the active one.
-func checkVersion(c *call.Call, active *receipt.Card) *problem.Problem {
-	if v := c.R.PathValue("version"); v != "" && v != active.Commitment().String() {
-		return problem.New(problem.NotFound, "version: the active one is %v", active.Commitment())
-	}
-	return nil
+	return h.Core.ActiveCard(c.Caller, c.R.PathValue("name"), core.Pins{Version: c.R.PathValue("version")})
 }

@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/core"
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -109,7 +110,7 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		}
 	}
 	// The rest is not to be held through the wait.
-	in = inference{ID: in.ID, Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}
+	in = inference{Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}
 	return request, &in, nil
 }
 
@@ -156,7 +157,7 @@ func flatten(data []byte, shape []int) (_ []byte, even bool) {
 }
 
 // answer sends the outputs that were asked for, or all if none were named.
-func (in *inference) answer(c *call.Call, rows []row) error {
+func (in *inference) answer(c *call.Call, id string, rows []*core.Request) error {
 	joined, err := joinOutputs(rows)
 	if err != nil {
 		return err
@@ -180,10 +181,10 @@ func (in *inference) answer(c *call.Call, rows []row) error {
 			outputs = append(outputs, t)
 		}
 	}
-	first := rows[0].status.Header
-	answer := map[string]any{"id": in.ID, "model_name": first.ModelName, "outputs": outputs, "parameters": describeRows(rows)}
+	first := rows[0].Status.Header
+	answer := map[string]any{"id": id, "model_name": first.ModelName, "outputs": outputs, "parameters": describeRows(rows)}
 	// A switch may fall between two rows.
-	if !slices.ContainsFunc(rows, func(r row) bool { return r.status.Header.Model != first.Model }) {
+	if !slices.ContainsFunc(rows, func(r *core.Request) bool { return r.Status.Header.Model != first.Model }) {
 		answer["model_version"] = receipt.Digest(first.Model)
 	}
 	parts[0] = call.Encode(answer)

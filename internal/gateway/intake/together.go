@@ -26,11 +26,13 @@ type Accepted struct {
 }
 
 // SubmitRows submits the rows of the call with the given ID. The new ones are recorded in one commit, or none is.
-// None is if a known row conflicts or is refused by checkKnown.
+// None is if a known row of several conflicts or is refused by checkKnown.
 func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) ([]Accepted, error) {
-	if err := in.acceptRows(ctx, id, rows, checkKnown); err != nil {
-		in.Observe(ctx, rows[0].header.Key.Tenant, store.Status{}, err)
-		return nil, err
+	if len(rows) > 1 {
+		if err := in.acceptRows(ctx, id, rows, checkKnown); err != nil {
+			in.Observe(ctx, rows[0].header.Key.Tenant, store.Status{}, err)
+			return nil, err
+		}
 	}
 	accepted := make([]Accepted, len(rows))
 	return accepted, EachRow(len(rows), func(i int) (err error) {

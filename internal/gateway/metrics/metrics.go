@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -39,7 +40,7 @@ type Metrics struct {
 }
 
 // New registers a gateway's metrics in totals.
-func New(totals *prometheus.Registry, resources *call.Resources, reader *results.Reader, log *slog.Logger) *Metrics {
+func New(totals *prometheus.Registry, resources *caller.Resources, reader *results.Reader, log *slog.Logger) *Metrics {
 	m := &Metrics{totals: totals, byTenant: prometheus.NewRegistry(), log: log}
 	auto := promauto.With(totals)
 	m.calls = auto.NewCounterVec(prometheus.CounterOpts{
@@ -122,7 +123,7 @@ func (m *Metrics) Serve(c *call.Call) error {
 		sources = append(sources, m.byTenant)
 	case peer.Addr().IsLoopback():
 	case c.Tenant == "":
-		return call.ErrNoToken
+		return caller.ErrNoToken
 	default:
 		return problem.New(problem.Forbidden, "this call takes the admin's token")
 	}

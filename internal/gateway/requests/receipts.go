@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
@@ -73,7 +74,7 @@ func readWanted(c *call.Call) (ids []string, after uint64, err error) {
 	}
 	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
 	if !c.Charge.Grow(len(body)+32*len(wanted.IDs), quota.Brief) {
-		return nil, 0, call.ErrCrowded
+		return nil, 0, caller.ErrCrowded
 	}
 	return ids, wanted.After, nil
 }
@@ -137,13 +138,13 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 				return err
 			}
 			if paid = 2 * b.HeadBytes(a.withCard); !c.Charge.Grow(paid, quota.Brief) {
-				return call.ErrCrowded
+				return caller.ErrCrowded
 			}
 			d.Receipt, d.Proof = b.Head(status.Row, a.withCard), new(b.ProofHash)
 		}
 		outcome := call.Encode(d)
 		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {
-			return call.ErrCrowded
+			return caller.ErrCrowded
 		}
 		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)
 	}

@@ -76,7 +76,7 @@ var Bugs = []Bug{{
 	// It shows only if the very next segment decides a request, and the clients follow one in ten that way.
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none --duration=60s",
 	Story: "A wait for many requests begins one segment too late.",
-	Edits: []Edit{{"internal/gateway/requests/put.go", "h.Results.Cursor()\n", "h.Results.Cursor()\nafter++\n"}},
+	Edits: []Edit{{"internal/gateway/core/lone.go", "co.results.Cursor()\n", "co.results.Cursor()\nr.After++\n"}},
 }, {
 	Name: "request-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Now and then the scheduler is not told of a request, which stays open.",
@@ -171,7 +171,7 @@ var Bugs = []Bug{{
 	Name: "no-lease", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
 	Story: "A gateway that reaches no store answers by the tokens on its disk, which has missed a revocation.",
 	Edits: []Edit{
-		{"internal/gateway/routes.go", "c.Lease = g.lease.Check", ""},
+		{"internal/gateway/caller/caller.go", "lease != nil &&", "false &&"},
 		{"internal/gateway/lease/memory.go", `readFile[store.Tokens](h.path("tokens"))`, `store.Tokens{Issued: readFile[store.Tokens](h.path("tokens")).Issued}`},
 	},
 }, {

@@ -1,0 +1,58 @@
+package caller
+
+import (
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+)
+
+// A Body is what a caller sends, in whichever protocol.
+type Body interface {
+	// ReadBody charges it to BodyCharge, and then reads it. With no room, it is thrown away and the error is ErrCrowded.
+	ReadBody(quota.Priority) ([]byte, error)
+	DiscardBody()
+}
+
+// CountPut counts the call among the PUTs that the gateway is working on, until done is called. If the tenant has too
+// many, the body is thrown away and the error is ErrCrowded.
+func (c *Caller) CountPut() (done func(), _ error) {
+	charge := c.resources.Puts.Charge(c.Tenant)
+	if !charge.Grow(1, quota.Brief) {
+		c.body.DiscardBody()
+		return nil, ErrCrowded
+	}
+	return charge.Release, nil
+}
+
+// Inflate calls inflate once the tenant has no other body being inflated, whose length says nothing of what it costs.
+func (c *Caller) Inflate(inflate func() error) error {
+	return c.resources.inflating.Do(c.ctx, c.Tenant, inflate)
+}
+
+// ParseList calls parse once the tenant has no other list of IDs being parsed. It does not queue
+// behind the tenant's submissions, or their overload would hold up the results of those that were accepted.
+func (c *Caller) ParseList(parse func() error) error {
+	return c.resources.lists.Do(c.ctx, c.Tenant, parse)
+}
+
+// ParseSubmission reads the body, and parses it once the tenant has no other being parsed. A kilobyte of gzip can take
+// a core a quarter of a second, and become megabytes of values. Meanwhile the tenant is charged for the most that
+// it could become, and parse should resize BodyCharge to what it did become.
+func (c *Caller) ParseSubmission(parse func(body []byte) error) error {
+	body, err := c.body.ReadBody(quota.Submission)
+	if err != nil {
+		return err
+	}
+	return c.resources.submissions.Do(c.ctx, c.Tenant, func() error {
+		size := len(body) * limit.ParsedPerByte
+		if !c.BodyCharge.Resize(size, quota.Submission) {
+			if err := c.resources.ParseBytes.Acquire(c.ctx, int64(size)); err != nil {
+				return err
+			}
+			defer c.resources.ParseBytes.Release(int64(size))
+		}
+		if err := c.CheckToken(); err != nil {
+			return err
+		}
+		return parse(body)
+	})
+}

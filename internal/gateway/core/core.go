@@ -1,0 +1,62 @@
+// Package core submits requests and awaits their outcomes. The handlers of each protocol only parse and encode.
+//
+// It promises that a tenant can name only its own requests, and that the lease, the tenant's limits and its share of
+// memory bind every protocol alike. Its refusals are problems. It may import caller, intake and results, and knows no HTTP.
+package core
+
+import (
+	"context"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/caller"
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Core is the only way from a handler to intake.
+type Core struct {
+	intake     *intake.Intake
+	results    *results.Reader
+	acceptance func(context.Context, store.Status) ([]byte, error)
+}
+
+// New returns a core. acceptance returns the signed note that a request was accepted.
+func New(in *intake.Intake, reader *results.Reader, acceptance func(context.Context, store.Status) ([]byte, error)) *Core {
+	return &Core{intake: in, results: reader, acceptance: acceptance}
+}
+
+// A Request is one that has been accepted.
+type Request struct {
+	Status    store.Status
+	Saturated receipt.Saturations // the inputs that its version clamps
+	Outcome   api.Outcome         // once it has been awaited
+}
+
+// admit refuses all but a tenant, and charges the call if its handler has not.
+func admit(c *caller.Caller) error {
+	if c.Tenant == tokens.Admin {
+		return caller.ErrNotTenant
+	}
+	return c.Admit(0, 0)
+}
+
+// readOutcomes first charges the call for them, by the versions that they were given in the end, and for so many more bytes.
+func (co *Core) readOutcomes(c *caller.Caller, bytes int, requests ...*Request) error {
+	for _, r := range requests {
+		size, err := co.results.OutcomeBytes(c.Context(), r.Status)
+		if err != nil {
+			return err
+		}
+		bytes += size
+	}
+	if err := c.Hold(bytes); err != nil {
+		return err
+	}
+	return intake.EachRow(len(requests), func(i int) (err error) {
+		requests[i].Outcome, err = co.results.Outcome(c.Context(), requests[i].Status)
+		return err
+	})
+}
