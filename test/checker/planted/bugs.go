@@ -179,7 +179,7 @@ var Bugs = []Bug{{
 	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
 	Edits: []Edit{
 		{"internal/gateway/lease/memory.go", "readFile[store.Tokens](h.path(\"tokens\"))", "store.Tokens{}"},
-		{"internal/gateway/routes.go", " && g.lease.Lost()", " && false"},
+		{"internal/gateway/routes.go", " && (g.lease.Lost()", " && false && (g.lease.Lost()"},
 	},
 }, {
 	Name: "models-forgotten", Breaks: history.Contract, Shows: "only its own models", Run: "--faults=kill-gateways --rounds=2",
