@@ -172,3 +172,18 @@ func TestTheFileOfTokensIsWrittenOnceItCanBeAndBelievedOnlyIfItIsSound(t *testin
 		}
 	})
 }
+
+// Another gateway may have lost its disk, and answers as soon as it has waited out the leases.
+func TestARevocationThatARestoreUndidIsGivenBackBeforeAnyGatewayAnswers(t *testing.T) {
+	play(t, func(t *testing.T, stores *fakeStores, start func() (*Holder, func())) {
+		stores.lease.Store(&store.Lease{Mark: mark(1), Tokens: revoked})
+		_, stop := start()
+		time.Sleep(store.LeaseTime)
+		stop()
+		stores.lease.Store(&store.Lease{Mark: mark(2), Tokens: issued})
+		start()
+		if time.Sleep(store.LeaseEnd / 2); stores.given.Load() == nil || len(stores.given.Load().Revoked) != 1 {
+			t.Errorf("the stores were given %v", stores.given.Load())
+		}
+	})
+}

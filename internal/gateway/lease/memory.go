@@ -61,13 +61,13 @@ func (h *Holder) keepSaving(ctx context.Context) {
 }
 
 // keepGivingBack has the stores commit what only this gateway, or only a minority of them, knows of. That is how
-// they learn of retired keys, too.
+// they learn of retired keys, too. It does not wait for a lease, so after a restore it is done while the gateways wait out the last ones.
 func (h *Holder) keepGivingBack(ctx context.Context) {
 	for process.Sleep(ctx, renewEvery) {
 		h.mu.Lock()
-		held := h.held
+		held, answering := h.held, h.failure == nil && !(h.began.IsZero() && h.met.IsZero())
 		h.mu.Unlock()
-		if lacking := h.Tokens.All().Beyond(held); !lacking.Empty() && !h.Lost() {
+		if lacking := h.Tokens.All().Beyond(held); !lacking.Empty() && answering {
 			soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
 			if all, err := h.Stores.Tokens(soon, lacking); err == nil {
 				h.take(*all, store.Tokens{})
