@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -27,7 +26,7 @@ type Flood struct {
 // FloodArgv runs a flood in a process of its own, so that it does not hold the other clients up.
 // One with a token is by the tenant that takes no part in the load.
 func (c *Clients) FloodArgv(kind string, withToken bool) ([]string, error) {
-	self, err := os.Executable()
+	self, err := thisProgram()
 	argv := append([]string{self, "flood", kind}, c.layout.Gateways...)
 	if withToken {
 		argv = append(argv, "--token="+c.layout.Tenants[c.limited])

@@ -38,7 +38,7 @@ type orders struct {
 
 // StartTimekeeper runs this program's command "timekeeper". end waits for its last outcomes, and records its calls.
 func (c *Clients) StartTimekeeper(t Traffic, load time.Duration) (end func() error, err error) {
-	self, err := os.Executable()
+	self, err := thisProgram()
 	if err != nil {
 		return nil, err
 	}
@@ -99,4 +99,11 @@ func KeepTime(ctx context.Context, in io.Reader, out io.Writer) error {
 	c.Drain(ctx)
 	c.Edit(func(h *history.History) { err = json.NewEncoder(out).Encode(h) })
 	return err
+}
+
+// thisProgram returns a path by which a child can run the checker, even if its file has been deleted since it started.
+// Under go run that file is in the build cache, which may be trimmed during a long run.
+func thisProgram() (string, error) {
+	pid, err := os.Readlink("/proc/self")
+	return "/proc/" + pid + "/exe", err
 }
