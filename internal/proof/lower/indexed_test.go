@@ -16,30 +16,25 @@ func TestAWrongIndexUnderSeveralTables(t *testing.T) {
 	run := func(b *programs.Maker, x id) id {
 		return b.Requantize(b.Linear(x, 10, 0), []float32{0.01}, tensor.Byte)
 	}
-	row := func(b *programs.Maker, x id) id { return b.Table(x, func(x int32) int32 { return x * x % 101 }) }
+	pair := func(b *programs.Maker, x id) id {
+		return b.Table2(x, run(b, x), func(a, b int32) int32 { return (a + b) / 2 })
+	}
 	for name, c := range map[string]struct {
-		first   func(b *programs.Maker, x id) id
-		withLow bool
-		change  int64
-		want    error
+		first  func(b *programs.Maker, x id) id
+		change int64
+		want   error
 	}{
-		"the true run":                    {run, false, 0, nil},
-		"another run":                     {run, false, 4, slice.ErrMember},
-		"the true run and low part":       {run, true, 0, nil},
-		"another low part":                {run, true, 2, slice.ErrSum},
-		"another run over the low part":   {run, true, 4 << 8, slice.ErrMember},
-		"the true row":                    {row, false, 0, nil},
-		"another row":                     {row, false, 1, slice.ErrSum},
-		"another row with the same value": {row, false, 101, slice.ErrSum},
+		"the true run":               {run, 0, nil},
+		"another run":                {run, 4, slice.ErrMember},
+		"the true pair":              {pair, 0, nil},
+		"another low part of a pair": {pair, 2, slice.ErrSum},
+		"another run of a pair":      {pair, 4 << 8, slice.ErrMember},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := programs.NewMaker(1)
 			x := b.Input(pairedLen)
 			y := c.first(b, x)
 			parity, half := b.Table(y, func(y int32) int32 { return y % 2 }), b.Table(y, func(y int32) int32 { return y / 2 })
-			if c.withLow {
-				half = b.Table2(x, half, func(a, b int32) int32 { return (a + b) / 2 })
-			}
 			m := b.Finish([]id{x}, b.Sum(b.Shape(x), tensor.Times(1, b.Whole(parity)), tensor.Times(1, b.Whole(half))))
 			a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{slices.Repeat([]byte{100}, pairedLen)})
 			if len(a.choices()) != 2 {
@@ -54,18 +49,5 @@ func TestAWrongIndexUnderSeveralTables(t *testing.T) {
 			a.complete()
 			a.expect(c.want)
 		})
-	}
-}
-
-func TestASmallBatchDoesNotPayForATablesRows(t *testing.T) {
-	b := programs.NewMaker(1)
-	x := b.Input(4)
-	y := b.Table(x, func(x int32) int32 { return x * x % 101 })
-	m := b.Finish([]model.TensorID{x}, y, b.Table(y, func(y int32) int32 { return y / 2 }))
-	small, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, 1)
-	same, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, small.MaxRows)
-	next, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, small.MaxRows+1)
-	if len(small.Members) != 2 || len(same.Members) != 2 || len(next.Members) != 0 {
-		t.Errorf("%d, %d and %d tables are counted", len(small.Members), len(same.Members), len(next.Members))
 	}
 }

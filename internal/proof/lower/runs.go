@@ -103,9 +103,6 @@ func newRuns(f model.StepFunc, x *model.Tensor) (*runs, error) {
 	return r, nil
 }
 
-// sharedValues is each run's value, if the channels share them.
-func (r *runs) sharedValues() []int32 { return r.values.Line(make([]int32, r.count), 0) }
-
 // A place is the indices that have one value.
 type place struct{ first, count int }
 
