@@ -24,7 +24,8 @@ func randomChannelSum(random *rand.Rand) channelSum {
 	s := channelSum{count: 2 + random.IntN(1<<random.IntN(10)), limit: 1 + random.IntN(70), shift: random.IntN(3)}
 	n := []int{1, 3, 16, 48, 300}[random.IntN(5)]
 	s.z, s.weights = randomExts(random, poly.Vars(s.count)), randomExts(random, n)
-	s.index = tensortest.Array(random, tensor.Shape{s.count}, n, tensor.Range{Hi: int64(s.limit<<s.shift) - 1})
+	s.lines = s.count + s.count%2*random.IntN(2)
+	s.index = tensortest.Array(random, tensor.Shape{s.lines}, n, tensor.Range{Hi: int64(s.limit<<s.shift) - 1}).Read
 	for range 1 + random.IntN(2) {
 		shape := tensor.Shape{1 + random.IntN(2), s.count, 1 + random.IntN(s.limit)}
 		values := []tensor.Range{{Lo: -3, Hi: 200}, tensor.Int16, {Lo: -1 << 30, Hi: 1 << 30}}[random.IntN(3)]
@@ -38,19 +39,23 @@ func (s channelSum) plainLines(memory *arena.Arena) *lines {
 	a := func(c int, line field.Vec) field.Vec {
 		clear(line)
 		for _, t := range s.tables {
-			t.add(line, c, s.count)
+			if c < s.count {
+				t.add(line, c, s.count)
+			}
 		}
 		return line
 	}
 	h := func(c int, line field.Vec) field.Vec {
 		clear(line)
+		indices := make([]int32, len(s.weights))
+		s.index(indices, c*len(indices))
 		for i, w := range s.weights {
-			j := int(s.index.At(c*len(s.weights)+i)) >> s.shift
+			j := int(indices[i]) >> s.shift
 			line.Set(j, line.At(j).Add(w))
 		}
 		return line
 	}
-	return newLines(memory, poly.Eq(s.z), s.count, field.Packs(s.limit), a, h)
+	return newLines(memory, poly.Eq(s.z), s.lines, field.Packs(s.limit), a, h)
 }
 
 func TestAGramMatrixSendsWhatLinesWould(t *testing.T) {
