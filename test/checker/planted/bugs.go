@@ -253,8 +253,8 @@ var Bugs = []Bug{{
 		// Or a gateway that has met the new incarnation would not believe it.
 		{builtin + "incarnation/incarnation.go", "err = confirm(r.Context(), record.Incarnation, lastMet.Counter)", ""},
 		// Nor would it have a lease from one store, or from stores that are behind its mark.
-		{builtin + "lease.go", "2*confirmed <= len(stores)", "confirmed == 0"},
-		{builtin + "lease.go", "2*len(failures) >= len(stores)", "len(failures) == len(stores)"},
+		{builtin + "lease.go", "2*len(confirming) <= len(stores)", "len(confirming) == 0"},
+		{builtin + "lease.go", "2*(len(confirming)+awaited) <= len(stores)", "awaited == 0"},
 		{"internal/gateway/lease/memory.go", "h.mark = readFile[store.Mark](h.path(\"mark\"))", ""},
 	},
 }, {
