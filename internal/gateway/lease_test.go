@@ -131,3 +131,12 @@ func TestAStoreWithAnOldDiskMakesNoNewTokenInvalid(t *testing.T) {
 	g.await("new", "GET /v1/admin/status", 403)
 	g.await("nobody", "GET /v1/admin/status", 401)
 }
+
+// startSecondOfAMajority returns once the store answers. Until then most stores are down, and a 503 is right.
+func (h *harness) startSecondOfAMajority(name string) {
+	h.StartStore(name)
+	until(func() bool {
+		_, err := h.stores.Confirm(h.t.Context(), store.Mark{})
+		return err == nil
+	})
+}

@@ -133,7 +133,7 @@ func TestAnInclusionIsServedWithoutAQuorum(t *testing.T) {
 	g.stop()
 	h.StopStore("store-2")
 	h.StopStore("store-3")
-	h.StartStore("store-2")
+	h.startSecondOfAMajority("store-2")
 	without := h.start().call(alice, "GET /v1/requests/32/inclusion", "").is(200)
 	h.StartStore("store-3")
 	h.WaitRedundant()
@@ -156,7 +156,7 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 	g.stop()
 	h.StopStore("store-2")
 	h.StopStore("store-3")
-	h.StartStore("store-2")
+	h.startSecondOfAMajority("store-2")
 
 	g = h.start()
 	var calls sync.WaitGroup
