@@ -258,6 +258,17 @@ func TestALongChainIsCommitted(t *testing.T) {
 	a.expect(slice.ErrSum)
 }
 
+// moveIndex adds to one element of the only index, whose elements are all alike, and claims the result that follows.
+func (a *attempt) moveIndex(by int64) {
+	index, result := a.choices()[0], a.choices()[1]
+	indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, pairedLen)
+	indices[7] += by
+	a.choose(index, indices...)
+	a.complete()
+	a.Arrays[result] = a.Arrays[result-1] // the virtual tensor, of which the link is a copy
+	a.complete()
+}
+
 func TestWrongPairs(t *testing.T) {
 	b := programs.NewMaker(1)
 	x := b.Input(pairedLen)
@@ -273,13 +284,7 @@ func TestWrongPairs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{slices.Repeat([]byte{100}, pairedLen)})
-			index, result := a.choices()[0], a.choices()[1]
-			indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, pairedLen)
-			indices[7] += c.change
-			a.choose(index, indices...)
-			a.complete()
-			a.Arrays[result] = a.Arrays[result-1] // the Read, of which the link is a copy
-			a.complete()
+			a.moveIndex(c.change)
 			a.expect(c.want)
 		})
 	}

@@ -40,13 +40,7 @@ func TestAWrongIndexUnderSeveralTables(t *testing.T) {
 			if len(a.choices()) != 2 {
 				t.Fatalf("the prover chooses %d tensors, and not just the index and the result", len(a.choices()))
 			}
-			index, result := a.choices()[0], a.choices()[1]
-			indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, pairedLen)
-			indices[7] += c.change
-			a.choose(index, indices...)
-			a.complete()
-			a.Arrays[result] = a.Arrays[result-1] // the Sum, of which the link is a copy
-			a.complete()
+			a.moveIndex(c.change)
 			a.expect(c.want)
 		})
 	}
