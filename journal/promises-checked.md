@@ -139,3 +139,45 @@ The same benchmark as above ran three times for each commit, alternately. Every 
 | p99 of all requests, in seconds | 7.8, 6.6, 7.0 | 7.8, 6.2, 6.9 |
 | The gateways' peak, in MiB | 1,034, 1,038, 1,072 | 1,307, 1,071, 1,191 |
 | The provers' peak, in MiB | 7,112, 7,174, 6,722 | 8,583, 6,645, 6,650 |
+
+## The rules of 0.2.0
+
+An independent tester checked [the lease](lease.md), switches, revocations, [served time](served-time.md), moves and the migration, with every node its own process on one machine. It added promises 80, 81 and 85 to 90 to the list.
+
+**The random runs broke nothing**: ten runs, with 524 faults and 23,951 accepted requests, of which none failed. Each seed was new, and was run once. The first is of 73602a52 and the last two are of c75323ad, which has all the fixes below.
+Several runs shared three cores with other work, so lateness is only reported. Of the plain requests, a *late* one was pending in a call that began after its deadline, and the client of an *unseen* one had no outcome by then. Neither was traced.
+
+| Run | Faults | Accepted | Plain | Late | Unseen |
+|---|---|---|---|---|---|
+| `recorder.py --seed 36101 --seconds 120 --rate 10` | 40 | 3,701 | 976 | 0 | 0 |
+| `recorder.py --seed 36102 --seconds 120 --rate 10 --external` | 37 | 3,691 | 888 | 0 | 81 |
+| `overlap.py --seed 36103 --rate 8` | 57 | 1,335 | 1,025 | 0 | 0 |
+| `overlap.py --seed 36104 --rate 8 --external` | 58 | 1,479 | 1,172 | 0 | 64 |
+| `recorder.py --seed 36105 --seconds 120 --rate 8 --stores 5 --power --keys` | 53 | 3,258 | 834 | 0 | 0 |
+| `overlap.py --seed 36107 --rate 8 --stores 5` | 100 | 1,505 | 1,155 | 0 | 5 |
+| `recorder.py --seed 36108 --seconds 120 --rate 8 --external --power` | 39 | 2,174 | 689 | 135 | 271 |
+| `recorder.py --seed 36109 --seconds 120 --rate 8` | 37 | 3,522 | 839 | 0 | 0 |
+| `overlap.py --seed 36112 --seconds 120 --rate 8` | 69 | 1,102 | 908 | 8 | 67 |
+| `recorder.py --seed 36113 --seconds 100 --rate 8 --external` | 34 | 2,184 | 588 | 184 | 234 |
+
+**Set scenes, and reading the code, found five bugs.** Four are mended, and one is narrowed.
+
+| Promises | |
+|---|---|
+| Held | 1 to 10, 14 to 22, 24, 26 to 33, 39 to 41, 46, 48, 50, 51, 53 to 60, 62, 64, 70, 78, 79, 84, 86, 88 and 90. So did 87, in one light scene |
+| Broken, and since mended | 85 ([B1](bugs/B1-a-new-token-was-called-invalid.md)); 83 ([B2](bugs/B2-replaced-machines-granted-a-lease.md)); 47 and 67 ([B3](bugs/B3-a-restore-hid-a-stop.md)); 23 and 81 ([B4](bugs/B4-restored-requests-failed.md)) |
+| Broken, and narrowed | 49, after a restore that has accepted the loss ([B5](bugs/B5-a-revoked-token-worked-just-after-a-restore.md)) |
+| Not checked | 11 to 13, 25, 34 to 38, 42, 43, 45, 61, 63, 65, 66, 68, 69, 71 to 77, 80 and 89, and 82's limits of time. A prover lied in the recorder's runs, but no ban was judged (52) |
+
+These scenes found nothing. No minority caused a false stop, in them or in any random run.
+
+- Of six switches that named the same last one, one was made, in 40 rounds on each storage. A plain HTTP switch that was abandoned at a paused gateway undid nothing, in 16 tries on each.
+- Every client read its results with one store lost for good, while the other stores and the gateways restarted; and with either standby of three database servers paused, unheard or killed.
+- A gateway that was paused inside a transaction held up another's reads by 1.3 s at most, and none was refused.
+- Stores that had stopped went on with no loss when their newest disks were put back.
+- Clusters of 0.1.0 were migrated after a replaced store, a restore, a go-on, a move to PostgreSQL and replaced keys. Each was then backed up, moved into a new cluster and audited, and every receipt kept its bytes.
+- 0.1.0 finished its open request after this release had run on its data, and after this release had restored its backup.
+- The scenes `snapshots` and `minority` on both kinds of storage; `old-store`, `go-on`, `forty`, `hung-tokens`, `restore`, `move` and `old-database`.
+
+**The tests that these rules deleted or changed** were read against the new promises. Each that went had checked a deleted mechanism or a withdrawn promise, or has a successor. Two checks of the upgrade had been loosened, and are strict again:
+a 410 must keep its body but for the field `code`, and an inclusion file after a restore must be signed by the log's key. That a revocation holds while a gateway's disk hangs is now checked only by the scene `hung-tokens`, and so not by `make test`.
