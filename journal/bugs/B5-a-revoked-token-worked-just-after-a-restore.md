@@ -10,4 +10,4 @@ An independent tester found this bug in [the lease](../lease.md).
 
 **Test.** `TestARevocationThatARestoreUndidIsGivenBackBeforeAnyGatewayAnswers`, in `internal/gateway/lease`.
 
-**What is left.** The restore has undone the revocation, as its warning says. The token works at an empty gateway that starts before any node that remembers, or if the stores take over a second to commit.
+**What is left.** The restore has undone the revocation, as its warning says. The token works at an empty gateway that starts before any node that remembers, or if the stores take over a second to commit. `TestAGatewayWithAnEmptyDiskTakesNoTokenThatWasRevokedBeforeARestore` shows that, and is expected to fail.
