@@ -217,7 +217,7 @@ func (r *release) replaceKeys(t *testing.T) {
 	if now := run(t, "cat cluster/ca.pem"); strings.Count(now, "BEGIN") != 1 || now == old {
 		t.Errorf("the authorities are now\n%s", now)
 	}
-	await(t, `[ "$(sliceproof keys status --dir cluster | grep -c newest)" = 2 ]`)
+	await(t, `[ "$(sliceproof keys status --dir cluster | grep -c newest)" = 6 ]`) // two each of gateways, schedulers and sealers
 	run(t, "cp renewed.crt public-ca.pem")
 	r.awaitProvers(t, 2)
 }
