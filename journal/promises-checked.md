@@ -181,3 +181,27 @@ These scenes found nothing. No minority caused a false stop, in them or in any r
 
 **The tests that these rules deleted or changed** were read against the new promises. Each that went had checked a deleted mechanism or a withdrawn promise, or has a successor. Two checks of the upgrade had been loosened, and are strict again:
 a 410 must keep its body but for the field `code`, and an inclusion file after a restore must be signed by the log's key. That a revocation holds while a gateway's disk hangs is now checked only by the scene `hung-tokens`, and so not by `make test`.
+
+## The long checks on the way to 0.2.0
+
+The timed runs had six cores, of a machine of 32. The others ran at the lowest priority on whatever cores were idle, under a load average of 30 to 300, so they were often starved.
+
+| Long check | Commit | Cores | Result |
+|---|---|---|---|
+| `run-faults` | 0863b74b, with the lone request described below | six | **Failed**, after all 393 faults and 68,618 accepted requests. None failed, no answer was false, and faults explained all 68 late ones. The build cache had been trimmed meanwhile, so the checker could not start its timekeeper from its own file. That ended the run after the calm with requests still open, and the judge found promise 5 broken there: 4,383 of 4,429 were seen on time, and none provably late. The last reading was not reached. The checker now starts its children through `/proc`, and a short run with its file deleted passed. The long one was not repeated, and predates the lease and the new roles |
+| `check-kubernetes` | 51ada5b5 | six | **Stopped** in its fifth part, after four had passed. It waited for exactly two nodes with the newest keys, and the schedulers and sealers make six. It now waits for six |
+| The same with that change, but for the third and fourth parts | 51ada5b5 | six | Passed. All three provers did tasks, so the earlier failure on three cores did not recur, and is still not traced |
+| `check-damage` | c35013e1 | idle ones | Passed |
+| `check-race` | c35013e1 | idle ones | **Failed** in `store/builtin/server`, and passed in the other three packages. No race was reported. In "a follower hears of every change" a request was told busy twenty times, and that panic ends the package's tests. The test failed again alone, also at the lowest priority. We have not shown that starvation is the only cause |
+| `check-bugs`, without the controls | 2b318d58 | idle ones | **Stopped** after 16 of 43 bugs, of which 13 were caught. The runs of `stale-read` and `stop-hangs` were starved, and ended before the bug could show. `no-lease` was planted wrongly: it forgot the very token that it should let in. Planted anew, it was caught |
+| `segment-skipped` and `abandoned-switch`, with their controls | 0863b74b and before e62a36b1, each with its change to the checker | idle ones | Both were caught, and both controls passed |
+| `run-abandoned-switch-external` | e62a36b1 | idle ones | Passed |
+| `check-importer` | 14b7d479 | idle ones | **Stopped** in its first part after 39 minutes, with no verdict |
+| `run-faults-apart`, `check-floods`, `check-drills`, `check-large`, `check-prepare` | | | not run |
+
+Three gaps in the checkers were closed.
+
+- **`segment-skipped`** shows only if the very next segment decides a request that is followed in a party. Under load earlier batches are always on their way, so that was about one request in 900. Each run now follows one lone request after the load.
+- **The scenes `cut` and `clock`** returned the status of `load`, which ignores lateness. They now read its count. With the provers paused for 35 s, `load` exited 0 with 2,315 late results, and `cut` exited 1. Neither scene has been run without that pause since.
+- **Both judges excused a switch of unknown effect for ever**, so neither could see [F1](bugs/F1-an-abandoned-switch-undid-later-ones.md). It may now take effect only until a switch that began after its command ended has done so.
+  Ending its span at the later switch's acknowledgement would not do, since the two could then be ordered either way. So the model's register holds when the latest switch that took effect began.
