@@ -66,11 +66,21 @@ func ParseRequest(b []byte) (*Request, error) {
 		return nil, err
 	}
 	var name string
-	if j.ModelName != nil && (json.Unmarshal(j.ModelName, &name) != nil || name != "" && r.Model != "" && name != r.Model) {
-		return nil, errors.New("model_name: must be a string, and the same as any model")
+	if j.ModelName != nil && json.Unmarshal(j.ModelName, &name) != nil {
+		return nil, errModelName
+	}
+	return r.withAliases(name, j.Parameters.Commitments)
+}
+
+var errModelName = errors.New("model_name: must be a string, and the same as any model")
+
+// withAliases takes the fields in which the protocol's clients give the model and the commitments.
+func (r *Request) withAliases(name string, joined json.RawMessage) (_ *Request, err error) {
+	if name != "" && r.Model != "" && name != r.Model {
+		return nil, errModelName
 	}
 	r.Model = cmp.Or(r.Model, name)
-	if joined := j.Parameters.Commitments; joined != nil {
+	if joined != nil {
 		if r.Commitments != nil {
 			return nil, errors.New("commitments: is given twice, at the top and in parameters")
 		}
@@ -94,7 +104,11 @@ func parseLifted(b []byte, unmarshal func([]byte, any) error) (r *Request, j raw
 	parse := func(text []byte, lifted strictjson.Arrays) {
 		j = rawRequest{}
 		if err = unmarshal(text, &j); err == nil {
-			r, err = parseRequest(&j, lifted)
+			f := RequestFields{ID: j.ID, Model: j.Model, Salt: j.Parameters.Salt, Commitments: j.Commitments}
+			for _, t := range j.Inputs {
+				f.Inputs = append(f.Inputs, InputFields{t.Name, t.Shape, t.Datatype, t.Data, lifted.Get(t.Data)})
+			}
+			r, err = f.claim()
 		}
 	}
 	if parse(strictjson.Lift(b, "data")); err != nil {
@@ -103,25 +117,56 @@ func parseLifted(b []byte, unmarshal func([]byte, any) error) (r *Request, j raw
 	return r, j, err
 }
 
-func parseRequest(j *rawRequest, lifted strictjson.Arrays) (*Request, error) {
-	r := &Request{ID: j.ID, Model: j.Model}
+// RequestFields are the fields of a request file, for a server that has split a body of its own into them.
+// Each piece of JSON must be valid, with no space around it, or nil if the field is absent.
+type RequestFields struct {
+	ID, Model, ModelName string
+	Commitments          json.RawMessage
+	Inputs               []InputFields
+
+	// These are among the file's parameters.
+	Salt              string
+	JoinedCommitments json.RawMessage
+}
+
+// InputFields are the fields of one input.
+type InputFields struct {
+	Name     string
+	Shape    []int
+	Datatype string
+	Data     json.RawMessage
+	Numbers  []float64 // in place of Data, if that has been read already
+}
+
+// Request checks and reads the fields, as ParseRequest does a file's.
+func (f *RequestFields) Request() (*Request, error) {
+	r, err := f.claim()
+	if err != nil {
+		return nil, err
+	}
+	return r.withAliases(f.ModelName, f.JoinedCommitments)
+}
+
+// claim reads the fields that a verifier does.
+func (f *RequestFields) claim() (*Request, error) {
+	r := &Request{ID: f.ID, Model: f.Model}
 	var err error
 	if r.ID != "" {
 		if err = CheckID(r.ID); err != nil {
 			return nil, err
 		}
 	}
-	if r.Salt, err = hex.DecodeString(j.Parameters.Salt); err != nil || len(r.Salt) > MaxSalt {
+	if r.Salt, err = hex.DecodeString(f.Salt); err != nil || len(r.Salt) > MaxSalt {
 		return nil, fmt.Errorf("parameters.salt: must be at most %d bytes, in hex", MaxSalt)
 	}
-	if r.Commitments, err = parseCommitments(j.Commitments); err != nil {
+	if r.Commitments, err = parseCommitments(f.Commitments); err != nil {
 		return nil, fmt.Errorf("commitments: %w", err)
 	}
-	if len(j.Inputs) == 0 {
+	if len(f.Inputs) == 0 {
 		return nil, errors.New("inputs: there are none")
 	}
-	for _, input := range j.Inputs {
-		t := Tensor{Name: input.Name, Shape: input.Shape, Datatype: input.Datatype, Data: lifted.Get(input.Data)}
+	for _, input := range f.Inputs {
+		t := Tensor{Name: input.Name, Shape: input.Shape, Datatype: input.Datatype, Data: input.Numbers}
 		if t.Data == nil {
 			err = t.parseData(input.Data)
 		} else if t.Datatype == "BYTES" {

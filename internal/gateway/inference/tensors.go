@@ -31,7 +31,7 @@ type wireTensor struct {
 }
 
 type wireParameters struct {
-	Salt             *string         `json:"salt,omitempty"`
+	Salt             string          `json:"salt,omitempty"`
 	Commitments      json.RawMessage `json:"commitments,omitempty"`
 	BinaryDataSize   *int            `json:"binary_data_size,omitempty"`
 	BinaryData       *bool           `json:"binary_data,omitempty"`
@@ -49,9 +49,8 @@ type inference struct {
 	Parameters  wireParameters  `json:"parameters,omitzero"`
 }
 
-// parseInference rewrites the body as a request file and parses that, so that
-// both APIs have one idea of a valid request. It also returns what was asked of
-// the answer.
+// parseInference splits the body into a request file's fields and has package receipt read those,
+// so that both APIs have one idea of a valid request. It also returns what was asked of the answer.
 func parseInference(body []byte, jsonLength string) (*receipt.Request, *inference, error) {
 	var tail []byte
 	if jsonLength != "" {
@@ -69,13 +68,24 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	if err := call.CheckObjects(body); err != nil {
 		return nil, nil, err
 	}
+	rest, lifted := strictjson.Lift(body, "data")
+	request, in, err := parseLifted(rest, lifted, tail)
+	if err != nil && lifted != nil {
+		return parseLifted(body, nil, tail) // so that the error speaks of the body as it is
+	}
+	return request, in, err
+}
+
+func parseLifted(text []byte, lifted strictjson.Arrays, tail []byte) (*receipt.Request, *inference, error) {
 	var in inference
-	if err := strictjson.Unmarshal(body, &in); err != nil {
+	if err := strictjson.Unmarshal(text, &in); err != nil {
 		return nil, nil, err
 	}
-	file := in
-	file.Inputs, file.Outputs = nil, nil
-	binary := map[int][]byte{} // by input
+	fields := receipt.RequestFields{
+		ID: in.ID, Model: in.Model, ModelName: in.ModelName, Commitments: in.Commitments,
+		Salt: in.Parameters.Salt, JoinedCommitments: in.Parameters.Commitments,
+	}
+	binary, valid := map[int][]byte{}, true // by input
 	for i, t := range in.Inputs {
 		if size := t.Parameters.BinaryDataSize; size != nil {
 			if t.Data != nil || *size < 0 || *size > len(tail) {
@@ -88,19 +98,22 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 				return nil, nil, fmt.Errorf("inputs[%d].data: must be flat, or nested as its shape is", i)
 			}
 		}
-		t.Parameters = wireParameters{}
-		file.Inputs = append(file.Inputs, t)
+		if t.Data != nil {
+			var compact bytes.Buffer
+			valid = json.Compact(&compact, t.Data) == nil && valid // an empty inner list leaves a stray comma
+			t.Data = compact.Bytes()
+		}
+		fields.Inputs = append(fields.Inputs, receipt.InputFields{
+			Name: t.Name, Shape: t.Shape, Datatype: t.Datatype, Data: t.Data, Numbers: lifted.Get(t.Data),
+		})
 	}
 	if len(tail) > 0 {
 		return nil, nil, fmt.Errorf("body: %d bytes follow the last binary tensor", len(tail))
 	}
-	var flat bytes.Buffer
-	encoder := json.NewEncoder(&flat)
-	encoder.SetEscapeHTML(false) // or each "<" would become six bytes, in every copy
-	if err := encoder.Encode(file); err != nil {
+	if !valid {
 		return nil, nil, fmt.Errorf("inputs: data must be flat or nested evenly")
 	}
-	request, err := receipt.ParseRequest(flat.Bytes())
+	request, err := fields.Request()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -110,8 +123,7 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		}
 	}
 	// The rest is not to be held through the wait.
-	in = inference{Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}
-	return request, &in, nil
+	return request, &inference{Outputs: in.Outputs, Parameters: wireParameters{BinaryDataOutput: in.Parameters.BinaryDataOutput}}, nil
 }
 
 // size estimates the memory that a parsed inference takes.
