@@ -100,14 +100,19 @@ func TestHealthAndMetadata(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
 	g.call("", "GET /v2", "").is(200, "binary_tensor_data")
+	g.call("", "GET /v2/", "").is(200, "binary_tensor_data")
+	g.call("", "GET /v2/unknown", "").is(404)
 	g.call("", "GET /v2/health/live", "").is(200)
 	g.call("", "GET /v2/health/ready", "").is(200)
 	for _, path := range []string{"fraud", "fraud/versions/" + card.Commitment().String()} {
-		g.call(alice, "GET /v2/models/"+path, "").is(200, `"inputs":[{"name":"x","shape":[1,2],"datatype":"FP32"}]`)
+		g.call(alice, "GET /v2/models/"+path, "").is(200, `"inputs":[{"name":"x","shape":[-1,2],"datatype":"FP32"}]`, `"name":"y","shape":[-1,1]`)
 		g.call(alice, "GET /v2/models/"+path+"/ready", "").is(200)
 	}
 	g.call(alice, "GET /v2/models/unknown/ready", "").is(404)
 	g.call(alice, "GET /v2/models/fraud/versions/1", "").is(404)
+
+	h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{3, 2}, Scale: 1}, nil) // with no batch dimension
+	g.call(alice, "GET /v2/models/fraud", "").is(200, `"name":"x","shape":[3,2]`, `"name":"y","shape":[1,1]`)
 }
 
 func TestInferHoldsAKnownIDToThePathAndTheOutputs(t *testing.T) {

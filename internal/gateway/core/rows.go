@@ -34,6 +34,9 @@ type Rows struct {
 	until time.Time
 }
 
+// TakesRows reports whether a version has a batch dimension, along which SubmitRows divides a table.
+func TakesRows(card *receipt.Card) bool { return intake.TakesRows(card) }
+
 // SubmitRows is Submit for a table. Its new rows are recorded in one commit, or none is.
 func (co *Core) SubmitRows(c *caller.Caller, parse func(body []byte) (Table, error)) (*Rows, error) {
 	defer c.BodyCharge.Release()

@@ -65,7 +65,7 @@ func (h *Handler) ModelReady(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, map[string]any{"name": c.R.PathValue("name"), "ready": true})
 }
 
-// ModelMetadata describes the active version's inputs and outputs.
+// ModelMetadata describes the active version's inputs and outputs. The protocol writes a dimension that may vary as -1.
 func (h *Handler) ModelMetadata(c *call.Call) error {
 	card, err := h.activeCard(c)
 	if err != nil {
@@ -73,6 +73,9 @@ func (h *Handler) ModelMetadata(c *call.Call) error {
 	}
 	describe := func(ports []receipt.Port) (tensors []wireTensor) {
 		for _, p := range ports {
+			if core.TakesRows(card) && len(p.Shape) > 0 {
+				p.Shape = append([]int{-1}, p.Shape[1:]...)
+			}
 			tensors = append(tensors, wireTensor{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape})
 		}
 		return tensors

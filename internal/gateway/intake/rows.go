@@ -28,9 +28,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	if err != nil {
 		return nil, 0, err
 	}
-	// A graph whose first dimension is not a batch takes its whole tensors as one request.
-	unbatched := func(p receipt.Port) bool { return len(p.Shape) == 0 || p.Shape[0] != 1 }
-	if card == nil || slices.ContainsFunc(card.Inputs, unbatched) {
+	if card == nil || !TakesRows(card) {
 		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
 	}
 	for _, p := range card.Outputs {
@@ -59,6 +57,11 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	}
 	s.request = nil
 	return rows, outputs, nil
+}
+
+// TakesRows reports whether a graph's first dimension is a batch. If not, it takes its whole tensors as one request.
+func TakesRows(card *receipt.Card) bool {
+	return !slices.ContainsFunc(card.Inputs, func(p receipt.Port) bool { return len(p.Shape) == 0 || p.Shape[0] != 1 })
 }
 
 // refuseIfRows refuses a new call of one request if its ID was that of a call of several rows.

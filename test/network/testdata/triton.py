@@ -17,7 +17,11 @@ expected = onnxruntime.InferenceSession(model_file).run(None, {tensor["name"]: v
 client = triton.InferenceServerClient(address, network_timeout=600)
 headers = {"Authorization": f"Bearer {token}"}
 assert client.is_server_live()
-output = client.get_model_metadata("fraud", headers=headers)["outputs"][0]["name"]
+assert client.get_server_metadata()["name"] == "sliceproof"
+metadata = client.get_model_metadata("fraud", headers=headers)
+assert metadata["inputs"][0]["shape"] == [-1, *values.shape[1:]], metadata
+assert metadata["outputs"][0]["shape"] == [-1, *expected.shape[1:]], metadata
+output = metadata["outputs"][0]["name"]
 
 for binary, compression in (True, None), (False, None), (True, "gzip"), (True, "deflate"):
     given = triton.InferInput(tensor["name"], tensor["shape"], "FP32")
