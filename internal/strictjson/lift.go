@@ -52,7 +52,7 @@ func (a Arrays) Get(value []byte) []float64 {
 
 // numbers reads an array of one or more numbers at b[i], or returns nil.
 func numbers(b []byte, i int) (values []float64, end int) {
-	if byteAt(b, i) != '[' {
+	if byteAt(b, i) != '[' || byteAt(b, skipSpace(b, i+1)) == '[' {
 		return nil, 0
 	}
 	// Count commas only up to the next key. Counting to the end would take quadratic time on a body with many

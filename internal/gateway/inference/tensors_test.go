@@ -100,6 +100,7 @@ func TestParsingTakesNoMoreThanItIsCharged(t *testing.T) {
 	markup := strings.Repeat("<", limit.MaxBody) // which package json writes as six bytes each, unless it is told not to
 	for name, body := range map[string]string{
 		"zeros as values":    tensor("FP32", "[1]", list("0")),
+		"nested, after flat": `{"inputs":[{"data":[0]},{"shape":[1],"data":[[0],` + strings.Repeat("0,", limit.MaxBody/2) + `true]}]}`,
 		"zeros as inputs":    `{"inputs":` + list("0") + `}`,
 		"nulls as outputs":   `{"outputs":` + list("null") + `}`,
 		"lists as inputs":    `{"data":"\"[","INPUTS":` + list("[]") + `}`,
