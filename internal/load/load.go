@@ -131,7 +131,7 @@ func (r *run) id(request int) string { return fmt.Sprintf("load-%s-%d", r.prefix
 func (r *run) request(ctx context.Context, id string, rec *record, stage *atomic.Uint32) {
 	defer r.ended.Add(1)
 	defer stage.Store(over)
-	// The network must decide by twice the deadline. Only an outage takes longer, and a run does not wait for that to end.
+	// Only a fault makes a result take twice the deadline, and a run does not wait for that to end.
 	ctx, cancel := context.WithTimeout(ctx, 2*r.Deadline+time.Minute)
 	defer cancel()
 	s, err := rec.model.score(ctx, r.Tenants[rec.tenant], id, stage)
