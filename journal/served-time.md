@@ -39,3 +39,15 @@ Such a batch used to go after three minutes, and now stays for an hour. On two s
 - With no prover at all, a request fails at forty deadlines, as before. After an outage it fails that much later.
 - A stored open request is 17 bytes longer. No call is added, and the handover's writes, eight in a deadline while any request was late, are gone.
 - On one simulated prover of one core, a stuck batch had 2 of 3,400 requests answered busy, before the trial had passed. The rest had a p99 of 9.9 s.
+
+## Simulated worlds that had never been run
+
+The bar was that no more may fail than before. **It is not met.** Nothing was tuned on these seeds.
+
+| Worlds | Before | After |
+|---|---|---|
+| 1,000 from 710,000, and 250 with slow seals; after this rule | 1: 710054, with slow seals | 3: that one, 710265 and 710927 |
+| 1,500 from 720,000; after [the sealers](roles.md) too | 1: 720489 | 3: that one, 720187 and 721173 |
+
+Each of the four new failures refuses a light load or tenant, as in [K9](bugs/K9-worlds-were-late-or-refused-a-light-load.md). Three refuse 6 requests of 18,499, 1 of 428 and 6 of 2,873 in the flood; 710927 refuses in the calm.
+Any change gives a seed other events, and six against two could be chance. But no seed went the other way, and none of the four is traced.
