@@ -127,6 +127,12 @@ func (c *cache) put(ref proverapi.BoundaryRef, codes []byte) {
 	c.trim()
 }
 
+func (c *cache) bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(c.size)
+}
+
 func (c *cache) setLimit(limit int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -23,8 +23,10 @@ type budget struct {
 	// tasks is for the predicted memory of this prover's tasks, and hostTasks for that of
 	// all provers of the machine. The rest is for weights, keys, boundaries and garbage.
 	tasks, hostTasks int64
-	// versions is for the weights and keys of the versions that it keeps loaded.
+	// versions is for the weights and tables of the versions that it keeps loaded.
 	versions int64
+	// keys is the most for whole keys, which get only what all else leaves.
+	keys int64
 	// pair is the most that two versions may take: all that one small task leaves of the limit at which it would be killed.
 	pair int64
 	// usable is what versions, tasks and boundaries may have together of the limit at which it would be killed.
@@ -45,7 +47,11 @@ const smallTask = 1 << 30
 func boundaryShare(tasks int64) int64 { return min(tasks/3, 4<<30) }
 
 func budgetOf(config *cluster.Config) budget {
-	return newBudget(leastMemory(memlimit.FromSystem, memlimit.FromCgroup), int64(config.MemoryMiB)<<20, runtime.GOMAXPROCS(0))
+	cores := runtime.GOMAXPROCS(0)
+	b := newBudget(leastMemory(memlimit.FromSystem, memlimit.FromCgroup), int64(config.MemoryMiB)<<20, cores)
+	// Other provers may have the other cores, and the scheduler does not count their keys.
+	b.keys = min(b.keys, leastMemory(memlimit.FromSystem)/6*int64(cores)/int64(runtime.NumCPU()))
+	return b
 }
 
 // newBudget gives a prover 2 GiB for each core and at least 8, unless it is configured.
@@ -58,6 +64,7 @@ func newBudget(machine, configured int64, cores int) budget {
 		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
 		tasks: min(total/8*5, hostTasks), hostTasks: hostTasks, versions: min(total/4, machine/6),
 	}
+	b.keys = b.versions
 	b.usable = min(machine, cmp.Or(configured, machine)) - 256<<20
 	b.pair = max(b.versions, b.usable-min(b.tasks, smallTask))
 	return b
@@ -152,6 +159,12 @@ func (g *gate) take(need int64) bool {
 	}
 	g.taken += need
 	return true
+}
+
+func (g *gate) inUse() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.taken
 }
 
 func (g *gate) leave(need int64) {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sliceproof/sliceproof/internal/proof"
 )
 
 type metrics struct {
@@ -17,6 +19,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	opts := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "sliceproof_prover_" + name, Help: help}
 	}
+	f.NewGaugeFunc(prometheus.GaugeOpts(opts("kept_key_bytes", "Memory of the keys that are kept whole between proofs.")), func() float64 { return float64(proof.KeptKeys()) })
 	return &metrics{
 		tasks:   f.NewCounterVec(opts("tasks_total", "Tasks that were done, failed, disputed or cancelled."), labels),
 		seconds: f.NewCounterVec(opts("task_seconds_total", "Time that they took by the clock."), labels),

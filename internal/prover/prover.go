@@ -47,6 +47,9 @@ type node struct {
 	// heard says that a scheduler answered the last poll, which makes the prover ready.
 	heard atomic.Bool
 
+	fitting sync.Mutex // guards keyRoom, and is taken before mu
+	keyRoom lowMark
+
 	mu           sync.Mutex
 	scheduler    cluster.Peer
 	term         int64
@@ -100,6 +103,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		go enrolment.renew(ctx)
 	}
 	go credentials.FollowRetirements(ctx)
+	go n.dropQuietKeys()
 	go proverapi.Attend(ctx, credentials, config.Schedulers)
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)

@@ -19,6 +19,19 @@ const (
 	skew = 5 * 64
 )
 
+// Size is what a buffer of so many bytes takes of an arena.
+func Size(bytes int) int { return (bytes+63)&^63 + skew }
+
+// Pages rounds bytes up to what Sized takes for them.
+func Pages(bytes int64) int64 { return (bytes + pageSize - 1) / pageSize * pageSize }
+
+// Sized returns an arena that starts with room for so many bytes, which must be more than zero. One that will
+// last long then holds no more than it needs.
+func Sized(bytes int64) *Arena {
+	s := pool.get(int(bytes))
+	return &Arena{spans: []span{s}, rest: s.bytes()}
+}
+
 // An Arena is a set of buffers that are released together. The zero value is
 // ready, and safe for concurrent use.
 type Arena struct {
@@ -45,7 +58,7 @@ func Zeros[T any](a *Arena, n int) []T {
 }
 
 func (a *Arena) take(size int) unsafe.Pointer {
-	size = (size+63)&^63 + skew
+	size = Size(size)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if size > len(a.rest) {

@@ -1,0 +1,156 @@
+package proof
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+const (
+	// maxKeys bounds the memos, of half a megabyte each. They never give way, since hashing a key costs several proofs.
+	maxKeys = 512
+	// KeepFor is how long a key counts as busy after each use.
+	KeepFor = 3 * time.Minute
+)
+
+// kept is shared by all provers of a process, as its memory is.
+var kept = newKeyCache()
+
+// KeepKeys lets the process keep so many bytes of whole keys between proofs. It drops those that no longer fit, and
+// those that have gone quiet. A dropped key's memory is free once no proof is using it. At first there is no room.
+func KeepKeys(room int64) { kept.resize(room) }
+
+// KeptKeys is the bytes of whole keys that the process has.
+func KeptKeys() int64 {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	return kept.whole
+}
+
+// DropKeys drops the model's whole keys. Its memos stay, for a version that takes turns with another.
+func (p *Prover) DropKeys() {
+	model := hash.Reduce(p.manifest.card.Commitment())
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	kept.dropWhole(func(name key, _ *keptKey) bool { return name.model == model })
+}
+
+// A key is named by its model and by the root that the manifest gives for it.
+type key struct {
+	model hash.Digest
+	root  receipt.Digest
+}
+
+// A keyCache has what is the same in every proof under a key. It changes no proof.
+//
+// Every recent key has a memo, which saves hashing it. A busy key is also kept whole if it fits in the free room, which
+// saves laying it out and encoding it. It never displaces another busy key: the slices of a cut come in a cycle, so
+// each would be gone before its next use.
+type keyCache struct {
+	mu          sync.Mutex
+	entries     *simplelru.LRU[key, *keptKey]
+	room, whole int64 // in bytes; whole ≤ room
+}
+
+type keptKey struct {
+	memo  *whir.Memo
+	used  time.Time // by a proof
+	whole *wholeKey // or nil
+}
+
+// A wholeKey is built once, and its memory is given back when its last holder releases it.
+type wholeKey struct {
+	bytes   int64
+	holders atomic.Int32 // the proofs that are using it, and the cache
+	once    sync.Once
+	memory  *arena.Arena // nil until it is built
+	value   any
+}
+
+// build returns the key, which the first caller makes with f. It returns nil if there is no whole key, or making it panicked.
+func (w *wholeKey) build(f func(*arena.Arena) any) any {
+	if w == nil {
+		return nil
+	}
+	w.once.Do(func() {
+		w.memory = arena.Sized(w.bytes)
+		w.value = f(w.memory)
+	})
+	return w.value
+}
+
+func (w *wholeKey) release() {
+	if w != nil && w.holders.Add(-1) == 0 && w.memory != nil {
+		w.memory.Release()
+	}
+}
+
+func newKeyCache() *keyCache {
+	c := new(keyCache)
+	c.entries, _ = simplelru.NewLRU(maxKeys, func(_ key, e *keptKey) { c.drop(e) }) // fails only for a size below one
+	return c
+}
+
+// memo returns a key's memo, and does not count as a use.
+func (c *keyCache) memo(name key) *whir.Memo {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entry(name).memo
+}
+
+// hold counts a use of a key, which would take so many bytes whole. It returns the key's memo, and the whole key or nil.
+// The caller must build and release that.
+func (c *keyCache) hold(name key, bytes int64) (*whir.Memo, *wholeKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, bytes := c.entry(name), arena.Pages(bytes)
+	if e.whole == nil && time.Since(e.used) < KeepFor && c.whole+bytes <= c.room {
+		e.whole, c.whole = &wholeKey{bytes: bytes}, c.whole+bytes
+		e.whole.holders.Store(1)
+	}
+	if e.used = time.Now(); e.whole != nil {
+		e.whole.holders.Add(1)
+	}
+	return e.memo, e.whole
+}
+
+func (c *keyCache) resize(room int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.room = max(room, 0)
+	c.dropWhole(func(_ key, e *keptKey) bool { return c.whole > c.room || time.Since(e.used) >= KeepFor })
+}
+
+// entry finds or adds the entry of a key. It needs the lock, as do the methods below.
+func (c *keyCache) entry(name key) *keptKey {
+	e, ok := c.entries.Get(name)
+	if !ok {
+		e = &keptKey{memo: new(whir.Memo)}
+		c.entries.Add(name, e)
+	}
+	return e
+}
+
+// dropWhole leaves some keys only their memos. It asks about the least recently used first.
+func (c *keyCache) dropWhole(which func(key, *keptKey) bool) {
+	for _, name := range c.entries.Keys() {
+		if e, _ := c.entries.Peek(name); which(name, e) {
+			c.drop(e)
+		}
+	}
+}
+
+func (c *keyCache) drop(e *keptKey) {
+	if e.whole != nil {
+		c.whole -= e.whole.bytes
+		e.whole.release()
+		e.whole = nil
+	}
+}

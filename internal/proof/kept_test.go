@@ -1,0 +1,136 @@
+package proof
+
+import (
+	"bytes"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// used reports whether a use of key i, of so many pages, finds it whole.
+func (c *keyCache) used(i int, pages int64) bool {
+	_, whole := c.hold(key{root: receipt.Digest{byte(i), byte(i >> 8)}}, pages*page)
+	defer whole.release()
+	return whole.build(func(*arena.Arena) any { return i }) == i
+}
+
+var page = arena.Pages(1)
+
+func lentBytes() int64 {
+	lent, _ := arena.Trim(math.MaxInt64)
+	return lent
+}
+
+func TestADroppedKeyLastsUntilItsProofEnds(t *testing.T) {
+	c, before := newKeyCache(), lentBytes()
+	c.resize(10 * page)
+	c.used(0, 4)
+	c.used(0, 4)
+	_, whole := c.hold(key{}, 4*page)
+	if c.resize(0); lentBytes() != before+4*page {
+		t.Error("a key's pages were given back while a proof held it")
+	}
+	if whole.release(); lentBytes() != before {
+		t.Error("a dropped key's pages were not given back")
+	}
+}
+
+func TestOnlyBusyKeysAreKeptWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newKeyCache()
+		if c.used(0, 1) || c.used(0, 1) {
+			t.Error("a key was kept with no room")
+		}
+		c.resize(10 * page)
+		c.memo(key{root: receipt.Digest{1}})
+		if c.used(1, 4) || !c.used(1, 4) {
+			t.Error("a key should be kept from its second proof on")
+		}
+		time.Sleep(KeepFor)
+		if c.resize(10 * page); c.whole != 0 || c.used(1, 4) {
+			t.Error("a quiet key was kept")
+		}
+	})
+}
+
+func TestKeysThatComeInACycleDoNotDisplaceEachOther(t *testing.T) {
+	c := newKeyCache()
+	c.resize(10 * page)
+	for round := range 4 {
+		for i := range 3 {
+			if c.used(i, 4) != (round > 0 && i < 2) {
+				t.Errorf("round %d, key %d", round, i)
+			}
+		}
+	}
+	first := c.memo(key{})
+	if c.resize(7 * page); c.used(1, 4) || !c.used(0, 4) {
+		t.Error("the key that was least recently used should have given way")
+	}
+	if c.resize(-1); c.whole != 0 || c.memo(key{}) != first {
+		t.Error("with no room a key should keep just its memo")
+	}
+}
+
+func TestAnyNumberOfKeysStaysWithinTheRoom(t *testing.T) {
+	const room, each = 100 << 20, 2
+	c := newKeyCache()
+	c.resize(room)
+	defer c.resize(0)
+	for i := range 4 * maxKeys {
+		c.used(i, each)
+		c.used(i, each)
+		whole := int64(0)
+		for _, e := range c.entries.Values() {
+			if e.whole != nil {
+				whole += e.whole.bytes
+			}
+		}
+		if whole != c.whole || whole > room || c.entries.Len() > maxKeys {
+			t.Fatalf("after %d keys, %d have memos and %d bytes are whole, counted as %d", i, c.entries.Len(), whole, c.whole)
+		}
+	}
+}
+
+// The model is large enough for a key's tree to be more than its memo.
+func TestKeptKeysChangeNoProofAndTakeWhatTheyAreCharged(t *testing.T) {
+	p := newProver(generate(synth.Sized(1_000_000, 3)), 2, 4)
+	batch, claims := newBatch(p, 3, 4, 1)
+	tensors, rows := p.fill(batch, claims)
+	root, tree := batch.Tree(p.manifest.card).Root(), p.manifest.Tree(batch.Slices)
+	want := make([][]byte, len(tree))
+	prove := func(node int) []byte {
+		return must(p.prove(t.Context(), Task{4, batch.Slices, root, node}, tensors, rows, want))
+	}
+	for node := range tree {
+		want[node] = prove(node)
+	}
+	KeepKeys(1 << 30)
+	defer KeepKeys(0)
+	for node, n := range tree[:batch.Slices] {
+		before, charged := lentBytes(), KeptKeys()
+		var proving sync.WaitGroup
+		for range 3 {
+			proving.Go(func() {
+				if !bytes.Equal(prove(node), want[node]) {
+					t.Errorf("the proof of %v %d has changed", n.Kind, node)
+				}
+			})
+		}
+		proving.Wait()
+		held := lentBytes() - before
+		if charged = KeptKeys() - charged; charged == 0 || held != charged {
+			t.Errorf("%v %d is charged %d bytes, and holds %d", n.Kind, node, charged, held)
+		}
+	}
+	before, charged := lentBytes(), KeptKeys()
+	if p.DropKeys(); KeptKeys() != 0 || before-lentBytes() != charged {
+		t.Error("a dropped version's keys are still held")
+	}
+}

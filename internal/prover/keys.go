@@ -1,0 +1,56 @@
+package prover
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/proof"
+)
+
+// keySlack is for what no prediction counts: the memos of keys, kept answers, borrowed boundaries and the runtime.
+const keySlack = 576 << 20
+
+// keyRoom is what whole keys may take beside so many bytes of tasks, and so many of versions and boundaries. Those
+// are on the heap, where the collector needs an eighth more.
+func (b budget) keyRoom(tasks, heap int64) int64 {
+	return max(0, min(b.keys, b.aim-keySlack-tasks-heap/8*9))
+}
+
+// A lowMark is the least value of the last proof.KeepFor, or of up to twice as long.
+type lowMark struct {
+	since        time.Time
+	before, last int64
+}
+
+func (m *lowMark) add(value int64) (least int64) {
+	if age := time.Since(m.since); age >= 2*proof.KeepFor {
+		m.since, m.before, m.last = time.Now(), value, value
+	} else if age >= proof.KeepFor {
+		m.since, m.before, m.last = m.since.Add(proof.KeepFor), m.last, value
+	}
+	m.last = min(m.last, value)
+	return min(m.before, m.last)
+}
+
+// fitKeys makes whole keys give way to a task or a version that is about to take its memory. They get the least room
+// of the last few minutes, or else small tasks would build the keys that large ones then drop.
+func (n *node) fitKeys() {
+	n.fitting.Lock()
+	defer n.fitting.Unlock()
+	heap := n.boundaries.held.bytes()
+	n.mu.Lock()
+	for _, v := range n.versions {
+		if heap += v.resident; v.prover == nil {
+			heap += v.resident // for its file, while it is loaded
+		}
+	}
+	n.mu.Unlock()
+	proof.KeepKeys(n.keyRoom.add(n.memory.keyRoom(n.memory.inUse(), heap)))
+}
+
+// dropQuietKeys lets an idle prover give its keys' memory back.
+func (n *node) dropQuietKeys() {
+	for process.Sleep(n.ctx, proof.KeepFor/10) {
+		n.fitKeys()
+	}
+}
