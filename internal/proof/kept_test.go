@@ -113,7 +113,7 @@ func TestKeptKeysChangeNoProofAndTakeWhatTheyAreCharged(t *testing.T) {
 	}
 	KeepKeys(1 << 30)
 	defer KeepKeys(0)
-	for node, n := range tree[:batch.Slices] {
+	for node, n := range tree {
 		before, charged := lentBytes(), KeptKeys()
 		var proving sync.WaitGroup
 		for range 3 {
