@@ -11,7 +11,7 @@ export SLICEPROOF_SALT_KEY=$dir/salt.key
 must() { "$@" >>log 2>&1 || { cat log; echo "the setup failed: $*"; exit 2; }; }
 
 must "$bin" init --dir c --stores 1 --gateways 1 --provers 1 --tenants 2 --base-port 0 --deadline 200s --target-latency 120s
-for node in store-1 gateway-1; do "$bin" node --config c/$node/node.json >$node.log 2>&1 & pids+=($!); done
+for node in store-1 gateway-1 scheduler-1 sealer-1; do "$bin" node --config c/$node/node.json >$node.log 2>&1 & pids+=($!); done
 GOMAXPROCS=2 unshare --map-root-user --mount bash -c '
 	mount -t tmpfs none /sys/fs/cgroup || exit
 	v1=/sys/fs/cgroup/memory$(sed -n "s/^[0-9]*:memory://p" /proc/self/cgroup) v2=/sys/fs/cgroup$(sed -n "s/^0:://p" /proc/self/cgroup)
