@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"runtime/debug"
@@ -118,9 +119,10 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return usageError(fmt.Errorf("--faults: %w", err))
 		}
-		if os.Getenv("GOMEMLIMIT") == "" {
-			defer prover.BoundMemory(config)()
+		if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 { // GOMEMLIMIT, which by itself can't see the arenas
+			config.MemoryMiB = cmp.Or(config.MemoryMiB, uint32(min(max(limit>>20, 1), math.MaxUint32)))
 		}
+		defer prover.BoundMemory(config)()
 		return prover.Run(ctx, config, faults, log)
 	}
 	return fmt.Errorf("%s: %q is not a role that a node can have", c.Config, config.Role)
