@@ -5,8 +5,6 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -42,21 +40,21 @@ func TestADroppedKeyLastsUntilItsProofEnds(t *testing.T) {
 }
 
 func TestOnlyBusyKeysAreKeptWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newKeyCache()
-		if c.used(0, 1) || c.used(0, 1) {
-			t.Error("a key was kept with no room")
-		}
-		c.resize(10 * page)
-		c.memo(key{root: receipt.Digest{1}})
-		if c.used(1, 4) || !c.used(1, 4) {
-			t.Error("a key should be kept from its second proof on")
-		}
-		time.Sleep(KeepFor)
-		if c.resize(10 * page); c.whole != 0 || c.used(1, 4) {
-			t.Error("a quiet key was kept")
-		}
-	})
+	c := newKeyCache()
+	if c.used(0, 1); c.used(0, 1) {
+		t.Error("a key was kept with no room")
+	}
+	c.resize(10 * page)
+	c.memo(key{root: receipt.Digest{1}})
+	if c.used(1, 4) || !c.used(1, 4) {
+		t.Error("a key should be kept from its second proof on")
+	}
+	for _, e := range c.entries.Values() {
+		e.used = e.used.Add(-KeepFor)
+	}
+	if c.resize(10 * page); c.whole != 0 || c.used(1, 4) {
+		t.Error("a quiet key was kept")
+	}
 }
 
 func TestKeysThatComeInACycleDoNotDisplaceEachOther(t *testing.T) {
