@@ -27,14 +27,20 @@ func ParseMark(value string) (m store.Mark, _ error) {
 func (f *fence) show(seen store.Mark) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.seen = seen.Later(f.seen)
-	f.shown = FormatMark(f.seen)
+	f.carry(seen.Later(f.seen))
 }
 
 func (f *fence) see(reached store.Mark) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.seen = f.seen.Later(reached)
+	f.carry(f.seen.Later(reached))
+}
+
+// carry needs f.mu.
+func (f *fence) carry(mark store.Mark) {
+	if mark != f.seen || f.shown == "" {
+		f.seen, f.shown = mark, FormatMark(mark)
+	}
 }
 
 func (f *fence) mark() store.Mark {

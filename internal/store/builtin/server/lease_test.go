@@ -166,3 +166,27 @@ func TestAMachineThatAnotherKnowsToBeReplacedIsNoPartOfAMajority(t *testing.T) {
 	d.start(0)
 	d.awaitLease(gateway)
 }
+
+// The gateway has had no renewal between the acceptance and the stores' return.
+func TestStoresThatGoBackBetweenTwoRenewalsAcceptNothing(t *testing.T) {
+	t.Parallel()
+	d := withResults(t, "kept")
+	rollBacks := []func(){d.backUp(0), d.backUp(1), d.backUp(2)}
+	d.awaitRedundant()
+	gateway, plain := d.startGateway(), d.client
+	d.awaitLease(gateway)
+	d.client = gateway
+	d.expectAcceptance("x", patience)
+	d.client = plain
+	d.kill(d.all()...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+	defer cancel()
+	if _, err := gateway.Catalog(ctx); err == nil {
+		t.Error("the stores answered a gateway that had seen a later state")
+	}
+}
