@@ -97,10 +97,10 @@ func parseLifted(text []byte, lifted strictjson.Arrays, tail []byte) (*receipt.R
 			if t.Data, even = flatten(t.Data, t.Shape); !even {
 				return nil, nil, fmt.Errorf("inputs[%d].data: must be flat, or nested as its shape is", i)
 			}
-		}
-		if t.Data != nil {
+			valid = valid && json.Valid(t.Data) // an empty inner list leaves a stray comma
+		} else if t.Data != nil {
 			var compact bytes.Buffer
-			valid = json.Compact(&compact, t.Data) == nil && valid // an empty inner list leaves a stray comma
+			json.Compact(&compact, t.Data) // it has been parsed already
 			t.Data = compact.Bytes()
 		}
 		fields.Inputs = append(fields.Inputs, receipt.InputFields{
@@ -135,7 +135,7 @@ func (in *inference) size() int {
 	return size
 }
 
-// flatten drops the inner brackets of nested data, which the protocol allows. It reports whether each inner list is
+// flatten drops the white space and the inner brackets of nested data, which the protocol allows. It reports whether each inner list is
 // one whole block of the shape, such as a row. Otherwise a value could end up in another row than it was written in.
 func flatten(data []byte, shape []int) (_ []byte, even bool) {
 	blocks, size := map[int]bool{1: true}, 1
@@ -150,6 +150,7 @@ func flatten(data []byte, shape []int) (_ []byte, even bool) {
 		case c == '\\':
 			flat = append(flat, c, data[i+1])
 			i++
+		case !quoted && c <= ' ':
 		case quoted || c != '[' && c != ']':
 			if !quoted && c == ',' {
 				index++
