@@ -15,7 +15,7 @@ import re
 import struct
 
 import verify
-from verify import (INPUT, Reader, chunks, clamp, decode_digest, fl, hash_sum, iv, pack, reduce, require, run_stages,
+from verify import (INPUT, Reader, chunks, clamp, decode_digest, fl, hash_sum, iv, pack, reduce, require, stage_vectors,
                     sha256, to_whole, variables)
 
 # ---- The request and its codes (protocol.md, section 3) ----
@@ -142,12 +142,32 @@ def read_value(reading, v):
     return digits(int(v) + zero, greatest, 256), False
 
 
+def has_unknown_number(stages: list[dict], vectors: list[list[float]], is_text: list[bool]) -> bool:
+    """Whether a Find of two or more values misses one that does not come from a string."""
+    texts = [is_text]
+    for stage, results in zip(stages, vectors[1:]):
+        first, *others = [texts[k] for k in stage.get("in") or [-1]]
+        places = range(len(results))
+        if stage["op"] == "Pick":
+            places = map(int, stage["values"])
+        elif stage["op"] in ("ArgMax", "Sum"):
+            places = range(0, len(first), stage.get("group") or len(first))
+        elif stage["op"] == "Concat":
+            first = sum(others, first) + ([first] + others)[-1] * len(results)
+        texts.append([first[place % len(first)] for place in places])
+        keys = len(stage.get("values", []))
+        if stage["op"] == "Find" and keys > 1 and (keys, False) in zip(results, texts[-1]):
+            return True
+    return False
+
+
 def input_codes(ports, values):
-    """Returns the request's codes, and the names of the inputs with an unknown string or a saturated value."""
-    codes, saturated, given = [], [], []
+    """Returns the request's codes, and the names of the inputs with an unknown category or a saturated value."""
+    codes, saturated, given, is_text = [], [], [], []
     for port in ports:
         vocabulary = port.get("vocabulary", [])
         for value in values[port["name"]]:
+            is_text.append(isinstance(value, str))
             if isinstance(value, str):
                 if vocabulary and value not in vocabulary and port["name"] not in saturated:
                     saturated.append(port["name"])
@@ -157,13 +177,17 @@ def input_codes(ports, values):
             continue
         implied = {"FP32": {"scale": port.get("scale"), "zero": port.get("zero", 0)}, "INT8": {"zero": 128}}
         for reading in port.get("readings") or [implied.get(port["datatype"], {})]:
-            taken = [given[column] for column in reading.get("columns") or range(len(given))]
-            for v in run_stages(reading.get("stages", []), taken):
+            columns = reading.get("columns") or range(len(given))
+            taken = [given[column] for column in columns]
+            stages = reading.get("stages", [])
+            vectors = stage_vectors(stages, taken)
+            unknown = has_unknown_number(stages, vectors, [is_text[column] for column in columns])
+            for v in vectors[-1]:
                 its_codes, has_saturated = read_value(reading, v)
                 codes += its_codes
-                if has_saturated and port["name"] not in saturated:
+                if (has_saturated or unknown) and port["name"] not in saturated:
                     saturated.append(port["name"])
-        given = []
+        given, is_text = [], []
     return bytes(codes), saturated
 
 
