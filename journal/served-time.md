@@ -50,4 +50,24 @@ The bar was that no more may fail than before. **It is not met.** Nothing was tu
 | 1,500 from 720,000; after [the sealers](roles.md) too | 1: 720489 | 3: that one, 720187 and 721173 |
 
 Each of the four new failures refuses a light load or tenant, as in [K9](bugs/K9-worlds-were-late-or-refused-a-light-load.md). Three refuse 6 requests of 18,499, 1 of 428 and 6 of 2,873 in the flood; 710927 refuses in the calm.
-Any change gives a seed other events, and six against two could be chance. But no seed went the other way, and none of the four is traced.
+Any change gives a seed other events, and six against two could be chance. No seed went the other way.
+
+**All four are weaknesses that 0.1.0 has too.** One generator draws both a world's scenario (its faults and its tenants' rates) and its events (arrivals, and tasks' times). So under a changed planner a seed soon plays
+another scenario, and the old code had never met these four. We recorded each failing run's scenario, and replayed it on both planners with other events. The last column has `headroom.survivable` switched off.
+
+| World | Fails on 0.1.0 | Fails now | Without the slack for the fastest prover's loss |
+|---|---|---|---|
+| 710265 | 77 of 120 | 65 of 120 | 3 of 24 |
+| 710927 | 21 of 24 | 22 of 24 | 0 of 24 |
+| 720187 | 2 of 60 | 1 of 60 | not run |
+| 721173 | 81 of 120 | 70 of 120 | 0 of 24 |
+
+One replay of 710265 on 0.1.0 took a different number of draws, so its scenario was not quite the same. We also printed the planner's state once a second while a tenant was refused. No version was stalled, and no batch was stuck at the light refusals that we read.
+
+- **710265 and 721173** are as 42049 in K9. The slack of [C10](bugs/C10-no-slack-for-the-fastest-prover.md) holds the flooder to a backlog of 12 or 13 s. The light tenant then holds over half as much, so it counts as a second heavy one, and the reserve shrinks from 17 s to 4.
+- **710927** meets the same slack with no flood. The fleet would keep a sixth of its capacity without its fastest prover, which allows a backlog of about 11 s, and the calm load reaches that.
+- **720187** has fifty versions. The backlog was 18 s, of which the heaviest tenant held under 5. A light one held 1 s, enough for its part of the reserve to exceed the headroom. We did not trace it further.
+
+We changed nothing. Without that slack accepted requests are late when the prover is lost, and busy is the lesser harm.
+
+This clears the changes of these four failures, but does not show that the rate over all worlds is the same. Comparing that needs a generator for the scenario alone, and thousands of worlds on both planners. We began such a run, and stopped it before its first hundred had ended.
