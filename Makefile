@@ -83,6 +83,9 @@ test-race: cc
 # The tests in internal/zk/kerneltest show that they share no mutable state. It must see every package
 # that has a lock or a goroutine, or it reports races that are none. Too many tests at once run out of patience.
 UNWATCHED := $(foreach p,field poseidon2,-gcflags=./internal/zk/$(p)='-race=false -d=checkptr=0')
+# By default it maps fresh pages for each large allocation's shadow, and their faults take most of the time
+# in a virtual machine. This has it clear the pages that it has. See journal/race-detector-time.md.
+check-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 check-race: cc .venv/installed servers
 	CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race $(UNWATCHED) -timeout 2h -p 1 -parallel 4 \
 		./client ./internal/scheduler ./internal/store/builtin/server ./internal/store/external

@@ -192,7 +192,7 @@ The timed runs had six cores, of a machine of 32. The others ran at the lowest p
 | `check-kubernetes` | 51ada5b5 | six | **Stopped** in its fifth part, after four had passed. It waited for exactly two nodes with the newest keys, and the schedulers and sealers make six. It now waits for six |
 | The same with that change, but for the third and fourth parts | 51ada5b5 | six | Passed. All three provers did tasks, so the earlier failure on three cores did not recur, and is still not traced |
 | `check-damage` | c35013e1 | idle ones | Passed |
-| `check-race` | c35013e1 | idle ones | **Failed** in `store/builtin/server`, and passed in the other three packages. No race was reported. In "a follower hears of every change" a request was told busy twenty times, and that panic ends the package's tests. The test fails alone too, both at the lowest priority and on six cores at the usual one, so starvation is not the cause. That last run spent 258 s of 344 in the kernel. We have not traced it further |
+| `check-race` | c35013e1 | idle ones | **Failed** in `store/builtin/server`, and passed in the other three packages. No race was reported. In "a follower hears of every change" a request was told busy twenty times, and that panic ends the package's tests. The test fails alone too, both at the lowest priority and on six cores at the usual one, so starvation is not the cause. That last run spent 258 s of 344 in the kernel. The cause was [the detector's own page faults](race-detector-time.md) |
 | `check-bugs`, without the controls | 2b318d58 | idle ones | **Stopped** after 16 of 43 bugs, of which 13 were caught. The runs of `stale-read` and `stop-hangs` were starved, and ended before the bug could show. `no-lease` was planted wrongly: it forgot the very token that it should let in. Planted anew, it was caught |
 | `segment-skipped` and `abandoned-switch`, with their controls | 0863b74b and before e62a36b1, each with its change to the checker | idle ones | Both were caught, and both controls passed |
 | `run-abandoned-switch-external` | e62a36b1 | idle ones | Passed |
