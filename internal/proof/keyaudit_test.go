@@ -103,6 +103,20 @@ func TestTheAuditNoticesAMissingAssertion(t *testing.T) {
 	}
 }
 
+// Such a hash is all that is left when its comparison is lost, and no wire that goes into it is free.
+func TestTheAuditNoticesAHashThatNothingReads(t *testing.T) {
+	c := must(published().manifest.class(testRows, 3))
+	node := len(c.Slices) + 1
+	weak := circuit.Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+		statement := c.verifyChildren(m, node)
+		m.Compress(statement, statement, machine.Zero)
+		return statement
+	})
+	if r := keyaudit.Audit(weak, c.circuitKey(node).Shape); r.FreeWires == 0 {
+		t.Errorf("nothing is amiss: %+v", r.Faults)
+	}
+}
+
 func TestTheRootKeyPinsTheModel(t *testing.T) {
 	rootKey := func(change string) receipt.Digest {
 		is := func(name string) int32 {

@@ -57,6 +57,7 @@ type audit struct {
 	hashes, wides []row // of a hash: four extension elements in, two out, and the swap. Of a wide one: six in, and two out
 	gates         []gate
 	addresses     map[int]bool
+	cells         map[int]int // how many have each address
 
 	constants map[int]field.Ext
 	bound     map[int]bool
@@ -71,7 +72,7 @@ type audit struct {
 func Audit(c *circuit.Circuit, s circuit.Shape) Report {
 	a := &audit{
 		Report: Report{Constants: map[field.Ext]bool{}}, addresses: map[int]bool{}, constants: map[int]field.Ext{}, bound: map[int]bool{},
-		states: map[int]moment{}, absorbed: map[[2]int]int{}, bits: map[int]moment{}, roots: map[int]int{},
+		cells: map[int]int{}, states: map[int]moment{}, absorbed: map[[2]int]int{}, bits: map[int]moment{}, roots: map[int]int{},
 	}
 	exposed := publicWires
 	for _, f := range s.Feeds {
@@ -112,6 +113,7 @@ func (a *audit) read(tables [][][]field.Elem, exposed int) {
 			r := make(row, cells)
 			for cell := range r {
 				r[cell] = int(columns[cell][i].Uint32())
+				a.cells[r[cell]]++
 				weight := columns[cells+cell][i]
 				sums[r[cell]] = sums[r[cell]].Add(weight)
 				if weight != field.One {
@@ -240,7 +242,8 @@ func (a *audit) spread() bool {
 		down(h[:6], h[6:])
 	}
 	for _, h := range a.hashes {
-		if all(h[:4]...) && all(h[6]) {
+		// A result that nothing reads stays free, since that is how a lost comparison shows.
+		if all(h[:4]...) && all(h[6]) && a.cells[h[4]] > 1 && a.cells[h[5]] > 1 {
 			a.bound[h[4]], a.bound[h[5]] = true, true
 		}
 	}
