@@ -205,3 +205,37 @@ Three gaps in the checkers were closed.
 - **The scenes `cut` and `clock`** returned the status of `load`, which ignores lateness. They now read its count. With the provers paused for 35 s, `load` exited 0 with 2,315 late results, and `cut` exited 1. Neither scene has been run without that pause since.
 - **Both judges excused a switch of unknown effect for ever**, so neither could see [F1](bugs/F1-an-abandoned-switch-undid-later-ones.md). It may now take effect only until a switch that began after its command ended has done so.
   Ending its span at the later switch's acknowledgement would not do, since the two could then be ordered either way. So the model's register holds when the latest switch that took effect began.
+
+## After the last fixes to the lease
+
+An independent tester repeated the check at 2c039cf0. Each random run had eight cores, and a new seed that was run once. The recorder's deadline is 60 s, and `overlap.py`'s is 90 s. None of these runs broke a promise, and no request failed.
+
+| Run | Faults | Accepted | Plain | Late | Unseen | Longest wait |
+|---|---|---|---|---|---|---|
+| `recorder.py --seed 47201 --external` | 44 | 10,204 | 3,129 | 0 | 0 | 42.6 s |
+| `recorder.py --seed 47202 --stores 5` | 45 | 12,010 | 3,288 | 0 | 0 | 10.2 s |
+| `recorder.py --seed 47203` | 53 | 12,654 | 3,062 | 0 | 0 | 16.1 s |
+| `overlap.py --seed 47205 --external` | 50 | 2,845 | 2,155 | 0 | 0 | 41.0 s |
+| `overlap.py --seed 47204`, while other work had 2.9 of its cores | 84 | 2,741 | 2,040 | 0 | 0 | 35.7 s |
+
+So the lateness on PostgreSQL did not recur on idle cores, and 0.1.0 was not run for comparison. The seeds that had shown it were not repeated, nor was `--power`.
+
+| Other run | Cores | Result |
+|---|---|---|
+| `left-behind.py snapshots`, on both kinds of storage | four | Passed |
+| `scenes.py cut` | eight | Passed. All 17,937 of the Go client's results were verified, and none was late |
+| `scenes.py rollout` | eight, of which other work had 3.5 | Passed. None of 6,336 sampled was late |
+| The planted bugs `no-lease`, `tokens-turned-away` and `segment-skipped`, without the controls | eight, shared by the three | All were caught |
+| `check-kubernetes` | four | **Failed** in its sixth part, and the seventh was not reached. Five passed, with the upgrade and the replaced keys under load. The sixth offers 1,000 a second and waits for three provers. The gateways accepted 425 to 627 a second, and counted none as busy. The scheduler wanted two provers, and the autoscaler went to two and back. Four cores may be too few to offer that load, but we have not traced it, and it was not repeated |
+
+**Two changed tests were less strict** than those that they replaced.
+
+| Change | Verdict |
+|---|---|
+| The key audit counts a hash of bound wires as computed (75cc7338) | **Looser, and mended.** It no longer noticed a hash whose comparison had been lost. A result must now be read by something, and the new test passes on the old audit too. A result that only an unread gate reads still goes unnoticed |
+| The limit on a receipt leaves out the card (0fc42b21) | **Looser**, by the 8 KiB that it allows the card. The longest receipt is 106,196 bytes and a card of 6,810, which is 366 over the old limit. It is left so, since stacks will replace that limit |
+| `startSecondOfAMajority` (38ed41fa) | As strict. The stores still had no quorum 8 s after it returned, in both tests |
+| A request with no stamp never fails (18527e2a) | The rule changed. The new test fails on the old code, and both kinds of storage keep the stamp of every newer request |
+| The Kubernetes test waits for six nodes (dcbe16f3) | Stricter, since it is still an exact count |
+
+**Each call's mark** (57f8f51f) was read for a false stop, and we found none. A mark names only applied state, and a store that is behind it asks its leader anew before it judges. A follower that lags now pays that round trip more often, which was not measured.
