@@ -18,5 +18,6 @@ One binary ran that test on one, three and five stores side by side, on six core
 | Clearing in place | passed | 24 s | 59 s | 21 s |
 
 The whole package then passed in 437 s, and no race was reported. Its main process peaked at 8.7 GiB; we have no such figure for the default.
+The other three packages of `check-race` passed with the setting too, in a run of their own.
 
 **Left alone.** A client asks one more store every half second, so slow stores each decode the same group. They do not each propose it (`acceptAgain`). We did not measure that share of the work.
