@@ -141,3 +141,24 @@ To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9,
 So the worlds find B1, E8 and E3. They refuse light tenants in most worlds, but for more causes than E14, so they do not single it out. Each of the four also has a test of its own
 in `work_test.go`, which fails on the old planner: a p99 of 51 s of 40 (E3), 54 refusals on an idle cluster (E8), 23% of a light tenant's requests refused (E14), and 2,413 failures (B1).
 Our first test of E3 passed on the old planner, so we added one in which the newcomers join an idle cluster.
+
+## Charging the pacer for padding
+
+Once sealers made many seals at once, the brief's load cost a fifth more than on 0.1.0. On a machine too slow for the 5 s target, one seal at a time had been what kept batches large.
+Without that limit the planner closed 115 to 125 batches in a minute where 0.1.0 closed 75 to 88, and a batch of 256 rows had about 158 requests in place of 220 to 245.
+The pacer counted each batch's fixed cost, but a padding row costs what a request does. It now counts both.
+
+Each comparison ran `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s` from cold, three times for each commit, alternately, on an otherwise idle AMD EPYC machine of 32 cores.
+Every run verified all 23,819 requests, and none was refused, late or wrong. Compare rows only within a pair.
+
+| Pair | Commit | Core-seconds a result | p50, in seconds | p99, in seconds |
+|---|---|---|---|---|
+| 1 | 0.1.0 | 0.0624, 0.0621, 0.0601 | | 13.4, 11.6, 9.1 |
+| 1 | daff7e45 | 0.0664, 0.0710, 0.0728 | | 13.2, 7.2, 9.6 |
+| 2 | 0.1.0 | 0.0594, 0.0601, 0.0609 | 5.1, 4.3, 4.4 | 9.1, 7.5, 8.2 |
+| 2 | 2c039cf0 | 0.0725, 0.0719, 0.0719 | 6.6, 6.1, 5.9 | 9.6, 9.0, 8.4 |
+| 3 | 0.1.0 | 0.0593, 0.0622, 0.0591 | 5.3, 4.8, 4.3 | 11.0, 9.2, 8.6 |
+| 3 | 2c039cf0, with padding charged | 0.0620, 0.0624, 0.0615 | 4.3, 4.8, 4.3 | 7.4, 9.1, 7.0 |
+
+The provers now cost what 0.1.0's did, 0.050. The rest is in the gateways, schedulers and sealers together, 0.0109 against 0.0089 for 0.1.0's gateways.
+So cheaper slices have not lowered the cost at this load: the planner spends the saving on latency. No test pins this rule, and `Choose` still leaves padding out of whether a class keeps up.
