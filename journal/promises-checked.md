@@ -227,6 +227,7 @@ So the lateness on PostgreSQL did not recur on idle cores, and 0.1.0 was not run
 | `scenes.py rollout` | eight, of which other work had 3.5 | Passed. None of 6,336 sampled was late |
 | The planted bugs `no-lease`, `tokens-turned-away` and `segment-skipped`, without the controls | eight, shared by the three | All were caught |
 | `check-kubernetes` | four | **Failed** in its sixth part, and the seventh was not reached. Five passed, with the upgrade and the replaced keys under load. The sixth offers 1,000 a second and waits for three provers. The gateways accepted 425 to 627 a second, and counted none as busy. The scheduler wanted two provers, and the autoscaler went to two and back. Four cores may be too few to offer that load, but we have not traced it, and it was not repeated |
+| `check-kubernetes` again, at b42ca613 | ten | All seven parts passed, in 360 s. So the sixth has passed on six and ten cores, and failed on three and four |
 
 **Two changed tests were less strict** than those that they replaced.
 

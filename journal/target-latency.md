@@ -162,3 +162,6 @@ Every run verified all 23,819 requests, and none was refused, late or wrong. Com
 
 The provers now cost what 0.1.0's did, 0.050. The rest is in the gateways, schedulers and sealers together, 0.0109 against 0.0089 for 0.1.0's gateways.
 So cheaper slices have not lowered the cost at this load: the planner spends the saving on latency. No test pins this rule, and `Choose` still leaves padding out of whether a class keeps up.
+
+With this rule `make check-worlds` **fails**, in one world of its 1,000, and before it none did. World 31165 plays another scenario from its third step on. It now loses two of its three provers, 89% of the capacity, with the queue full,
+and the last prover is still working that backlog off three deadlines later. That is the shape of [C10](bugs/C10-no-slack-for-the-fastest-prover.md). We did not replay that scenario without the rule, and left the test as it is.
