@@ -64,3 +64,6 @@ The gateway's tests ran under the race detector, up to seven processes at once o
 | Several of the tokens | They took a change that was in force for one that was saved, or given back to the stores | They wait for that too |
 | `TestDamageAnywhere` was told busy | Its own request waited in the load's queue while the stores restarted, and that queue says busy after 3 s | It has a client of its own, and takes no refusal |
 | Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once. That changes no check, since each test has its own cluster. With no such bound, under the race detector, 32 at once on three cores pass, and 96 get the 503 or 429 that a starved store earns |
+
+**Not traced.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies` failed in one of two full runs of the same code, at cb9501a1: the scheduler stayed for the test's 20 s. Alone it passed three times, in under 5 s each.
+A transfer counts as stuck only if another succeeded within 2 s before each failure, and the rival needs five good probes in a row, so crowded cores may be the cause. The test and its limit are unchanged.
