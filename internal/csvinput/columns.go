@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -32,10 +33,13 @@ func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
 // match finds the column of each of the inputs' values. If it can't, it still says how many of the model's names it found.
 func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ error) {
 	var names []string
-	nameless := 0
+	nameless, vectors := 0, map[string]bool{}
 	for _, p := range inputs {
 		names = append(names, p.Names()...)
 		nameless += p.Width() - len(p.Names())
+		if p.Names() == nil {
+			vectors[fold(p.Name)] = true
+		}
 	}
 	columns, err := find(header, append(names, "id"))
 	id, named := columns[len(names)], columns[:len(names)]
@@ -74,6 +78,9 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 		from := &named
 		if p.Names() == nil {
 			from = &rest
+			if err := checkOrder(header, rest[:p.Width()], p, vectors); err != nil {
+				return nil, found, err
+			}
 		}
 		l.values, *from = append(l.values, (*from)[:p.Width()]...), (*from)[p.Width():]
 	}
@@ -81,6 +88,26 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 		return nil, 0, errNoHeader
 	}
 	return l, found, nil
+}
+
+var errOrder = errors.New("put the columns in the model's order, and number them so")
+
+// checkOrder refuses an input's columns if their names show that they are out of order: x_1 before x_0, or y_0 among them.
+func checkOrder(header []string, columns []int, p receipt.Port, vectors map[string]bool) error {
+	last := -1
+	for _, column := range columns {
+		name := fold(header[column])
+		if suffix, ok := strings.CutPrefix(name, fold(p.Name)); ok && numberedAs.MatchString(suffix) {
+			n, _ := strconv.Atoi(strings.TrimLeft(suffix, " ._"))
+			if n < last {
+				return fmt.Errorf("the column %q comes after a higher number: %w", header[column], errOrder)
+			}
+			last = n
+		} else if stem := numbering.ReplaceAllString(name, ""); stem != name && vectors[stem] {
+			return fmt.Errorf("the column %q is where the model takes %q: %w", header[column], p.Name, errOrder)
+		}
+	}
+	return nil
 }
 
 // find returns the column of each name, or -1. A column that is spelled exactly as a name goes to that name, and the
@@ -153,5 +180,6 @@ func (l *layout) mayBeAClaim(inputs []receipt.Port) bool {
 
 var (
 	numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)
+	numbering  = regexp.MustCompile(`[ ._]?[0-9]+$`)
 	noName     = regexp.MustCompile(`^(#?n/?a|<na>|\\n|nan|null|none|nil|[+-]?inf(inity)?)$`)
 )

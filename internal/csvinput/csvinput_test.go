@@ -86,6 +86,7 @@ func TestColumnsGoByName(t *testing.T) {
 func TestColumnsInOrder(t *testing.T) {
 	vector, words := []receipt.Port{wide("x", "FP32")}, []receipt.Port{wide("word", "BYTES")}
 	mixed := []receipt.Port{one("amount", "FP32"), wide("past", "FP32"), one("age", "FP32")}
+	vectors := []receipt.Port{wide("paid", "FP32"), wide("owed", "FP32")}
 	const noHeader = "refused: line 1: the first line must name the columns"
 	try(t, Options{InOrder: true}, map[string]trial{
 		"around an ID":            {vector, "a,id,b\n0.5,c-1,\n", "c-1[0.5 NaN]"},
@@ -104,6 +105,13 @@ func TestColumnsInOrder(t *testing.T) {
 		"a claim with a space":    {vector, "1, 2\n3, 4\n", noHeader},
 		"a claim with a bad cell": {vector, "two,2\n3,4\n", noHeader},
 		"a claim of strings":      {words, "red,car\nblue,van\n", noHeader},
+		"the only value":          {single, "id,amount\nc-1,5\n", `refused: no column is named "x"`},
+		"a lone bad cell":         {single, "NA\n5\n", `refused: no column is named "x"`},
+		"a lone string":           {[]receipt.Port{one("x", "BYTES")}, "x-ray\nscan\n", `refused: no column is named "x"`},
+		"a claim of bad cells":    {vector, "NA,NA\n3,4\n", "refused: line 1"},
+		"numbered out of order":   {vector, "X_1,X_0\n1,2\n", `refused: "X_0" comes after a higher number`},
+		"vectors in order":        {vectors, "paid_1,paid_2,owed_1,owed_2\n1,2,3,4\n", "[1 2][3 4]"},
+		"vectors out of order":    {vectors, "Owed_1,Owed_2,paid_1,paid_2\n3,4,1,2\n", `refused: "Owed_1" is where the model takes "paid"`},
 		"a string like a name":    {words, "word of mouth,car\nblue,van\n", noHeader},
 	})
 }

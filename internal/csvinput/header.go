@@ -86,14 +86,14 @@ func readHeading(text io.Reader, separator rune, inputs []receipt.Port) (*headin
 		if h.err == nil {
 			return h, nil
 		}
-		claim := errors.Is(h.err, errNoHeader)
+		final := errors.Is(h.err, errNoHeader) || errors.Is(h.err, errOrder) // this line is no title
 		if slices.ContainsFunc(cells, func(cell string) bool { return !isText(cell) }) {
 			h.err = errEncoding
 		}
 		if best.err == nil || h.compare(best) > 0 {
 			best = h
 		}
-		if claim {
+		if final {
 			break
 		}
 		titles = append(titles, h.header)

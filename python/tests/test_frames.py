@@ -60,6 +60,16 @@ class TestColumns(unittest.TestCase):
             with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
                 read(mixed[1:], frame, in_order)
 
+    def test_no_column_is_taken_against_its_name(self) -> None:
+        vectors = [port("paid", width=2), port("owed", width=2)]
+        self.assertEqual(read(vectors, row(paid_2=1, paid_10=2, owed_1=3, owed_2=4), in_order=True), {"paid": [1, 2], "owed": [3, 4]})
+        for ports, frame, reason in (
+            ([port("x", width=2)], row(X_1=1, X_0=2), "numbered out of order"),
+            (vectors, row(Owed_1=3, Owed_2=4, paid_1=1, paid_2=2), "'Owed_1' is where the model takes 'paid'"),
+        ):
+            with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
+                read(ports, frame, in_order=True)
+
     def test_values_are_kept_or_refused(self) -> None:
         ports = [port("age", "INT64"), port("sum", "FP64")]
         self.assertEqual(read(ports, row(sum=0.1, age=30.0)), {"age": [30], "sum": [0.1]})

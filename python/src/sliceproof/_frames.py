@@ -44,6 +44,7 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
         own = [found[name] for name in _names(port)]
         if not own:
             own, rest = rest[: _width(port)], rest[_width(port) :]
+            _check_order(own, port, nameless)
         columns = [convert(f"the column {label!r}", frame[label], port) for label in own]
         batch_first = list(port["shape"][:1]) == [1]
         arrays[port["name"]] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][batch_first:])
@@ -97,6 +98,19 @@ def _check_spare(labels: list[Any], nameless: list[Port], in_order: bool) -> Non
         raise ValueError(f"two columns of the data frame are named {next(label for label in labels if labels.count(label) > 1)!r}")
     if len(labels) != (values := sum(map(_width, nameless))):
         raise ValueError(f"the model takes {values} values in order, and the data frame has {len(labels)} columns for them: {_brief(labels)}")
+
+
+def _check_order(labels: list[Any], port: Port, nameless: list[Port]) -> None:
+    """Raises ValueError if an input's labels show that they are out of order: x_1 before x_0, or y_0 among them."""
+    vectors, last = {_fold(other["name"]) for other in nameless}, -1
+    for label in labels:
+        name = _fold(str(label))
+        if own := re.fullmatch(re.escape(_fold(port["name"])) + "[ ._]?([0-9]+)", name):
+            if int(own[1]) < last:
+                raise ValueError(f"the columns of {port['name']!r} are numbered out of order: put them in the model's order, and number them so")
+            last = int(own[1])
+        elif (stem := re.sub("[ ._]?[0-9]+$", "", name)) != name and stem in vectors:
+            raise ValueError(f"the column {label!r} is where the model takes {port['name']!r}")
 
 
 def _brief(names: list[Any]) -> str:
