@@ -284,7 +284,7 @@ class WideNumbersTest(FidelityTest):
             self.prepare(model("(int64[N] a, int64[N] b) => (int64[N] y) { y = Mul(a, b) }"), {name: np.array([5, 50_001]) for name in "ab"})
 
     def test_random_models_near_their_jumps(self) -> None:
-        verdicts = Counter(random_models.verdict(seed, self.folder) for seed in range(100 if THOROUGH else 30))
+        verdicts = Counter(random_models.verdict(seed, self.folder) for seed in range(100 if THOROUGH else 60))
         self.assertGreater(verdicts["right"], verdicts.total() / 2, verdicts)
         self.assertLessEqual(verdicts["decided by rounding"] + verdicts["marked"], verdicts.total() / 100, verdicts)
 

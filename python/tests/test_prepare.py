@@ -159,12 +159,14 @@ class PrepareTest(unittest.TestCase):
         self.marked_unless_right(model, {"a": b + random.integers(10, 190, (600, 1)), "b": b} | others, rtol=0)
 
 
-class FloatTest(PrepareTest):
-    """Models whose quantized forms are wrong, or are marked, for some requests."""
-
+class UnmarkedTest(PrepareTest):
     def marked_unless_right(self, model, inputs, **tolerance):
         self.assertEqual(share := super().marked_unless_right(model, inputs, **tolerance), 0)
         return share
+
+
+class FloatTest(UnmarkedTest):
+    """Models whose quantized forms are wrong, or are marked, for some requests."""
 
     def test_a_few_large_samples_leave_ordinary_scores_accurate(self):
         text, w = "(float[N, 2] x) => (float[N, 1] y) { %s }", np.float32([[0.8], [2]])
@@ -323,7 +325,7 @@ class FloatTest(PrepareTest):
                 model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s }" % nodes, zero=np.float64(0), one=np.float64(1), table=np.arange(12.0) % 3)
                 self.accurate(model, {"x": x})
                 self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=0.1), 0)
-                self.marked_unless_right(model, {"x": edges}, atol=0.1)
+                self.marked_unless_right(model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
 
     def test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked(self):
         text = "(double[N, 2] x) => (double[N, 2] y) { l = Log(x) t = Gather<axis = 1>(l, swap) c = Greater(t, one) y = Cast<to = 11>(c) }"
@@ -337,6 +339,410 @@ class FloatTest(PrepareTest):
 
     def test_a_capped_ratio_of_ordinary_amounts_is_seldom_marked(self):
         self.assertLess(self.marked_unless_right(*self.capped_ratio(), atol=0.1), 0.2)
+
+
+class HardRequestsTest(UnmarkedTest):
+    """Requests near a jump or a tie, or unlike the samples.
+
+    Each test is named for the report that a quantized model would owe. Floats must be right and mark nothing, or be refused.
+    """
+
+    def refuses(self, model, samples):
+        with self.assertRaisesRegex(sliceproof.Refused, r"computes in doubles|beyond 2\^24"):
+            self.prepare(model, samples, self.out, quiet=True)
+
+    def offsets(self, width):
+        """Rows of distinct steps from a tie. The least is a dozen of float32's, since the order of a sum decides what is nearer."""
+        return random.permuted(np.tile([-3, 3, 6], (1000, 1)), axis=1)[:, :width] * 10.0 ** random.integers(-6, -1, (1000, 1))
+
+    def near_a_tie(self, nodes, most, by):
+        text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) %s }"
+        model = self.model(text % nodes, zero=np.float32(0), one=np.float32(1), k=np.float32(1000))
+        samples = {name: np.float32(random.uniform(0, most, (400, 1))) for name in "ab"}
+        self.prepare(model, samples, self.out, quiet=True)
+        self.marked_unless_right(model, {"a": samples["b"] + by * normal(400, 1), "b": samples["b"]}, atol=0.5)
+
+    def nearly_whole_sums(self):
+        n, p = random.integers(150, 200, (100, 1)), random.uniform(70, 90, (100, 1))
+        return n, np.float32(np.c_[p, n - p + 0.005 * normal(100, 1)])
+
+    def test_rows_that_are_hidden_entirely_are_not_reported_if_the_samples_show_no_harm(self):
+        marked = self.with_rules("z = Add(x, p)", -1e9, [0, 0, 1, 1, 1, 1])
+        self.assertEqual([marked(1, 1, 1), marked(1, 2, 2)], [0, 0])
+
+    def test_a_row_that_is_hidden_unevenly_is_reported_though_the_samples_hide_rows_evenly(self):
+        self.with_rules("z = Add(x, p)", -1e9, [0, 0, 2, 1, 1, 1])(1, 2, 2)
+
+    def test_a_row_that_two_masks_hide_is_reported_unless_it_is_uniform(self):
+        text = """(float[%s, 3] x, int64[%s, 3] a, int64[%s, 3] b) => (float[%s, 3] y) {
+            f = Cast<to = 1>(a) g = Cast<to = 1>(b) p = Mul(f, huge) q = Mul(g, huge) s = Add(x, p) z = Add(s, q) y = Softmax(z) }"""
+        pairs = self.model(text % ((2,) * 4), huge=np.float32(-1e9)).rename(self.folder / "pairs.onnx")
+        model, a = self.model(text % (("N",) * 4), huge=np.float32(-1e9)), random.integers(0, 2, (200, 3))
+        for prepared in (model, pairs):
+            self.accurate(prepared, {"x": 4 * normal(200, 3), "a": a, "b": (1 - a) * random.integers(0, 2, (200, 1))})
+            for x, b in [(1, [0, 0, 1]), (1, [0, 1, 1]), (40, [0, 0, 1])]:  # Beside the constant, 40 is not lost.
+                request = {"x": np.float32([[x, 0, 0]]), "a": np.array([[1, 1, 0]]), "b": np.array([b])}
+                self.marked_unless_right(model, request, atol=0.05)
+
+    def test_a_hidden_row_is_excused_only_where_the_samples_ignore_it(self):
+        marked = self.with_ignored_rows()
+        self.assertEqual([marked([1, 0], [0, 1]), marked([0, 1], [1, 1])], [0, 0])
+
+    def test_a_hidden_row_is_reported_if_the_samples_show_that_it_is_not_uniform(self):
+        for nodes, huge in [
+            ('s = Not(hidden) m = Cast<to = 6>(s) y = com.microsoft.MultiHeadAttention<num_heads = 1>(x, x, x, "", m)', 0),
+            ("d = Cast<to = 11>(x) f = Cast<to = 11>(h) p = Mul(f, huge) z = Add(d, p) w = Softmax(z) y = Cast<to = 1>(w)", np.float64(-1e9)),
+            ("u = Where(h, huge, x) z = Div(u, heat) w = Softmax(z) n = IsNaN(w) y = Where(n, zero, w)", np.finfo(np.float32).min),
+        ]:
+            with self.subTest(nodes):
+                text = "(float[N, 3, 3] x, bool[N, 3] hidden) => (float[N, 3, 3] y) { h = Unsqueeze(hidden, axis) %s }"
+                model = self.model(text % nodes, huge=huge, zero=np.float32(0), heat=np.float32(0.5), axis=[1])
+                hidden = random.random((400, 3)) < [0.3, 0, 0]
+                hidden[1:3] = True
+                if isinstance(huge, np.float64):
+                    self.refuses(model, {"x": normal(400, 3, 3), "hidden": hidden})
+                    continue
+                self.prepare(model, {"x": normal(400, 3, 3), "hidden": hidden}, self.out, quiet=True)
+                self.marked_unless_right(model, {"x": normal(20, 3, 3), "hidden": np.ones((20, 3), bool)}, atol=0.1)
+                self.marked_unless_right(model, {"x": normal(20, 3, 3), "hidden": hidden[-20:]}, atol=0.1)
+
+    def test_a_raised_score_is_reported_though_the_samples_show_no_harm_in_it(self):
+        self.with_rules("z = Add(x, p)", -1e4, [0, 0, 1, -1, -1, -1])(0, 0, -1)
+
+    def test_a_rule_is_not_excused_by_a_class_that_the_samples_have_anyway(self):
+        text = "(float[N, 3] x, int64[N, 3] rule) => (int64[N, 1] y) { f = Cast<to = 1>(rule) p = Mul(f, gain) z = Add(x, p) w = Softmax(z) y = ArgMax<axis = 1>(w) }"
+        for gain, rule in [(1e4, [1, 0, 0]), (-1e4, [1, 1, 1])]:
+            model, x, rules = self.model(text, gain=np.float32(gain)), normal(200, 3), np.zeros((200, 3), np.int64)
+            x[0], rules[0] = [2, 0, 0], rule
+            self.accurate(model, {"x": x, "rule": rules})
+            self.marked_unless_right(model, {"x": x, "rule": np.tile(rule, (200, 1))})
+
+    def test_a_factor_that_rounding_has_lost_is_reported_once_the_other_is_not_zero(self):
+        text = "(bool[N, 2] flag, float[N, 2] a, float[N, 2] years) => (float[N, 2] y) { f = Cast<to = 1>(flag) d = Add(years, tiny) %s y = Add(r, years) }"
+        for nodes, seen in [("r = Div(f, d)", 0), ("r = Div(f, d)", 1), ("n = Neg(f) q = Div(a, d) r = Mul(n, q)", 0)]:
+            with self.subTest(nodes, seen=seen):
+                model = self.model(text % nodes, tiny=np.float32(1e-6))
+                samples = {"flag": np.zeros((400, 2), bool), "a": 1 + np.abs(normal(400, 2)), "years": np.float32(random.integers(0, 8, (400, 2)))}
+                samples["flag"][:seen], samples["years"][:seen] = True, 2
+                self.prepare(model, samples, self.out, quiet=True)
+                self.marked_unless_right(model, samples, atol=0.05)
+                self.marked_unless_right(model, samples | {"flag": random.random((400, 2)) < 0.5}, atol=0.05, rtol=0.05)
+
+    def test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other(self):
+        text = """(float[N, 3] x, int64[N, 3] a, uint8[N, 3] f) => (float[N, 3] y) {
+            v = Cast<to = 1>(a) g = Cast<to = 1>(f) p = Mul(g, gain) cap = Sub(p, half) m = Min(v, cap) n = LayerNormalization(m, ones) y = Add(n, x) }"""
+        model = self.model(text, gain=np.float32(2e4), half=np.float32(1e4), ones=np.ones(3, np.float32))
+        samples = {"x": normal(200, 3), "a": np.zeros((200, 3), np.int64), "f": np.ones((200, 3), np.uint8)}
+        self.prepare(model, samples, self.out, quiet=True)
+        self.marked_unless_right(model, samples | {"f": random.integers(1, 4, (200, 3), np.uint8)}, atol=0.1)
+
+    def test_a_few_large_hidden_values_do_not_hide_the_errors_of_most_rows(self):
+        text = """(float[N, 3] a, float[N, 3] b) => (float[N, 3] y) { p = Mul(a, b) m = ReduceMax(p, last) y = Sub(p, m) }"""
+        a, b = random.uniform(1, 3, (2, 400, 3)).astype(np.float32)
+        a[:4, 0] = b[:4, 0] = 48
+        model = self.model(text, last=[1])
+        self.prepare(model, {"a": a, "b": b}, self.out, quiet=True)
+        self.marked_unless_right(model, {"a": a[4:], "b": b[4:]}, atol=0.4)
+
+    def test_a_tie_of_sigmoids_that_have_saturated_is_reported(self):
+        text = "(float[N, 4] x) => (int64[N, 1] y) { s = MatMul(x, w) p = Sigmoid(s) y = ArgMax<axis = 1>(p) }"
+        model = self.model(text, w=(w := 8 * normal(4, 3)))
+        self.prepare(model, {"x": normal(1000, 4)}, self.out, quiet=True)
+        # From 14 to 20 a sigmoid is a few steps from 1, so a library's last digits decide which of two is greater.
+        scores = (x := normal(2000, 4)) @ w
+        decided = ((scores > 14).sum(1) < 2) | (np.abs(scores - 17) > 3).all(1)
+        self.marked_unless_right(model, {"x": x[decided]})
+
+    def test_integers_that_must_be_rounded_are_reported_near_a_tie(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { %s y = Cast<to = 1>(c) }"
+        b = random.integers(1, 50_000, (1000, 1))
+        self.refuses(self.model(text % "p = Mul(a, b) c = Less(p, large)", large=5 * 10**8), {"a": b, "b": b})
+        for nodes, a in [
+            ("s = Add(a, b) c = Div(s, k)", 80_000 - b - 10_000),
+            ("d = Sub(a, b) s = Abs(d) c = Less(s, k)", b + 10_000 - 40_000),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, k=40_000)
+                self.accurate(model, {name: random.integers(0, 60_000, (400, 1)) for name in "ab"})
+                self.marked_unless_right(model, {"a": a + random.integers(-20, 21, a.shape), "b": b + 10_000}, atol=0.01)
+                self.marked_unless_right(model, {name: random.integers(0, 60_000, (1000, 1)) for name in "ab"}, atol=0.01)
+
+    def test_a_computed_float_is_reported_near_a_jump(self):
+        text = "(float[N, 8] x) => (float[N, 1] y) { h = Tanh(x) s = MatMul(h, w) %s y = Cast<to = 1>(c) }"
+        for nodes, tie in [
+            ("c = Greater(s, k)", 0.7),
+            ("c = Floor(s)", 1),
+            ("c = Ceil(s)", -1),
+            ("c = Round(s)", 0.5),
+            ("c = Sign(s)", 0),
+            ("c = Cast<to = 7>(s)", -1),
+            ("c = ThresholdedRelu(s)", 1),
+            ("d = Sub(s, k) e = Abs(d) c = Less(e, tiny)", 0.7),
+            ("p = Sigmoid(s) c = GreaterOrEqual(p, k)", math.log(0.7 / 0.3)),
+        ]:
+            with self.subTest(nodes):
+                w = np.float32([3, 0.5, -0.3, 0.2, 0.1, -0.2, 0.3, 0.4])[:, None]
+                model, x = self.model(text % nodes, w=w, k=np.float32(0.7), tiny=np.float32(1e-5)), normal(1000, 8) / 4
+                self.prepare(model, {"x": normal(400, 8)}, self.out, quiet=True)
+                near = tie + self.offsets(1)
+                x[:, :1] = np.arctanh((near - np.tanh(x[:, 1:]) @ w[1:]) / 3)
+                self.marked_unless_right(model, {"x": x}, atol=0.01)
+                self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
+
+    def test_a_class_is_reported_if_it_nearly_ties(self):
+        text = "(float[N, 4] x) => (%s y) { h = Tanh(x) s = MatMul(h, w) %s }"
+        w = np.eye(4, 3, dtype=np.float32) + normal(4, 3) / 10
+        for output, nodes in [
+            ("int64[N]", "y = ArgMax<axis = 1, keepdims = 0>(s)"),
+            ("float[N, 1]", "i = ArgMin<axis = 1>(s) y = Gather(table, i)"),
+            ("int64[N, 2]", "best, y = TopK(s, k)"),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % (output, nodes), w=w, table=normal(3), k=[2])
+                self.accurate(model, {"x": normal(400, 4)})
+                near = 0.3 + self.offsets(3)
+                self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
+                self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01)
+
+    def test_a_jump_that_is_small_beside_the_samples_is_reported(self):
+        text = "(float[N, 3] x) => (float[N, 1] y) { s = ReduceSum(x, axis) c = Greater(s, k) y = Where(c, s, zero) }"
+        model = self.model(text, axis=[1], k=np.float32(500), zero=np.float32(0))
+        for most in (1e5, 1e7):
+            with self.subTest(most=most):
+                self.accurate(model, {"x": np.float32(random.uniform(0, most, (400, 3)))})
+                near = np.float32(random.dirichlet([3, 3, 3], 200) * random.uniform(450, 550, (200, 1)))
+                self.marked_unless_right(model, {"x": near}, rtol=0.5)
+                self.marked_unless_right(model, {"x": np.float32(random.uniform(0, most, (400, 3)))}, atol=most / 100)
+
+    def test_a_function_that_is_as_steep_as_a_jump_is_reported_there(self):
+        text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) %s }"
+        for nodes in ("y = Sigmoid(d)", "y = Tanh(d)", "y = Clip(d, zero, one)", "s = Sigmoid(d) y = Add(s, one)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, zero=np.float32(0), one=np.float32(1))
+                samples = {name: np.float32(random.uniform(0, 100_000, (400, 1))) for name in "ab"}
+                self.prepare(model, samples, self.out, quiet=True)
+                self.marked_unless_right(model, {"a": samples["b"] + 10 * normal(400, 1), "b": samples["b"]}, atol=0.1)
+                self.marked_unless_right(model, samples, atol=0.1)
+
+    def test_a_softmax_that_is_as_steep_as_a_jump_is_reported_there(self):
+        model = self.model("(float[N, 2] x) => (float[N, 2] y) { s = MatMul(x, w) y = Softmax(s) }", w=np.float32([[1, -1], [-1, 1]]))
+        x = np.float32(random.uniform(0, 100_000, (400, 2)))
+        self.accurate(model, {"x": x})
+        self.marked_unless_right(model, {"x": x[:, :1] + 5 * normal(400, 2)}, atol=0.1)
+
+    def test_a_rounded_price_is_not_reported_but_a_rounded_index_is(self):
+        text = "(float[N, 8] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s }"
+        constants = {"w": 300 * normal(8, 1), "b": np.float32([5000]), "h": np.float32(100), "table": normal(1000), "ten": np.float32(10)}
+        for nodes in ("c = Mul(s, h) r = Round(c) y = Div(r, h)", "y = Round(s)", "r = Ceil(s) y = Max(r, h)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, **constants)
+                self.accurate(model, {"x": normal(400, 8)})
+                self.agrees(model, {"x": normal(200, 8)}, rtol=0.005)
+        model = self.model(text % "d = Div(s, ten) i = Cast<to = 7>(d) y = Gather(table, i)", **constants)
+        self.prepare(model, {"x": normal(400, 8)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
+
+    def test_a_rounded_quantity_that_is_compared_with_a_float_is_reported(self):
+        text = "(float[N, 2] x, float[N, 1] l) => (float[N, 1] y) { s = ReduceSum(x, axis) f = Floor(s) m = Mul(f, k) c = Greater(m, l) y = Cast<to = 1>(c) }"
+        for k in (1, 2.5):
+            with self.subTest(k=k):
+                model = self.model(text, axis=[1], k=np.float32(k))
+                self.accurate(model, {"x": np.float32(random.uniform(50, 120, (1000, 2))), "l": np.float32(k * random.uniform(100, 240, (1000, 1)))}, 0.05)
+                n, p = random.integers(150, 200, (100, 1)), random.uniform(70, 90, (100, 1))
+                self.marked_unless_right(model, {"x": np.float32(np.c_[p, n - p + 0.005 * normal(100, 1)]), "l": np.float32(k * (n - 0.5))}, atol=0.01)
+
+    def test_many_comparisons_get_the_precision_that_marks_few_results(self):
+        text = "(float[N, 32] x) => (float[N, 45] y) { s = MatMul(x, w) c = Greater(s, zero) y = Cast<to = 1>(c) }"
+        model = self.model(text, w=normal(32, 45), zero=np.float32(0))
+        self.accurate(model, {"x": normal(400, 32)}, 0.05)
+        self.marked_unless_right(model, {"x": normal(1000, 32)}, atol=0.01)
+
+    def test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { s = MatMul(x, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, w=np.ones((400, 1), np.float32), k=np.float32(5))
+        self.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    def test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes(self):
+        text = "(float[N, 400] x) => (int64[N] y) { s = Gemm(x, w, b) y = ArgMax<axis = 1, keepdims = 0>(s) }"
+        model = self.model(text, w=np.float32([[1, -1]] * 400), b=np.float32([-5, 5]))
+        self.accurate(model, {"x": normal(400, 400)})
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)})
+
+    def test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { h = MatMul(x, v) a = Tanh(h) s = MatMul(a, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, v=np.eye(400, dtype=np.float32), w=np.ones((400, 1), np.float32), k=np.float32(5))
+        self.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    def test_a_rounded_sum_that_is_guarded_against_overflow_is_reported(self):
+        model = self.model("(float[N, 2] x) => (int32[N, 1] y) { s = ReduceSum(x, axis) y = Cast<to = 6>(s) }", axis=[1])
+        self.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
+
+    def test_a_peak_that_is_narrower_than_a_code_is_reported(self):
+        self.near_a_tie("e = Sub(d, one) p = Abs(e) m = Sub(one, p) r = Relu(m) s = Div(d, k) t = Tanh(s) y = Add(r, t)", 1_000_000, 1)
+
+    def test_functions_that_are_steep_only_together_are_reported(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { s = MatMul(x, v) %s t = Gemm(h, w, b) y = Tanh(t) }"
+        for nodes in ("h = Sigmoid(s)", "h = Softmax(s)", "p = Abs(s) q = Add(p, one) r = Div(s, q) m = Relu(r) h = Sqrt(m)"):
+            with self.subTest(nodes):
+                constants = {"v": np.float32([[1, -1], [-1, 1]]) / 300, "w": np.float32([[300], [0]]), "b": np.float32([-150]), "one": np.float32(1)}
+                model, x = self.model(text % nodes, **constants), np.float32(random.uniform(0, 100_000, (400, 2)))
+                self.prepare(model, {"x": x}, self.out, quiet=True)
+                self.marked_unless_right(model, {"x": np.float32(x[:, :1] + np.c_[random.uniform(-20, 120, 400), np.zeros(400)])}, atol=0.5)
+
+    def test_a_steep_softmax_is_reported_where_the_scores_that_are_not_masked_nearly_tie(self):
+        text = "(float[N, 3] x, bool[N, 3] kept) => (float[N, 3] y) { s = MatMul(x, w) z = Where(%s, s, huge) p = Softmax(z) y = Tanh(p) }"
+        for mask in ("kept", "fixed"):
+            with self.subTest(mask):
+                constants = {"w": np.eye(3, dtype=np.float32) + np.float32(0.01), "fixed": [True, True, False]}
+                model = self.model(text % mask, huge=np.float32(-1e9), **constants)
+                samples = {"x": np.float32(random.uniform(0, 5000, (400, 3))), "kept": np.c_[np.ones((400, 2)), random.random(400) < 0.5] > 0}
+                self.prepare(model, samples, self.out, quiet=True)
+                x = np.float32(random.uniform(0, 2500, (400, 1)) + normal(400, 3) + [0, 0, 2000])
+                self.marked_unless_right(model, {"x": x, "kept": np.tile([True, True, False], (400, 1))}, atol=0.1)
+                self.marked_unless_right(model, samples, atol=0.1)
+
+    def test_two_jumps_at_one_place_are_reported(self):
+        for nodes in (
+            "q = Div(d, k) u = Ceil(q) y = Where(c, u, zero)",
+            "p = Abs(d) u = Div(d, p) y = Where(c, u, zero)",
+        ):
+            with self.subTest(nodes):
+                self.near_a_tie("c = Greater(d, zero) " + nodes, 10_000, 1)
+
+    def test_two_jumps_of_a_sum_at_one_place_are_reported(self):
+        text = "(float[N, 3] x) => (float[N, 1] y) { t = ReduceSum(x, axis) s = Sub(t, k) c = Greater(s, zero) %s }"
+        for nodes in (
+            "u = Sign(s) y = Where(c, u, zero)",
+            "e = Greater(t, k) u = And(e, c) y = Cast<to = 1>(u)",
+            "l = LessOrEqual(s, zero) u = Where(c, t, zero) y = Where(l, zero, u)",
+        ):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, axis=[1], k=np.float32(1500), zero=np.float32(0))
+                self.prepare(model, {"x": np.float32(random.uniform(0, 1000, (400, 3)))}, self.out, quiet=True)
+                near = np.float32(random.dirichlet([30, 30, 30], 200) * random.uniform(1499.9, 1500.1, (200, 1)))
+                self.marked_unless_right(model, {"x": near}, rtol=0.1, atol=0.1)
+
+    def test_rows_in_which_a_large_input_is_zero_are_scored_rightly_or_reported(self):
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = ReduceSum(x, axis) }", axis=[1])
+        x = np.float32([random.uniform(1e6, 1e7, 2000), random.uniform(50, 500, 2000)]).T
+        x[::4, 0] = 0
+        self.prepare(model, {"x": x}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": x[:200]}, rtol=0.25)
+
+    def test_rows_in_which_large_inputs_cancel_are_scored_rightly_or_reported(self):
+        text = "(float[N, 1] loss, float[N, 1] paid) => (float[N, 1] y) { d = Sub(loss, paid) %s }"
+        loss = np.float32(random.uniform(5e6, 1e7, (2000, 1)))
+        x = {"loss": loss, "paid": np.float32(random.uniform(0, 4e6, (2000, 1)))}
+        x["paid"][::4] = loss[::4] - random.uniform(50, 500, (500, 1))
+        for nodes in ("y = Identity(d)", "y = Abs(d)", "r = Relu(d) y = MatMul(r, w)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.float32([[0.8]]))
+                self.prepare(model, x, self.out, quiet=True)
+                self.marked_unless_right(model, {name: rows[:200] for name, rows in x.items()}, rtol=0.25)
+
+    def test_a_steep_function_is_reported_however_it_is_written(self):
+        for nodes in ("p = Relu(d) m = Sub(d, one) q = Relu(m) y = Sub(p, q)", "p = Abs(d) q = Add(p, one) y = Div(d, q)", "y = Atan(d)"):
+            with self.subTest(nodes):
+                self.near_a_tie(nodes, 100_000, 10)
+
+    def test_a_sigmoid_of_two_amounts_that_are_near_each_other_is_reported(self):
+        model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) y = Sigmoid(d) }")
+        b = np.float32(random.uniform(0, 100_000, (400, 1)))
+        self.prepare(model, {"a": b + np.float32(random.uniform(-1000, 1000, (400, 1))), "b": b}, self.out, quiet=True)
+        self.marked_unless_right(model, {"a": b + 5 * normal(400, 1), "b": b}, atol=0.5)
+
+    def test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s c = Greater(q, k) y = Cast<to = 1>(c) }"
+        for nodes in ("p = Softmax(s) q = Gather<axis = 1>(p, first)", "q = ReduceMax(s, axis)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.float32([[1, -1]] * 400), b=np.float32([-5, 5]), k=np.float32(0.5), first=[0], axis=[1])
+                self.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+                self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    def test_a_minority_of_small_samples_is_scored_rightly_or_reported(self):
+        model = self.model("(float[N, 1] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[0.8]]))
+        x = np.float32(random.uniform(1e6, 1e7, (400, 1)))
+        x[::4] /= 10_000
+        self.prepare(model, {"x": x}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": x}, rtol=0.2)
+
+    def test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump(self):
+        for nodes, k, ties in [("p = Pow(x, k)", 0.5, np.arange(1, 32) ** 2), ("l = Log(x) p = Div(l, k)", math.log(2), 2 ** np.arange(10))]:
+            with self.subTest(nodes):
+                model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s y = Floor(p) }" % nodes, k=k)
+                x = {"x": random.uniform(1, 1000, (400, 1))}
+                self.accurate(model, x, 0.05)
+                self.marked_unless_right(model, {"x": np.float64(ties[:, None])}, atol=0.1)
+                self.marked_unless_right(model, x, atol=0.1)
+
+    def test_a_computed_double_is_not_taken_for_its_own_rounding(self):
+        text = "(double[N, 2] x) => (float[N, 1] y) { m = %s f = Cast<to = 1>(m) %s c = Less(d, m) y = Cast<to = 1>(c) }"
+        for total in ("ReduceMax(x, axis)", "MatMul(x, w)"):
+            for back in ("d = Cast<to = 11>(f)", "e = Cast<to = 11>(f) d = Abs(e)", "e = Abs(f) d = Cast<to = 11>(e)"):
+                with self.subTest(total, back=back):
+                    model, x = self.model(text % (total, back), axis=[1], w=[[0.3], [0.7]]), {"x": random.uniform(1, 100, (200, 2))}
+                    self.refuses(model, x)
+
+    def test_a_normalization_reports_just_the_rows_that_it_would_get_wrong(self):
+        text = "(float[N, 16] x) => (float[N, 16] y) { %s }"
+        for nodes, level in [
+            ("y = LayerNormalization(x, gain)", 1),
+            ("y = RMSNormalization<epsilon = 1e-12>(x, gain)", 0),
+            ("h = MatMul(x, w) y = LayerNormalization<epsilon = 1e-12>(h, gain)", 0),
+            ("h = Tanh(x) s = Add(h, x) y = LayerNormalization<epsilon = 0.0>(s, gain)", 1),
+            ("h = LpNormalization(x) y = Mul(h, four)", 0),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, 23, gain=np.ones(16, np.float32), w=normal(16, 16), four=np.float32(4))
+                self.accurate(model, {"x": normal(400, 16)})
+                flat = level + normal(1000, 16) * 10 ** random.uniform(-4, 0, (1000, 1))
+                self.marked_unless_right(model, {"x": flat.astype(np.float32)}, atol=0.25)
+                self.agrees(model, {"x": normal(400, 16) / 2}, atol=0.1)
+
+    def test_a_row_of_nearly_equal_values_is_normalized_rightly_or_reported(self):
+        model = self.model("(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization(x, gain) }", gain=np.ones(4, np.float32))
+        self.accurate(model, {"x": normal(400, 4)})
+        self.agrees_or_warns(model, {"x": 1 + normal(100, 4) / 100}, atol=0.15)
+
+    def test_a_row_that_a_normalization_divides_by_zero_is_reported(self):
+        text = "(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization<epsilon = 0.0>(x, gain) }"
+        self.accurate(self.model(text, gain=np.ones(4, np.float32)), {"x": normal(200, 4)})
+        with self.assertWarnsRegex(UserWarning, "have no result"):
+            sliceproof.run(self.out, {"x": np.zeros((1, 4), np.float32)})
+
+    def test_a_capped_gap_of_wide_integers_is_compared_rightly_or_reported(self):
+        text = "(int64[N, 1] a, int64[N, 1] b, int64[N, 1] z) => (int64[N, 1] y) { d = Sub(a, b) e = Abs(d) m = Min(e, cap) %s }"
+        for nodes in ("c = Greater(m, z) y = Cast<to = 7>(c)", "j = Concat<axis = 1>(m, z) y = ArgMax<axis = 1>(j)"):
+            with self.subTest(nodes):
+                self.gap_is_right_or_refused(self.model(text % nodes, cap=200), z=random.integers(0, 100, (600, 1)))
+
+    def test_a_jump_of_a_product_that_would_be_rounded_is_refused(self):
+        text = "(int64[N, 2] a, int64[N, 2] b) => (int64[N, 1] y) { p = Mul(a, b) %s }"
+        for nodes in ("c = Less(p, large) f = Cast<to = 7>(c) y = ReduceSum(f, axis)", "i = ArgMax<axis = 1>(p) y = Add(i, axis)"):
+            with self.subTest(nodes):
+                model, x = self.model(text % nodes, large=5 * 10**8, axis=[1]), {name: random.integers(0, 60_000, (400, 2)) for name in "ab"}
+                self.refuses(model, x)
+
+    def test_a_rounded_quantity_that_is_clipped_to_one_unit_is_reported(self):
+        text = "(float[N, 2] x, float[N, 1] l) => (float[N, 1] y) { s = ReduceSum(x, axis) f = Floor(s) d = Sub(f, l) y = Clip(d, zero, one) }"
+        model = self.model(text, axis=[1], zero=np.float32(0), one=np.float32(1))
+        self.accurate(model, {"x": np.float32(random.uniform(50, 120, (600, 2))), "l": np.float32(random.uniform(100, 240, (600, 1)))}, 0.05)
+        n, x = self.nearly_whole_sums()
+        self.marked_unless_right(model, {"x": x, "l": np.float32(n - 1)}, atol=0.5)
+
+    def test_an_output_of_integers_that_is_a_rounded_sum_is_exact_or_reported(self):
+        model = self.model("(float[N, 2] x) => (int64[N, 1] y) { s = ReduceSum(x, axis) y = Cast<to = 7>(s) }", axis=[1])
+        self.prepare(model, {"x": np.float32(random.uniform(50, 120, (600, 2)))}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": self.nearly_whole_sums()[1]}, rtol=0)
+
+    def test_mapped_doubles_that_float32_takes_for_one_are_told_apart_or_reported(self):
+        table = 'keys_strings = ["a", "b"], values_tensor = double[2] {0.1, 0.100000000001}, default_tensor = double[1] {0.0}'
+        text = "(string[N] x) => (float[N] y) { l = ai.onnx.ml.LabelEncoder<%s>(x) c = Greater(l, k) y = Cast<to = 1>(c) }"
+        model, x = self.model(text % table, k=0.1), {"x": random.choice(["a", "b", "c"], 300).astype(object)}
+        self.refuses(model, x)
 
 
 class QuantizedTest(PrepareTest):
