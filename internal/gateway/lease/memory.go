@@ -22,6 +22,9 @@ import (
 // lastSaveTime is how long a disk that hangs may hold up a stop.
 const lastSaveTime = 5 * time.Second
 
+// writeFile is a variable so that a test can make the disk hang.
+var writeFile = durable.WriteFile
+
 // path is this cluster's own, or a new one laid out in the same place would take over the old one's tokens.
 func (h *Holder) path(name string) string {
 	return filepath.Join(h.Node.Data, name+"-"+h.Node.Cluster+".json")
@@ -91,7 +94,7 @@ func update[T comparable](path string, saved *T, value T) error {
 	if err != nil {
 		return err
 	}
-	if err = durable.WriteFile(path, data); err == nil {
+	if err = writeFile(path, data); err == nil {
 		*saved = value
 	}
 	return err

@@ -202,6 +202,14 @@ func TestWithNoFloodHalfOfTheReserveIsForAll(t *testing.T) {
 	want(t, "until it asks for the whole cluster", drain(&w, start, "heaviest", dear), 4)
 }
 
+func TestTheExtraIsOnlyForASmallTenantBesideAGiant(t *testing.T) {
+	var w Controller
+	w.Renew(start, Grant{Gateways: 1, Terms: map[[32]byte]Terms{dear: {Price: 1, Live: Room{Headroom: -2, Extra: 5}}}})
+	w.Admit(start, service.Ask{Tenant: "giant", Model: dear, Count: 100})
+	want(t, "the giant", drain(&w, start, "giant", dear), 0)
+	want(t, "a small tenant", drain(&w, start, "small", dear), 4)
+}
+
 func TestOnlyTheExcusedGetTheExtraRoom(t *testing.T) {
 	var w Controller
 	w.Renew(start, Grant{Terms: map[[32]byte]Terms{dear: {Price: 1, Standard: Room{Headroom: -1, Extra: 100}}}})
