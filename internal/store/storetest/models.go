@@ -91,22 +91,25 @@ func filesAndCachedValues(ctx context.Context, t *testing.T, connect Connect) {
 		get   func(context.Context, store.Digest, string) ([]byte, error)
 		large int
 	}{"file": {c.PutFile, c.File, 16<<20 + 1}, "cached value": {c.PutCached, c.Cached, store.MaxCached}} {
-		roundTrip := func(data []byte) []byte {
-			check(kind.put(ctx, store.Digest{}, "name", data))
-			return must(kind.get(ctx, store.Digest{}, "name"))
-		}
 		large, small := make([]byte, kind.large), []byte{7}
 		rand.Read(large)
-		got := roundTrip(large)
-		if !bytes.Equal(got, large) {
-			t.Errorf("a large %s came back changed", name)
-		}
-		// A slow write is sent to each store in turn, and any of those five may land late.
-		for late := 0; late <= 5 && bytes.Equal(got, large); late++ {
-			got = roundTrip(small)
-		}
-		if !bytes.Equal(got, small) {
-			t.Errorf("a %s was not replaced", name)
+		// A write that takes half a second is sent again, and a copy may land after the next write. Only that earns
+		// another try, under a new key, so that one write must always be enough.
+		for key, tries := "name", 1; ; key, tries = key+"x", tries+1 {
+			began := time.Now()
+			check(kind.put(ctx, store.Digest{}, key, large))
+			resent := time.Since(began) >= 500*time.Millisecond
+			if !bytes.Equal(must(kind.get(ctx, store.Digest{}, key)), large) {
+				t.Fatalf("a large %s came back changed", name)
+			}
+			check(kind.put(ctx, store.Digest{}, key, small))
+			got := must(kind.get(ctx, store.Digest{}, key))
+			if bytes.Equal(got, small) {
+				break
+			}
+			if !resent || !bytes.Equal(got, large) || tries == 10 {
+				t.Fatalf("a %s was not replaced", name)
+			}
 		}
 		if _, err := kind.get(ctx, store.Digest{1}, "name"); !errors.Is(err, store.ErrNotFound) {
 			t.Errorf("a %s that was never put: %v", name, err)
