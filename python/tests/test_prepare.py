@@ -344,7 +344,7 @@ class FloatTest(UnmarkedTest):
 class HardRequestsTest(UnmarkedTest):
     """Requests near a jump or a tie, or unlike the samples.
 
-    Each test is named for the report that a quantized model would owe. Floats must be right and mark nothing, or be refused.
+    Each test is named for the report that a quantized model would owe. Floats must be right wherever there is a result, or be refused.
     """
 
     def refuses(self, model, samples):
