@@ -116,7 +116,7 @@ func refuseBothWays(t *testing.T, c *Circuit, values []field.Ext) {
 	newAttempt(t, c, fit(c), values).expect(t, ErrBus)
 
 	agreed, first := slices.Clone(values), map[int32]field.Ext{}
-	for w, address := range c.addresses() {
+	for w, address := range c.addresses(new(arena.Arena)) {
 		if _, ok := first[address]; !ok {
 			first[address] = values[w]
 		}

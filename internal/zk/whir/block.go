@@ -83,24 +83,30 @@ func (l *Layout) Reserve() {
 // chooseTile returns the logarithm of each side of the tile that covers the block in the fewest tiles.
 // They add up to at most logRows.
 func chooseTile(dims []int, logRows int) []int {
-	type choice struct {
-		tiles int
-		bits  []int
-	}
-	best := slices.Repeat([]choice{{tiles: 1}}, logRows+1) // for the outer axes so far, by the bits left to them
-	for _, d := range slices.Backward(dims) {
-		next := make([]choice, len(best))
-		for left := range next {
+	type choice struct{ tiles, bits int }
+	// best[i] is for the i outermost axes, by the bits left to them. It has the side of the innermost of those.
+	var room [5][field.TwoAdicity + 1]choice
+	best := slices.Grow(room[:0], len(dims)+1)[:len(dims)+1]
+	for i := range dims {
+		d := dims[len(dims)-1-i]
+		for left := range logRows + 1 {
+			next := &best[i+1][left]
 			for bits := min(left, poly.Vars(d)); bits >= 0; bits-- {
-				rest := best[left-bits]
-				if tiles := ((d-1)>>bits + 1) * rest.tiles; next[left].tiles == 0 || tiles < next[left].tiles {
-					next[left] = choice{tiles, append([]int{bits}, rest.bits...)}
+				if tiles := ((d-1)>>bits + 1) * max(1, best[i][left-bits].tiles); next.tiles == 0 || tiles < next.tiles {
+					*next = choice{tiles, bits}
+				}
+				if best[i][left-bits].tiles <= 1 {
+					break // more bits would not help the outer axes
 				}
 			}
 		}
-		best = next
 	}
-	return best[logRows].bits
+	sides := make([]int, len(dims))
+	for axis := range sides {
+		sides[axis] = best[len(dims)-axis][logRows].bits
+		logRows -= sides[axis]
+	}
+	return sides
 }
 
 // locate cuts a point of the block into a point within a tile, and for each axis the coordinates that
