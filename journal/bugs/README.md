@@ -14,4 +14,4 @@ An ID's letter names the review that found the bug.
 | U | what the other reviews had not tried | K | what the project had admitted |
 | W | long runs of mixed load | T, L, O | later testers of the core, the clients and the operator's tools |
 | F | faults, before 0.2.0 | B | the rules of 0.2.0 |
-| Q | the features of 0.2.0, used together | | |
+| Q | the features of 0.2.0, used together | R | the long checks, before the release of 0.2.0 |

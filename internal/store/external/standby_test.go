@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
@@ -155,4 +157,29 @@ func TestACommitThatDidNotWaitIsRefusedAfterALateReload(t *testing.T) {
 
 func TestACommitThatDidNotWaitIsRefusedAfterALateReloadWithNoSightOfTheStandby(t *testing.T) {
 	onlyTheCheckpointerReloads(t, ownPair(t))
+}
+
+// The pool has a connection from before a failover, and makes its second one afterwards. It hands out the older one first each time.
+func TestAPoolThatSpansTwoPrimariesStartsAfresh(t *testing.T) {
+	pair := ownPair(t)
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Standby, pair.Primary), postgres.Trust{}))
+	defer db.Pool.Close()
+	check(postgres.OutlastLogins(ctx, func() error { return db.Pool.Ping(ctx) }))
+
+	check(pair.Standby.Await(ctx, `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
+	third := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
+	check(third.Clone(pair.Standby))
+	defer must(servers.Start(third.Argv(), third.Dir+".log"))()
+	check(pair.Standby.Set(ctx, "synchronous_standby_names", "*"))
+	check(pair.Standby.Query(ctx, `CHECKPOINT`)) // so the checkpointer has read that
+
+	var err error
+	for range 10 {
+		if err = db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err == nil {
+			return
+		}
+	}
+	t.Error(err)
 }

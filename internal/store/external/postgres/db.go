@@ -125,9 +125,10 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, LastPatience)
 		defer cancel()
-		results, err := conn.PgConn().Exec(ctx, `SELECT pg_backend_pid(); `+endIfAbandoned).ReadAll()
+		results, err := conn.PgConn().Exec(ctx, `SELECT pg_backend_pid(), extract(epoch FROM pg_postmaster_start_time()); `+endIfAbandoned).ReadAll()
 		if err == nil {
 			conn.PgConn().CustomData()[processKey] = string(results[0].Rows[0][0])
+			conn.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][1])
 		}
 		return err
 	}

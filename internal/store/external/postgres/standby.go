@@ -27,6 +27,7 @@ import (
 var (
 	errAlone  = errors.New("no standby is connected to the database")
 	errShared = errors.New("a pool shares the database's sessions: connect directly, or set pool_mode to session")
+	errSplit  = errors.New("the database's connections lead to two primaries, as just after a failover")
 	errNoWait = fmt.Errorf("%w, since none was seen to wait for a standby: let the checkpoint in progress end, "+
 		"reload the settings, or grant pg_read_all_stats to the role", ErrUnsafe)
 )
@@ -34,6 +35,8 @@ var (
 const (
 	// processKey is where a connection keeps the ID of its server's process. The handshake has one too, but PgBouncer makes that up.
 	processKey = "process"
+	// serverKey is where it keeps the time at which its server started, which tells servers apart even behind one address.
+	serverKey = "server"
 
 	// waitsForStandby looks at a session so many times, and gives a row as soon as it waits. The server does the
 	// repeating, since a wait may be far shorter than a round trip. Only the login's own role may see it.
@@ -61,6 +64,10 @@ func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 		return err
 	}
 	defer other.Release()
+	if conn.Conn().PgConn().CustomData()[serverKey] != other.Conn().PgConn().CustomData()[serverKey] {
+		db.Pool.Reset() // or it would hand out the same two again
+		return errSplit
+	}
 	for n, began := 1, time.Now(); n <= leastCommits || time.Since(began) < leastWatch; n++ {
 		commit := flush
 		if misses := n - 2; misses >= 0 && misses < paddedCommits {
