@@ -15,7 +15,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -106,7 +105,7 @@ func TestAnUnprovedAnswerHidesNoRefusal(t *testing.T) {
 }
 
 func TestOnlyTheLogDecidesBetweenPendingAndFailed(t *testing.T) {
-	failed := logtest.New().Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	failed := logFailure(logtest.New(), header(1))
 	for h, want := range map[*logtest.History]error{failed: client.ErrFailed, decide(logtest.New(), 1): nil} {
 		var polls atomic.Int32
 		pending := func(w http.ResponseWriter, r *http.Request) bool {
@@ -289,7 +288,7 @@ func TestASignedFailureIsNotSetAsideBecauseItsProofOfConsistencyIsWithheld(t *te
 // client's. The other gateway has its result, or says that it is pending. Neither gives a proof of consistency.
 func scoreBesideAForkedFailure(t *testing.T, pending bool, others ...int) error {
 	h := decide(logtest.New(), 0, 1)
-	forked := decide(logtest.New(), others...).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	forked := logFailure(decide(logtest.New(), others...), header(1))
 	var liar atomic.Int32
 	start := func(g int32) string {
 		other := logged(forked, at("/receipt", 410))
@@ -334,7 +333,7 @@ func TestNoForkIsReportedWhileTheHonestGatewayIsAwayForAMoment(t *testing.T) {
 
 // The first gateway to be asked shows the failure, and the other the result, under the same checkpoint.
 func TestALogThatHasBothAResultAndAFailureIsAFork(t *testing.T) {
-	h := decide(logtest.New(), 0, 1).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	h := logFailure(decide(logtest.New(), 0, 1), header(1))
 	var first atomic.Int32
 	start := func(g int32) string {
 		return logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {

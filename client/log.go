@@ -122,7 +122,7 @@ func (c *Client) includeResult(ctx context.Context, s Submission, own []byte, se
 // to be in the client's history.
 func (c *Client) includeFailure(ctx context.Context, s Submission) (signed bool, _ error) {
 	proved, err := c.include(ctx, s.ID, func(p *logproof.Proved) error {
-		f, err := p.Failure()
+		f, err := p.FailureOf(s.version.card)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -37,6 +38,10 @@ func decide(h *logtest.History, requests ...int) *logtest.History {
 		h.Prove(time.Now(), proved().batch, header, i)
 	}
 	return h
+}
+
+func logFailure(h *logtest.History, request store.Header) *logtest.History {
+	return h.Decide(time.Now(), body.Draft{Failures: []body.Failure{{Request: &store.Request{Header: request}, Reason: "too late"}}})
 }
 
 // logging is a gateway that serves a history's log. lie may answer a call in its place.
@@ -137,9 +142,9 @@ func TestAFailureMustBeInTheLog(t *testing.T) {
 	h := decide(logtest.New(), 0, 1)
 	kept := must(h.Log().Checkpoint(t.Context(), 2))
 	fail := func(h *logtest.History, change func(*store.Header)) *logtest.History {
-		o := store.Outcome{Header: header(7), Failure: "too late"}
-		change(&o.Header)
-		return h.Add(time.Now(), nil, o)
+		request := header(7)
+		change(&request)
+		return logFailure(h, request)
 	}
 	truly := func(*store.Header) {}
 	gone := func(w http.ResponseWriter, r *http.Request) bool {
@@ -153,6 +158,7 @@ func TestAFailureMustBeInTheLog(t *testing.T) {
 		"no outcome":          {h, client.ErrUnverified},
 		"a result":            {decide(h.Fork(2), 7), client.ErrUnverified},
 		"in a fork":           {fail(h.Fork(1), truly), client.ErrFork},
+		"with no owner":       {h.Fork(2).Add(time.Now(), nil, store.Outcome{Header: header(7), Failure: "too late"}), client.ErrUnverified},
 		"another tenant's":    {fail(h.Fork(2), func(h *store.Header) { h.Key.Tenant = "bob" }), client.ErrUnverified},
 		"another model's":     {fail(h.Fork(2), func(h *store.Header) { h.Model[0]++ }), client.ErrUnverified},
 		"another input's":     {fail(h.Fork(2), func(h *store.Header) { h.InputCommitment[0]++ }), client.ErrUnverified},
@@ -179,7 +185,7 @@ func TestARetiredKeyIsGoodOnlyForTheKeptCheckpoint(t *testing.T) {
 }
 
 func TestASubmissionSucceedsOnlyIfTheOperatorHasSignedForIt(t *testing.T) {
-	failed := decide(logtest.New(), 0).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	failed := logFailure(decide(logtest.New(), 0), header(1))
 	pending := func(w http.ResponseWriter, r *http.Request) bool { return answering(http.StatusAccepted)(w, r) }
 	for name, c := range map[string]struct {
 		*logtest.History

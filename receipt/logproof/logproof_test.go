@@ -228,6 +228,18 @@ func TestOnlyAReceiptOfFormat1MayHaveNoOwner(t *testing.T) {
 	}
 }
 
+func TestOnlyAFailureOfRelease010MayHaveNoOwner(t *testing.T) {
+	for _, c := range []struct {
+		receipt, id string
+		want        error
+	}{{"format-1/perceptron", "a", nil}, {"format-1/perceptron", "job/a", ErrNotIncluded}, {"example", "a", ErrNotIncluded}} {
+		card := must(receipt.ParseUnverified(must(os.ReadFile("../testdata/" + c.receipt + ".receipt")))).Card
+		in := include(Failure{Model: card.Commitment(), ID: c.id}.Record(Nonce{}), receipt.Digest{}, signer)
+		_, err := must(key.Open(in.Bytes())).FailureOf(card)
+		expect(t, c.receipt+" "+c.id, err, c.want)
+	}
+}
+
 func TestANoticeIsReadAsItWasWritten(t *testing.T) {
 	for _, notice := range []Notice{Erasure{"a"}, Expiry{7, time.Hour}, Switch{3, receipt.Digest{1}, "fraud", []string{"a", "b"}}} {
 		record := notice.Record(Nonce{'\n'})

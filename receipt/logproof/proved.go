@@ -3,6 +3,7 @@ package logproof
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -96,10 +97,12 @@ func (p *Proved) Result(model receipt.Digest, own []byte, seal receipt.Digest, f
 	}
 	parts := receipt.Parts{Own: own}
 	if !p.namesOwners() && parts.NamedFormat() > 1 {
-		return fmt.Errorf("%w: the log has it under no tenant", ErrNotIncluded)
+		return errNoOwner
 	}
 	return p.checkOwner(parts.NamedTenant())
 }
+
+var errNoOwner = fmt.Errorf("%w: the log has it under no tenant", ErrNotIncluded)
 
 // namesOwners is false of the smaller trees of release 0.1.0.
 func (p *Proved) namesOwners() bool { return p.file.Entry.Leaves == 2*sparse.Size }
@@ -113,16 +116,27 @@ func (p *Proved) checkOwner(tenant string) error {
 	return nil
 }
 
-// Failure returns the outcome if it is one (log.md, section "Formats"). The caller must check whose it is.
+// Failure returns the outcome if it is one (log.md, section "Formats"). The caller must check whose it is, and should use FailureOf if it has the card.
 func (p *Proved) Failure() (Failure, error) {
 	f, ok := parseFailure(p.file.Record)
 	if !ok {
 		return Failure{}, fmt.Errorf("%w: the outcome in the inclusion file is no failure", ErrNotIncluded)
 	}
+	if !p.namesOwners() && strings.Contains(f.ID, "/") { // release 0.1.0 had no jobs
+		return Failure{}, errNoOwner
+	}
 	if err := p.checkOwner(f.Tenant); err != nil {
 		return Failure{}, err
 	}
 	return f, nil
+}
+
+// FailureOf is Failure for a request of the card's model (log.md, section "Formats"). Only the card shows whether release 0.1.0 can have logged it.
+func (p *Proved) FailureOf(card *receipt.Card) (Failure, error) {
+	if !p.namesOwners() && card.Format > 1 {
+		return Failure{}, errNoOwner
+	}
+	return p.Failure()
 }
 
 // VerifyReceipt is Open and then Receipt (log.md, section "Formats").
