@@ -58,9 +58,16 @@ func New(plainIDs bool) *Ring {
 // NoMaster is the master key of a cluster that has none. Whoever has its record can open its ring.
 var NoMaster Key
 
-// wrapping binds a master key to the fields that a record has in the clear.
+// wrapping binds a master key to the fields that a record of release 0.2.0 has in the clear. It must never take another. During an
+// upgrade the older nodes drop any field that they don't know, so they could not open the ring, and would store one that nobody can.
 func wrapping(master Key, record store.Keyring) Key {
-	return master.Derive("keyring", codec.Marshal([]any{record.ID, record.Serial, record.PlainIDs, record.Disposal}))
+	d := record.Disposal
+	disposal := struct {
+		Before, Inputs int64    `cbor:",omitempty"`
+		Erased         []string `cbor:",omitempty"`
+		Converted      uint64   `cbor:",omitempty"`
+	}{d.Before, d.Inputs, d.Erased, d.Converted}
+	return master.Derive("keyring", codec.Marshal([]any{record.ID, record.Serial, record.PlainIDs, disposal}))
 }
 
 // Wrap returns the record that is to replace the one which the ring came from.

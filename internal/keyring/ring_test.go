@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/quick"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -64,6 +65,23 @@ func TestARingOpensOnlyWithItsMasterKey(t *testing.T) {
 		if _, _, err := Open(c.record, c.master); !errors.Is(err, ErrLocked) || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
+	}
+}
+
+// The Disposal is filled by reflection, so this covers any field that it gains.
+func TestARingOpensAfterANodeOfRelease020HasStoredIt(t *testing.T) {
+	err := quick.Check(func(d store.Disposal) bool {
+		ring := New(false)
+		ring.record.Disposal = d
+		record := ring.Wrap(NoMaster)
+		record.Disposal = store.Disposal{Before: d.Before, Inputs: d.Inputs, Erased: d.Erased, Converted: d.Converted}
+		_, _, err := Open(record, NoMaster)
+		record.Disposal.Before++
+		_, _, altered := Open(record, NoMaster)
+		return err == nil && errors.Is(altered, ErrLocked)
+	}, nil)
+	if err != nil {
+		t.Error(err)
 	}
 }
 
