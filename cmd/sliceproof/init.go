@@ -36,7 +36,7 @@ type initCmd struct {
 	Deadline      time.Duration  `default:"90s" help:"The time in which an accepted request should have its result."`
 	TargetLatency time.Duration  `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
 	Retention     *time.Duration `placeholder:"D" help:"Delete outcomes once they are this old, from 1s to 3650d. Their IDs are then free. Default: keep them all."`
-	From          string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key."`
+	From          string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key. It keeps its master key, unless you name another."`
 	MasterKey     string         `type:"path" placeholder:"FILE" help:"32 random bytes in hex. No store, database, bucket or backup can then be read without them, so keep a copy."`
 
 	externalFlags
@@ -93,6 +93,11 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 	if c.From != "" {
 		if plan.From, err = deploy.Load(c.From); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
+		}
+		if plan.MasterKeys == nil {
+			if plan.MasterKeys, err = masterKeysOf(c.From); err != nil {
+				con.note("warning: the new cluster gets no master key, since the old one's keys can't be read (%v). If that had one, add --master-key.", err)
+			}
 		}
 		if plan.FromTenants, err = access.Tenants(ctx, plan.From); err != nil {
 			plan.FromTenants = slices.Collect(maps.Keys(plan.From.Tenants))

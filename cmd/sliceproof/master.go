@@ -37,6 +37,15 @@ func readMasterKey(path string) ([]pki.MasterKey, error) {
 	return []pki.MasterKey{key}, nil
 }
 
+// masterKeysOf returns those of the cluster in a folder.
+func masterKeysOf(dir string) ([]pki.MasterKey, error) {
+	operator, err := deploy.LoadAdmin(dir)
+	if err != nil {
+		return nil, err
+	}
+	return deploy.MasterKeys(operator)
+}
+
 // addMasterKey saves a key that it draws in a file of its own, since each backup needs the key of its day.
 func addMasterKey(ctx context.Context, con *console, dir, path string) (deploy.Untold, error) {
 	if path == "" {
