@@ -107,7 +107,7 @@ func (r *repair) checkEnd(ctx context.Context, number uint64) error {
 	return err
 }
 
-// scanTime bounds a step that reads every outcome.
+// scanTime bounds a step whose work grows with the history.
 const scanTime = 6 * time.Hour
 
 // backToLastSegment is for a bucket that is behind the database, as its replica may be. The database forgets the

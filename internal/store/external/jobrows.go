@@ -154,7 +154,7 @@ func (r *repair) loseJobs(ctx context.Context) error {
 			lost = append(lost, hash)
 		}
 	}
-	return r.step(ctx, func(t *txn) error {
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		for _, j := range jobs {
 			if j.Lose(t.Head.Number, lost) {
 				t.putJob(&j)

@@ -10,7 +10,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
-	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
 const loading = "a restore has not finished: run it again"
@@ -107,7 +106,7 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 	// The tokens, the publications and the files are only added to, so they need no comparing.
 	var held store.Contents
 	var keyrings []store.Keyring
-	return r.step(ctx, func(t *txn) error {
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		held.Head = t.Head
 		if !fitsKeyring(c, only(keyrings)) || !fitsKeyring(c, copied) {
 			return errUsed
@@ -175,7 +174,7 @@ func readHeaders(into *[]store.Request) read {
 func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head, change string, _ error) {
 	var now state
 	err := patiently(ctx, func(ctx context.Context) error {
-		return postgres.Explain(s.commit(ctx, func(t *txn) error { now = t.state; return nil }))
+		return s.commitAsOperator(ctx, func(t *txn) error { now = t.state; return nil })
 	})
 	if err != nil {
 		return last, "", err
@@ -220,7 +219,7 @@ func (r *repair) loadFiles(ctx context.Context, c *store.Contents, from store.Bl
 			return err
 		}
 	}
-	return r.step(ctx, func(t *txn) error {
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		for name, data := range c.Cached {
 			t.putCached(name, data)
 		}
@@ -247,7 +246,7 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	}
 	var saved []store.Tokens
 	var before store.Active
-	return r.step(ctx, func(t *txn) error {
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		after := store.Active{}
 		for slot, version := range c.Catalog.Active {
 			version.Since = t.Counter

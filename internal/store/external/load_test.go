@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -96,6 +97,34 @@ func TestARestoreGivesUpNothingThatTheDatabaseOrTheBucketHas(t *testing.T) {
 	s = open(t, config)
 	if stateOf(t, s, 2) != store.Decided || stateOf(t, s, 3) != store.Decided || must(s.Catalog(ctx)).Active["fraud"].Model != v.Model {
 		t.Error("a later result, or the active version, is lost")
+	}
+}
+
+// A slowDisk takes longer over its first read of the second segment than a gateway may pause in a transaction.
+type slowDisk struct {
+	store.Blobs
+	once sync.Once
+}
+
+func (d *slowDisk) Get(ctx context.Context, blob store.Blob) ([]byte, error) {
+	if blob.Number == 2 {
+		d.once.Do(func() { time.Sleep(6 * time.Second) })
+	}
+	return d.Blobs.Get(ctx, blob)
+}
+
+func TestARestoreMayTakeLongToFindTheOutcomesOfAnOldDatabasesRequests(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	must(s.Accept(ctx, storetest.Request(4, v), v))
+	goBack := snapshot(t, config)
+	decide(t, s, v, 1, 2, 3, 4)
+	m := must(backUp(t, s, t.TempDir()))
+	goBack()
+	if err := (external.Loader{Store: open(t, config)}).Load(ctx, must(m.Contents(true)), &slowDisk{Blobs: m}, true); err != nil {
+		t.Error(err)
 	}
 }
 

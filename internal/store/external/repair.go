@@ -41,7 +41,9 @@ func (r *repair) step(ctx context.Context, f func(*txn) error, reads ...read) er
 func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*txn) error, reads ...read) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return postgres.Explain(r.commit(ctx, func(t *txn) error {
+	// A gateway may not pause in a transaction, but f may work through much of a backup.
+	unhurried := readValue(new(string), `SELECT set_config('idle_in_transaction_session_timeout', $1, true)`, fmt.Sprint(limit.Milliseconds()))
+	return r.commitAsOperator(ctx, func(t *txn) error {
 		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed || t.Repair != r.now.Repair) {
 			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
 		}
@@ -54,7 +56,12 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 		}
 		r.now = t.state
 		return err
-	}, reads...))
+	}, append([]read{unhurried}, reads...)...)
+}
+
+// commitAsOperator is commit for a caller that makes one attempt, and so must outlast a slow login.
+func (s *ledger) commitAsOperator(ctx context.Context, f func(*txn) error, reads ...read) error {
+	return postgres.Explain(postgres.OutlastLogins(ctx, func() error { return s.commit(ctx, f, reads...) }))
 }
 
 // patiently bounds a call that would otherwise keep trying.

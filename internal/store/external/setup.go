@@ -52,7 +52,7 @@ func (s *ledger) found(ctx context.Context, old string) error {
 	}
 	ctx, cancel = context.WithTimeout(ctx, stepTime)
 	defer cancel()
-	return postgres.OutlastLogins(ctx, func() error { return s.commit(ctx, func(*txn) error { return nil }) })
+	return s.commitAsOperator(ctx, func(*txn) error { return nil })
 }
 
 // Migrate brings the tables up to date, and returns their version. An empty database gets tables too, and

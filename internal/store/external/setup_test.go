@@ -6,6 +6,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
@@ -31,7 +32,11 @@ func TestSettingUpOutlastsASlowLogin(t *testing.T) {
 		}
 	}()
 	config.External.Database = servers.URL(config.Cluster, servers.Database{Host: "127.0.0.1", Port: link.Addr().(*net.TCPAddr).Port})
-	if err := open(t, config).Found(t.Context()); err != nil {
+	s := open(t, config)
+	if err := s.Found(t.Context()); err != nil {
 		t.Error(err)
+	}
+	if err := load(t.Context(), s, &store.Contents{}, func(int, int) { s.DropConnections() }); err != nil {
+		t.Error("a restore:", err)
 	}
 }
