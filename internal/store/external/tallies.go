@@ -46,7 +46,17 @@ func (t *txn) count(segment *store.Segment) {
 		at.Time, at.Segment, int(store.DayOf(segment.Time)), done, failed, classes, tenants, models)
 }
 
-// uncount undoes count for the segments after one.
+// dropPositions deletes the tallies of a segment that has expired. Their sums stay.
+func (t *txn) dropPositions(segment *store.Segment) {
+	var tenants [][]byte
+	for _, u := range segment.Usage() {
+		tenants = append(tenants, []byte(u.Tenant))
+	}
+	at := store.PositionAt(segment.Time, segment.Number)
+	t.Queue(`DELETE FROM tallies WHERE tenant = ANY ($1) AND time = $2 AND segment = $3`, tenants, at.Time, at.Segment)
+}
+
+// uncount undoes count for the segments after one, unless they have expired.
 func (t *txn) uncount(last uint64) {
 	t.Queue(`WITH changed AS (DELETE FROM tallies WHERE segment > $1 RETURNING *, -1 AS sign)`+addUsage, last)
 	t.Queue(`DELETE FROM usage WHERE done + failed = 0`)

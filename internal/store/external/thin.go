@@ -38,8 +38,11 @@ func (s *outcomes) thinSome(ctx context.Context) (busy bool, _ error) {
 	var saved []store.Keyring
 	now, err := s.snapshot(ctx, readKeyring(&saved)) // which is only a hint, and may not even find its tables
 	hint := only(saved).Disposal
-	if err != nil || now.Thinned >= now.Expired.Segment && now.Erased >= len(hint.Erased) {
+	if err != nil || hint.Before == 0 && len(hint.Erased) == 0 {
 		return false, nil
+	}
+	if busy, err := s.thinDraft(ctx, hint); busy || err != nil || now.Thinned >= now.Expired.Segment && now.Erased >= len(hint.Erased) {
+		return busy, err
 	}
 	expired, err := s.thin(ctx, now.Thinned+1, now.Expired.Segment)
 	if err == nil && expired > now.Thinned {
@@ -101,6 +104,7 @@ func (s *outcomes) thinOne(ctx context.Context, d store.Disposal, number uint64)
 		err = s.transact(ctx, func(t *txn) {
 			if number <= t.Expired.Segment {
 				t.unindex(segment)
+				t.dropPositions(segment)
 			}
 		})
 	}

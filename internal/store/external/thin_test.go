@@ -1,31 +1,86 @@
 package external_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
+
+// acceptIn accepts a request in a period, and returns its result.
+func acceptIn(t *testing.T, s store.Store, v store.Version, id int, period int64) store.Finish {
+	r := storetest.Request(id, v)
+	r.Period.Time = period
+	must(s.Accept(t.Context(), r, v))
+	f := storetest.Results("proof", r)
+	f.Sections, f.Period = [][]byte{[]byte("rows")}, r.Period
+	rand.Read(f.Seed[:]) // as a scheduler does, so no two segments have one body
+	return f
+}
+
+func maintainUntil(t *testing.T, s *external.Store, done func() bool) {
+	t.Helper()
+	maintaining, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+	go func() {
+		defer stop()
+		for maintaining.Err() == nil && !done() {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
+	if s.Maintain(maintaining); !done() {
+		t.Fatal("what has no key was not deleted")
+	}
+}
+
+func TestABodyThatWasNeverCommittedIsThinnedToo(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster))
+	conn := must(pgx.Connect(ctx, config.External.Database))
+	defer conn.Close(ctx)
+	rows := func(table string) (count int) {
+		check(conn.QueryRow(ctx, `SELECT count(*) FROM sliceproof.`+table).Scan(&count))
+		return count
+	}
+	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
+	must(s.Finish(ctx, f))
+	f.Seed[0]++ // as a second scheduler's would be, which comes too late
+	must(s.Finish(ctx, f))
+	has := func(part string) bool {
+		return bytes.Contains(must(objects.Get(ctx, blobs.BodyName(store.BodyHash(must(f.Body()))))), []byte(part))
+	}
+	if rows("drafts") != 1 || !has("rows") {
+		t.Fatal("there are drafts of", rows("drafts"), "bodies")
+	}
+	disposal := store.Disposal{Erased: []string{"insurer-01"}}
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: disposal}))
+	maintainUntil(t, s, func() bool { return !has("rows") && has("proof") })
+
+	must(s.Finish(ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 10, Segment: 1}}))
+	disposal.Before = 20
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 2, PlainIDs: true, Disposal: disposal}))
+	maintainUntil(t, s, func() bool { return !has("proof") && rows("drafts")+rows("tallies") == 0 })
+	if rows("usage") != 1 {
+		t.Error("the usage has expired too")
+	}
+}
 
 func TestWhatHasExpiredStaysSoThroughEveryRepair(t *testing.T) {
 	t.Parallel()
 	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
 	s := open(t, config)
 	v := storetest.Activate(ctx, s, "v1")
-	finish := func(id int, period int64) {
-		r := storetest.Request(id, v)
-		r.Period.Time = period
-		must(s.Accept(ctx, r, v))
-		f := storetest.Results("proof", r)
-		f.Sections, f.Period = [][]byte{[]byte("rows")}, r.Period
-		rand.Read(f.Seed[:]) // as a scheduler does, so no two segments have one body
-		must(s.Finish(ctx, f))
-	}
+	finish := func(id int, period int64) { must(s.Finish(ctx, acceptIn(t, s, v, id, period))) }
 	finish(2, 10)
 	first := storetest.Request(1, v)
 	first.Period.Time, first.Accepted = 10, time.Unix(0, 10)
@@ -35,14 +90,7 @@ func TestWhatHasExpiredStaysSoThroughEveryRepair(t *testing.T) {
 	must(s.Finish(ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 10, Segment: 2}}))
 	finish(2, 30)
 	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: store.Disposal{Before: 20, Inputs: 20, Erased: []string{"insurer-01"}}}))
-	maintaining, stop := context.WithTimeout(ctx, 5*time.Minute)
-	go func() {
-		defer stop()
-		for maintaining.Err() == nil && must(s.Segment(ctx, 4)).Sections[0] != nil {
-			time.Sleep(50 * time.Millisecond)
-		}
-	}()
-	s.Maintain(maintaining)
+	maintainUntil(t, s, func() bool { return must(s.Segment(ctx, 4)).Sections[0] == nil })
 
 	expect := func(when string, config *cluster.Config) {
 		s := open(t, config)
