@@ -41,7 +41,7 @@ type auditCmd struct {
 	MasterKey string       `group:"Archives" type:"path" placeholder:"FILE" help:"The master key that the archive is under. The default is that of --dir."`
 	From      moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To        moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
-	Head      []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there. All that follows is verified, and with no head the whole log is."`
+	Head      []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there. What follows it is verified too, up to the period's end with --dir."`
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
@@ -130,7 +130,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		if err != nil {
 			return nil, unreachableError(err)
 		}
-		log.Source, log.Ends = stores, append(log.Ends, audit.Head(head))
+		log.Source, log.Running, log.Ends = stores, stores, append(log.Ends, audit.Head(head))
 		log.Reach = func(ctx context.Context) error { return reachStores(ctx, operator, stores) }
 		if database, ok := stores.(*external.Store); ok {
 			log.Source, log.AdmitsLoss = external.Examiner{Store: database}, true
@@ -155,7 +155,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	case files != nil:
 		files.Tier = cmp.Or(admin.TierOf(c.Folder), admin.TierOf(filepath.Dir(c.Folder)), tier)
 		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))
-		log.Reach, log.AdmitsLoss = nil, false
+		log.Running, log.Reach, log.AdmitsLoss = nil, nil, false
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)

@@ -52,9 +52,9 @@ type Report struct {
 	Misdated int `json:"misdated,omitempty"`
 	// Restores are the segments with which the cluster went on after a restore from a backup.
 	Restores []uint64 `json:"restores,omitempty"`
-	// Head is where the log ended. A later audit can check that the log still extends it.
+	// Head is where the log, or the period, ended. A later audit can check that the log still extends it.
 	Head *Head `json:"head,omitempty"`
-	// From outside, Checkpoint takes the place of Head, and Segments are those that were read.
+	// From outside, Checkpoint takes the place of Head. Segments are those that an audit of one period read.
 	Checkpoint string `json:"checkpoint,omitempty"`
 	Segments   Span   `json:"segments,omitzero"`
 }
@@ -89,8 +89,8 @@ type Version struct {
 
 const maxProblems = 100
 
-// So many files, or segments, are checked side by side before their findings are added, in order, to the report.
-const window, segmentWindow = 1024, 256
+// So many files are checked side by side before their findings are added, in order, to the report.
+const window = 1024
 
 func newReport() *Report { return &Report{Versions: []*Version{}, Problems: []string{}} }
 

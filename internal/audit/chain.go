@@ -1,42 +1,27 @@
 package audit
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/sparse"
-	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // A chain checks what must hold between the segments of a log, which it is given in order.
 type chain struct {
 	Log
-	entries         sparse.Dense // as far as the checkpoints go
 	promises        promises
 	jobs            jobPromises
 	incarnation     uint64
 	parent          *Head // nil if that segment could not be read
 	latest          time.Time
-	dated           uint64                 // the segment that has the latest time
-	decided         map[requestHash]uint64 // by the number of the segment
+	dated           uint64 // the segment that has the latest time
+	repeats         repeats
 	deleted         *deletions
 	upgraded        bool // whether there has been a segment of a later release than 0.1.0
 	needsCheckpoint bool // which has been reported
 }
 
-// A requestHash stands for a tenant and ID, so that an audit takes about 40 bytes an outcome.
-// A collision could only raise a false alarm.
-type requestHash [16]byte
-
-func hashRequest(key store.Key) requestHash {
-	tenant := sha256.Sum256([]byte(key.Tenant))
-	sum := sha256.Sum256(append(tenant[:], key.ID...))
-	return requestHash(sum[:])
-}
-
 func newChain(l Log) *chain {
-	c := &chain{Log: l, parent: &Head{}, incarnation: 1, promises: promises{}, jobs: newJobPromises(l.Jobs), decided: map[requestHash]uint64{}}
+	c := &chain{Log: l, parent: &Head{}, incarnation: 1, promises: promises{}, jobs: newJobPromises(l.Jobs)}
 	c.deleted = newDeletions()
 	for _, a := range l.Acceptances {
 		c.promises[keyOf(a)] = append(c.promises[keyOf(a)], &promise{Acceptance: a})
@@ -44,14 +29,15 @@ func newChain(l Log) *chain {
 	return c
 }
 
-func (c *chain) extend(report *Report, number uint64, f findings) {
+// extend fails only if it has no room for its temporary files.
+func (c *chain) extend(report *Report, number uint64, f findings) error {
 	parent := c.parent
 	c.parent = f.head
 	if f.err != nil {
 		report.problem("segment %d: %v", number, f.err)
 	}
 	if f.head == nil {
-		return
+		return nil
 	}
 	if parent != nil && f.parent != parent.Hash {
 		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
@@ -73,26 +59,19 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	before := c.deleted.expired
 	if c.deleted.extend(report, number, f); c.deleted.expired != before {
 		c.jobs.expire(c.deleted.expired)
+		c.repeats.expire(c.deleted.expired.Segment, number)
 	}
-	if f.unbound && f.entry == nil && !c.needsCheckpoint && slices.ContainsFunc(c.Heads, func(h Head) bool { return h.Number >= number }) {
+	if f.unbound && !c.covered(number) && !c.needsCheckpoint && slices.ContainsFunc(c.Heads, func(h Head) bool { return h.Number >= number }) {
 		c.needsCheckpoint = true
 		report.problem("segment %d is of release 0.1.0 and has lost keys, so no head can show that it is unchanged: add a checkpoint that covers it", number)
-	}
-	if f.entry != nil && uint64(c.entries.Size()) == number-1 {
-		c.entries.Append(*f.entry)
 	}
 	for _, o := range f.outcomes {
 		key := o.Header.Key
 		if c.promises.meet(report, number, o.Header); key != key.Job() {
 			c.jobs.meet(report, number, o)
 		}
-		h := hashRequest(key)
-		if first, ok := c.decided[h]; ok && first > c.deleted.expired.Segment {
-			report.problem("segment %d: request %q of %q already has an outcome in segment %d", number, key.ID, key.Tenant, first)
-		} else {
-			c.decided[h] = number
-		}
 	}
+	return c.repeats.add(number, f.requests)
 }
 
 func (c *chain) date(report *Report, number uint64, t time.Time) {
@@ -103,18 +82,10 @@ func (c *chain) date(report *Report, number uint64, t time.Time) {
 	}
 }
 
-// finish checks the whole log against the checkpoints and the acceptances.
+// finish checks the whole against the notices and the acceptances.
 func (c *chain) finish(report *Report) {
 	for _, problem := range c.deleted.unexplained() {
 		report.problem("%s", problem)
-	}
-	for _, kept := range c.Checkpoints {
-		switch {
-		case kept.Size > c.entries.Size():
-			report.problem("the archive has only the first %d of the %d segments of a checkpoint", c.entries.Size(), kept.Size)
-		case c.entries.Root(kept.Size) != kept.Root:
-			report.problem("the archive does not extend the checkpoint of size %d: some segment up to there was altered", kept.Size)
-		}
 	}
 	c.promises.reportUnmet(report, c.Acceptances, c.deleted)
 	c.jobs.reportUnmet(report, c.Jobs, c.deleted)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/keyring"
+	"github.com/sliceproof/sliceproof/internal/sparse"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -22,6 +25,12 @@ type Source interface {
 	Segment(ctx context.Context, number uint64) (*store.Segment, error)
 	File(ctx context.Context, model store.Digest, name string) ([]byte, error)
 	store.KeyringKeeper
+}
+
+// Stores are a running cluster's.
+type Stores interface {
+	translog.Stores
+	Head(ctx context.Context) (uint64, error)
 }
 
 // A Head names a segment, and so the whole log up to it. It is written NUMBER:HASH.
@@ -45,6 +54,8 @@ func (h *Head) UnmarshalText(text []byte) error {
 // A Log is a log of outcomes, and what is known of it from elsewhere.
 type Log struct {
 	Source Source
+	// Running, unless nil, is the Source as a cluster's stores. An audit of a period then reads only that, as one from outside does.
+	Running Stores
 	// Masters may be nil if the source has no master key.
 	Masters vault.Masters
 	// Reach, unless nil, returns an error if the source can't be reached just now. A segment that it then fails to supply is no finding.
@@ -58,7 +69,7 @@ type Log struct {
 	// Heads and Checkpoints were saved by earlier audits or by tenants, and the log must extend them. Nothing else
 	// can expose a log that was truncated, or rewritten from some point on, since such a log is consistent in
 	// itself. Every segment after the earliest of them is verified, whatever its date, because the earlier audit
-	// could not have seen it. With no head every segment is, because the next audit will rely on this one's head.
+	// could not have seen it. With no head every segment of a whole audit is, because the next audit will rely on this one's head.
 	Heads       []Head
 	Checkpoints []logproof.Checkpoint
 	// Acceptances must each have an outcome, for their model and input commitment. If that
@@ -76,13 +87,14 @@ type Log struct {
 // readTime is how long a cluster has to supply one segment or card.
 const readTime = 30 * time.Second
 
-// Audit verifies every result of the period. It gives no verdict, but an ErrUnreachable, if the source goes away. Whatever the period, it checks of the whole
-// log that the chain of hashes holds, that no time goes back, and that
-// no request has two outcomes. Otherwise a result could be hidden in a period that nobody audits again.
+// covered reports whether a kept checkpoint has a segment.
+func (l Log) covered(number uint64) bool {
+	return slices.ContainsFunc(l.Checkpoints, func(c logproof.Checkpoint) bool { return number <= uint64(c.Size) })
+}
+
+// Audit verifies every result of the period. It gives no verdict, but an ErrUnreachable, if the source goes away. Of all that it reads, it
+// checks that the chain of hashes holds, that no time goes back, and that no request has two outcomes. Without Running, that is the whole log.
 func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
-	for _, h := range slices.Concat(l.Heads, l.Ends) {
-		l.Last = max(l.Last, h.Number)
-	}
 	r := newReader(l, o, l.Source)
 	if l.Masters == nil {
 		l.Masters = vault.NoMaster
@@ -97,44 +109,92 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	if _, err := r.keys.Ring(unlocking); errors.Is(err, keyring.ErrLocked) { // which is no finding
 		return nil, err
 	}
-	report, c, dates := newReport(), newChain(l), dates{Log: l}
-	for first, extended := uint64(1), 0; first <= l.Last; {
-		found, err := r.readWindow(ctx, report, first, l.Last)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		} else if err != nil {
-			return giveUp(report, err)
+	report, c := newReport(), newChain(l)
+	defer c.repeats.Close()
+	var err error
+	if l.canSearch(unlocking) {
+		err = r.auditPeriod(ctx, report, c, storedTree{l.Running, translog.New(l.Running, nil, r.card, nil)})
+	} else {
+		err = r.auditWhole(ctx, report, c)
+	}
+	if report, err = r.conclude(ctx, report, c, err); err == nil && report.ProblemCount == 0 {
+		report.Head = c.parent
+	}
+	return report, err
+}
+
+// canSearch reports whether there is a period, and the log's times can find it. They can't while clocks that were ahead have left them so.
+func (l Log) canSearch(ctx context.Context) bool {
+	if l.Running == nil || l.From.IsZero() && l.Until.IsZero() {
+		return false
+	}
+	head, err := l.Running.Head(ctx)
+	if err != nil || head == 0 || l.Now.IsZero() {
+		return true
+	}
+	last, err := l.Running.Headings(ctx, head, 1)
+	return err != nil || last[0].Time.Before(l.Now.Add(time.Minute))
+}
+
+// conclude ends an audit, which an error may have cut short.
+func (r reader) conclude(ctx context.Context, report *Report, c *chain, err error) (*Report, error) {
+	switch err = cmp.Or(err, c.repeats.report(ctx, report, r)); {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case errors.Is(err, store.ErrUnavailable):
+		return giveUp(report, err)
+	case err != nil:
+		report.problem("%v", err)
+	}
+	return report, nil
+}
+
+func (r reader) auditWhole(ctx context.Context, report *Report, c *chain) error {
+	unread := Span{1, r.Last}
+	for _, h := range slices.Concat(r.Heads, r.Ends) {
+		unread.Last = max(unread.Last, h.Number)
+	}
+	var entries sparse.Dense // as far as the checkpoints go
+	dates := dates{Log: r.Log}
+	visit := func(number uint64, f findings) error {
+		if f.entry != nil && uint64(entries.Size()) == number-1 {
+			entries.Append(*f.entry)
 		}
-		for i, f := range found {
-			c.extend(report, first+uint64(i), f)
-			report.count(f)
-			dates.extend(report, first+uint64(i), f)
+		report.count(f)
+		dates.extend(report, number, f)
+		r.progress(int(number), int(unread.Last))
+		return c.extend(report, number, f)
+	}
+	for extended := 0; unread.First <= unread.Last; extended++ {
+		if err := r.scan(ctx, report, unread, visit); err != nil {
+			return err
 		}
-		first += uint64(len(found))
-		o.progress(int(first)-1, int(l.Last))
 		// A running cluster may have deleted something since the audit began. Its notice is then further on.
-		if running, ok := l.Source.(store.Log); ok && first > l.Last && extended < 5 && c.deleted.unexplained() != nil {
+		if unread.First = unread.Last + 1; r.Running != nil && extended < 5 && c.deleted.unexplained() != nil {
 			asking, cancel := context.WithTimeout(ctx, readTime)
-			head, _ := running.Head(asking)
+			unread.Last, _ = r.Running.Head(asking)
 			cancel()
-			l.Last, extended = max(l.Last, head), extended+1
+		}
+	}
+	for _, kept := range r.Checkpoints {
+		switch {
+		case kept.Size > entries.Size():
+			report.problem("the archive has only the first %d of the %d segments of a checkpoint", entries.Size(), kept.Size)
+		case entries.Root(kept.Size) != kept.Root:
+			report.problem("the archive does not extend the checkpoint of size %d: some segment up to there was altered", kept.Size)
 		}
 	}
 	c.finish(report)
 	dates.finish(report)
 	for _, number := range dates.ahead {
-		found := []findings{r.read(ctx, number, true)}
-		if err := r.readAgain(ctx, number, found, true); err != nil {
-			return giveUp(report, err)
+		f, err := r.readPatiently(ctx, number, true)
+		if err != nil {
+			return err
 		}
-		f := found[0]
 		if f.err != nil {
 			report.problem("segment %d: %v", number, f.err)
 		}
 		report.count(f)
 	}
-	if report.ProblemCount == 0 {
-		report.Head = c.parent
-	}
-	return report, nil
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -16,7 +15,7 @@ import (
 var ErrUnreachable = errors.New("the audit could not be finished, and has found no problem so far")
 
 const (
-	// An audit asks for its source reachTries times, a second apart, and waits out at most maxOutages in one window.
+	// An audit asks for its source reachTries times, a second apart, and waits out at most maxOutages for one segment.
 	reachTries = 6
 	maxOutages = 3
 )
@@ -25,49 +24,27 @@ func (f findings) unanswered() bool {
 	return errors.Is(f.err, store.ErrUnavailable) || errors.Is(f.err, context.DeadlineExceeded)
 }
 
-// readAgain repeats the reads that got no answer, of the segments from first on. One that gets none again, though the
+// readPatiently repeats a read that got no answer, and returns an outage if that is why. One that gets none again, though the
 // source could be reached before and after, stays a finding: the source has lost that segment, or withholds it.
-// A source that admits its losses is not suspected of that, since a fault on the way may spare all but large objects.
-func (r reader) readAgain(ctx context.Context, first uint64, found []findings, ahead bool) (err error) {
-	unanswered := func() (indices []int) {
-		for i, f := range found {
-			if f.unanswered() {
-				indices = append(indices, i)
-			}
+// A source that admits its losses is not suspected of that, since a fault on the way may spare all but large objects. Nor is the cold bucket.
+func (r reader) readPatiently(ctx context.Context, number uint64, ahead bool) (f findings, err error) {
+	f = r.read(ctx, number, ahead)
+	for try := 0; try < maxOutages && f.unanswered() && r.Reach != nil; try++ {
+		if err := r.awaitSource(ctx); err != nil {
+			return f, outage{err}
 		}
-		return indices
-	}
-	for range maxOutages {
-		again := unanswered()
-		if len(again) == 0 || r.Reach == nil {
-			return coldOutage(found)
-		}
-		if err = r.awaitSource(ctx); err != nil {
-			return err
-		}
-		parallel.For(len(again), func(i int) { found[again[i]] = r.read(ctx, first+uint64(again[i]), ahead) })
-		if again = unanswered(); len(again) == 0 {
-			return nil
-		}
-		if r.AdmitsLoss {
-			err = fmt.Errorf("segment %d: %w", first+uint64(again[0]), cmp.Or(errors.Unwrap(found[again[0]].err), found[again[0]].err))
-			continue
-		}
-		if err = cmp.Or(coldOutage(found), r.Reach(ctx)); err == nil {
-			return nil
+		if f = r.read(ctx, number, ahead); !f.unanswered() {
+			return f, nil
+		} else if r.AdmitsLoss || errors.Is(f.err, store.ErrCold) {
+			err = cmp.Or(errors.Unwrap(f.err), f.err)
+		} else if err = r.Reach(ctx); err == nil {
+			return f, nil
 		}
 	}
-	return err
-}
-
-// coldOutage returns the error of any read that failed because the cold bucket gave no answer.
-func coldOutage(found []findings) error {
-	for _, f := range found {
-		if errors.Is(f.err, store.ErrCold) {
-			return f.err
-		}
+	if err != nil || errors.Is(f.err, store.ErrCold) {
+		return f, outage{cmp.Or(err, f.err)}
 	}
-	return nil
+	return f, nil
 }
 
 func (r reader) awaitSource(ctx context.Context) error {

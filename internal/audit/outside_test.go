@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/twice"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 	"github.com/sliceproof/sliceproof/internal/twin"
 	"github.com/sliceproof/sliceproof/internal/vault"
@@ -59,7 +62,11 @@ func (g *gateway) audit(t *testing.T, l Log) (*Report, error) {
 
 func (g *gateway) expect(t *testing.T, want string, l Log) *Report {
 	t.Helper()
-	report := must(g.audit(t, l))
+	return finds(t, want, must(g.audit(t, l)))
+}
+
+func finds(t *testing.T, want string, report *Report) *Report {
+	t.Helper()
 	if got := strings.Join(report.Problems, "; "); !strings.Contains(got, want) || (got == "") != (want == "") {
 		t.Errorf("found %q, want %q", got, want)
 	}
@@ -92,6 +99,84 @@ func TestFromOutsideOnlyThePeriodIsFetched(t *testing.T) {
 		if r := serving(h.Fork(size)).expect(t, "", Log{}); r.Failed != size {
 			t.Errorf("a log of %d has %d outcomes", size, r.Failed)
 		}
+	}
+}
+
+// running is a history as a cluster's stores have it. It counts the segments that are read whole.
+type running struct {
+	*logtest.History
+	notices  map[string]uint64
+	segments atomic.Int64
+}
+
+func (r *running) Head(context.Context) (uint64, error) { return r.Size(), nil }
+
+func (r *running) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	r.segments.Add(1)
+	return r.History.Segment(ctx, number)
+}
+
+func (r *running) Keyring(ctx context.Context, next store.Keyring) (store.Keyring, error) {
+	ring, err := r.History.Keyring(ctx, next)
+	ring.Notices = r.notices
+	return ring, err
+}
+
+func (r *running) expect(t *testing.T, want string, l Log) *Report {
+	t.Helper()
+	l.Source, l.Running, l.Last = r, r, r.Size()
+	return finds(t, want, must(l.Audit(t.Context(), Options{})))
+}
+
+func TestBesideTheStoresOnlyThePeriodIsRead(t *testing.T) {
+	h := hourly(600)
+	stores := &running{History: h}
+	first := stores.expect(t, "", Log{From: hour(300), Until: hour(310), Checkpoints: checkpointOf(t, h.Fork(550))})
+	if first.Failed != 10 || first.Head.Number != 310 || stores.segments.Load() != 10 {
+		t.Errorf("%d segments were read, for %+v", stores.segments.Load(), first)
+	}
+	next := Log{From: hour(315), Until: hour(320), Heads: []Head{*first.Head}}
+	if r := stores.expect(t, "", next); r.Failed != 5 || r.Earlier != 5 || r.Segments != (Span{310, 320}) {
+		t.Errorf("the next audit says %+v", r)
+	}
+	for want, forged := range map[string]*logtest.History{
+		"is missing":                 h.Fork(309),
+		"is not the one in the head": h.Fork(309).Fail(hour(309), "acme", "another"),
+		`"311" of "acme" already has an outcome in segment 312`: h.Fork(316).Fail(hour(316), "acme", "311"),
+	} {
+		(&running{History: forged}).expect(t, want, next)
+	}
+	stores.expect(t, "does not extend", Log{From: hour(590), Checkpoints: checkpointOf(t, h.Fork(5).Fail(hour(5), "acme", "another"))})
+
+	ahead := &running{History: byClocks(march, april, april.AddDate(0, 0, 100), april)}
+	if r := ahead.expect(t, "", Log{From: april, Until: april.AddDate(0, 0, 1), Now: april.AddDate(0, 0, 2)}); r.Failed != 3 {
+		t.Errorf("after clocks that were ahead, the period has %d outcomes", r.Failed)
+	}
+}
+
+// A batch that was being proved can follow its tenant's notice.
+func TestAPeriodsNoticeMayLieOnEitherSideOfIt(t *testing.T) {
+	h := hourly(1).Decide(hour(1), body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "acme"}.Record(logproof.Nonce{})}}).Fail(hour(2), "acme", "late")
+	h.Ring = h.Ring.WithoutTenant("acme")
+	for _, period := range []Log{{Until: hour(1)}, {From: hour(2)}} {
+		(&running{History: h, notices: map[string]uint64{"acme": 2}}).expect(t, "", period)
+		(&running{History: h}).expect(t, "records no erasure", period)
+	}
+}
+
+func TestAnAuditHoldsOnlyAFewSegmentsAndHashes(t *testing.T) {
+	defer func(usual int) { twice.AtOnce = usual }(twice.AtOnce)
+	twice.AtOnce = 16
+	stores, most := &running{History: hourly(300).Fail(hour(300), "acme", "7")}, 0
+	audit := func() (*Report, error) {
+		return Log{Source: stores, Last: stores.Size()}.Audit(t.Context(), Options{Progress: func(done, _ int) { most = max(most, int(stores.segments.Load())-done) }})
+	}
+	if finds(t, `request "7" of "acme" already has an outcome in segment 8`, must(audit())); most > runtime.GOMAXPROCS(0)+2 {
+		t.Errorf("it read %d segments ahead", most)
+	}
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	if _, err := audit(); !errors.Is(err, ErrUnreachable) {
+		t.Error("with no room for its hashes:", err)
 	}
 }
 

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/sliceproof/sliceproof/internal/body"
-	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/twice"
 	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/internal/twin"
 	"github.com/sliceproof/sliceproof/internal/vault"
@@ -27,7 +29,8 @@ type findings struct {
 	clock       time.Time // what the clock said, which is never after time
 	incarnation uint64
 	entry       *tlog.Hash // if a checkpoint covers it
-	outcomes    []store.Outcome
+	requests    []twice.Hash
+	outcomes    []store.Outcome // those for which an acceptance was given
 	verified    map[usage]int
 	erased      int
 	keyless     []string // the tenants whose outcomes can't be read
@@ -80,7 +83,8 @@ type reader struct {
 	keys     *vault.Keys // nil from outside
 	card     translog.Cards
 	accepted map[store.Key]bool
-	missed   Span // from outside, the segments between the last audit's period and this one's
+	// missed is nil in an audit of the whole log. Otherwise it is the segments between the last audit's period and this one's.
+	missed *Span
 }
 
 // fetched is a segment, and the means to read it.
@@ -104,30 +108,45 @@ func newReader(l Log, o Options, cards translog.Files) reader {
 
 func (r reader) outside() bool { return r.keys == nil }
 
-// readWindow checks some segments from first on, side by side. If the source goes away, that hides no problem in those that it gave.
-func (r reader) readWindow(ctx context.Context, report *Report, first, last uint64) ([]findings, error) {
-	if report.ProblemCount >= maxProblems {
-		return nil, fmt.Errorf("there are too many problems to go on from segment %d of %d", first, last)
+// scan checks some segments side by side, and gives visit their findings in order. It holds only a few more than there are cores.
+// If the source goes away, that hides no problem in those that it gave.
+func (r reader) scan(ctx context.Context, report *Report, segments Span, visit func(number uint64, f findings) error) (err error) {
+	type reading struct {
+		findings
+		gone error
 	}
-	found := make([]findings, min(segmentWindow, last-first+1))
-	parallel.For(len(found), func(i int) {
-		if ctx.Err() == nil {
-			found[i] = r.read(ctx, first+uint64(i), false)
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var begun []chan reading
+	for number := segments.First; number <= segments.Last && (err == nil || len(begun) > 0); number++ {
+		if report.ProblemCount >= maxProblems && err == nil {
+			return fmt.Errorf("there are too many problems to go on from segment %d of %d", number, segments.Last)
 		}
-	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	err := r.readAgain(ctx, first, found, false)
-	if err == nil {
-		return found, nil
-	}
-	for i, f := range found {
-		if f.err != nil && !f.unanswered() {
-			report.problem("segment %d: %v", first+uint64(i), f.err)
+		for next := number + uint64(len(begun)); next <= segments.Last && len(begun) < runtime.GOMAXPROCS(0)+2 && err == nil; next++ {
+			done := make(chan reading, 1)
+			begun = append(begun, done)
+			reads.Go(func() {
+				f, gone := r.readPatiently(ctx, next, false)
+				done <- reading{f, gone}
+			})
+		}
+		found := <-begun[0]
+		switch begun = begun[1:]; {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case found.gone != nil:
+			err = found.gone
+		case err == nil:
+			if err := visit(number, found.findings); err != nil {
+				return err
+			}
+		case found.err != nil && !found.unanswered():
+			report.problem("segment %d: %v", number, found.err)
 		}
 	}
-	return nil, outage{err}
+	return err
 }
 
 // read checks one segment. If its clock is known to have been ahead, it counts towards the period whatever its time.
@@ -147,7 +166,7 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 	if s.Clock != nil && s.Clock.Before(s.Time) {
 		f.clock = *s.Clock
 	}
-	covered := r.outside() || slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number <= uint64(c.Size) })
+	covered := r.missed != nil || r.covered(number)
 	if covered {
 		block, err := translog.NewBlock(ctx, s.Segment, r.card)
 		if err != nil {
@@ -195,7 +214,9 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 		if key := row.Header.Key; !r.outside() && !r.keys.StoredAs(key, s.Outcomes[row.Index].Header.Key) {
 			return fmt.Errorf("request %q of %q is stored under another ID", key.ID, key.Tenant)
 		}
-		f.outcomes = append(f.outcomes, row.Outcome)
+		if f.requests = append(f.requests, twice.HashOf(row.Header.Key)); r.accepted[row.Header.Key.Job()] {
+			f.outcomes = append(f.outcomes, row.Outcome)
+		}
 	}
 	if f.inPeriod {
 		f.verified, f.failed, f.erased = map[usage]int{}, map[receipt.Digest]int{}, len(s.Outcomes)-len(rows)
@@ -226,11 +247,11 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 
 // unseen reports whether a segment may be new to the auditor: no head was kept, or it came after some head or checkpoint.
 func (r reader) unseen(number uint64) bool {
-	if r.outside() {
-		return r.missed.First <= number && number <= r.missed.Last
+	afterHead := slices.ContainsFunc(r.Heads, func(h Head) bool { return number > h.Number })
+	if r.missed != nil {
+		return afterHead || r.missed.First <= number && number <= r.missed.Last
 	}
-	return len(r.Heads) == 0 || slices.ContainsFunc(r.Heads, func(h Head) bool { return number > h.Number }) ||
-		slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
+	return afterHead || len(r.Heads) == 0 || slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
 }
 
 func (r reader) wasAccepted(row *body.Row) bool {

@@ -10,22 +10,52 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
-// A Fetch reads a path of the log from a gateway, which is not trusted. Its error is a store.ErrUnavailable if there was no answer.
-type Fetch func(ctx context.Context, path string) ([]byte, error)
+// A treeSource has the transparency log's tree.
+type treeSource interface {
+	// latest is all that an audit believes. Every tile is tied to it.
+	latest(context.Context) (tlog.Tree, error)
+	tile(context.Context, tlog.Tile) ([]byte, error)
+}
+
+// A storedTree is computed from the stores, as a gateway computes it.
+type storedTree struct {
+	stores Stores
+	log    *translog.Log
+}
+
+// treeTime is how long the stores have for one root or tile, which may take many calls.
+const treeTime = 4 * readTime
+
+func (s storedTree) latest(ctx context.Context) (tree tlog.Tree, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, treeTime)
+	defer cancel()
+	size, err := s.stores.Head(ctx)
+	if tree.N = int64(size); err == nil {
+		tree.Hash, err = s.log.Root(ctx, size)
+	}
+	return tree, err
+}
+
+func (s storedTree) tile(ctx context.Context, t tlog.Tile) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, treeTime)
+	defer cancel()
+	return s.log.Tile(ctx, t)
+}
 
 // tiles gives the entries of a checkpoint's tree, and none that it has not tied to the root. It is a tlog.TileReader, for one goroutine.
 type tiles struct {
 	tree    tlog.Tree
-	fetch   func(path string) ([]byte, error)
+	fetch   func(tlog.Tile) ([]byte, error)
 	hashes  *lru.Cache[tlog.Tile, []byte]
 	bundles *lru.Cache[tlog.Tile, []logproof.Entry]
 }
 
-func newTiles(ctx context.Context, fetch Fetch, c logproof.Checkpoint) *tiles {
-	t := &tiles{tree: tlog.Tree{N: c.Size, Hash: c.Root}, fetch: func(path string) ([]byte, error) { return fetch(ctx, path) }}
+func newTiles(ctx context.Context, from treeSource, tree tlog.Tree) *tiles {
+	t := &tiles{tree: tree, fetch: func(t tlog.Tile) ([]byte, error) { return from.tile(ctx, t) }}
 	t.hashes, _ = lru.New[tlog.Tile, []byte](64) // fails only for a size below one
 	t.bundles, _ = lru.New[tlog.Tile, []logproof.Entry](64)
 	return t
@@ -37,7 +67,7 @@ func (t *tiles) ReadTiles(wanted []tlog.Tile) (data [][]byte, err error) {
 	data = make([][]byte, len(wanted))
 	for i := 0; i < len(wanted) && err == nil; i++ {
 		if data[i], _ = t.hashes.Get(wanted[i]); data[i] == nil {
-			data[i], err = t.fetch(logproof.TilePath(wanted[i]))
+			data[i], err = t.fetch(wanted[i])
 		}
 	}
 	return data, err
@@ -80,7 +110,7 @@ func (t *tiles) entry(segment uint64) (logproof.Entry, error) {
 var errOtherEntries = errors.New("its entries are not those of the checkpoint")
 
 func (t *tiles) readBundle(bundle tlog.Tile) ([]logproof.Entry, error) {
-	data, err := t.fetch(logproof.TilePath(bundle))
+	data, err := t.fetch(bundle)
 	if err != nil {
 		return nil, err
 	}

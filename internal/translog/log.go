@@ -126,11 +126,16 @@ func (l *Log) Has(ctx context.Context, segment uint64) bool {
 	return err == nil
 }
 
+// Root returns that of the first so many segments. It and Tile need no bodies or signers.
+func (l *Log) Root(ctx context.Context, size uint64) (tlog.Hash, error) {
+	return tlog.TreeHash(int64(size), l.reader(ctx))
+}
+
 // Tree returns the checkpoint of the first so many segments.
 func (l *Log) Tree(ctx context.Context, size uint64) (c logproof.Checkpoint, err error) {
 	c.Size = int64(size)
 	if c.Origin, err = l.origin(ctx); err == nil {
-		c.Root, err = tlog.TreeHash(c.Size, l.reader(ctx))
+		c.Root, err = l.Root(ctx, size)
 	}
 	return c, err
 }

@@ -165,7 +165,8 @@ func (u *users) auditArchive(t *testing.T) {
 	switched := v2.First.Format(time.RFC3339Nano)
 	u.passes(t, 20, 0, "--dir cluster --to", switched)
 	u.passes(t, 0, 20, "--dir cluster --from", switched, "--to", v2.Last.Format(time.DateOnly), "--model", u.v2, "--head", head)
-	u.finds(t, "not among those given", "--dir cluster --from", switched, "--model", u.v2) // a first audit verifies the whole log
+	u.passes(t, 0, 20, "--dir cluster --from", switched, "--model", u.v2)
+	u.finds(t, "not among those given", "cluster/store-2/data --from", switched, "--model", u.v2) // a folder's first audit verifies the whole log
 	u.passes(t, 20, 20, "cluster/store-2/data --dir cluster --head", head)
 	u.finds(t, "not among those given", "--dir cluster --model", u.v2)
 	fresh := func() *copied { return u.copyArchive(t, head.Number) }

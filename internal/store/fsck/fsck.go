@@ -1,16 +1,18 @@
 // Package fsck checks a log of outcomes in any store.Blobs: a store's archive, a backup or a bucket. Each of those adds
 // the checks of its own index to the same Findings.
 //
-// It promises that a blob which got no answer is never called damaged. It imports only package store.
+// It promises that a blob which got no answer is never called damaged. It imports only packages store and twice.
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/twice"
 )
 
 // Findings are the result of a check.
@@ -93,8 +95,8 @@ func (*Unread) Error() string { return "its body was not read" }
 // CheckLog reads the segments from the last down, so that each is asked for with the hash that its child has. They must form a
 // chain that passes through committed. index, unless it is nil, is given each that can be read. CheckLog returns only an outage.
 func (f *Findings) CheckLog(ctx context.Context, blobs store.Blobs, committed store.Head, index func(*store.Segment, store.Head) error) error {
-	var decisions sorter
-	defer decisions.close()
+	var decisions twice.Sorter
+	defer decisions.Close()
 	var expired uint64       // the IDs up to there are free again
 	var parent *store.Digest // as the last segment has it, if that could be read
 	for number := f.Segments; number > f.Skipped && len(f.Problems) < MaxProblems; number-- {
@@ -127,7 +129,7 @@ func (f *Findings) CheckLog(ctx context.Context, blobs store.Blobs, committed st
 			f.Problem("segment %d has other outcomes than its entry in the transparency log", number)
 		}
 		if f.Twice && number > expired {
-			err = decisions.addSegment(segment)
+			err = addDecisions(&decisions, segment)
 		}
 		if index != nil && err == nil {
 			err = f.Note(what, index(segment, heading.Head()))
@@ -136,9 +138,21 @@ func (f *Findings) CheckLog(ctx context.Context, blobs store.Blobs, committed st
 			return err
 		}
 	}
-	return decisions.overlaps(ctx, func(earlier, later uint64) {
+	return decisions.Overlaps(ctx, func(_ twice.Hash, earlier, later uint64) {
 		f.Problem("segment %d decides a request of segment %d a second time", later, earlier)
 	})
+}
+
+func addDecisions(to *twice.Sorter, segment *store.Segment) (err error) {
+	for _, key := range store.Keys(segment.Outcomes) {
+		err = cmp.Or(err, to.AddRequest(twice.HashOf(key), segment.Number))
+	}
+	for _, d := range store.Decisions(segment.Outcomes) {
+		for _, lines := range d.Spans {
+			err = cmp.Or(err, to.Add(twice.HashOf(d.Job), lines, segment.Number))
+		}
+	}
+	return err
 }
 
 // read counts a segment's outcomes. It returns no segment if the body was passed over.

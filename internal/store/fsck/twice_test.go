@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/twice"
 )
 
 // A chain is a log in memory, which counts its reads.
@@ -34,7 +35,7 @@ func outcome(id any, line int) store.Outcome {
 }
 
 func TestSecondOutcomesAreFoundInOnePassHoweverLittleFitsInMemory(t *testing.T) {
-	defer func(usual int) { decisionsAtOnce = usual }(decisionsAtOnce)
+	defer func(usual int) { twice.AtOnce = usual }(twice.AtOnce)
 	t.Setenv("TMPDIR", t.TempDir())
 	var c chain
 	for i := range 500 {
@@ -43,12 +44,12 @@ func TestSecondOutcomesAreFoundInOnePassHoweverLittleFitsInMemory(t *testing.T) 
 	c.add(outcome(6, 0), outcome("job", 0), outcome("another job", 1))
 	c.add(outcome("job", 29))
 	want := []string{"segment 501 decides a request of segment 7 a second time", "segment 502 decides a request of segment 10 a second time"}
-	for _, decisionsAtOnce = range []int{20, 300, decisionsAtOnce} {
+	for _, twice.AtOnce = range []int{20, 300, twice.AtOnce} {
 		f := New(c.head.Number)
 		f.Twice, c.reads = true, 0
 		err := f.CheckLog(t.Context(), &c, c.head, nil)
 		if slices.Sort(f.Problems); err != nil || !slices.Equal(f.Problems, want) || c.reads != len(c.segments) {
-			t.Errorf("with room for %d, found %q in %d reads: %v", decisionsAtOnce, f.Problems, c.reads, err)
+			t.Errorf("with room for %d, found %q in %d reads: %v", twice.AtOnce, f.Problems, c.reads, err)
 		}
 	}
 	if left, _ := os.ReadDir(os.TempDir()); len(left) > 0 {
