@@ -40,6 +40,17 @@ type Request struct {
 	Outcome   api.Outcome         // once it has been awaited
 }
 
+// update takes a later reading of r's ID. It fails if r has expired meanwhile, since the ID may by now be another request's.
+func (r *Request) update(later store.Status, err error) error {
+	if err == nil && later.Header != r.Status.Header {
+		err = store.ErrExpired
+	}
+	if err == nil {
+		r.Status = later
+	}
+	return err
+}
+
 // admit refuses all but a tenant, and charges the call if its handler has not.
 func admit(c *caller.Caller) error {
 	if role := c.Role(); role != "" && role != api.Tenant {

@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -48,24 +50,39 @@ func (co *Core) SubmitJob(c *caller.Caller, j *Job) (_ *store.JobStatus, err err
 	}
 	j.Charge, j.Parsing, j.CheckToken = &c.BodyCharge, c.Parsing(), c.CheckToken
 	job, err := shown(co.intake.SubmitJob(c.Context(), j))
-	if c.BodyCharge.Release(); err != nil || c.Wait == 0 || !job.Open() {
+	if c.BodyCharge.Release(); err != nil || c.Wait == 0 {
 		return job, err
 	}
-	return co.FindJob(c, j.Key.ID)
+	return co.AwaitLine(c, job, 0, time.Now().Add(c.Wait))
 }
 
 // FindJob returns one of the caller's jobs, once that has ended or the caller may wait no longer.
 func (co *Core) FindJob(c *caller.Caller, name string) (*store.JobStatus, error) {
-	return co.AwaitLine(c, name, 0, time.Now().Add(c.Wait))
+	job, err := co.Job(c, name)
+	if err != nil || c.Wait == 0 {
+		return job, err
+	}
+	return co.AwaitLine(c, job, 0, time.Now().Add(c.Wait))
 }
 
-// AwaitLine returns one of the caller's jobs, once one of its lines is decided, or it has ended, or the time is up.
-func (co *Core) AwaitLine(c *caller.Caller, name string, line int, until time.Time) (*store.JobStatus, error) {
+// Job returns the caller's job that has a name now. An expiry frees the name, so a call must look it up only once.
+func (co *Core) Job(c *caller.Caller, name string) (*store.JobStatus, error) {
 	key, err := ownJob(c, name)
 	if err != nil {
 		return nil, err
 	}
-	job, err := shown(co.results.AwaitJob(c.Context(), key, until, func(j *store.JobStatus) bool { return j.Decided(line) }))
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	job, err := shown(co.intake.Stores.Job(ctx, key))
+	return job, cmp.Or(err, c.CheckToken())
+}
+
+// AwaitLine returns the same job, once one of its lines is decided, or it has ended, or the time is up.
+func (co *Core) AwaitLine(c *caller.Caller, job *store.JobStatus, line int, until time.Time) (*store.JobStatus, error) {
+	if !job.Open() || job.Decided(line) {
+		return job, nil
+	}
+	job, err := shown(co.results.AwaitLine(c.Context(), job, line, until))
 	return job, cmp.Or(err, c.CheckToken())
 }
 
@@ -77,25 +94,37 @@ func (co *Core) CancelJob(c *caller.Caller, name string) (*store.JobStatus, erro
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if job, err := shown(co.intake.Stores.CancelJob(ctx, key)); err != nil || c.Wait == 0 {
+	job, err := shown(co.intake.Stores.CancelJob(ctx, key))
+	if err != nil || c.Wait == 0 {
 		return job, err
 	}
-	return co.FindJob(c, name)
+	return co.AwaitLine(c, job, 0, time.Now().Add(c.Wait))
 }
 
-// ListJobs returns up to so many of the caller's jobs that were accepted after the one that is named, if any is.
-func (co *Core) ListJobs(c *caller.Caller, after string, most int) (page api.Page[api.Job], _ error) {
-	var number uint64
-	if after != "" {
-		last, err := co.AwaitLine(c, after, 0, time.Time{})
-		if errors.Is(err, errNoJob) {
-			return page, problem.New(problem.Invalid, "after: is no cursor of this list")
-		} else if err != nil {
-			return page, err
-		}
-		number = last.Number
+// cursorAt stands for a job in the list. Its number would tell a tenant how many jobs the others send.
+func cursorAt(j *store.JobStatus) string { return fmt.Sprint(j.Key.ID, "~", j.Accepted.UnixMicro()) }
+
+// numberAt inverts cursorAt.
+func (co *Core) numberAt(c *caller.Caller, cursor string) (uint64, error) {
+	name, _, ok := strings.Cut(cursor, "~")
+	if cursor == "" {
+		return 0, nil
+	} else if !ok || receipt.CheckID(name) != nil {
+		return 0, problem.New(problem.Invalid, "after: is no cursor of this list")
 	}
-	if err := cmp.Or(admit(c), c.Hold(most*jobBytes)); err != nil {
+	job, err := co.Job(c, name)
+	if errors.Is(err, errNoJob) || err == nil && cursorAt(job) != cursor {
+		return 0, problem.New(problem.RequestFailed, "after: that cursor's job is gone; list again from the start").WithCode("cursor_expired")
+	} else if err != nil {
+		return 0, err
+	}
+	return job.Number, nil
+}
+
+// ListJobs returns up to so many of the caller's jobs that were accepted after a cursor, if there is one.
+func (co *Core) ListJobs(c *caller.Caller, after string, most int) (page api.Page[api.Job], _ error) {
+	number, err := co.numberAt(c, after)
+	if err := cmp.Or(err, admit(c), c.Hold(most*jobBytes)); err != nil {
 		return page, err
 	}
 	ctx, cancel := c.StoreContext()
@@ -111,7 +140,7 @@ func (co *Core) ListJobs(c *caller.Caller, after string, most int) (page api.Pag
 			if page.HasMore = len(page.Data) == most; page.HasMore {
 				return page, nil
 			}
-			page.Data, page.After = append(page.Data, Describe(&j)), j.Key.ID
+			page.Data, page.After = append(page.Data, Describe(&j)), cursorAt(&j)
 		}
 		if len(jobs) < atOnce {
 			return page, err
@@ -152,13 +181,13 @@ func (co *Core) FindLine(c *caller.Caller, name, id string) (store.Status, error
 		return store.Status{}, err
 	}
 	key.ID = receipt.LineID(name, id)
-	job, err := co.AwaitLine(c, name, 0, time.Time{})
+	job, err := co.Job(c, name)
 	if err != nil {
 		return store.Status{}, err
 	}
 	number, status, err := co.results.Line(c.Context(), job, key)
 	if err == nil && status.State == store.Open && c.Wait > 0 {
-		if job, err = co.AwaitLine(c, name, number, until); err == nil && job.Decided(number) {
+		if job, err = co.AwaitLine(c, job, number, until); err == nil && job.Decided(number) {
 			_, status, err = co.results.Line(c.Context(), job, key)
 		}
 	}

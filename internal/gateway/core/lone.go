@@ -89,10 +89,12 @@ func (co *Core) Await(c *caller.Caller, r *Lone) (err error) {
 	// A wait goes on from the cursor, and zero would make it search the whole log.
 	// Reading the head needs a quorum, so it is done only for a request that is open.
 	if r.Status.State == store.Open && !r.located {
-		r.After, r.Status, err = co.results.Locate(c.Context(), r.Status.Header.Key)
+		var later store.Status
+		r.After, later, err = co.results.Locate(c.Context(), r.Status.Header.Key)
+		err = r.update(later, err)
 	}
 	if err == nil {
-		r.Status, err = co.results.Await(c.Context(), r.Status, r.After, r.until)
+		err = r.update(co.results.Await(c.Context(), r.Status, r.After, r.until))
 	}
 	if err == nil && c.Wait > 0 {
 		err = c.CheckToken()

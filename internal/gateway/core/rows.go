@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -142,7 +143,10 @@ func (co *Core) awaitRow(c *caller.Caller, rows *Rows, r *Request) (err error) {
 	}
 	key := r.Status.Header.Key
 	if r.Status.State == store.Open {
-		r.Status, err = co.results.WaitOut(c.Context(), key, rows.until)
+		err = r.update(co.results.WaitOut(c.Context(), key, rows.until))
+	}
+	if errors.Is(err, store.ErrExpired) {
+		return err
 	}
 	if err != nil || r.Status.State != store.Decided {
 		return problem.New(problem.Unavailable,

@@ -16,9 +16,12 @@ func (h *Handler) Lines(c *call.Call) error {
 	if err := q.Err(); err != nil {
 		return err
 	}
+	job, err := h.Core.Job(c.Caller, c.R.PathValue("job"))
+	if err != nil {
+		return err
+	}
 	for until := time.Now().Add(c.Wait); ; {
-		job, err := h.Core.AwaitLine(c.Caller, c.R.PathValue("job"), next, until)
-		if err != nil || !job.Decided(next) {
+		if job, err = h.Core.AwaitLine(c.Caller, job, next, until); err != nil || !job.Decided(next) {
 			return a.End(err)
 		}
 		if next, err = a.addLines(job, next); err != nil || next > job.Lines || !time.Now().Before(until) {

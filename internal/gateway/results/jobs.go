@@ -12,13 +12,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// AwaitJob reads a job's status, and again whenever its tenant has new outcomes, until that is enough or the time is up.
-func (r *Reader) AwaitJob(
-	ctx context.Context, key store.Key, until time.Time, enough func(*store.JobStatus) bool,
-) (job *store.JobStatus, _ error) {
+// AwaitLine reads a job's status again, and whenever its tenant has new outcomes, until a line is decided, the job has ended,
+// or the time is up. If the job expires meanwhile it returns store.ErrNotFound, though another may have its name.
+func (r *Reader) AwaitLine(ctx context.Context, job *store.JobStatus, line int, until time.Time) (*store.JobStatus, error) {
+	key, number := job.Key, job.Number
 	err := r.AwaitTenant(ctx, key.Tenant, until, func(ctx context.Context) (_ bool, err error) {
-		job, err = r.Stores.Job(ctx, key)
-		return err == nil && (!job.Open() || enough(job)), err
+		if job, err = r.Stores.Job(ctx, key); err == nil && job.Number != number {
+			err = store.ErrNotFound
+		}
+		return err == nil && (!job.Open() || job.Decided(line)), err
 	})
 	return job, err
 }
