@@ -172,8 +172,11 @@ var (
 	// happened, or may yet: ask again.
 	ErrUnreachable = errors.New("the cluster could not be reached")
 	// ErrUnverified means that a gateway's answer was not proved, or was not about
-	// this request and a pinned model. So is any refusal of a request that was accepted, but for a bad token.
+	// this request and a pinned model. So is any refusal of a request that was accepted, but for a bad token and an expiry.
 	ErrUnverified = errors.New("not verified")
+	// ErrExpired means that the network no longer has a request or a job, and says that its retention has deleted outcomes as
+	// new as that one's may be. Only an audit can check that. The ID is then free again.
+	ErrExpired = errors.New("it was not fetched in time")
 	// ErrOtherVersion means that a version that is not pinned is active, or has already
 	// accepted the request. In the first case nothing was recorded, and the ID is still
 	// free. In the second the error matches ErrUnverified too.
@@ -199,6 +202,8 @@ type Error struct {
 
 	// byProxy says that the refusal is that of a proxy before one gateway, and so says nothing of the others.
 	byProxy bool
+	// expiredUntil is an api.Problem's.
+	expiredUntil time.Time
 }
 
 func (e *Error) Error() string {

@@ -36,7 +36,8 @@ const (
 func (c *Client) Outcomes(ctx context.Context, s *JobSubmission) iter.Seq2[[]Outcome, error] {
 	return func(yield func([]Outcome, error) bool) {
 		if err := (&follower{Client: c, job: s, checker: c.CheckJob(s), yield: yield}).follow(ctx); err != nil {
-			yield(nil, denied(err))
+			accepted, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
+			yield(nil, expiredOrDenied(accepted.Time, err))
 		}
 	}
 }

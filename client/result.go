@@ -71,11 +71,11 @@ func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err erro
 	switch {
 	case errors.Is(err, ErrFailed) && c.log != nil:
 		_, unlogged := c.includeFailure(ctx, s)
-		return nil, cmp.Or(denied(unlogged), err)
+		return nil, cmp.Or(expiredOrDenied(s.Time, unlogged), err)
 	case errors.Is(err, ErrFailed):
 		return nil, err
 	}
-	return r, denied(err)
+	return r, expiredOrDenied(s.Time, err)
 }
 
 // wait returns the request's verified result. It has not verified a failure.
@@ -158,7 +158,7 @@ func (c *Client) weighFailure(ctx context.Context, s Submission, failure error, 
 		case !signed:
 			return nil
 		case err != nil:
-			return denied(err)
+			return expiredOrDenied(s.Time, err)
 		case hasResult:
 			return fmt.Errorf("%w: it has both a result and a failure for request %s", ErrFork, s.ID)
 		}
@@ -182,12 +182,12 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 	if c.log != nil {
 		logged.Go(func() (err error) {
 			included, err = c.includeResult(looking, s, own, hash, included)
-			return denied(err)
+			return expiredOrDenied(s.Time, err)
 		})
 	}
 	seal, err := c.seal(ctx, s.ID, hash)
 	if err != nil {
-		return nil, denied(err)
+		return nil, expiredOrDenied(s.Time, err)
 	}
 	expect := receipt.Expect{Model: s.Model, ID: s.ID, InputCommitment: &s.InputCommitment}
 	r, err := c.verifyParts(receipt.Parts{Start: s.version.start, Own: own, Seal: seal}, expect, s.Saturated)

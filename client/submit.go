@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // maxUploading bounds the bytes of the bodies that Submit sends at once, unless there is only one. They share the
@@ -40,6 +41,8 @@ type Submission struct {
 	// Accepted has the signed acceptance, as a line for an audit's --acceptances. It is nil if the client
 	// has no LogKey, or if the request had an outcome already, which was then shown to be in the log.
 	Accepted []byte
+	// Time is that of the acceptance. It is zero if the request had an outcome already.
+	Time time.Time
 	// Decided says that the request had an outcome already.
 	Decided bool
 	// Saturated lists the values that the model clamps. The result repeats it, and may add receipt.Activation.
@@ -162,6 +165,9 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 		ID: r.ID, ModelName: r.Model, Salt: r.Salt, Fingerprint: r.Fingerprint(),
 		Model: accepted.Model, InputCommitment: accepted.InputCommitment, Decided: a.status != http.StatusAccepted,
 	}
+	if said, err := logproof.ReadAcceptance([]byte(accepted.Acceptance)); err == nil && !s.Decided {
+		s.Time = said.Time
+	}
 	after, noAfter := strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64)
 	if c.log != nil && !s.Decided {
 		if s.Accepted, err = c.checkAcceptance(s, accepted.Acceptance); err != nil {
@@ -207,6 +213,17 @@ func denied(err error) error {
 		return fmt.Errorf("%w: the request was accepted, and the network now says: %v", ErrUnverified, err)
 	}
 	return err
+}
+
+// expiredOrDenied is denied for the outcome of something that was accepted at a given time.
+func expiredOrDenied(accepted time.Time, err error) error {
+	const skew = 4 * time.Second // between the clocks that date an acceptance and an outcome
+	refusal, _ := errors.AsType[*Error](err)
+	if refusal == nil || !refusal.Is(ErrNotFound) || refusal.expiredUntil.IsZero() || accepted.Sub(refusal.expiredUntil) > skew {
+		return denied(err)
+	}
+	return fmt.Errorf("%w: the network says that its retention has deleted the outcomes up to %s, which an audit can check; send it again",
+		ErrExpired, refusal.expiredUntil.UTC().Format(time.RFC3339))
 }
 
 // Known reports whether the network says that it has accepted a request with this ID. Nothing proves the answer.

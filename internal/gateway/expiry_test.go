@@ -20,7 +20,7 @@ import (
 func (h *harness) expireAll() {
 	head, err := h.stores.Head(h.t.Context())
 	h.must(err)
-	h.must(h.stores.Expire(h.t.Context(), store.PositionAt(time.Now(), head), time.Now()))
+	h.must(h.stores.Expire(h.t.Context(), store.PositionAt(time.Unix(1e9, 0), head), time.Now()))
 }
 
 // lateStores do something else before they answer a call's second question about a request or a job.
@@ -131,4 +131,19 @@ func TestACursorOfJobsDoesNotMoveToTheNextJobOfItsName(t *testing.T) {
 	g.call(alice, putNight, jobFile(1)).is(202)
 	g.call(alice, "GET /v1/jobs?after="+page.After, "").is(410, "cursor_expired")
 	g.call(alice, "GET /v1/jobs?after=night", "").is(400)
+}
+
+func TestA404SaysHowFarOutcomesHaveExpired(t *testing.T) {
+	h := newHarness(t)
+	h.retention = time.Second
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	if body := g.call(alice, "GET /v1/requests/b", "").is(404).body; strings.Contains(body, "expired_until") {
+		t.Errorf("before any expiry: %s", body)
+	}
+	h.finish(card, nil, "a")
+	h.expireAll()
+	for _, path := range []string{"requests/a/receipt", "jobs/night/results"} {
+		g.call(alice, "GET /v1/"+path, "").is(404, `"expired_until":"2001-09-09T01:46:40Z"`)
+	}
 }

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func jobID(name string, number int) string { return fmt.Sprintf("%s.%d", name, number) }
@@ -81,7 +83,7 @@ func (r *run) keepJob(s *client.JobSubmission, more bool) (sentJob, error) {
 	case same && old.More == more && (old.Acceptance == s.Acceptance || r.logKey == nil):
 		return old, nil
 	case known && !same && r.holds():
-		return old, fmt.Errorf("%w: %s has another acceptance of the job %s", ErrEvidence, JobsFile, s.ID)
+		return old, fmt.Errorf("%w: %s has another acceptance of the job %s, which is a fault unless that one has expired", ErrEvidence, JobsFile, s.ID)
 	}
 	return r.sentJobs.add(sentJob{*s, more})
 }
@@ -119,14 +121,23 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 		return nil, err
 	}
 	defer c.Close()
+	var last time.Time
 	return EachJob(r.Name, func(id string) (sentJob, error) {
 		s, err := c.FindJob(ctx, id)
 		if err != nil {
 			return sentJob{}, err
 		}
-		return sentJob{JobSubmission: *s}, nil
+		accepted, err := logproof.ReadJobAcceptance([]byte(s.Acceptance))
+		if accepted.Time.Before(last.Add(-clockSkew)) {
+			err = fmt.Errorf("%s is older than the job before it, so it may be left from an earlier input: fetch into the folder that they were sent from", id)
+		}
+		last = accepted.Time
+		return sentJob{JobSubmission: *s}, err
 	})
 }
+
+// clockSkew is more than two gateways' clocks can differ by.
+const clockSkew = 10 * time.Second
 
 // EachJob calls NAME.0, NAME.1 and so on until one is not found. If there is none it calls NAME, as a job that was sent over HTTP may be named.
 func EachJob[T any](name string, call func(id string) (T, error)) (answers []T, _ error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // Each answer repeats the card, which may have megabytes.
@@ -56,5 +57,23 @@ func TestARunDoesNotWaitForEver(t *testing.T) {
 	j.WaitLimit = 100 * time.Millisecond
 	if _, err := j.Run(t.Context()); !errors.Is(err, client.ErrUnreachable) || !dropped(t, out) {
 		t.Errorf("got %v, or the acceptance was not kept", err)
+	}
+}
+
+// The first job of a long input may expire, and its name go to a short input, while the second is still there.
+func TestFetchDoesNotJoinTheJobsOfTwoInputs(t *testing.T) {
+	ages, model := map[string]time.Duration{"night.0": 0, "night.1": 24 * time.Hour}, proved().card.Commitment()
+	j := job(t, operator(t, history(0), signers, func(w http.ResponseWriter, r *http.Request) bool {
+		id := strings.TrimPrefix(r.URL.Path, "/v1/jobs/")
+		age, known := ages[id]
+		if known {
+			accepted := logproof.JobAcceptance{Origin: "log", Time: time.Now().Add(-age), Tenant: "alice", Job: id, Model: model, Lines: 1}
+			json.NewEncoder(w).Encode(api.Job{ID: id, Model: "fraud", Acceptance: string(must(accepted.Sign(signers...)))})
+		}
+		return known
+	}), "", t.TempDir())
+	j.Input, j.Name = nil, "night"
+	if _, err := j.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "night.1 is older") {
+		t.Errorf("got %v", err)
 	}
 }

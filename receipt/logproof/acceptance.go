@@ -3,6 +3,7 @@ package logproof
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
@@ -47,6 +48,12 @@ func (k *Key) OpenAcceptance(signed []byte) (Acceptance, error) {
 	return a, err
 }
 
+// ReadAcceptance is OpenAcceptance for a caller who has no key. It checks no signature.
+func ReadAcceptance(signed []byte) (Acceptance, error) {
+	a, _, err := readAcceptance(signed, acceptanceHeader, 0)
+	return a, err
+}
+
 var errMalformedAcceptance = fmt.Errorf("the acceptance: %w", ErrMalformed)
 
 // openAcceptance inverts sign, for a note with so many more lines.
@@ -59,6 +66,14 @@ func (k *Key) openAcceptance(signed []byte, header string, more int) (Acceptance
 		return Acceptance{}, nil, fmt.Errorf("the acceptance: %w", err)
 	}
 	return parseAcceptance(lines, header, more)
+}
+
+func readAcceptance(signed []byte, header string, more int) (Acceptance, []string, error) {
+	if len(signed) > maxAcceptanceSize {
+		return Acceptance{}, nil, errMalformedAcceptance
+	}
+	text, _, _ := strings.Cut(string(signed), "\n\n")
+	return parseAcceptance(strings.Split(text, "\n"), header, more)
 }
 
 func parseAcceptance(lines []string, header string, more int) (Acceptance, []string, error) {

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
-	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
@@ -39,11 +38,7 @@ func (k *Key) OpenJobAcceptance(signed []byte) (JobAcceptance, error) {
 
 // ReadJobAcceptance is OpenJobAcceptance for a caller who has no key. It checks no signature.
 func ReadJobAcceptance(signed []byte) (JobAcceptance, error) {
-	if len(signed) > maxAcceptanceSize {
-		return JobAcceptance{}, errMalformedAcceptance
-	}
-	text, _, _ := strings.Cut(string(signed), "\n\n")
-	return jobAcceptance(parseAcceptance(strings.Split(text, "\n"), jobAcceptanceHeader, 1))
+	return jobAcceptance(readAcceptance(signed, jobAcceptanceHeader, 1))
 }
 
 func jobAcceptance(a Acceptance, more []string, err error) (JobAcceptance, error) {

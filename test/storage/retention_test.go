@@ -27,6 +27,8 @@ func TestRetention(t *testing.T) {
 			e := startEmpty(t, kind, "--retention", retention.String())
 			e.publish(t)
 			e.Refused(t, "from 1s to 3650d", "init --dir other --retention 3651d")
+			late := " --job late --tenant insurer-02 --out late --dir cluster --model " + e.model
+			e.Run(t, 0, nil, "submit claims.jsonl --name fraud --detach"+late)
 			var decided [2]time.Time
 			for life := range decided {
 				sent := time.Now()
@@ -44,6 +46,7 @@ func TestRetention(t *testing.T) {
 			}
 			e2e.Eventually(t, func() bool { return !e.hasASeal() })
 			e.restart(t, cluster.Gateway, cluster.Scheduler)
+			e.Refused(t, "it was not fetched in time", "fetch"+late)
 			if listed := e.answer(t, "insurer-01", 200, "GET", "requests", ""); !bytes.Contains(listed, []byte(`"data":[]`)) {
 				t.Errorf("the listing is %s", listed)
 			}

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errNoJob   = problem.New(problem.NotFound, "you have no job of that name").WithCode("no_such_job")
+	errNoJob   = problem.New(problem.NotFound, "you have no job of that name").WithCode(problem.NoJob)
 	errJobLost = problem.New(problem.RequestFailed,
 		"the job was given up when the operator went on from a loss of storage; send its file again under another name").WithCode("job_lost")
 )
@@ -192,7 +192,7 @@ func (co *Core) FindLine(c *caller.Caller, name, id string) (store.Status, error
 		}
 	}
 	if err == nil && number == 0 {
-		err = problem.New(problem.NotFound, "the job has no line with that ID").WithCode("no_such_request")
+		err = problem.New(problem.NotFound, "the job has no line with that ID").WithCode(problem.NoRequest)
 	}
 	return status, cmp.Or(err, c.CheckToken())
 }

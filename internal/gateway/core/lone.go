@@ -121,7 +121,7 @@ func (co *Core) Find(c *caller.Caller, id string) (store.Status, error) {
 	}
 	status, err := co.results.Wait(c.Context(), key, time.Now().Add(c.Wait))
 	if err == nil && status.State == store.Absent {
-		err = problem.New(problem.NotFound, "you have no request with that ID").WithCode("no_such_request")
+		err = problem.New(problem.NotFound, "you have no request with that ID").WithCode(problem.NoRequest)
 	}
 	return status, cmp.Or(err, c.CheckToken())
 }

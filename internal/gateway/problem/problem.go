@@ -40,7 +40,12 @@ type Problem struct {
 	Code       string // for programs: it never changes, as Detail may
 	Detail     string
 	RetryAfter time.Duration
+	// ExpiredUntil is as in an api.Problem.
+	ExpiredUntil time.Time
 }
+
+// The codes of what was never accepted, or has expired.
+const NoRequest, NoJob = "no_such_request", "no_such_job"
 
 func (p *Problem) Error() string { return p.Detail }
 
@@ -85,7 +90,7 @@ func Explain(err error) *Problem {
 	case errors.Is(err, store.ErrWentBack):
 		return New(Unavailable, "the stores wait for an operator; send it again later")
 	case errors.Is(err, store.ErrExpired):
-		return New(NotFound, "%v", store.ErrExpired).WithCode("no_such_request")
+		return New(NotFound, "%v", store.ErrExpired).WithCode(NoRequest)
 	case errors.Is(err, keyring.ErrErased): // as in a new cluster that has given the name a token, and then taken a backup
 		return New(NoToken, "this token's tenant has been erased")
 	case errors.Is(err, store.ErrFull):
