@@ -5,7 +5,7 @@ This page is about the stores as they were on etcd, which [one state machine](st
 **The problem.** An independent review flipped one bit in one store's database. One tenant read another's receipt, accepted
 requests became 404s, and restarts copied the bit to all three stores, while `status` said redundant. We repeated it with five
 facts (a tenant, a token, the active version, an ID and an input), and each gave a wrong answer within three seconds.
-[docs/design/storage.md](../docs/design/storage.md#damage) describes what we built.
+[docs/design/storage.md](../docs/design/storage.md#invariants) describes what we built.
 
 **Options.**
 

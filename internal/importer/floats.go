@@ -2,6 +2,24 @@ package importer
 
 // This file imports the part of a graph that is proved in float32 (docs/reference/floats.md). An Identity node is the
 // border: it takes a value from the card into the proof, or a proved value back out to the card.
+//
+// Such a file is plain ONNX, whose metadata has sliceproof.floats = 1, the version of this format. A request is the whole
+// tensors, with 1 for an open batch dimension. Every input passes an Identity, as float32. Before that a graph may have what may
+// be done to a quantized file's input, in doubles too, if each value depends on one value of one input. After a second Identity
+// it may have what may end a quantized file. Between the two it may have these:
+//
+//   - Add, Sub, Mul, Div, Max, Min, Less, Equal, Where, Neg, Abs, Round, Floor, Exp, Log, Sqrt, Tanh, Erf, Gelu, ReduceSum and
+//     ReduceMax, on float32. Max and Min take two inputs.
+//   - MatMul by a finite constant matrix, or of two stacks of as many matrices.
+//   - Gemm with constant weights, a constant bias for each column, and no attributes.
+//   - Gather with constant indices, or of the rows of a constant float32 table.
+//   - TreeEnsembleRegressor of one row. Each tree has a target of its own, only BRANCH_LT with a threshold from 1 to 2^21 − 1,
+//     and in each leaf one weight from 0 to 2^24, all of them integers. A NaN marks the result.
+//   - Cast between float32, float64, bool, int8, uint8, int32 and int64. Arithmetic in another type than float32 is refused.
+//   - ArrayFeatureExtractor, also with a proved index into labels that the card holds.
+//   - Reshape, Flatten, Squeeze, Unsqueeze, Transpose, Slice, Split, Expand, Tile, Concat, ZipMap, Shape and Size.
+//
+// Under sliceproof.watch, {"name": [1]} marks a result if any element of that proved value is 1.
 
 import (
 	"errors"

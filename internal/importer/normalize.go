@@ -73,7 +73,11 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 //	R = round12(2^K / √(max(W, 1/2)/n + ε))
 //	t = d·R − ρ·⌊R/n⌋
 //
-// W is 0 or at least 1/2, and if it is 0 then so is t.
+// W is 0 or at least 1/2, and if it is 0 then so is t. With V = Σd² − ⌊ρ²/n⌋, it is exactly
+//
+//	V − ⌊4096·(ρ² mod n)/n⌋/4096   if V ≤ 4096
+//	V                              if V < 4095·2^16
+//	2^16·⌊V/2^16⌋ + 2^15           otherwise
 func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, unit float32) {
 	b, n, d := r.b, r.n, r.x
 	// K is as large as leaves t in a step function's range.

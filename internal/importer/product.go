@@ -1,5 +1,16 @@
 package importer
 
+// Three cases complete the product's rule in docs/reference/models.md:
+//
+//   - An int32 bias is bias[c] as it stands, if it is QGemm's or if its scale is u to within 2^-21.
+//   - A float bias b becomes bias[c] = rne(fl(b / u)), as in ONNX Runtime, if nothing but Relu and Clip come between it and the
+//     quantization, and if that is at most 2^30 in size.
+//   - With any other bias or function before the quantization, the product is the float fl(fl(acc) · u).
+//
+// A convolution is a product, and its padding is the real number 0. ReduceSum is a product whose weights are 1, and an average of
+// n values is one with u = fl(sx / n). Neither takes a float as its bias. QLinearGlobalAveragePool has M = fl(sx / fl(sy · n)),
+// as in ONNX Runtime.
+
 import (
 	"errors"
 	"math"

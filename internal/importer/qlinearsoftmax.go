@@ -82,6 +82,9 @@ func fineSum(r rows, d model.TensorID, s float64) (sum model.TensorID, one int64
 
 // fineLog returns N·ln(x/one) to within a few units, for x from one to 2^28. A step function can't have so many steps, so it
 // follows a line from x's first 12 bits.
+//
+//	g = 2^(⌊log2 x⌋ − 11)      F = x − x mod g
+//	l = round(N·ln(F/one)) + ⌊((x − F)·⌊2^39 / (F + g/2)⌋ + 2^15) / 2^16⌋
 func fineLog(b *model.Builder, x model.TensorID, one int64) model.TensorID {
 	gap := func(x int64) int64 { return 1 << (bits.Len64(uint64(x)) - 12) }
 	first := func(x int64) int64 { return x - x%gap(x) }

@@ -1,6 +1,9 @@
 package importer
 
 // This file proves one more code of a result, which says whether an activation has saturated (models.md, "Saturation").
+//
+// Each watched element costs one more lookup. A name with no integers is only computed, so that the card refuses a request for
+// which it is NaN.
 
 import (
 	"cmp"

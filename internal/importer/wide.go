@@ -2,6 +2,9 @@ package importer
 
 // Activations of 16 bits are too wide for a table of two, or for a table for each channel. So arithmetic on them is done
 // in integers, as products: this file multiplies them elementwise, and adds up products that have the same unit.
+//
+// An Add of products, or of a product and int32 constants, is one product if their units agree to within 2^-21. So a residual
+// connection is a term of the sum before it, and is rounded once.
 
 import (
 	"fmt"

@@ -4,6 +4,9 @@
 // but for what is written after Renewed. It imports only store.
 package keyring
 
+// A ring gains a key only with a new master key, so no write waits for one. A node that loses the old master key reads the ring
+// again before it writes.
+
 import (
 	"encoding/binary"
 	"errors"

@@ -7,6 +7,11 @@ package store
 //     piece's lines are decided, and never names it again. So whoever lists the blobs, and then reads the ledger, may delete
 //     those that it does not name (package sweep).
 //  2. Accepting a job and dropping its upload each take the upload away. So only one of them happens.
+//
+// As a lone request, each line would cost a call, a signature, a record, an entry in the index of IDs, and the scheduler's memory
+// while it waits. A job pays those once. The price is that a gateway which is asked for one line by its ID reads all of the job's
+// segments and pieces, and keeps four bytes a line. An ended job's record takes about 600 bytes in the ledger, and so in each
+// snapshot and backup, until its last line expires.
 
 import (
 	"cmp"

@@ -1,7 +1,16 @@
-// Package twin encrypts the segments of release 0.1.0 for a migration, and checks them for an audit (docs/design/archive.md).
+// Package twin encrypts the segments of release 0.1.0 for a migration, and checks them for an audit.
 //
 // It promises that a twin has its segment's hash, entry, outcomes, receipts and leaves. It imports translog, vault and store.
 package twin
+
+// A twin is the byte 3, a mask of 32 bytes, and a segment of format 2. The mask turns its hash into the old one, which its child
+// and earlier audits have kept. Anyone can make a mask, so a twin also holds the original, under all its tenants' keys, and an
+// audit makes the twin again from that. Once one of those keys is gone, only a checkpoint vouches for the twin. So it may have no
+// notice, and no outcome whose leaf is not in its tree. An audit then can't tell whose its other leaves were, or how many were
+// padding.
+//
+// A tenant whose only row in the original was overtaken is none of the twin's. That row outlasts the tenant's erasure, until the
+// segment expires.
 
 import (
 	"bytes"

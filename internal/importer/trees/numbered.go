@@ -12,7 +12,7 @@ import (
 var errNotNumbered = errors.New("in a file in floats, each tree must have a target of its own, test only whether a value is below a positive integer, " +
 	"and have one integer from 0 to 2^24 in each leaf: pass the original model to sliceproof.prepare")
 
-// Numbered reads the TreeEnsembleRegressor of a file in floats (docs/reference/floats.md), whose trees take ranks to the
+// Numbered reads the TreeEnsembleRegressor of a file in floats (importer/floats.go), whose trees take ranks to the
 // numbers of their leaves. It also returns the greatest threshold. model.Builder.Forest checks that they are trees.
 func Numbered(n *onnx.Node) (list []model.Tree, greatest int, err error) {
 	e, err := new(importer).readEnsemble(n, &value{typ: onnx.Float}, "target")

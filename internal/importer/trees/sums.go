@@ -1,6 +1,11 @@
 package trees
 
 // This file chooses the sums of leaves that are proved, and puts them in fixed point.
+//
+// With n trees, let B be the magnitude of a sum's constant plus, for each tree, that of its largest value. The sum's unit is the
+// least power of two that exceeds B/(2^28 − 2 − n). The constant and each leaf's value are rounded to whole units, ties to even,
+// and added exactly. That is the sum's first part (see fixedSums). Most models have one part or two, and one that needs more than
+// maxParts is refused.
 
 import (
 	"errors"

@@ -1,7 +1,20 @@
 package float
 
-// This file has every range that interval arithmetic can't show. Each function is one lemma of docs/reference/floats.md,
-// and computes all that its lemma speaks of, so that no caller can break a premise.
+// This file has every range that interval arithmetic can't show. Each function is one lemma, and computes all that its
+// lemma speaks of, so that no caller can break a premise.
+//
+// Each op's statements determine its result, provided that its inputs lie in their tensors' ranges (protocol.md, section 8.6). So
+// a file in floats is sound if every range holds for any input bytes and any constants. No lemma assumes that a value means
+// anything, and each table is a total function on its index's range.
+//
+// A float is four tensors: a sign from 0 to 1, an exponent from −400 to 3,000, and the halves of its digits, from 2,048 to 4,095
+// and from 0 to 4,095. newFloat makes every float, and refuses the model unless its fields have ranges within those. The ranges
+// of lookups, step functions, quotients, maxima and sums over an axis are the model.Builder's own, and a copy has its original's.
+// A sum's terms may exceed 32 bits: it is right modulo 2^32 when it is run, and modulo p when it is proved, and its range picks
+// the integer.
+//
+// TestNoLemmaOfFloatsAdmitsASecondResult, in package lower, proves each lemma on bytes that no client would send, and forges the
+// result of each op.
 
 import (
 	"fmt"
@@ -22,6 +35,8 @@ func (b *Builder) split(x integer, bits int) (high, low integer) {
 }
 
 // choose is yes where the bit is 1, and otherwise no (Lemma 2).
+//
+// If c is 0 or 1, then no + c·(yes − no) is one of the two, and yes + no less that is the other.
 func (b *Builder) choose(bit, yes, no integer) integer {
 	if !bit.Within(between(0, 1)) {
 		b.ops.Refuse("a choice is made by a value from %d to %d", bit.Lo, bit.Hi)
@@ -41,11 +56,15 @@ func (b *Builder) swap(bit integer, x, y Float) (digits, high, low integer) {
 }
 
 // differ is 1 where the signs of two floats are not the same (Lemma 2).
+//
+// Of two signs, a + b − 2ab is 0 or 1.
 func (b *Builder) differ(x, y Float) integer {
 	return b.within(between(0, 1), times(1, x.sign), times(1, y.sign), times(-2, x.sign, y.sign))
 }
 
 // greatest returns the greatest element along an axis, and how far each element is below it (Lemma 3).
+//
+// The maximum along an axis, less an element, is from 0 to the width of the elements' range.
 func (b *Builder) greatest(x integer, shape tensor.Shape, axis int) (top, below integer) {
 	x, shape = b.expand(x, shape), slices.Clone(shape)
 	shape[axis] = 1
@@ -55,6 +74,12 @@ func (b *Builder) greatest(x integer, shape tensor.Shape, axis int) (top, below 
 
 // quotient is 2·⌊2^26·x / y⌋ for the digits of two floats, plus 1 if there is a remainder. Each step of the long division
 // guesses a digit that is at most one too small (Lemma 4).
+//
+// The division of digits x by digits y keeps a rest R with 0 ≤ R < 2y < 2^25, which R = x satisfies. A step of n ≤ 9 bits guesses
+// the digit g = ⌊l·v / 2^(26−n)⌋, where l = ⌊R / 2^11⌋ and v = ⌊2^27 / (⌊y / 2^10⌋ + 1)⌋. Let Q = 2^n·R / y, which is below 2^10.
+// Since v ≤ 2^37 / y, g ≤ Q. Since v > (1 − 2^-12)·2^37 / y, v costs g less than 1/4. The bits that l drops cost less than 1/8,
+// and the floor less than 1. So the next rest, y·(Q − g), is from 0 to below 2y. After 26 bits, 2^26·x = q·y + R, and the result
+// is 2⌊2^26·x / y⌋, plus 1 if there is a remainder. Since 1/2 < x / y < 2, that is from 2^26 to 2^28 − 1.
 func (b *Builder) quotient(x, y Float) integer {
 	divisor := b.digits(y)
 	top, _ := b.split(divisor, 10)
@@ -77,6 +102,12 @@ func reciprocalOf(top int) int { return 1 << 27 / (top + 1) }
 
 // limbs returns x in fixed point, if its exponent is that far below a window's top (Lemma 5). The limbs are from −B/2 to B/2,
 // where B = 2^width, and the top is B/2 in the first. It also says for each of some depths whether x is no further below.
+//
+// With w the width, 4 ≤ w ≤ 12. One table gives a shift s below w, and signs of which at most one is not 0. With the same s, two
+// more cut the halves of the digits into pieces, which are added place by place. Below the place that has bit 12 + s, the high
+// half's pieces are 0, and above it the low half's. The others are within ±B/2. If that bit is the j-th of its place, the low
+// half's piece there is from 0 to 2^j, and the high half's from −B/2 to B/2 − 2^j. A limb is a sum of pieces times different
+// signs, so it is 0, or plus or minus one piece.
 func (b *Builder) limbs(x Float, below integer, width, count int, depths ...int) (l limbs, near []integer) {
 	// The digits are shifted by under one limb, and cut into n pieces. A column of signs says which limb the lowest piece is.
 	n, half, rank := piecesOf(width), int64(1)<<(width-1), len(x.Shape)
@@ -146,6 +177,9 @@ func highPieces(high, shift, width int) []int {
 }
 
 // diagonal is Σ x[i] · y[k − i] over the limbs i, and over the terms of a product of matrices (Lemma 6).
+//
+// A float has m = ⌊(23 + 2w) / w⌋ pieces, each in at most one limb, and the highest is at most t = 2^(23 + w − (m − 1)·w). So
+// each of a product's n terms adds at most (B/2)·((m − 1)·B/2 + t) to Σ_i x_i·y_(k−i), and at most (k + 1)·B²/4.
 func (b *Builder) diagonal(p pairing, x, y limbs, k int) integer {
 	if x.width != y.width {
 		b.ops.Refuse("limbs of %d and %d bits are multiplied", x.width, y.width)
@@ -165,6 +199,9 @@ func greatestDiagonal(width int) int64 {
 
 // leading shifts pairs of digits into a first one until its size is at least some number, or one whole pair is left. It returns
 // that, the next pair, and how many it took (Lemma 7).
+//
+// Each step takes two more digits into a number if a bit says that it is small, and otherwise leaves it as it is. Every step has
+// the same threshold, so the bits c_i never rise. Then d_0 + Σ c_i·(d_(i+1) − d_i) is one of the d_i.
 func (b *Builder) leading(first integer, digits []integer, width int, enough int64) (_ integer, next [2]integer, pairs integer) {
 	var count []term
 	chosen := [2][]term{{times(1, digits[0])}, {times(1, digits[1])}}

@@ -1,6 +1,6 @@
 package float
 
-// These tests give each lemma of floats.md the values that come nearest to breaking it. The forgeries are in package lower.
+// These tests give each lemma of lemmas.go the values that come nearest to breaking it. The forgeries are in package lower.
 
 import (
 	"encoding/binary"

@@ -1,7 +1,12 @@
 package float
 
-// This file is Lemma 1 of floats.md: interval arithmetic, for each row of a table apart. A shift by a variable amount
+// This file is Lemma 1 (see lemmas.go): interval arithmetic, for each row of a table apart. A shift by a variable amount
 // is a product with a power of two from a table, and only that shows that its result is narrow.
+//
+// An elementwise sum of products lies in the interval that its factors' intervals give. That is worked out for each distinct row
+// of one lookup, or each step of one step function, and the range is the hull. Given an element's row, each column has that row's
+// value, and a step function's input lies within its step. A sum or a quotient of such values has its own interval for that row.
+// Any other factor has its whole range. A remainder is below its divisor.
 
 import (
 	"encoding/binary"

@@ -44,7 +44,7 @@ func onFloats(t *testing.T, f func(b *float.Builder, x, y float.Float) float.Flo
 	return m, request
 }
 
-// For each lemma of floats.md, the request takes its range to the ends, and has bytes that no client would send. The
+// For each lemma of package float, the request takes its range to the ends, and has bytes that no client would send. The
 // honest proof must verify. Then each op in turn ends a slice, so that no later op can give the forger away, and its
 // result is changed to a neighbour, or to the quotient that leaves no remainder in the field.
 func TestNoLemmaOfFloatsAdmitsASecondResult(t *testing.T) {

@@ -1,4 +1,4 @@
-"""The sum of a forest's leaves in fixed point, as docs/reference/trees.md defines it."""
+"""The sum of a forest's leaves in fixed point, as ../sums.go defines it."""
 
 import math
 import operator

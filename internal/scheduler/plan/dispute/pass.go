@@ -8,6 +8,8 @@ import (
 
 // A Pass is a batch's forward pass: an answer for each chunk. It carries no
 // proof. If it is false the slices will not match, and it is replaced.
+//
+// A false one costs the whole batch, so it is run twice if its prover is new or anyone has lately lied.
 type Pass struct{ Chunks []*Answer }
 
 type chunk struct {

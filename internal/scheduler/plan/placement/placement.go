@@ -4,6 +4,9 @@
 // a copy is moved only to make room for one that is needed more. It keeps no state, and imports only duty.
 package placement
 
+// If provers are lost until a version fits on none, it is answered busy. While its accepted requests wait, so are all other
+// versions, until one runs out of work and makes room.
+
 import (
 	"cmp"
 	"slices"

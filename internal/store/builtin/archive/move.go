@@ -1,7 +1,21 @@
 package archive
 
-// This file moves old segments to the cold bucket (docs/design/tiers.md). Each store does so by itself. All make the
+// This file moves old segments to the cold bucket. Each store does so by itself. All make the
 // same packs, so the first writes each, and the others only read it back.
+//
+// Ten years of results don't fit on a store's disk, and an empty store would copy them for days. So a store keeps only a stub of
+// each old segment: its header, hash, IDs and usage. The invariants are these:
+//
+//  1. A store deletes a sound file only after it has itself read the pack back, and has synced the stub.
+//  2. A pack's name fixes its segments, since it ends in the last one's hash. So stores, and histories, that write one name write
+//     the same chain, and none needs a lock or a conditional write. If their packs differ, some segments are stored twice.
+//  3. Only a read of an old body needs the bucket. A stub has all that recovery, the index and the transparency log take from a
+//     segment.
+//  4. The ledger knows nothing of tiers. Rounds and incarnations treat a stub as they do a file.
+//  5. Only the bucket's own answer shows a loss, and a loss is a 503, never a 404.
+//
+// Each store reads a random cold segment every few seconds, to notice a loss. It does not wait for a bucket that it knows to be
+// silent, since a tenant's new results queue behind its old ones.
 
 import (
 	"bytes"

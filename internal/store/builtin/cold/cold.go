@@ -1,4 +1,4 @@
-// Package cold is the bucket to which the built-in stores move their old segments, in packs (docs/design/tiers.md).
+// Package cold is the bucket to which the built-in stores move their old segments, in packs (archive/move.go).
 //
 // It promises that what it returns matches its hash, that Write succeeds only once the pack has been read back, and that
 // only the bucket's own answer counts as store.ErrColdLost. It imports packages store, bucket and cluster.

@@ -8,6 +8,10 @@ import "slices"
 //
 // A store with no readable record has the zero Incarnation. A store that has been restored from a
 // backup has a Counter and no Value, until a round makes a new incarnation of it.
+//
+// A new counter exceeds each running gateway's, and the time in seconds, since an old disk may know of an incarnation that nobody
+// else does. A restore whose counter is still below a gateway's mark, which takes a wrong clock and a lost folder, stops the
+// stores until a go-on.
 type Incarnation struct {
 	Counter uint64 // grows from one incarnation to the next
 	Value   uint64 // random, to tell apart two that were begun without knowledge of each other

@@ -14,9 +14,22 @@
 // An operator may also override these rules, by a restore or by going on without some
 // stores. That begins a new Incarnation, in which the logs of older ones count as empty.
 //
-// The set of members never changes. docs/design/storage.md has the argument, and
+// The set of members never changes. The argument is below, and
 // model_test.go checks it. The package does no I/O and imports nothing of the project.
 package recovery
+
+// Why joining is safe. The entry that the others commit is the barrier. The joiner copies their archive, and their state from
+// after the barrier, and counts as having voted in that copy's term. It had stopped voting before the barrier was proposed. So
+// every entry that it ever acknowledged, and that can still be committed, is in the copy. It may also have voted for a candidate
+// who has not yet won. That candidate lacks the barrier, so the majority that hold it will refuse their votes.
+//
+// Why a round is safe. Its stores start in a term above all that were pledged. A committed entry was on a majority, and at most a
+// minority have lost their disks, so some pledge has it. Then the best log has it, by Raft's own argument for elections. Among a
+// bare majority a candidate needs every vote, the best log's included. Likewise some store remembers each term that had a leader,
+// so none is used twice.
+//
+// A round needs logs on a majority, so empty disks never found a cluster. If an archive goes beyond the best log, a majority were
+// rolled back, and the stores commit those segments again before they answer.
 
 import "math"
 
