@@ -39,6 +39,21 @@ aimed at number N, so `go test ./... -run 'Trap6'` runs all that guard the looku
 | 9 | A proof of some of the slices is taken for a proof of all |
 | 10 | A circuit computes the challenges of its own proof (ePrint 2025/118) |
 
+## Forging a stack
+
+The steps are those of [the protocol](../docs/reference/protocol.md#75-verifying-a-stack).
+
+| A forger tries | It fails because |
+|---|---|
+| a neighbour with the same false run, under opposite weights; or two batches of one class that trade values | tags differ by place, and the verifier computes them (section 7.5, steps 1 and 3) |
+| a b_u that is no bit, to give two members one tag | step 1 |
+| a neighbour's wiring that is far from any codeword, to spoil the fold | the wirings' opening is never `honest` |
+| one more unit before or after a member, which shares its tag; fewer units; another order; another form | the key is then another (step 6) |
+| a leaf of its own at a place that no member needs | the circuit computes every leaf from some M |
+| bits that mix two units' M into a third | they must be bits |
+| another member's place, or a statement under another model's key | the stack leaf has both the key and the statement |
+| cheaper tries at a challenge, with SHA-256's hardware | grinding stays with `compress` |
+
 ## What was found
 
 No false receipt verified, and no awkward model failed to prove.
