@@ -68,6 +68,12 @@ func (c *Client) RevokeTenant(ctx context.Context, name string) error {
 	return err
 }
 
+// EraseTenant revokes a tenant, and makes all its requests unreadable for good. The gateways answer 503 while it has open requests.
+func (c *Client) EraseTenant(ctx context.Context, name string) error {
+	_, err := c.callNamed(ctx, http.MethodDelete, "/v1/admin/tenants/%s?accept_loss=true", name, nil)
+	return err
+}
+
 // changeTime is how long a gateway may wait for the other gateways and the stores to have a change.
 const changeTime = 15 * time.Second
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ type clusterFlags struct {
 	Dir     string   `placeholder:"D" help:"The folder that holds cluster.json."`
 	Gateway []string `placeholder:"URL" help:"In place of --dir: the gateways ($$SLICEPROOF_GATEWAYS), with your token in SLICEPROOF_TOKEN."`
 	CA      string   `name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"With --gateway: the authority of their certificates, if not a public one."`
+
+	// patience replaces operatorPatience, unless it is zero.
+	patience time.Duration
 }
 
 // admin returns a client with the folder's admin's token, or else with the environment's token.
@@ -35,7 +39,7 @@ func (f clusterFlags) admin() (*client.Client, error) {
 	} else if f.Dir != "" {
 		return clusterDir{f.Dir}.admin()
 	}
-	config := client.Config{Gateways: f.Gateway, Token: strings.TrimSpace(os.Getenv("SLICEPROOF_TOKEN")), Patience: operatorPatience}
+	config := client.Config{Gateways: f.Gateway, Token: strings.TrimSpace(os.Getenv("SLICEPROOF_TOKEN")), Patience: cmp.Or(f.patience, operatorPatience)}
 	if listed := os.Getenv("SLICEPROOF_GATEWAYS"); f.Gateway == nil && listed != "" {
 		config.Gateways = strings.Split(listed, ",")
 	}

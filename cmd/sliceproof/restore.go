@@ -117,11 +117,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 func warnOfUndoneDeletions(con *console, dir string) {
 	erased := "any tenant that was erased"
 	if layout, err := deploy.Load(dir); err == nil {
-		erased = strings.Join(layout.Erased, " and ")
+		erased = strings.Join(append(layout.Erased, "any tenant that was erased with --gateway"), " and ")
 	}
-	if erased != "" {
-		con.note("warning: this may have undone an erasure. Once the cluster runs, run `tenant erase` again for %s.", erased)
-	}
+	con.note("This may have undone an erasure. Once the cluster runs, run `tenant erase` again for %s.", erased)
 	con.note("Any outcomes that had expired may be back too, until the cluster's retention deletes them again.")
 }
 

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,11 +9,10 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
-var errOpen, errNoToken = errors.New("has open requests"), errors.New("has no token")
+var errNoToken = errors.New("has no token")
 
 // EraseTenant revokes a tenant, cancels its jobs, waits until all that it had open has an outcome, and destroys its key.
 // It may be interrupted and run again.
@@ -45,10 +43,7 @@ func destroyKey(ctx context.Context, dir, tenant string) error {
 		}
 		for giveUp := time.Now().Add(2 * l.Deadline.Duration); ; {
 			err := withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
-				if err := stores.CheckEncrypted(ctx); err != nil {
-					return err
-				}
-				if err := drain(ctx, stores, tenant); err != nil {
+				if err := stores.Drain(ctx, tenant); err != nil {
 					return err
 				}
 				if !slices.Contains(l.Erased, tenant) {
@@ -59,7 +54,7 @@ func destroyKey(ctx context.Context, dir, tenant string) error {
 				}
 				return stores.Erase(ctx, tenant)
 			})
-			if !errors.Is(err, errOpen) {
+			if !errors.Is(err, vault.ErrOpen) {
 				return err
 			}
 			if time.Now().After(giveUp) || !process.Sleep(ctx, time.Second) {
@@ -67,26 +62,6 @@ func destroyKey(ctx context.Context, dir, tenant string) error {
 			}
 		}
 	})
-}
-
-// drain cancels a tenant's jobs, and returns errOpen unless it has nothing open.
-func drain(ctx context.Context, stores store.Store, tenant string) error {
-	open, err := store.Listing(ctx, stores)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Header.Key.Tenant == tenant }) {
-		err = errOpen
-	}
-	for _, job := range cmp.Or(open.Jobs, &store.JobNews{}).Changed {
-		if job.Key.Tenant == tenant {
-			if _, err := stores.CancelJob(ctx, job.Key); err != nil {
-				return err
-			}
-			err = errOpen
-		}
-	}
-	return err
 }
 
 // checkNotErased refuses a name whose key is gone.

@@ -114,6 +114,8 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 		}[rt.path]
 		if strings.HasSuffix(rt.path, "/active") {
 			body = `{"commitment": "` + version + `"}`
+		} else if rt.method+rt.path == "DELETE/v1/admin/tenants/{name}" {
+			rt.path += "?accept_loss=true"
 		} else if strings.HasPrefix(rt.path, "/v1/admin/t") {
 			body = map[string]string{"PUT/v1/admin/tokens/{name}": `{"role": "auditor"}`, "PUT/v1/admin/tenants/{name}": `{}`}[rt.method+rt.path]
 		} else if rt.path == "/v1/admin/witnesses" {

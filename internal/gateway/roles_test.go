@@ -42,7 +42,7 @@ var mayCall = map[string][]string{
 	"admin": {
 		"GET /v1/admin/status", "GET /v1/admin/overview", "PUT /v1/admin/witnesses", "DELETE /v1/admin/witnesses",
 		"GET /v1/admin/tokens", "PUT /v1/admin/tokens/{name}",
-		"DELETE /v1/admin/tokens/{name}", "PUT /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}/tokens",
+		"DELETE /v1/admin/tokens/{name}", "PUT /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}/tokens",
 	},
 	"nobody tenant owner auditor admin": {
 		"GET /v2", "GET /v2/", "GET /v2/health/live", "GET /v2/health/ready", "GET /metrics", "GET /", "GET /verify", "GET /admin",

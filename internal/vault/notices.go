@@ -3,6 +3,7 @@ package vault
 // This file is the acts that are recorded in the log, and then destroy keys.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -57,6 +58,32 @@ func (v *Vault) CheckEncrypted(ctx context.Context) error {
 	ring, err := v.WritingRing(ctx)
 	if err == nil && ring.Record().PlainIDs && ring.Record().Disposal.Converted == 0 {
 		return ErrPlain
+	}
+	return err
+}
+
+// ErrOpen means that a tenant can't be erased yet.
+var ErrOpen = errors.New("has open requests")
+
+// Drain prepares for a tenant's erasure. It cancels its jobs, and returns ErrOpen unless it has nothing open.
+func (v *Vault) Drain(ctx context.Context, tenant string) error {
+	if err := v.CheckEncrypted(ctx); err != nil {
+		return err
+	}
+	open, err := store.Listing(ctx, v)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Header.Key.Tenant == tenant }) {
+		err = ErrOpen
+	}
+	for _, job := range cmp.Or(open.Jobs, &store.JobNews{}).Changed {
+		if job.Key.Tenant == tenant {
+			if _, err := v.CancelJob(ctx, job.Key); err != nil {
+				return err
+			}
+			err = ErrOpen
+		}
 	}
 	return err
 }

@@ -247,6 +247,7 @@ func (e encrypted) erase(t *testing.T) {
 	e.Request(t, 0, 202, "PUT", "claim-1", e.body(1)) // which must get its outcome first
 	e.Run(t, 0, nil, "tenant erase insurer-01 --dir cluster --accept-loss")
 	e.Run(t, 0, nil, "tenant erase insurer-01 --dir cluster --accept-loss") // as after an interruption
+	e.eraseThroughAGateway(t)
 	e.Refused(t, "has been erased", "tenant add insurer-01 --dir cluster")
 	e.restart(t, cluster.Gateway, cluster.Scheduler)
 	if code, _ := e.Call(token, "GET", e.Layout.Gateways[0]+"/v1/requests/claim-0", ""); code != 401 || e.served(t, "insurer-02") != neighbours {
@@ -258,10 +259,28 @@ func (e encrypted) erase(t *testing.T) {
 	e.Run(t, 0, nil, "fsck second")
 	for _, archive := range []string{"--dir cluster", e.FromOutside(), "second --master-key second.key --log-key " + e.Layout.LogKey} {
 		var report struct{ Erased int }
-		if e.Run(t, 0, &report, "audit", archive, "--checkpoint checkpoint --model", e.model); report.Erased != 5 {
+		if e.Run(t, 0, &report, "audit", archive, "--checkpoint checkpoint --model", e.model); report.Erased != 6 {
 			t.Errorf("audit %s counts %d erased outcomes", archive, report.Erased)
 		}
 	}
+}
+
+func (e encrypted) eraseThroughAGateway(t *testing.T) {
+	gateway := e.Layout.Gateways[0]
+	e.FromOutside() // which gives the commands the admin's token
+	var added struct{ Token string }
+	e.Run(t, 0, &added, "tenant add leaver --gateway", gateway)
+	if code, _ := e.Call(added.Token, "PUT", gateway+"/v1/requests/claim-1", e.body(1)); code != 202 {
+		t.Fatalf("its request got %d", code)
+	}
+	e.Refused(t, "--accept-loss", "tenant erase leaver --gateway", gateway)
+	if code, _ := e.Call(e.Layout.AdminToken, "DELETE", gateway+"/v1/admin/tenants/leaver", ""); code != 400 {
+		t.Errorf("an erasure that was not confirmed got %d", code)
+	}
+	e.Refused(t, "there is no tenant", "tenant erase nobody --accept-loss --gateway", gateway)
+	e.Run(t, 0, nil, "tenant erase leaver --accept-loss --gateway", gateway)
+	e.Run(t, 0, nil, "tenant erase leaver --accept-loss --gateway", gateway)
+	e.Refused(t, "has been erased", "tenant add leaver --gateway", gateway)
 }
 
 func (e encrypted) restoreElsewhere(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package accounts answers the admin's calls about tokens and tenants.
 //
 // It promises that no gateway calls a token invalid once it has been added, that a revocation is final before it is
-// confirmed, and that every call may be repeated. It may import call, lease and grant, but no other handlers.
+// confirmed, and that every call may be repeated. It may import call, lease, grant and vault, but no other handlers.
 package accounts
 
 import (
@@ -21,17 +21,16 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/grant"
-	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A Handler keeps nothing itself.
 type Handler struct {
 	Lease *lease.Holder
-	// Ring reads the stored one, and returns nil if nothing has been encrypted yet.
-	Ring func(context.Context) (*keyring.Ring, error)
+	Vault *vault.Vault
 }
 
 // A ledger is the tokens as a quorum had them, during one call.
@@ -174,7 +173,15 @@ func (h *Handler) confirm(c *call.Call, answer any) error {
 
 // Revoke revokes the tokens with a name.
 func (h *Handler) Revoke(c *call.Call) error {
-	return h.revoke(c, "token", func(g grant.Grant) string { return g.Name })
+	return answer(c, h.revoke(c, "token", func(g grant.Grant) string { return g.Name }))
+}
+
+// answer repeats the name in the call's path, unless the change failed.
+func answer(c *call.Call, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, map[string]string{"name": c.R.PathValue("name")})
 }
 
 // revoke includes the tokens that are revoked already, since an earlier call may not have made that final.
@@ -196,5 +203,5 @@ func (h *Handler) revoke(c *call.Call, kind string, nameOf func(grant.Grant) str
 	} else if err != nil || !process.Sleep(c.Context(), store.LeaseEnd) {
 		return cmp.Or(err, c.Context().Err())
 	}
-	return c.SendJSON(http.StatusOK, map[string]string{"name": name})
+	return nil
 }

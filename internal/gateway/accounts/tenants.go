@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -9,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
 // AddTenant changes a tenant's limits, and gives it a token under its own name unless it has one.
@@ -66,7 +68,7 @@ func (h *Handler) checkTenant(c *call.Call, l *ledger, t api.Token) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	ring, err := h.Ring(ctx)
+	ring, err := h.Vault.StoredRing(ctx)
 	if ring == nil || err != nil {
 		return err
 	}
@@ -78,5 +80,34 @@ func (h *Handler) checkTenant(c *call.Call, l *ledger, t api.Token) error {
 
 // RevokeTenant revokes all of a tenant's tokens.
 func (h *Handler) RevokeTenant(c *call.Call) error {
+	return answer(c, h.revokeTenant(c))
+}
+
+func (h *Handler) revokeTenant(c *call.Call) error {
 	return h.revoke(c, "tenant", func(g grant.Grant) string { return g.Tenant })
+}
+
+// EraseTenant revokes a tenant, cancels its jobs and, once all that it had open has an outcome, destroys its key.
+func (h *Handler) EraseTenant(c *call.Call) error {
+	name := c.R.PathValue("name")
+	if c.R.URL.Query().Get("accept_loss") != "true" {
+		return problem.New(problem.Invalid, "accept_loss: must be true, to confirm that nobody will be able to read the tenant's results again")
+	}
+	if err := h.revokeTenant(c); err != nil {
+		return err
+	}
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	switch err := h.Vault.Drain(ctx, name); {
+	case errors.Is(err, vault.ErrOpen):
+		return problem.New(problem.Unavailable, "%s is revoked, but %v, so nothing was erased yet", name, err).WithCode("still_pending")
+	case errors.Is(err, vault.ErrPlain):
+		return problem.New(problem.Conflict, "%v", err)
+	case err != nil:
+		return err
+	}
+	if err := h.Vault.Erase(ctx, name); err != nil {
+		return err
+	}
+	return answer(c, h.revokeTenant(c)) // until now it could have been given a new token
 }
