@@ -286,7 +286,8 @@ func (e encrypted) eraseThroughAGateway(t *testing.T) {
 func (e encrypted) restoreElsewhere(t *testing.T) {
 	before := e.served(t, "insurer-02")
 	e2e.Check(t, e.Close())
-	successor(t, e.Network, "keyless", "--stores 1").Refused(t, "this cluster has none", "restore first --dir keyless --accept-loss --master-key first.key")
+	e.Run(t, 0, nil, "init --dir keyless --stores 1 --base-port 0") // --from would give it the key
+	e.Refused(t, "this cluster has none", "restore first --dir keyless --accept-loss --master-key first.key")
 	next := encrypted{history: history{successor(t, e.Network, "new", "--stores 3 --master-key wrong.key"), e.model, e.claims}}
 	next.Refused(t, "under another master key", "restore first --dir new --accept-loss")
 	next.Run(t, 0, nil, "restore first --dir new --accept-loss --master-key first.key")
