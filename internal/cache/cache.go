@@ -65,6 +65,17 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context)
 	}
 }
 
+// Held returns key's value if that is held, and otherwise the zero value.
+func (c *Cache[K, V]) Held(key K) (value V) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[key]; e != nil && e.element != nil {
+		c.order.MoveToFront(e.element)
+		value = e.value
+	}
+	return value
+}
+
 // Has reports whether key's value is held, or being loaded.
 func (c *Cache[K, V]) Has(key K) bool {
 	c.mu.Lock()

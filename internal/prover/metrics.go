@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	tasks, seconds              *prometheus.CounterVec
-	resumed, fetched, witnessed prometheus.Counter
+	tasks, seconds                        *prometheus.CounterVec
+	resumed, fetched, witnessed, borrowed prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -25,6 +25,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		seconds:   f.NewCounterVec(opts("task_seconds_total", "Time that they took by the clock."), labels),
 		resumed:   f.NewCounter(opts("resumed_total", "Tasks that were begun for one scheduler and delivered to the next.")),
 		witnessed: f.NewCounter(opts("kept_witnesses_total", "Slices that were proved from the witness of the forward pass, without running their layers again.")),
+		borrowed:  f.NewCounter(opts("borrowed_memos_total", "Keys that did not have to be hashed, since another prover had done so.")),
 		fetched:   f.NewCounter(opts("boundary_bytes_total", "Bytes of boundaries fetched from other provers.")),
 	}
 }

@@ -70,7 +70,11 @@ const (
 	maxShortBody = 256
 )
 
-var longBodies = map[string]int64{proverapi.PollCall.Path: proverapi.PollCall.MaxRequest, proverapi.ResultCall.Path: proverapi.ResultCall.MaxRequest}
+var longBodies = map[string]int64{
+	proverapi.PollCall.Path:   proverapi.PollCall.MaxRequest,
+	proverapi.MemoCall.Path:   proverapi.MemoCall.MaxRequest,
+	proverapi.ResultCall.Path: proverapi.ResultCall.MaxRequest,
+}
 
 // limiter needs the gate's lock.
 func (g *gate) limiter(name string) *proverLimiter {

@@ -35,6 +35,7 @@ type library struct {
 	step         stepper
 	measurements *measurements
 	files        *modelfile.Reader
+	memos        *memos
 
 	// These belong to the term's lock.
 	versions map[shape.Digest]*version
@@ -211,7 +212,11 @@ func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.Fi
 		return nil, errors.New("that version is not one to load")
 	}
 	if !ref.Compiled {
-		return pieceOf(v.file[min(max(ref.Offset, 0), len(v.file)):], len(v.file)), nil
+		file := v.file
+		if ref.MemoOf != nil {
+			file = l.memos.get(v.manifest, *ref.MemoOf)
+		}
+		return pieceOf(file[min(max(ref.Offset, 0), len(file)):], len(file)), nil
 	}
 	var rest []byte
 	compiled, err := l.weights(v)
@@ -224,6 +229,16 @@ func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.Fi
 		return nil, err
 	}
 	return pieceOf(rest, compiled.Size), nil
+}
+
+// takeMemo keeps a prover's memo of a key for the others.
+func (l *library) takeMemo(ctx context.Context, _ pki.Identity, memo *proverapi.Memo) (*proverapi.None, error) {
+	var v *version
+	l.step(func(*plan.Planner, time.Time) { v = l.versions[memo.Model] })
+	if v == nil || v.wait(ctx) != nil {
+		return nil, errors.New("that version is not in use")
+	}
+	return &proverapi.None{}, l.memos.put(ctx, v.manifest, memo.Of, memo.Data)
 }
 
 func pieceOf(rest []byte, size int) *proverapi.FilePiece {

@@ -44,6 +44,7 @@ func TestNetwork(t *testing.T) {
 		{"ProversMisbehave", s.proversMisbehave},
 		{"NoProversMeansBusy", s.noProvers},
 		{"EverythingOutlastsAFullStop", s.fullStop},
+		{"ARestartedProverHashesNoKeyAgain", s.sharedMemos},
 	} {
 		if !t.Run(chapter.name, chapter.test) {
 			return
@@ -255,4 +256,26 @@ func (s *story) fullStop(t *testing.T) {
 	s.Request(t, 0, 409, "PUT", "first", strings.Replace(s.claim, "73616c74", "00", 1))
 	s.Request(t, 0, 202, "PUT", "last", s.claim)
 	s.finished(t, 1, "last", s.v1)
+}
+
+// A prover that is slow to get a memo hashes the key itself, so the test allows many chances.
+func (s *story) sharedMemos(t *testing.T) {
+	for round := range 30 {
+		prover := s.Nodes(cluster.Prover)[round%3]
+		e2e.Check(t, s.Stop(prover.Name))
+		e2e.Check(t, s.Start(prover.Name))
+		e2e.Eventually(t, func() bool { return s.Probe(prover, "/readyz") == 200 })
+		id := fmt.Sprint("memo-", round)
+		e2e.Eventually(t, func() bool {
+			code, _ := s.Call(s.Layout.Tenants["insurer-01"], "PUT", s.Layout.Gateways[0]+"/v1/requests/"+id, s.claim)
+			return code == 200
+		})
+		if s.Metric(prover, "prover_borrowed_memos_total") > 0 {
+			if failed := s.Metric(prover, "prover_tasks_total", `outcome="failed"`); failed > 0 {
+				t.Errorf("%v of its tasks failed", failed)
+			}
+			return
+		}
+	}
+	t.Error("no restarted prover got a memo")
 }

@@ -76,6 +76,24 @@ func TestAColdFloodOnSharedCoresIsOnTimeWhateverTheSeed(t *testing.T) {
 	}
 }
 
+// The planner expects a first slice to hash its key. If it did not hear otherwise, it would think the version cheaper than it is.
+func TestAKeyThatWasHashedAheadDoesNotSkewItsTrial(t *testing.T) {
+	t.Parallel()
+	fixedCost := func(ahead bool) float64 {
+		m := inCuts(1, 4, 0.008, 4).withKeys(10).withMemos()
+		for node := range 4 {
+			m.memos[simKey{m.digest, 4, node, false}], m.memos[simKey{m.digest, 4, node, true}] = ahead, ahead
+		}
+		s := newCluster(t, 1, brisk, separate(2, 2))
+		s.mustPublish(m)
+		return s.planner.catalog.Version(m.digest).Rates[shape.Slice].Fixed / s.planner.meter.Speed("none")
+	}
+	cold, ahead := fixedCost(false), fixedCost(true)
+	if t.Log(cold, ahead); ahead < 0.8*cold {
+		t.Errorf("a slice's fixed cost seems %.2f, and not %.2f", ahead, cold)
+	}
+}
+
 func TestAFloodUnderAShortDeadlineRefusesNoLightTenant(t *testing.T) {
 	floodUnderAShortDeadline(t, 0, 1, 2, 3)
 }

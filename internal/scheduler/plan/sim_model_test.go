@@ -47,6 +47,9 @@ type simModel struct {
 	// What the stores hold.
 	costs     capacity.Costs
 	published bool
+	// memos, unless it is nil, has the keys that any prover has hashed. hadMemo has the attempts that were spared so.
+	memos   map[simKey]bool
+	hadMemo map[*command.Attempt]bool
 }
 
 func newSimModel(id byte, classes ...[]*shape.Class) *simModel {
@@ -163,10 +166,19 @@ func (m *simModel) withKeys(coreSeconds float64) *simModel {
 	return m
 }
 
+// withMemos lets the provers pass each other their memos.
+func (m *simModel) withMemos() *simModel {
+	m.memos, m.hadMemo = map[simKey]bool{}, map[*command.Attempt]bool{}
+	return m
+}
+
 // hashKey returns what an attempt takes beyond its load, because its prover has not used its key before.
 func (m *simModel) hashKey(p *simProver, a *command.Attempt) float64 {
 	key := simKey{m.digest, a.Batch.Slices, a.Index, a.Batch.Rows > 512}
-	if a.Kind != shape.Slice || p.hashed[key] {
+	if m.memos != nil && a.Kind == shape.Slice {
+		m.hadMemo[a], m.memos[key] = m.memos[key], true
+	}
+	if a.Kind != shape.Slice || p.hashed[key] || m.hadMemo[a] {
 		return 0
 	}
 	p.hashed[key] = true
@@ -219,7 +231,7 @@ func (m *simModel) pretend(a *command.Attempt, lie uint64) *dispute.Answer {
 		}
 		return d
 	}
-	answer, node := &dispute.Answer{Links: map[int]shape.Digest{}}, m.class(a.Batch).Cut.Nodes[a.Index]
+	answer, node := &dispute.Answer{Links: map[int]shape.Digest{}, HadMemo: m.hadMemo[a]}, m.class(a.Batch).Cut.Nodes[a.Index]
 	for _, tensor := range node.Links {
 		switch {
 		case a.Kind == shape.Slice && lie != 0:

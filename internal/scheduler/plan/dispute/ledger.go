@@ -23,6 +23,8 @@ type Answer struct {
 	Links map[int]shape.Digest
 	// Witnesses is how many of the first slices' witnesses a run's prover says it has kept.
 	Witnesses int
+	// HadMemo says that its prover, by its own word, did not have to hash the task's key.
+	HadMemo bool
 	// Recomputed lists the chunks whose boundaries a slice's prover could not fetch.
 	Recomputed []int
 	// Unchecked says that the proof has only been read, and may not verify.

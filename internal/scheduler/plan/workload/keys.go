@@ -65,6 +65,9 @@ func (w *Workload) stackLoad(s Assignment, prover *fleet.Prover) shape.Load {
 	return w.meter.StackSizes().Load(s.Size, unhashed)
 }
 
+// HashedNothing says that an attempt's prover had the memo of its key, as it does if any prover has hashed that.
+func (a *Attempt) HashedNothing() { a.load.Fixed = a.Task.load.Fixed }
+
 // Hashed is how much of a key's time a delivered slice seems to have spent on it. If its prover may have hashed that for
 // an earlier scheduler, any less than all is ambiguous, and the slice's time measures nothing else.
 func (w *Workload) Hashed(a *Attempt) (fraction float64, ambiguous bool) {
