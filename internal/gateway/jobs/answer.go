@@ -94,6 +94,11 @@ func (a *answer) add(statuses []store.Status, as shape) error {
 // A group takes about groupBytes while it is made. Each status takes statusBytes until its segment has been sent.
 const groupBytes, statusBytes = 4 << 20, 256
 
+// hold charges the call for so many statuses, before they are made, and for a group.
+func (a *answer) hold(statuses, groupSize int) error {
+	return a.call.Hold(call.StreamBytes + statuses*statusBytes + groupSize)
+}
+
 // makeGroup makes the first of some outcomes, and as many more as the tenant has room for.
 func (a *answer) makeGroup(segment results.Hold, statuses []store.Status, as shape) (items []item, _ error) {
 	if err := a.call.CheckToken(); err != nil {
@@ -108,7 +113,7 @@ func (a *answer) makeGroup(segment results.Hold, statuses []store.Status, as sha
 		it.withProof = a.proofs && status.Failure == "" && !a.sentProof[status.Segment]
 		more, err := a.size(ctx, it)
 		if size += more; err == nil {
-			err = a.call.Hold(call.StreamBytes + len(statuses)*statusBytes + size)
+			err = a.hold(len(statuses), size)
 		}
 		if err != nil && len(items) == 0 {
 			return nil, err

@@ -128,6 +128,9 @@ func (p *page) addSegment(position store.Position) error {
 	if position != p.at.Position {
 		p.at.Position, p.at.Rows = position, 0
 	}
+	if err := p.hold(min(len(rows), p.most), 0); err != nil {
+		return err
+	}
 	var statuses []store.Status
 	for i := int(p.at.Rows); i < len(rows) && p.count+len(statuses) < p.most; i++ {
 		statuses = append(statuses, rows[i].Status(position.Segment))

@@ -36,14 +36,15 @@ func (h *Handler) Lines(c *call.Call) error {
 // addLines adds the decided lines from one on, and returns the first that it has not added.
 func (a *answer) addLines(job *store.JobStatus, next int) (int, error) {
 	for run, decided := job.Run(next); decided; run, decided = job.Run(next) {
-		lines, err := a.Results.Run(a.call.Context(), job.Key, run)
+		run.Span = store.Span{First: next, Count: run.End() - next}
+		if err := a.hold(run.Count, 0); err != nil {
+			return next, err
+		}
+		statuses, err := a.Results.Run(a.call.Context(), job.Key, run)
 		if err != nil {
 			return next, err
 		}
-		statuses := make([]store.Status, 0, run.End()-next)
-		for ; next < run.End(); next++ {
-			statuses = append(statuses, lines[next])
-		}
+		next = run.End()
 		if err := a.add(statuses, func(_ store.Status, line api.Line) any { return line }); err != nil {
 			return next, err
 		}

@@ -55,3 +55,11 @@ type heldSegment struct{}
 func (h Hold) In(ctx context.Context) context.Context {
 	return context.WithValue(ctx, heldSegment{}, h.segment)
 }
+
+// held returns nil unless ctx holds that segment.
+func held(ctx context.Context, number uint64) *segment {
+	if s, _ := ctx.Value(heldSegment{}).(*segment); s != nil && s.Number == number {
+		return s
+	}
+	return nil
+}

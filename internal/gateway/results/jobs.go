@@ -60,8 +60,14 @@ func (r *Reader) lineIfAt(ctx context.Context, job *store.JobStatus, key store.K
 	run, decided := job.Run(number)
 	if !decided {
 		err := r.finding.Do(ctx, key.Tenant, func() error {
-			lines, err := r.linesAround(ctx, job, number)
-			status = lines[number]
+			if err := r.finders.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer r.finders.Release(1)
+			first, lines, err := r.linesAround(ctx, job, number)
+			if err == nil {
+				status = lines[number-first]
+			}
 			return err
 		})
 		return status, err
@@ -96,7 +102,7 @@ func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineInde
 		if known[i] {
 			continue
 		}
-		lines, err := r.linesAround(ctx, job, i+1)
+		first, lines, err := r.linesAround(ctx, job, i+1)
 		if run, decided := job.Run(i + 1); decided && errors.Is(err, store.ErrExpired) {
 			copy(known[run.First-1:], slices.Repeat([]bool{true}, run.Count))
 			continue
@@ -104,44 +110,51 @@ func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineInde
 		if err != nil {
 			return nil, err
 		}
-		for number, status := range lines {
-			if number > job.Lines {
-				return nil, errors.New("a segment decides a line that its job lacks")
-			}
-			index[number-1], known[number-1] = hashLine(status.Header.Key.ID), true
+		for j, status := range lines {
+			index[first+j-1], known[first+j-1] = hashLine(status.Header.Key.ID), true
 		}
 	}
 	return index, nil
 }
 
-// linesAround returns the statuses of a line, and of those that are in the same segment or piece, by their numbers.
-func (r *Reader) linesAround(ctx context.Context, job *store.JobStatus, line int) (map[int]store.Status, error) {
+// linesAround returns the statuses of a line's run, or else of its piece, and the number of the first.
+func (r *Reader) linesAround(ctx context.Context, job *store.JobStatus, line int) (first int, lines []store.Status, err error) {
 	if run, decided := job.Run(line); decided {
-		return r.Run(ctx, job.Key, run)
+		lines, err = r.Run(ctx, job.Key, run)
+		return run.First, lines, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	piece, _ := job.Piece(line)
 	data, err := r.Stores.Piece(ctx, job.Key.Tenant, piece.Hash)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	requests, err := job.Requests(piece, data)
-	lines := make(map[int]store.Status, len(requests))
 	for _, request := range requests {
-		lines[request.Line] = store.Status{State: store.Open, Header: request.Header, Accepted: request.Accepted}
+		lines = append(lines, store.Status{State: store.Open, Header: request.Header, Accepted: request.Accepted})
 	}
-	return lines, err
+	return piece.First, lines, err
 }
 
-// Run returns the statuses that a run's segment gives to a job's lines, by their numbers. They include all of the run's.
-func (r *Reader) Run(ctx context.Context, job store.Key, run store.Run) (map[int]store.Status, error) {
+// Run returns the statuses of some consecutive lines of a job that one segment decides.
+func (r *Reader) Run(ctx context.Context, job store.Key, run store.Run) ([]store.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
-	lines, err := r.Lines(ctx, job, run.Segment)
-	for number := run.First; number < run.End() && err == nil; number++ {
-		if !lines[number].Known() {
-			err = fmt.Errorf("segment %d lacks line %d of a job", run.Segment, number)
+	s, err := r.segment(ctx, job.Tenant, run.Segment)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := s.Rows(job.Tenant)
+	lines := make([]store.Status, run.Count)
+	for i := range rows {
+		if row := &rows[i]; row.Line >= run.First && row.Line < run.End() && row.Header.Key.Job() == job {
+			lines[row.Line-run.First] = row.Status(run.Segment)
+		}
+	}
+	for i := 0; i < len(lines) && err == nil; i++ {
+		if !lines[i].Known() {
+			err = fmt.Errorf("segment %d lacks line %d of a job", run.Segment, run.First+i)
 		}
 	}
 	return lines, err

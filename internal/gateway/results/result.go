@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,15 +69,15 @@ func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, erro
 		return nil, err
 	}
 	if row != nil && row.Failure == "" && row.Header == h {
-		tree, err := r.verified(ctx, s, row, card)
+		b, err := r.verified(ctx, s, row, card)
 		if err != nil {
 			return nil, err
 		}
-		if row.In(tree) {
+		if row, _ := b.Find(h.Key); row != nil && row.Header == h && row.In(b.tree) {
 			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
-				r.released.note(status, s.Time)
+				r.released.note(status, b.Time)
 			}
-			return &Result{card, s.Proof, s.proofHash(), row, tree}, nil
+			return &Result{card, b.Proof, b.proofHash(), row, b.tree}, nil
 		}
 	}
 	r.withheld.Add(1)
@@ -90,30 +91,45 @@ type batchName struct {
 	model   store.Digest
 }
 
-// verified returns the tree of a result's batch, once the segment's seal has been verified for it.
-func (r *Reader) verified(ctx context.Context, s *segment, row *body.Row, card *receipt.Card) (*receipt.Tree, error) {
-	name := batchName{s.Number, row.Batch, row.Header.Model}
+// A verifiedBatch is the tree of a batch for which its segment's seal has been verified.
+type verifiedBatch struct {
+	*segment
+	tree *receipt.Tree
+}
+
+// verified returns a result's batch. It lets go of the segment while it waits for its turn, and so must its caller. Reading is
+// quicker than verifying, so the calls for old results would otherwise queue here, each with a segment that the cache has let go.
+func (r *Reader) verified(ctx context.Context, s *segment, row *body.Row, card *receipt.Card) (verifiedBatch, error) {
+	name, key := batchName{s.Number, row.Batch, row.Header.Model}, row.Header.Key
 	if tree, done := s.trees.Load(name); done {
-		return tree.(*receipt.Tree), nil
+		return verifiedBatch{s, tree.(*receipt.Tree)}, nil
 	}
-	return r.verifying.Do(ctx, row.Header.Key.Tenant, name, func(context.Context) (*receipt.Tree, error) {
-		tree, err := r.verify(s, row, card)
+	return r.verifying.Do(ctx, key.Tenant, name, func(ctx context.Context) (verifiedBatch, error) {
+		r.verifiers <- struct{}{}
+		defer func() { <-r.verifiers }()
+		s, err := r.readThroughCache(ctx, name.segment)
+		if err != nil {
+			return verifiedBatch{}, err
+		}
+		tree, err := r.verify(s, key, card)
 		if err != nil {
 			r.withheld.Add(1)
 			r.segments.Remove(s.Number) // another store may have a sound copy
-			return nil, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
+			return verifiedBatch{}, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
 		}
 		s.trees.Store(name, tree)
-		return tree, nil
+		return verifiedBatch{s, tree}, nil
 	})
 }
 
 // verify checks the seal once for all the batches of its stack, since they have one statement.
-func (r *Reader) verify(s *segment, row *body.Row, card *receipt.Card) (*receipt.Tree, error) {
+func (r *Reader) verify(s *segment, key store.Key, card *receipt.Card) (*receipt.Tree, error) {
 	s.verifying.Lock()
 	defer s.verifying.Unlock()
-	r.verifiers <- struct{}{}
-	defer func() { <-r.verifiers }()
+	row, err := s.Find(key)
+	if row == nil {
+		return nil, cmp.Or(err, ErrMisplaced)
+	}
 	tree, err := s.Tree(row, card)
 	if err != nil {
 		return nil, err

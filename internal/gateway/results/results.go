@@ -43,8 +43,8 @@ type Retention interface {
 	CheckKept(context.Context, *store.Segment) error
 }
 
-// maxVerifiers bounds the cores and the memory that callers can take by asking for old results.
-const maxVerifiers = 4
+// maxWorkers bounds the cores and the memory that callers can take by asking for old results, or for open lines.
+const maxWorkers = 4
 
 // A Reader finds outcomes in the log. Its waits end early only while Follow runs.
 type Reader struct {
@@ -55,7 +55,7 @@ type Reader struct {
 	holding   *semaphore.Weighted // counts the bytes of each Hold
 	released  released
 	withheld  atomic.Int64
-	verifiers chan struct{} // holds a token for each seal that is being verified
+	verifiers chan struct{} // holds a token for each batch that is being verified
 
 	head   atomic.Uint64         // the last segment that is known of
 	asked  atomic.Bool           // whether AskHead has ever succeeded
@@ -64,12 +64,13 @@ type Reader struct {
 	waits  atomic.Int64
 
 	loading   quota.Loads[uint64, *segment] // for what is not cached
-	verifying quota.Loads[batchName, *receipt.Tree]
+	verifying quota.Loads[batchName, verifiedBatch]
 	searching quota.TenantLock // held while one segment is searched
 
 	lineIndexes *cache.Cache[uint64, lineIndex] // by the job's number, since its name may be used again
 	indexing    quota.Loads[uint64, lineIndex]
-	finding     quota.TenantLock // held while a piece is read for one line
+	finding     quota.TenantLock    // held while a piece is read for one line
+	finders     *semaphore.Weighted // counts those of all tenants
 }
 
 // NewReader returns a Reader that knows nothing of the log yet.
@@ -80,7 +81,8 @@ func NewReader(config Config) *Reader {
 		segments:    cache.New[uint64, *segment](limit.SegmentCacheBytes, limit.StoreTime),
 		lineIndexes: cache.New[uint64, lineIndex](limit.LineIndexBytes, lineIndexTime),
 		holding:     semaphore.NewWeighted(limit.HeldSegmentBytes),
-		verifiers:   make(chan struct{}, maxVerifiers),
+		finders:     semaphore.NewWeighted(maxWorkers),
+		verifiers:   make(chan struct{}, maxWorkers),
 	}
 	r.next.Store(&change{done: make(chan struct{})})
 	return r

@@ -48,16 +48,18 @@ func (r *Reader) segment(ctx context.Context, tenant string, number uint64) (*se
 }
 
 func (r *Reader) cachedSegment(ctx context.Context, tenant string, number uint64) (*segment, error) {
-	if s, _ := ctx.Value(heldSegment{}).(*segment); s != nil && s.Number == number {
+	if held(ctx, number) != nil || r.segments.Has(number) {
+		return r.readThroughCache(ctx, number)
+	}
+	return r.loading.Do(ctx, tenant, number, func(ctx context.Context) (*segment, error) { return r.readThroughCache(ctx, number) })
+}
+
+// readThroughCache waits for no tenant's turn.
+func (r *Reader) readThroughCache(ctx context.Context, number uint64) (*segment, error) {
+	if s := held(ctx, number); s != nil {
 		return s, nil
 	}
-	get := func(ctx context.Context) (*segment, error) {
-		return r.segments.Get(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) })
-	}
-	if r.segments.Has(number) {
-		return get(ctx)
-	}
-	return r.loading.Do(ctx, tenant, number, get)
+	return r.segments.Get(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) })
 }
 
 func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int, error) {
@@ -106,20 +108,4 @@ func (s *segment) decisions(tenant string, ids []string) (statuses []store.Statu
 		}
 	}
 	return statuses, nil
-}
-
-// Lines returns the statuses that a segment gives to a job's lines, by their numbers.
-func (r *Reader) Lines(ctx context.Context, job store.Key, number uint64) (map[int]store.Status, error) {
-	s, err := r.segment(ctx, job.Tenant, number)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := s.Rows(job.Tenant)
-	lines := map[int]store.Status{}
-	for i := range rows {
-		if row := &rows[i]; row.Line > 0 && row.Header.Key.Job() == job {
-			lines[row.Line] = row.Status(number)
-		}
-	}
-	return lines, err
 }
