@@ -49,6 +49,7 @@ func TestTheGatewaysOwnTimeIsNotTheSenders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &slowLink{rate: 4 << 10, deadline: time.Now().Add(limit.BodyTime)}
 		body := New(link, httptest.NewRequest("PUT", "/", link), caller.NewResources(), func(*http.Request) string { return "alice" }).body()
+		time.Sleep(limit.BodyTime) // as slow stores may take to begin an upload
 		for range 20 {
 			if _, err := body.Read(make([]byte, link.rate)); err != nil {
 				t.Fatal(err)
