@@ -29,6 +29,8 @@ const (
 	recentTime = 10 * time.Second
 	// A poll takes members only for openTime, or new ones' outcomes could hide for good that an old one's was missed.
 	openTime = time.Minute
+	// Nor does it after so many calls in a row with no news. Each new member cuts a call short, so a slow gateway could never answer.
+	maxFruitless = 6
 )
 
 // sharedPolls are long polls that each wait for many requests. They are only an optimization: if a shared poll
@@ -40,9 +42,10 @@ type sharedPolls struct {
 }
 
 type sharedPoll struct {
-	began   time.Time
-	members map[string]chan news // by ID
-	cancel  context.CancelFunc
+	began     time.Time
+	members   map[string]chan news // by ID
+	cancel    context.CancelFunc
+	fruitless bool
 
 	// These concern the members that the call in progress does not ask for.
 	after     uint64      // where in the log their outcomes may begin, or math.MaxUint64
@@ -71,7 +74,7 @@ func (c *Client) waitTogether(ctx context.Context, s Submission) news {
 	ps.mu.Lock()
 	p := ps.open[c.token]
 	switch {
-	case p == nil || len(p.members) == 0 || len(p.members) == api.MaxWanted || time.Since(p.began) > openTime:
+	case p == nil || len(p.members) == 0 || len(p.members) == api.MaxWanted || time.Since(p.began) > openTime || p.fruitless:
 		asking, cancel := context.WithCancel(context.Background())
 		gathering, gathered := context.WithCancel(asking)
 		p = &sharedPoll{began: time.Now(), members: map[string]chan news{}, cancel: cancel, after: s.after, interrupt: gathered}
@@ -115,7 +118,7 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 		asking, end := context.WithCancel(ctx)
 		wanted := api.Wanted{After: min(after, p.after), IDs: slices.Collect(maps.Keys(p.members))}
 		asking, p.interrupt = untilAnswered(asking, end)
-		p.after, p.gathering = math.MaxUint64, nil
+		p.after, p.gathering, p.fruitless = math.MaxUint64, nil, turn >= maxFruitless
 		ps.mu.Unlock()
 
 		var reply api.Decisions

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -149,5 +151,30 @@ func TestANewWaitIsAddedToTheTenantsPoll(t *testing.T) {
 	<-held
 	if err := errors.Join(score(t, c, proved().requests[1]), <-first); err != nil || len(held) > 0 {
 		t.Errorf("%d more calls were held: %v", len(held), err)
+	}
+}
+
+// Each newcomer cuts short the call in progress, and a distant or crowded gateway has never begun to answer by then.
+func TestNewWaitsDoNotCutAPollShortForEver(t *testing.T) {
+	t.Parallel()
+	const most = 20
+	var cut atomic.Int32
+	var c *client.Client
+	var first client.Submission
+	c = crowded(t, func(w http.ResponseWriter, wanted api.Wanted) {
+		if !slices.Contains(wanted.IDs, first.ID) {
+			<-t.Context().Done()
+			return
+		}
+		if newcomer := client.StillNew(first); cut.Add(1) < most {
+			newcomer.ID = fmt.Sprint("1-", cut.Load())
+			go c.Wait(t.Context(), newcomer)
+			time.Sleep(2 * time.Second)
+		}
+		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After + 1, Outcomes: []api.Decision{decision(first.ID, 0)}})
+	})
+	first = must(c.Submit(t.Context(), proved().requests[0]))
+	if _, err := c.Wait(t.Context(), client.StillNew(first)); err != nil || cut.Load() >= most {
+		t.Errorf("it took %d calls: %v", cut.Load(), err)
 	}
 }
