@@ -42,9 +42,12 @@ func Issue(t api.Token, hash, root string) store.Tokens {
 	return store.Tokens{Issued: map[string]string{hash: string(record)}}
 }
 
-func (g Grant) mac(root string) []byte {
-	h := hmac.New(sha256.New, []byte("sliceproof named token "+root))
-	json.NewEncoder(h).Encode([]any{g.Hash, g.Token})
+func (g Grant) mac(root string) []byte { return mac("named token", root, g.Hash, g.Token) }
+
+// mac shows that an entry of some kind was written on the authority of the admin's token whose hash is root.
+func mac(kind, root string, fields ...any) []byte {
+	h := hmac.New(sha256.New, []byte("sliceproof "+kind+" "+root))
+	json.NewEncoder(h).Encode(fields)
 	return h.Sum(nil)
 }
 

@@ -3,7 +3,6 @@ package grant
 import (
 	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -31,11 +30,7 @@ func AddWitness(url, key, root string) store.Tokens {
 	return store.Tokens{Issued: map[string]string{w.Entry: string(record)}}
 }
 
-func (w Witness) mac(root string) []byte {
-	h := hmac.New(sha256.New, []byte("sliceproof witness "+root))
-	json.NewEncoder(h).Encode([]string{w.Entry, w.URL, w.Key})
-	return h.Sum(nil)
-}
+func (w Witness) mac(root string) []byte { return mac("witness", root, w.Entry, w.URL, w.Key) }
 
 // Witnesses returns those that have not been removed. One that none of the roots vouches for has a Problem.
 func Witnesses(known *store.Tokens, roots []string) (all []Witness) {
