@@ -1,5 +1,8 @@
 package importer
 
+// Given the same inputs, a normalization is within one code of ONNX Runtime's with its fusions off (session.disable_quant_qdq=1),
+// plus 2^-11 + σ/2^(K+1) of its value, for a row whose deviation is σ codes. K is that of standardize.
+
 import (
 	"errors"
 	"fmt"

@@ -1,6 +1,9 @@
 package importer
 
 // A Softmax or an ArgMax that ends a model is left to the verifier, as stages. Any other is proved.
+//
+// Given the same inputs, a proved softmax of n values is within one code of ONNX Runtime's with its fusions off, plus 2^-11 +
+// n²/2^29 of its value.
 
 import (
 	"errors"

@@ -31,7 +31,7 @@ STATIC = ("ft_transformer-dynamo", "vit-script17", "dlrm-script17", "bert-dynamo
 
 
 def far_nodes(model, feeds, values):
-    """Lists the quantizing nodes that are further from ONNX Runtime's than docs/reference/prepare.md allows, given the same inputs."""
+    """Lists the quantizing nodes that are further from ONNX Runtime's than a code, or than softmax.go and normalize.go allow, given the same inputs."""
     cut = onnx.ModelProto.FromString(model.SerializeToString())
     writers = {name: node for node in model.graph.node for name in node.output}
     nodes = [n for n in cut.graph.node if n.op_type == "QuantizeLinear" and n.input[0] in writers]

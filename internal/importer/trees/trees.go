@@ -12,6 +12,9 @@
 // It imports onnx, model, tensor and receipt.
 package trees
 
+// Where ONNX Runtime leaves the standard, this package follows ONNX Runtime: for two classes; for a post_transform of one target,
+// which it ignores; and for TreeEnsemble's numbers of SOFTMAX and LOGISTIC, which it swaps.
+
 import (
 	"errors"
 	"fmt"
