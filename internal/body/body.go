@@ -87,7 +87,7 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 			return nil, fmt.Errorf("%w: %q has no one section", ErrMalformed, tenant)
 		}
 		at = at.next(s, listed)
-		own, sealed := at, s.Sections[len(b.Tenants)]
+		own, ciphertext := at, s.Sections[len(b.Tenants)]
 		b.addTenant(tenant, func() ([]Row, error) {
 			key, err := keys(tenant)
 			if err != nil {
@@ -96,10 +96,10 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 			if s.Expired() { // which the ring may not show yet
 				return nil, store.ErrExpired
 			}
-			if sealed == nil {
+			if ciphertext == nil {
 				return nil, keyring.ErrErased
 			}
-			return own.decrypt(s, listed, key, sealed)
+			return own.decrypt(s, listed, key, ciphertext)
 		})
 	}
 	return b, nil
@@ -130,8 +130,8 @@ func (at span) next(s *store.Segment, listed []store.Outcome) span {
 	return at
 }
 
-func (at span) decrypt(s *store.Segment, listed []store.Outcome, key keyring.Key, sealed []byte) ([]Row, error) {
-	data, err := key.Derive(forRows, nil).OpenOnce(sealed)
+func (at span) decrypt(s *store.Segment, listed []store.Outcome, key keyring.Key, ciphertext []byte) ([]Row, error) {
+	data, err := key.Derive(forRows, nil).DecryptOnce(ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

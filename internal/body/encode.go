@@ -68,7 +68,7 @@ func (d Draft) EncodeUntil(ring *keyring.Ring, now, latest time.Time) (store.Fin
 				ID: h.Key.ID, InputCommitment: h.InputCommitment, Fingerprint: h.Fingerprint, Batch: r.Batch, Slot: r.Row, Output: r.Output,
 			})
 		}
-		f.Sections = append(f.Sections, key.Derive(forRows, nil).SealOnce(nil, codec.Marshal(s)))
+		f.Sections = append(f.Sections, key.Derive(forRows, nil).EncryptOnce(nil, codec.Marshal(s)))
 	}
 	f.Payload = codec.Marshal(p)
 	return f, nil

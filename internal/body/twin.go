@@ -51,11 +51,11 @@ func (b *Body) MakeTwin(ring *keyring.Ring, generation uint32, card *receipt.Car
 		if err := cmp.Or(badRow, err); err != nil {
 			return nil, err
 		}
-		s.Sections = append(s.Sections, key.Derive(forRows, nil).SealOnce(nil, codec.Marshal(own)))
+		s.Sections = append(s.Sections, key.Derive(forRows, nil).EncryptOnce(nil, codec.Marshal(own)))
 	}
 	key, err := originalKey(ring, s, b.Tenants)
 	before, after, _ := bytes.Cut(data, t.payload.Seal)
-	t.payload.Original = key.SealOnce(nil, codec.Marshal(original{before, after}))
+	t.payload.Original = key.EncryptOnce(nil, codec.Marshal(original{before, after}))
 	s.Payload, s.Root = codec.Marshal(t.payload), s.Leaves().Root()
 	return s, err
 }
@@ -106,7 +106,7 @@ func (b *Body) Original(ring *keyring.Ring) (*store.Segment, error) {
 	var p payload
 	var o original
 	badPayload := codec.Unmarshal(b.Payload, &p)
-	data, err := key.OpenOnce(p.Original)
+	data, err := key.DecryptOnce(p.Original)
 	if err := cmp.Or(badPayload, err, codec.Unmarshal(data, &o)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

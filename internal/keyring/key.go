@@ -44,12 +44,12 @@ func (k Key) gcm() cipher.AEAD {
 	return aead
 }
 
-// SealOnce appends the AES-GCM encryption of data to out. The key must never seal anything else.
-func (k Key) SealOnce(out, data []byte) []byte { return k.gcm().Seal(out, onlyNonce[:], data, nil) }
+// EncryptOnce appends the AES-GCM encryption of data to out. The key must never encrypt anything else.
+func (k Key) EncryptOnce(out, data []byte) []byte { return k.gcm().Seal(out, onlyNonce[:], data, nil) }
 
-// OpenOnce undoes SealOnce.
-func (k Key) OpenOnce(sealed []byte) ([]byte, error) {
-	data, err := k.gcm().Open(nil, onlyNonce[:], sealed, nil)
+// DecryptOnce undoes EncryptOnce.
+func (k Key) DecryptOnce(ciphertext []byte) ([]byte, error) {
+	data, err := k.gcm().Open(nil, onlyNonce[:], ciphertext, nil)
 	if err != nil {
 		return nil, ErrUnreadable
 	}
@@ -58,22 +58,22 @@ func (k Key) OpenOnce(sealed []byte) ([]byte, error) {
 
 const (
 	saltSize = 16
-	// Overhead is what Seal adds.
+	// Overhead is what Encrypt adds.
 	Overhead = saltSize + 16
 )
 
-// Seal encrypts any number of messages, each under its own key. That comes from a keyed hash of the message, as in SIV.
+// Encrypt takes any number of messages, each under its own key. That comes from a keyed hash of the message, as in SIV.
 // So a repeated write stores the same bytes, and ciphertexts show only their lengths and which of them are equal.
-func (k Key) Seal(data []byte) []byte {
+func (k Key) Encrypt(data []byte) []byte {
 	hash := k.Derive("salt", data)
 	salt := append(make([]byte, 0, len(data)+Overhead), hash[:saltSize]...)
-	return k.Derive("message", salt).SealOnce(salt, data)
+	return k.Derive("message", salt).EncryptOnce(salt, data)
 }
 
-// Open undoes Seal.
-func (k Key) Open(sealed []byte) ([]byte, error) {
-	if len(sealed) < Overhead {
+// Decrypt undoes Encrypt.
+func (k Key) Decrypt(ciphertext []byte) ([]byte, error) {
+	if len(ciphertext) < Overhead {
 		return nil, ErrUnreadable
 	}
-	return k.Derive("message", sealed[:saltSize]).OpenOnce(sealed[saltSize:])
+	return k.Derive("message", ciphertext[:saltSize]).DecryptOnce(ciphertext[saltSize:])
 }

@@ -77,20 +77,20 @@ func wrapping(master Key, record store.Keyring) Key {
 func (r *Ring) Wrap(master Key) store.Keyring {
 	next := r.record
 	next.Serial++
-	next.Wrapped = wrapping(master, next).Seal(codec.Marshal(r.secrets))
+	next.Wrapped = wrapping(master, next).Encrypt(codec.Marshal(r.secrets))
 	return next
 }
 
 // Open undoes Wrap with whichever of the master keys fits, and returns that too.
 func Open(record store.Keyring, masters ...Key) (*Ring, Key, error) {
 	for _, master := range masters {
-		if data, err := wrapping(master, record).Open(record.Wrapped); err == nil {
+		if data, err := wrapping(master, record).Decrypt(record.Wrapped); err == nil {
 			r := &Ring{record: record, master: master}
 			return r, master, codec.Unmarshal(data, &r.secrets)
 		}
 	}
 	why := "it is encrypted under another master key"
-	if _, err := wrapping(NoMaster, record).Open(record.Wrapped); err == nil {
+	if _, err := wrapping(NoMaster, record).Decrypt(record.Wrapped); err == nil {
 		why = "a master key is configured, but the stored keys are not under any"
 	} else if !slices.ContainsFunc(masters, func(k Key) bool { return k != NoMaster }) {
 		why = "it is encrypted under a master key, and none was given"

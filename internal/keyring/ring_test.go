@@ -87,18 +87,18 @@ func TestARingOpensAfterANodeOfRelease020HasStoredIt(t *testing.T) {
 
 func TestEveryByteOfACiphertextIsChecked(t *testing.T) {
 	key, message := NewKey(), []byte("a message of some length")
-	sealed := key.Seal(message)
-	if got, err := key.Open(sealed); err != nil || !bytes.Equal(got, message) || len(sealed) != len(message)+Overhead {
+	ciphertext := key.Encrypt(message)
+	if got, err := key.Decrypt(ciphertext); err != nil || !bytes.Equal(got, message) || len(ciphertext) != len(message)+Overhead {
 		t.Fatalf("%q, %v", got, err)
 	}
-	if longer := key.Seal(append(message, '!')); bytes.Contains(longer, sealed[saltSize:][:8]) {
+	if longer := key.Encrypt(append(message, '!')); bytes.Contains(longer, ciphertext[saltSize:][:8]) {
 		t.Error("two messages have one keystream")
 	}
-	for i := range sealed {
-		flipped := bytes.Clone(sealed)
+	for i := range ciphertext {
+		flipped := bytes.Clone(ciphertext)
 		flipped[i] ^= 1
-		for _, bad := range [][]byte{flipped, sealed[:i]} {
-			if _, err := key.Open(bad); !errors.Is(err, ErrUnreadable) {
+		for _, bad := range [][]byte{flipped, ciphertext[:i]} {
+			if _, err := key.Decrypt(bad); !errors.Is(err, ErrUnreadable) {
 				t.Fatalf("at byte %d: %v", i, err)
 			}
 		}

@@ -44,24 +44,24 @@ func (v *Vault) PutFile(ctx context.Context, model store.Digest, name string, da
 			return err
 		}
 		prefix := binary.LittleEndian.AppendUint32([]byte(encryptedFile), ring.Current())
-		data = append(prefix, fileKey(ring, ring.Current(), model, name).Seal(data)...)
+		data = append(prefix, fileKey(ring, ring.Current(), model, name).Encrypt(data)...)
 	}
 	return v.Store.PutFile(ctx, model, name, data)
 }
 
 func (v *Vault) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
 	data, err := v.Store.File(ctx, model, name)
-	sealed, encrypted := bytes.CutPrefix(data, []byte(encryptedFile))
+	ciphertext, encrypted := bytes.CutPrefix(data, []byte(encryptedFile))
 	if err != nil || !encrypted {
 		return data, err
 	}
 	var generation uint32
-	n, _ := binary.Decode(sealed, binary.LittleEndian, &generation) // a file that is too short fails below
+	n, _ := binary.Decode(ciphertext, binary.LittleEndian, &generation) // a file that is too short fails below
 	ring, err := v.RingWith(ctx, generation)
 	if err != nil {
 		return nil, err
 	}
-	if data, err = fileKey(ring, generation, model, name).Open(sealed[n:]); err != nil {
+	if data, err = fileKey(ring, generation, model, name).Decrypt(ciphertext[n:]); err != nil {
 		return nil, fmt.Errorf("the file %s of version %x: %w", name, model, err)
 	}
 	return data, nil

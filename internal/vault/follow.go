@@ -65,7 +65,7 @@ func (f *follower) show(ctx context.Context, c *store.Change) error {
 	var batches []store.Batch
 	for _, b := range c.Batches {
 		// One that can't be read is of release 0.1.0, or had an erased tenant's request. A scheduler can do without it.
-		if b.Sealed == nil {
+		if b.Ciphertext == nil {
 			continue
 		}
 		if ring, err := f.vault.RingWith(ctx, b.Period.Generation); err == nil && showBatch(ring, &b) == nil {
@@ -128,7 +128,7 @@ func (f *follower) showJobs(ctx context.Context, news *store.JobNews) error {
 }
 
 func (v *Vault) showRequest(ctx context.Context, r store.Request) (store.Request, error) {
-	if r.Sealed == nil {
+	if r.Ciphertext == nil {
 		v.unhashed.Store(r.Header.Key, true)
 		return r, nil
 	}
@@ -146,11 +146,11 @@ func (v *Vault) RecordBatch(ctx context.Context, b store.Batch) error {
 		return err
 	}
 	period := v.inputPeriod(ring, time.Now())
-	sealing, err := batchKey(ring, period, b.Members)
+	key, err := batchKey(ring, period, b.Members)
 	if err != nil {
 		return err
 	}
-	hidden := store.Batch{ID: b.ID, Period: period, Sealed: sealing.Seal(codec.Marshal(b))}
+	hidden := store.Batch{ID: b.ID, Period: period, Ciphertext: key.Encrypt(codec.Marshal(b))}
 	for _, member := range b.Members {
 		key, err := keyOf(ring, member.Tenant)
 		if err != nil {
@@ -186,7 +186,7 @@ func showBatch(ring *keyring.Ring, b *store.Batch) error {
 	if err != nil {
 		return err
 	}
-	data, err := key.Open(b.Sealed)
+	data, err := key.Decrypt(b.Ciphertext)
 	if err != nil {
 		return err
 	}

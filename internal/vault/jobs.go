@@ -28,13 +28,13 @@ const uploadTime = 10 * time.Minute
 
 // An envelope is something encrypted, and what names its key.
 type envelope struct {
-	_      struct{} `cbor:",toarray"`
-	Period store.Period
-	Sealed []byte
+	_          struct{} `cbor:",toarray"`
+	Period     store.Period
+	Ciphertext []byte
 }
 
 func enclose(p store.Period, key keyring.Key, data []byte) []byte {
-	return codec.Marshal(envelope{Period: p, Sealed: key.Seal(data)})
+	return codec.Marshal(envelope{Period: p, Ciphertext: key.Encrypt(data)})
 }
 
 func (v *Vault) BeginUpload(ctx context.Context, tenant string) (store.Upload, error) {
@@ -76,7 +76,7 @@ func (v *Vault) Piece(ctx context.Context, tenant string, hash store.Digest) ([]
 	if err != nil {
 		return nil, err
 	}
-	return key.Open(e.Sealed)
+	return key.Decrypt(e.Ciphertext)
 }
 
 func (v *Vault) unpack(ctx context.Context, tenant string, data []byte) (e envelope, own tenantKey, err error) {
@@ -146,7 +146,7 @@ func (v *Vault) showJob(ctx context.Context, j *store.JobStatus) error {
 	if err != nil {
 		return err
 	}
-	data, err := own.in(e.Period.Generation, "job").Open(e.Sealed)
+	data, err := own.in(e.Period.Generation, "job").Decrypt(e.Ciphertext)
 	name, details, _ := bytes.Cut(data, []byte("/"))
 	j.Key.ID, j.Trace = cutTrace(name)
 	j.Details = details

@@ -164,7 +164,7 @@ func (v *Vault) survey(ctx context.Context) (used, encrypted bool, _ error) {
 	if err != nil {
 		return false, false, err
 	}
-	used, encrypted = len(open.Accepted) > 0, slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Sealed != nil })
+	used, encrypted = len(open.Accepted) > 0, slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Ciphertext != nil })
 	encrypted = encrypted || open.Jobs != nil && len(open.Jobs.Open) > 0
 	head, err := v.Head(ctx) // after the listing, so that a request which was decided meanwhile is seen
 	if err != nil || head == 0 {

@@ -78,8 +78,8 @@ func cryptHeader(h store.Header, key store.Key, mode cipher.BlockMode) store.Hea
 // hideRequest leaves Codes as long as it was, since the stores' limits are on that.
 func (t tenantKey) hideRequest(r store.Request, p store.Period) (store.Request, error) {
 	key, err := t.forInputs(p, "request")
-	sealed := key.Seal(slices.Concat(r.Codes, r.Raw[:], withTrace(r.Header.Key.ID, r.Trace)))
-	r.Header, r.Raw, r.Codes, r.Sealed = t.hideHeader(r.Header, p.Generation), store.Digest{}, sealed[:len(r.Codes)], sealed[len(r.Codes):]
+	ciphertext := key.Encrypt(slices.Concat(r.Codes, r.Raw[:], withTrace(r.Header.Key.ID, r.Trace)))
+	r.Header, r.Raw, r.Codes, r.Ciphertext = t.hideHeader(r.Header, p.Generation), store.Digest{}, ciphertext[:len(r.Codes)], ciphertext[len(r.Codes):]
 	r.Period, r.Trace = p, ""
 	return r, err
 }
@@ -98,7 +98,7 @@ func (t tenantKey) showRequest(r store.Request) (store.Request, error) {
 	if err != nil {
 		return r, err
 	}
-	data, err := key.Open(slices.Concat(r.Codes, r.Sealed))
+	data, err := key.Decrypt(slices.Concat(r.Codes, r.Ciphertext))
 	codes, id := len(r.Codes), len(r.Codes)+len(r.Raw)
 	if err != nil || len(data) < id {
 		return r, keyring.ErrUnreadable
@@ -106,7 +106,7 @@ func (t tenantKey) showRequest(r store.Request) (store.Request, error) {
 	plain := r.Header.Key
 	plain.ID, r.Trace = cutTrace(data[id:])
 	r.Header = t.showHeader(r.Header, plain, r.Period.Generation)
-	r.Codes, r.Raw, r.Sealed = data[:codes:codes], store.Digest(data[codes:]), nil
+	r.Codes, r.Raw, r.Ciphertext = data[:codes:codes], store.Digest(data[codes:]), nil
 	return r, nil
 }
 

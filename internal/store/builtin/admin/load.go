@@ -96,7 +96,7 @@ func checkMayLoad(ctx context.Context, config *cluster.Config, old incarnation.R
 		return fmt.Errorf("the backup is of another cluster than that of %s, which may have run: "+
 			"restore it into a new cluster, before that is first started", config.Name)
 	case own && c.Sealed:
-		return fmt.Errorf("the backup is of sealed stores: %w", voter.ErrSealed)
+		return fmt.Errorf("the backup is of closed stores: %w", voter.ErrSealed)
 	case !own || acceptLoss:
 		return nil
 	}

@@ -90,7 +90,7 @@ func TestAStoreWithASealsFileNeverStarts(t *testing.T) {
 		check(os.WriteFile(file, nil, 0o600))
 		d.start(0)
 		eventually(t, "it says why it ends", func() bool {
-			return strings.Contains(string(must(os.ReadFile(d.nodes[0].LogPath()))), "sealed for good")
+			return strings.Contains(string(must(os.ReadFile(d.nodes[0].LogPath()))), "closed for good")
 		})
 		if d.running[0].Wait() == nil {
 			t.Error("it ran")

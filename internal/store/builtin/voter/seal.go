@@ -15,7 +15,7 @@ import (
 )
 
 // ErrSealed means that a store has a state.Seal, or a file that stands for one.
-var ErrSealed = errors.New("the cluster has moved to external storage, and its stores are sealed for good. " +
+var ErrSealed = errors.New("the cluster has moved to external storage, and its stores are closed for good. " +
 	"If that move was not finished, restore its backup into a new cluster")
 
 // CheckNoSealFile must succeed before a store runs. The files outlast the loss of the state.
