@@ -18,15 +18,10 @@ import (
 const (
 	// maxMemos bounds the bytes of the memos. They never give way, since hashing a key costs several proofs.
 	maxMemos = 256 << 20
-	// KeepFor is the longest that a key counts as busy after a use.
-	KeepFor = 3 * time.Minute
+	// KeepFor is how long a key counts as busy after a use. A gigabyte of whole keys saves a batch a fifth of a core-second,
+	// so only live batches come often enough to earn it (journal/memory.md).
+	KeepFor = 10 * time.Second
 )
-
-// busyFor is how long a key of so many bytes does. A small key saves each proof only milliseconds, and those of
-// hundreds of quiet versions would take the room of a large one.
-func busyFor(bytes int64) time.Duration {
-	return min(max(time.Duration(bytes>>21)*time.Second, 10*time.Second), KeepFor)
-}
 
 // kept is shared by all provers of a process, as its memory is.
 var kept = newKeyCache()
@@ -135,7 +130,7 @@ func (c *keyCache) hold(name key, bytes int64) ([]whir.Memo, *wholeKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e, bytes := c.entry(name), arena.Pages(bytes)
-	if e.whole == nil && time.Since(e.used) < busyFor(bytes) && c.whole+bytes <= c.room {
+	if e.whole == nil && time.Since(e.used) < KeepFor && c.whole+bytes <= c.room {
 		e.whole, c.whole = &wholeKey{bytes: bytes}, c.whole+bytes
 		e.whole.holders.Store(1)
 	}
@@ -149,7 +144,7 @@ func (c *keyCache) resize(room int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.room = max(room, 0)
-	c.dropWhole(func(_ key, e *keptKey) bool { return c.whole > c.room || time.Since(e.used) >= busyFor(e.whole.bytes) })
+	c.dropWhole(func(_ key, e *keptKey) bool { return c.whole > c.room || time.Since(e.used) >= KeepFor })
 }
 
 // entry finds or adds the entry of a key. It needs the lock, as do the methods below.

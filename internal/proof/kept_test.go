@@ -62,20 +62,17 @@ func TestOnlyBusyKeysAreKeptWhole(t *testing.T) {
 	}
 }
 
-func TestASmallKeyIsKeptOnlyWhileItIsUsedOften(t *testing.T) {
+func TestTheKeyOfAStandardBatchIsNotKeptWhole(t *testing.T) {
 	c := newKeyCache()
 	c.resize(1 << 30)
 	defer c.resize(0)
-	small, large := 4<<20/page, 256<<20/page
-	for range 2 {
-		c.used(0, small)
-		c.used(1, large)
-	}
-	for _, e := range c.entries.Values() {
-		e.used = e.used.Add(-30 * time.Second)
-	}
-	if c.resize(1 << 30); c.used(0, small) || !c.used(1, large) {
-		t.Error("after half a minute, just the large key should be whole")
+	for range 3 {
+		if c.used(0, 256<<20/page) {
+			t.Fatal("a large key was kept for a use every 15 s")
+		}
+		for _, e := range c.entries.Values() {
+			e.used = e.used.Add(-15 * time.Second)
+		}
 	}
 }
 

@@ -17,17 +17,19 @@ func (b budget) spare(tasks, heap int64) int64 { return b.aim - keySlack - tasks
 // keyRoom is what whole keys may take of that.
 func (b budget) keyRoom(tasks, heap int64) int64 { return max(0, min(b.keys, b.spare(tasks, heap))) }
 
-// A lowMark is the least value of the last proof.KeepFor, or of up to twice as long.
+const markPeriod = 3 * time.Minute
+
+// A lowMark is the least value of the last markPeriod, or of up to twice as long.
 type lowMark struct {
 	since        time.Time
 	before, last int64
 }
 
 func (m *lowMark) add(value int64) (least int64) {
-	if age := time.Since(m.since); age >= 2*proof.KeepFor {
+	if age := time.Since(m.since); age >= 2*markPeriod {
 		m.since, m.before, m.last = time.Now(), value, value
-	} else if age >= proof.KeepFor {
-		m.since, m.before, m.last = m.since.Add(proof.KeepFor), m.last, value
+	} else if age >= markPeriod {
+		m.since, m.before, m.last = m.since.Add(markPeriod), m.last, value
 	}
 	m.last = min(m.last, value)
 	return min(m.before, m.last)
@@ -54,7 +56,7 @@ func (n *node) giveWay() {
 
 // dropQuietKeys lets an idle prover give its keys' memory back.
 func (n *node) dropQuietKeys() {
-	for process.Sleep(n.ctx, proof.KeepFor/10) {
+	for process.Sleep(n.ctx, proof.KeepFor) {
 		n.giveWay()
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/proof"
 )
 
 func TestKeysGetOnlyWhatAllElseLeaves(t *testing.T) {
@@ -33,8 +31,8 @@ func TestRoomIsGivenUpAtOnceAndTakenBackSlowly(t *testing.T) {
 			after       time.Duration
 			value, want int64
 		}{
-			{0, 9, 9}, {proof.KeepFor - time.Second, 2, 2}, {2 * time.Second, 9, 2}, {proof.KeepFor - 2*time.Second, 8, 2},
-			{2 * time.Second, 9, 8}, {0, 0, 0}, {2 * proof.KeepFor, 9, 9},
+			{0, 9, 9}, {markPeriod - time.Second, 2, 2}, {2 * time.Second, 9, 2}, {markPeriod - 2*time.Second, 8, 2},
+			{2 * time.Second, 9, 8}, {0, 0, 0}, {2 * markPeriod, 9, 9},
 		} {
 			if time.Sleep(step.after); m.add(step.value) != step.want {
 				t.Errorf("step %d: %+v", i, m)
