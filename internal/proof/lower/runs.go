@@ -2,7 +2,6 @@ package lower
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -58,7 +57,8 @@ func newRuns(f model.StepFunc, x *model.Tensor) (*runs, error) {
 	})
 	r.lengths = chooseLengths(r.steps)
 
-	firsts, shared := r.number()
+	all, firsts := r.number()
+	shared := all != nil
 	if r.count > slice.MaxLimit || r.count*channels > tensor.MaxLen {
 		return nil, errTooManyRuns
 	}
@@ -70,17 +70,18 @@ func newRuns(f model.StepFunc, x *model.Tensor) (*runs, error) {
 	if !shared {
 		values = make([]int32, shape.Len())
 	}
-	for value, place := range firsts {
-		tensor.Fill(values[place.first:][:place.count], value)
+	for rank, value := range all {
+		tensor.Fill(values[firsts[rank]:firsts[rank+1]], value)
 	}
-	cover := func(c int, used map[int32]int) {
-		steps, next := r.steps[c], 0
+	cover := func(c int, unused []int) {
+		steps, next, rank := r.steps[c], 0, 0
 		for i := range steps[:len(steps)-1] {
 			value, first := steps[i].Value, next
 			length, n := r.lengths.cover(steps[i+1].From - steps[i].From)
 			if shared {
-				first = firsts[value].first + used[value]
-				used[value] += n
+				rank, _ = all.rank(value, rank)
+				first = unused[rank]
+				unused[rank] += n
 			} else {
 				tensor.Fill(values[c*r.count+first:][:n], value)
 			}
@@ -93,10 +94,10 @@ func newRuns(f model.StepFunc, x *model.Tensor) (*runs, error) {
 		}
 	}
 	parallel.Ranges(channels, channelsPerTask, func(lo, hi int) {
-		used := map[int32]int{} // by value: the runs that the channel has so far
+		unused := make([]int, len(firsts)) // by value: its first index that the channel has not used
 		for c := lo; c < hi; c++ {
-			clear(used)
-			cover(c, used)
+			copy(unused, firsts)
+			cover(c, unused)
 		}
 	})
 	r.starts, r.values = tensor.Ints(shape, starts), narrowest(shape[len(shape)-1:], values[:r.count])
@@ -106,49 +107,81 @@ func newRuns(f model.StepFunc, x *model.Tensor) (*runs, error) {
 	return r, nil
 }
 
-// A place is the indices that have one value.
-type place struct{ first, count int }
+// A valueSet is distinct values, in ascending order.
+type valueSet []int32
+
+// rank finds a step's value, given the rank of the step before. In a rising function it is the next.
+func (s valueSet) rank(value int32, before int) (_ int, found bool) {
+	if before+1 < len(s) && s[before+1] == value {
+		return before + 1, true
+	}
+	return slices.BinarySearch(s, value)
+}
+
+// allValues returns the values of all channels, or nil if there are more than so many.
+func (r *runs) allValues(most int) (all valueSet) {
+	for _, steps := range r.steps {
+		known, rank, found := all, 0, false
+		for _, step := range steps[:len(steps)-1] {
+			if rank, found = known.rank(step.Value, rank); !found {
+				all = append(all, step.Value)
+			}
+		}
+		if len(all) > len(known) {
+			slices.Sort(all)
+			if all = slices.Compact(all); len(all) > most {
+				return nil
+			}
+		}
+	}
+	return all
+}
 
 // number sets the count of the indices. Where that takes at most twice as many, it gives each value its own
-// indices in all channels, so that they can share one table of values.
-func (r *runs) number() (places map[int32]place, shared bool) {
-	type need struct {
-		byValue     map[int32]int // the most runs that any channel has of a value
-		runs, steps int           // and of all values
+// indices in all channels, so that they can share one table of values. It then returns the values, and the first index of
+// each and their end.
+func (r *runs) number() (all valueSet, firsts []int) {
+	runsOf := func(steps []model.Step, i int) int {
+		_, n := r.lengths.cover(steps[i+1].From - steps[i].From)
+		return n
 	}
-	needs := make([]need, (len(r.steps)+channelsPerTask-1)/channelsPerTask)
+	totals := make([]int, len(r.steps))
 	parallel.Ranges(len(r.steps), channelsPerTask, func(lo, hi int) {
-		most, own := need{byValue: map[int32]int{}}, map[int32]int{}
+		for c := lo; c < hi; c++ {
+			for i := range len(r.steps[c]) - 1 {
+				totals[c] += runsOf(r.steps[c], i)
+			}
+		}
+	})
+	for c, steps := range r.steps {
+		r.count, r.guesses = max(r.count, totals[c]), max(r.guesses, 1<<poly.Vars(len(steps)-1))
+	}
+	if all = r.allValues(2 * r.count); all == nil {
+		return nil, nil
+	}
+	needs := make([][]int, (len(r.steps)+channelsPerTask-1)/channelsPerTask) // the most runs that any channel has of each value
+	parallel.Ranges(len(r.steps), channelsPerTask, func(lo, hi int) {
+		most, own := make([]int, len(all)), make([]int, len(all))
 		for _, steps := range r.steps[lo:hi] {
 			clear(own)
-			total := 0
+			rank := 0
 			for i, step := range steps[:len(steps)-1] {
-				_, n := r.lengths.cover(steps[i+1].From - step.From)
-				own[step.Value] += n
-				total += n
+				rank, _ = all.rank(step.Value, rank)
+				own[rank] += runsOf(steps, i)
+				most[rank] = max(most[rank], own[rank])
 			}
-			for value, n := range own {
-				most.byValue[value] = max(most.byValue[value], n)
-			}
-			most.runs, most.steps = max(most.runs, total), max(most.steps, len(steps)-1)
 		}
 		needs[lo/channelsPerTask] = most
 	})
-	places = map[int32]place{}
-	for _, n := range needs {
-		r.count, r.guesses = max(r.count, n.runs), max(r.guesses, 1<<poly.Vars(n.steps))
-		for value, count := range n.byValue {
-			places[value] = place{count: max(places[value].count, count)}
+	firsts = make([]int, len(all)+1)
+	for rank := range all {
+		for _, most := range needs {
+			firsts[rank+1] = max(firsts[rank+1], firsts[rank]+most[rank])
 		}
 	}
-	total := 0
-	for _, value := range slices.Sorted(maps.Keys(places)) {
-		places[value] = place{total, places[value].count}
-		total += places[value].count
+	if firsts[len(all)] > 2*r.count {
+		return nil, nil
 	}
-	if total > 2*r.count {
-		return nil, false
-	}
-	r.count = total
-	return places, true
+	r.count = firsts[len(all)]
+	return all, firsts
 }
