@@ -131,7 +131,9 @@ func benchmarkShared(b *testing.B, p *Prover, rows int) {
 	KeepKeys(2 << 30)
 	defer KeepKeys(0)
 	var all party
-	all.add(p, rows) // a key is kept from its second use on
+	for range usesToKeep(1 << 30) {
+		all.add(p, rows)
+	}
 	for _, members := range []int{1, SizeFor(math.MaxInt32).Units / p.manifest.Units(rows, p.manifest.card.Slices)} {
 		b.Run(fmt.Sprint("members=", members), func(b *testing.B) {
 			each := measure(b, func() {

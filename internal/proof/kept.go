@@ -23,6 +23,10 @@ const (
 	KeepFor = 10 * time.Second
 )
 
+// usesToKeep is how many uses in a row, each within KeepFor of the last, make a key of so many bytes whole. Two standard
+// batches often come close together, and would take a gigabyte for nothing.
+func usesToKeep(bytes int64) int64 { return min(2+bytes>>26, 4) }
+
 // kept is shared by all provers of a process, as its memory is.
 var kept = newKeyCache()
 
@@ -81,6 +85,7 @@ type keyCache struct {
 type keptKey struct {
 	memos []whir.Memo // by tree
 	used  time.Time   // by a proof
+	uses  int64       // since it was last quiet
 	whole *wholeKey   // or nil
 }
 
@@ -130,7 +135,10 @@ func (c *keyCache) hold(name key, bytes int64) ([]whir.Memo, *wholeKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e, bytes := c.entry(name), arena.Pages(bytes)
-	if e.whole == nil && time.Since(e.used) < KeepFor && c.whole+bytes <= c.room {
+	if time.Since(e.used) >= KeepFor {
+		e.uses = 0
+	}
+	if e.uses++; e.whole == nil && e.uses >= usesToKeep(bytes) && c.whole+bytes <= c.room {
 		e.whole, c.whole = &wholeKey{bytes: bytes}, c.whole+bytes
 		e.whole.holders.Store(1)
 	}

@@ -66,13 +66,20 @@ func TestTheKeyOfAStandardBatchIsNotKeptWhole(t *testing.T) {
 	c := newKeyCache()
 	c.resize(1 << 30)
 	defer c.resize(0)
+	large := 256 << 20 / page
 	for range 3 {
-		if c.used(0, 256<<20/page) {
-			t.Fatal("a large key was kept for a use every 15 s")
+		if first, second := c.used(0, large), c.used(0, large); first || second {
+			t.Fatal("a large key was kept for two uses every 15 s")
 		}
 		for _, e := range c.entries.Values() {
 			e.used = e.used.Add(-15 * time.Second)
 		}
+	}
+	for range 3 {
+		c.used(0, large)
+	}
+	if !c.used(0, large) {
+		t.Error("it was not kept for a fourth use in a row")
 	}
 }
 
