@@ -13,8 +13,8 @@ import (
 // scalar, which compiles to such a move.
 //
 // They are written around three habits of the compiler. It uses only 15 vector
-// registers. It folds an offset into an address only if the base is an argument,
-// so the work on one pack is a function. And an inlined call costs a NOP unless
+// registers. It folds an offset into an address only if the base is an argument
+// or a loop variable, so the loops step pointers. And an inlined call costs a NOP unless
 // its line has an instruction of its own, so helpers seldom call helpers.
 type avx512 struct{}
 
@@ -40,6 +40,10 @@ func aligned[T any](space []byte) *T {
 type constants16 struct {
 	p, lowWords, evens, odds                 u32x16
 	wideP, inverse, twoP, three, highP, word u64x8
+
+	// These make a matrix.
+	halfP, productLimbs, productFactors, columnFactors u32x16
+	longInverse                                        u64x8 // 1/P mod 2^64
 }
 
 var k16 = newConstants16()
@@ -62,6 +66,17 @@ func newConstants16() *constants16 {
 	set(unsafe.Pointer(&k.three), 3, 0)
 	set(unsafe.Pointer(&k.highP), P<<32, 0)
 	set(unsafe.Pointer(&k.word), 32, 0)
+	set(unsafe.Pointer(&k.halfP), P/2<<32|P/2, 0)
+	set(unsafe.Pointer(&k.longInverse), pInverse*(2-P*pInverse)&(1<<64-1), 0)
+	lanes := func(vector *u32x16) *Row { return (*Row)(unsafe.Pointer(vector)) }
+	for lane := range Lanes {
+		row, column, factor := lane%4, lane/4, Elem(P-rSquared)
+		lanes(&k.columnFactors)[lane] = factor
+		if row < column {
+			factor = factor.triple()
+		}
+		lanes(&k.productLimbs)[lane], lanes(&k.productFactors)[lane] = Elem((row-column)&3), factor
+	}
 	return k
 }
 
@@ -75,6 +90,13 @@ func sub16(a, b, p u32x16) u32x16 { a = a.Sub(b); return a.Min(a.Add(p)) }
 // reductions below restore the order.
 func widen16(x u32x16) (low, high u64x8) {
 	return x.InterleaveLoGrouped(u32x16{}).AsUint64x8(), x.InterleaveHiGrouped(u32x16{}).AsUint64x8()
+}
+
+// products16 multiplies what widen16 makes of x and of y.
+func products16(x, y u32x16) (low, high u64x8) {
+	var zero u32x16
+	return x.InterleaveLoGrouped(zero).AsUint64x8().Mul(y.InterleaveLoGrouped(zero).AsUint64x8()),
+		x.InterleaveHiGrouped(zero).AsUint64x8().Mul(y.InterleaveHiGrouped(zero).AsUint64x8())
 }
 
 // modulus16 holds in registers what a reduction needs. The odd lanes of inverse

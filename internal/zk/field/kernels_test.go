@@ -2,6 +2,7 @@ package field_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -147,6 +148,34 @@ func FuzzCombine(f *testing.F) {
 			field.Combine(before, columns, 0, coefs)
 			field.Affine(dst, c, columns, coefs)
 			expect(t, "Affine", dst, before.At)
+		}
+	})
+}
+
+// With AVX-512 a coefficient c is a fraction, whose error is c·2^64 mod P. That is greatest near ±P/2, and so is its
+// effect if the columns hold 0 and P - 1.
+func TestTheWorstRoundedCoefficientsAreExact(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		random, scale := rand.New(rand.NewPCG(1, 2)), field.New(2).Exp(64).Inv()
+		for signs := range 1 << 12 {
+			columns, coefs, c := make([][]elem, 4), make([]ext, 4), ext{0, field.P - 1, elem(random.IntN(field.P)), 1}
+			for j := range columns {
+				for lane := range field.Lanes {
+					columns[j] = append(columns[j], elem(lane>>j&1*(field.P-1-random.IntN(1<<16))))
+				}
+				for limb := range coefs[j] {
+					coefs[j][limb] = field.FromInt(int64(signs>>j&1*2-1) * (field.P/2 - random.Int64N(1<<16))).Mul(scale)
+				}
+			}
+			dst := make(vec, 1)
+			field.Affine(dst, c, columns, coefs)
+			expect(t, "Affine", dst, func(i int) ext {
+				sum := c
+				for j, column := range columns {
+					sum = sum.Add(coefs[j].Scale(column[i]))
+				}
+				return sum
+			})
 		}
 	})
 }

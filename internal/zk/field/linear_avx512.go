@@ -7,29 +7,60 @@ import (
 	"unsafe"
 )
 
-// Multiplying by a fixed Ext is a linear map of the four limbs, and so is
-// combining four base columns. One routine does both.
+// Multiplying by a fixed Ext is a linear map of the four limbs, and so is combining four base columns.
+// One routine does both, with Plantard's reduction.
+//
+// A coefficient c is kept as c/P, a fraction of 64 bits. Products with it wrap around, which reduces them, so their sum
+// is near r/P for the result r. The fraction is (c·2^64 + s)/P with |s| < P/2, so a product's error lies between zero
+// and s. An offset makes the four errors add up to between 2^32 and 2^32 + 2P. Dropping the low word takes off less than
+// 2^32, which leaves an error from zero to less than 2^64/P. So r is the whole part of P times the sum.
 
-// matrix is such a map: output limb i is Σ_j matrix[i][j]·x_j. Each entry is
-// repeated across a vector.
-type matrix [4][4]u64x8
+// matrix is such a map: output limb i is offsets[i] + Σ_j rows[i][j]·x_j. Each entry is repeated across a vector.
+type matrix struct {
+	rows    [4][4]u64x8
+	offsets [4]u64x8
+	lanes   [3][8]uint64 // from which the entries are broadcast
+}
 
 type matrixSpace [unsafe.Sizeof(matrix{}) + 64]byte
 
-// setProduct makes the matrix multiply by c.
-func (k *matrix) setProduct(c *Ext) {
-	p, splat := k16.wideP.AsUint32x16(), func(a Elem) u64x8 { return archsimd.BroadcastUint64x8(uint64(a)) }
-	triple := func(a u32x16) u64x8 { return add16(add16(a, a, p), a, p).AsUint64x8() }
-	c0, c1, c2, c3 := splat(c[0]), splat(c[1]), splat(c[2]), splat(c[3])
-	w1, w2, w3 := triple(c1.AsUint32x16()), triple(c2.AsUint32x16()), triple(c3.AsUint32x16())
-	k[0][0], k[0][1], k[0][2], k[0][3] = c0, w3, w2, w1
-	k[1][0], k[1][1], k[1][2], k[1][3] = c1, c0, w3, w2
-	k[2][0], k[2][1], k[2][2], k[2][3] = c2, c1, c0, w3
-	k[3][0], k[3][1], k[3][2], k[3][3] = c3, c2, c1, c0
+// product returns the matrix that multiplies by c.
+func (space *matrixSpace) product(c *Ext) *matrix {
+	limbs := u32x16{}.SetLo(u32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Pointer(c))))
+	return aligned[matrix](space[:]).set(limbs.Permute(k16.productLimbs), k16.productFactors, &zeroExt)
 }
 
-func (x half) dot(row *[4]u64x8) u64x8 {
-	return x.l0.Mul(row[0]).Add(x.l1.Mul(row[1])).Add(x.l2.Mul(row[2])).Add(x.l3.Mul(row[3]))
+// set takes the coefficients column by column. Their products with the factors are their values of s, modulo P.
+func (k *matrix) set(coefs, factors u32x16, constant *Ext) *matrix {
+	c, lanes := k16, (*[3]archsimd.Int64x8)(unsafe.Pointer(&k.lanes))
+	m, inverse := c.modulus(), c.longInverse.AsInt64x8()
+	s := add16(m.reduce(products16(coefs, factors)), c.halfP, m.p).Sub(c.halfP).AsInt32x16()
+	first, last := s.GetLo().ExtendToInt64(), s.GetHi().ExtendToInt64()
+	lanes[0], lanes[1] = first.Mul(inverse), last.Mul(inverse)
+	lanes[2] = first.Min(archsimd.Int64x8{}).Add(last.Min(archsimd.Int64x8{}))
+	for i := range k.rows {
+		row, l, a := &k.rows[i], &k.lanes, uint64(constant[i])
+		row[0], row[1] = archsimd.BroadcastUint64x8(l[0][i]), archsimd.BroadcastUint64x8(l[0][4+i])
+		row[2], row[3] = archsimd.BroadcastUint64x8(l[1][i]), archsimd.BroadcastUint64x8(l[1][4+i])
+		fraction := a*(1<<64/P) + a*(1<<96/P%(1<<32))>>32 + 2 // a/P, too large by at most 2
+		k.offsets[i] = archsimd.BroadcastUint64x8(fraction + 1<<32 - l[2][i] - l[2][4+i])
+	}
+	return k
+}
+
+func (x half) dot(row *[4]u64x8, offset *u64x8) u64x8 {
+	return x.l0.Mul(row[0]).Add(*offset).Add(x.l1.Mul(row[1])).Add(x.l2.Mul(row[2])).Add(x.l3.Mul(row[3]))
+}
+
+func (x half) dotTwo(row *[4]u64x8, offset *u64x8) u64x8 {
+	return x.l0.Mul(row[0]).Add(*offset).Add(x.l1.Mul(row[1]))
+}
+
+// A plantard holds in registers what turns fractions into words.
+type plantard struct{ word, p u64x8 }
+
+func (m plantard) words(low, high u64x8) u32x16 {
+	return low.ShiftRight(m.word).Mul(m.p).AsUint32x16().SelectFromPairGrouped(1, 3, 5, 7, high.ShiftRight(m.word).Mul(m.p).AsUint32x16())
 }
 
 func halves(x0, x1, x2, x3 u32x16) (low, high half) {
@@ -43,38 +74,57 @@ func halves(x0, x1, x2, x3 u32x16) (low, high half) {
 		}
 }
 
-// apply sets dst = k·x. It takes the matrix twice so that the compiler, seeing
-// each entry used once, makes it a memory operand.
-func apply(dst *pack16, k, same *matrix, x0, x1, x2, x3 u32x16) {
-	m := k16.modulus()
-	low, high := halves(x0, x1, x2, x3)
-	dst[0] = m.reduceWide(low.dot(&k[0]), high.dot(&same[0]))
-	dst[1] = m.reduceWide(low.dot(&k[1]), high.dot(&same[1]))
-	dst[2] = m.reduceWide(low.dot(&k[2]), high.dot(&same[2]))
-	dst[3] = m.reduceWide(low.dot(&k[3]), high.dot(&same[3]))
+// The loops below make n packs, and n is not zero. They take the matrix twice so that the compiler, seeing each entry
+// used once, makes it a memory operand. The inputs move by step: a pack for the limbs of a Vec, and a vector for columns.
+
+const packSize, vectorSize = unsafe.Sizeof(Pack{}), unsafe.Sizeof(u32x16{})
+
+func (v Vec) first() *pack16 { return (*pack16)(unsafe.Pointer(unsafe.SliceData(v))) }
+
+// apply sets dst = k·x.
+func apply(dst *pack16, k, same *matrix, x0, x1, x2, x3 *u32x16, n int, step uintptr) {
+	for m := (plantard{k16.word, k16.wideP}); ; {
+		low, high := halves(*x0, *x1, *x2, *x3)
+		dst[0] = m.words(low.dot(&k.rows[0], &k.offsets[0]), high.dot(&same.rows[0], &same.offsets[0]))
+		dst[1] = m.words(low.dot(&k.rows[1], &k.offsets[1]), high.dot(&same.rows[1], &same.offsets[1]))
+		dst[2] = m.words(low.dot(&k.rows[2], &k.offsets[2]), high.dot(&same.rows[2], &same.offsets[2]))
+		dst[3] = m.words(low.dot(&k.rows[3], &k.offsets[3]), high.dot(&same.rows[3], &same.offsets[3]))
+		if n--; n == 0 {
+			return
+		}
+		dst, x0, x1, x2, x3 = advance(dst, packSize), advance(x0, step), advance(x1, step), advance(x2, step), advance(x3, step)
+	}
 }
 
 // applyAdd sets dst = a + k·x.
-func applyAdd(dst, a *pack16, k, same *matrix, x0, x1, x2, x3 u32x16) {
-	m := k16.modulus()
-	low, high := halves(x0, x1, x2, x3)
-	dst[0] = add16(m.reduceWide(low.dot(&k[0]), high.dot(&same[0])), a[0], m.p)
-	dst[1] = add16(m.reduceWide(low.dot(&k[1]), high.dot(&same[1])), a[1], m.p)
-	dst[2] = add16(m.reduceWide(low.dot(&k[2]), high.dot(&same[2])), a[2], m.p)
-	dst[3] = add16(m.reduceWide(low.dot(&k[3]), high.dot(&same[3])), a[3], m.p)
+func applyAdd(dst, a *pack16, k, same *matrix, x0, x1, x2, x3 *u32x16, n int, step uintptr) {
+	for m, p := (plantard{k16.word, k16.wideP}), k16.p; ; a = advance(a, packSize) {
+		low, high := halves(*x0, *x1, *x2, *x3)
+		dst[0] = add16(m.words(low.dot(&k.rows[0], &k.offsets[0]), high.dot(&same.rows[0], &same.offsets[0])), a[0], p)
+		dst[1] = add16(m.words(low.dot(&k.rows[1], &k.offsets[1]), high.dot(&same.rows[1], &same.offsets[1])), a[1], p)
+		dst[2] = add16(m.words(low.dot(&k.rows[2], &k.offsets[2]), high.dot(&same.rows[2], &same.offsets[2])), a[2], p)
+		dst[3] = add16(m.words(low.dot(&k.rows[3], &k.offsets[3]), high.dot(&same.rows[3], &same.offsets[3])), a[3], p)
+		if n--; n == 0 {
+			return
+		}
+		dst, x0, x1, x2, x3 = advance(dst, packSize), advance(x0, step), advance(x1, step), advance(x2, step), advance(x3, step)
+	}
 }
 
-// applyAddTwo is applyAdd for the matrix's first two columns.
-func applyAddTwo(dst, a *pack16, k, same *matrix, x0, x1 u32x16) {
-	m := k16.modulus()
-	low, high := halves(x0, x1, x0, x1)
-	dst[0] = add16(m.reduceWide(low.dotTwo(&k[0]), high.dotTwo(&same[0])), a[0], m.p)
-	dst[1] = add16(m.reduceWide(low.dotTwo(&k[1]), high.dotTwo(&same[1])), a[1], m.p)
-	dst[2] = add16(m.reduceWide(low.dotTwo(&k[2]), high.dotTwo(&same[2])), a[2], m.p)
-	dst[3] = add16(m.reduceWide(low.dotTwo(&k[3]), high.dotTwo(&same[3])), a[3], m.p)
+// applyAddTwo is applyAdd for two columns.
+func applyAddTwo(dst, a *pack16, k, same *matrix, x0, x1 *u32x16, n int) {
+	for m, p := (plantard{k16.word, k16.wideP}), k16.p; ; a = advance(a, packSize) {
+		low, high := halves(*x0, *x1, *x0, *x1)
+		dst[0] = add16(m.words(low.dotTwo(&k.rows[0], &k.offsets[0]), high.dotTwo(&same.rows[0], &same.offsets[0])), a[0], p)
+		dst[1] = add16(m.words(low.dotTwo(&k.rows[1], &k.offsets[1]), high.dotTwo(&same.rows[1], &same.offsets[1])), a[1], p)
+		dst[2] = add16(m.words(low.dotTwo(&k.rows[2], &k.offsets[2]), high.dotTwo(&same.rows[2], &same.offsets[2])), a[2], p)
+		dst[3] = add16(m.words(low.dotTwo(&k.rows[3], &k.offsets[3]), high.dotTwo(&same.rows[3], &same.offsets[3])), a[3], p)
+		if n--; n == 0 {
+			return
+		}
+		dst, x0, x1 = advance(dst, packSize), advance(x0, vectorSize), advance(x1, vectorSize)
+	}
 }
-
-func (x half) dotTwo(row *[4]u64x8) u64x8 { return x.l0.Mul(row[0]).Add(x.l1.Mul(row[1])) }
 
 func (avx512) addScalar(dst, a Vec, c *Ext) {
 	p, ds := k16.p, view[pack16](dst)
@@ -89,25 +139,21 @@ func (avx512) addScalar(dst, a Vec, c *Ext) {
 }
 
 func (avx512) scale(dst, a Vec, c *Ext) {
-	var space matrixSpace
-	k, d, xs := aligned[matrix](space[:]), view[pack16](dst), view[pack16](a)
-	k.setProduct(c)
-	for i := range d {
-		x := &xs[i]
-		apply(&d[i], k, k, x[0], x[1], x[2], x[3])
+	if len(dst) > 0 {
+		var space matrixSpace
+		k, x := space.product(c), a.first()
+		apply(dst.first(), k, k, &x[0], &x[1], &x[2], &x[3], len(dst), packSize)
+		archsimd.ClearAVXUpperBits()
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) addScaled(dst, a, b Vec, c *Ext) {
-	var space matrixSpace
-	k, d, addends, xs := aligned[matrix](space[:]), view[pack16](dst), view[pack16](a), view[pack16](b)
-	k.setProduct(c)
-	for i := range d {
-		x := &xs[i]
-		applyAdd(&d[i], &addends[i], k, k, x[0], x[1], x[2], x[3])
+	if len(dst) > 0 {
+		var space matrixSpace
+		k, x := space.product(c), b.first()
+		applyAdd(dst.first(), a.first(), k, k, &x[0], &x[1], &x[2], &x[3], len(dst), packSize)
+		archsimd.ClearAVXUpperBits()
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) split(even, odd, src Vec) {
@@ -135,26 +181,37 @@ func (avx512) setLimb(dst Vec, limb int, c Elem, x []Elem) {
 }
 
 func (avx512) fold(dst, src Vec, r *Ext) {
-	var space matrixSpace
-	k, d, s := aligned[matrix](space[:]), view[pack16](dst), view[[2]pack16](src)
-	k.setProduct(r)
-	for i := range d {
-		foldPack(&d[i], &s[i], k)
+	if len(dst) > 0 {
+		var space matrixSpace
+		k := space.product(r)
+		fold16(dst.first(), dst.first(), (*[8]u32x16)(unsafe.Pointer(&src[0])), k, k, len(dst))
+		archsimd.ClearAVXUpperBits()
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
-func foldPack(dst *pack16, src *[2]pack16, k *matrix) {
-	p, evens, odds, a, b := k16.p, k16.evens, k16.odds, &src[0], &src[1]
-	e0, o0 := a[0].ConcatPermute(b[0], evens), a[0].ConcatPermute(b[0], odds)
-	dst[0], o0 = e0, sub16(o0, e0, p)
-	e1, o1 := a[1].ConcatPermute(b[1], evens), a[1].ConcatPermute(b[1], odds)
-	dst[1], o1 = e1, sub16(o1, e1, p)
-	e2, o2 := a[2].ConcatPermute(b[2], evens), a[2].ConcatPermute(b[2], odds)
-	dst[2], o2 = e2, sub16(o2, e2, p)
-	e3, o3 := a[3].ConcatPermute(b[3], evens), a[3].ConcatPermute(b[3], odds)
-	dst[3], o3 = e3, sub16(o3, e3, p)
-	applyAdd(dst, dst, k, k, o0, o1, o2, o3)
+// fold16 leaves the even elements in dst, and reads them back as a.
+func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int) {
+	for c := k16; ; {
+		p, evens, odds := c.p, c.evens, c.odds
+		e0, x0 := src[0].ConcatPermute(src[4], evens), src[0].ConcatPermute(src[4], odds)
+		dst[0], x0 = e0, sub16(x0, e0, p)
+		e1, x1 := src[1].ConcatPermute(src[5], evens), src[1].ConcatPermute(src[5], odds)
+		dst[1], x1 = e1, sub16(x1, e1, p)
+		e2, x2 := src[2].ConcatPermute(src[6], evens), src[2].ConcatPermute(src[6], odds)
+		dst[2], x2 = e2, sub16(x2, e2, p)
+		e3, x3 := src[3].ConcatPermute(src[7], evens), src[3].ConcatPermute(src[7], odds)
+		dst[3], x3 = e3, sub16(x3, e3, p)
+		low, high := halves(x0, x1, x2, x3)
+		m := plantard{c.word, c.wideP}
+		dst[0] = add16(m.words(low.dot(&k.rows[0], &k.offsets[0]), high.dot(&same.rows[0], &same.offsets[0])), a[0], p)
+		dst[1] = add16(m.words(low.dot(&k.rows[1], &k.offsets[1]), high.dot(&same.rows[1], &same.offsets[1])), a[1], p)
+		dst[2] = add16(m.words(low.dot(&k.rows[2], &k.offsets[2]), high.dot(&same.rows[2], &same.offsets[2])), a[2], p)
+		dst[3] = add16(m.words(low.dot(&k.rows[3], &k.offsets[3]), high.dot(&same.rows[3], &same.offsets[3])), a[3], p)
+		if n--; n == 0 {
+			return
+		}
+		dst, a, src = advance(dst, packSize), advance(a, packSize), advance(src, 2*packSize)
+	}
 }
 
 func (avx512) foldBase(dst Vec, src []Elem, r *Ext) {
@@ -177,45 +234,33 @@ func (avx512) foldBase(dst Vec, src []Elem, r *Ext) {
 const combineTile = 512
 
 func (avx512) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext) {
-	var space [unsafe.Sizeof(matrix{}) + unsafe.Sizeof(pack16{}) + 64]byte
-	s := aligned[struct {
-		k        matrix
-		constant [1]pack16
-	}](space[:])
-	k := &s.k
-	if c != nil {
-		x := &s.constant[0]
-		x[0], x[1] = archsimd.BroadcastUint32x16(uint32(c[0])), archsimd.BroadcastUint32x16(uint32(c[1]))
-		x[2], x[3] = archsimd.BroadcastUint32x16(uint32(c[2])), archsimd.BroadcastUint32x16(uint32(c[3]))
-	}
-	for rest := view[pack16](dst); len(rest) > 0; {
-		tile := rest[:min(len(rest), combineTile)]
-		addends, mask := tile, -1
-		if c != nil {
-			addends, mask = s.constant[:], 0
-		}
-		for first := 0; first < len(columns); first, addends, mask = first+4, tile, -1 {
-			// A short last group repeats a column, with coefficient zero.
-			column := func(j int) []u32x16 {
-				return view[u32x16](columns[min(first+j, len(columns)-1)][offset:])[:len(tile)]
+	// A short last group repeats a column, with coefficient zero.
+	var space matrixSpace
+	var short [4]Ext
+	copy(short[:], coefs[len(coefs)&^3:])
+	for at := 0; at < len(dst); at += combineTile {
+		d, n := dst[at:].first(), min(len(dst)-at, combineTile)
+		for first := 0; first < len(columns); first += 4 {
+			x := func(j int) *u32x16 {
+				return (*u32x16)(unsafe.Pointer(&columns[min(first+j, len(columns)-1)][offset+at*Lanes]))
 			}
-			for j := range 4 {
-				c := coefficient(coefs, first+j)
-				k[0][j], k[1][j] = archsimd.BroadcastUint64x8(uint64(c[0])), archsimd.BroadcastUint64x8(uint64(c[1]))
-				k[2][j], k[3][j] = archsimd.BroadcastUint64x8(uint64(c[2])), archsimd.BroadcastUint64x8(uint64(c[3]))
+			group, constant := &short, &zeroExt
+			if first+4 <= len(coefs) {
+				group = (*[4]Ext)(coefs[first:])
 			}
-			x0, x1, x2, x3 := column(0), column(1), column(2), column(3)
-			if len(columns)-first <= 2 {
-				for i := range tile {
-					applyAddTwo(&tile[i], &addends[i&mask], k, k, x0[i], x1[i])
-				}
-				continue
+			fresh := c != nil && first == 0
+			if fresh {
+				constant = c
 			}
-			for i := range tile {
-				applyAdd(&tile[i], &addends[i&mask], k, k, x0[i], x1[i], x2[i], x3[i])
+			switch k := aligned[matrix](space[:]).set(*(*u32x16)(unsafe.Pointer(group)), k16.columnFactors, constant); {
+			case fresh:
+				apply(d, k, k, x(0), x(1), x(2), x(3), n, vectorSize)
+			case len(columns)-first <= 2:
+				applyAddTwo(d, d, k, k, x(0), x(1), n)
+			default:
+				applyAdd(d, d, k, k, x(0), x(1), x(2), x(3), n, vectorSize)
 			}
 		}
-		rest, offset = rest[len(tile):], offset+len(tile)*Lanes
 	}
 	archsimd.ClearAVXUpperBits()
 }

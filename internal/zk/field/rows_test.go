@@ -48,8 +48,10 @@ func BenchmarkDotRows(b *testing.B) {
 	}
 	var sum field.Pack
 	wides := widen(weights)
-	for b.Loop() {
-		field.DotRows(&sum, rows, indices, wides)
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(indices)), "ns/index")
+	kerneltest.EachCPU(b, func(b *testing.B) {
+		for b.Loop() {
+			field.DotRows(&sum, rows, indices, wides)
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(indices)), "ns/index")
+	})
 }
