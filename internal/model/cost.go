@@ -77,9 +77,3 @@ func (m *Model) Pass(s Slice) Pass {
 	}
 	return p
 }
-
-// Time predicts the nanoseconds of one core for so many requests.
-func (p Pass) Time(rows int) int64 {
-	each := p.MulAdds/200 + 5*p.Values/2 + 8*p.Splits
-	return int64(rows)*each + p.Constants/5 + 10*p.Values + 5000*p.Ops
-}

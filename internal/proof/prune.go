@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Every class costs a key for each node, to make and then to keep. So it must save something.
+// Every class costs a key for each node, to make and then to keep. So it must save something, at the frozen prices.
 const (
 	// leastTime is the core-seconds that a size between the powers of four must save, against twice that size.
 	leastTime = 0.15
@@ -42,7 +42,7 @@ func prune(plans []*plan) []*plan {
 // leavesCost is the time of all the leaves, and the memory of the largest.
 func (c class) leavesCost() (all Cost) {
 	for node := range len(c.Slices) + 1 {
-		cost := c.cost(node)
+		cost := c.frozenCost(node)
 		all = Cost{all.CoreSeconds + cost.CoreSeconds, max(all.Memory, cost.Memory)}
 	}
 	return all
