@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/programs"
@@ -24,6 +25,10 @@ func convolutions() *model.Model {
 	x := b.Input(3, 56, 56)
 	y := b.Conv(b.Conv(b.Conv(b.Conv(x, 32, 3, 1), 32, 3, 1), 64, 3, 2), 1, 3, 2)
 	return b.Finish([]model.TensorID{x}, y)
+}
+
+func forest() *model.Model {
+	return must(importer.Import(synth.Forest{Inputs: 40, Trees: 200, Depth: 6}.Generate()))
 }
 
 // peakMemory samples the arenas and the live heap while f runs, so it can only err on the low side.
@@ -66,6 +71,7 @@ func BenchmarkMemory(b *testing.B) {
 		{"deep", generate(synth.Spec{Inputs: 100, Width: 256, Layers: 64, Outputs: 1}), 2, []int{16, 1024}},
 		{"links", manyLinks(200), 2, []int{16, 2048}},
 		{"convolutions", convolutions(), 2, []int{1, 64}},
+		{"forest", forest(), 2, []int{16, 16384}},
 	} {
 		for _, rows := range c.rows {
 			b.Run(fmt.Sprintf("%s/rows=%d", c.name, rows), func(b *testing.B) {
