@@ -169,9 +169,10 @@ EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flippe
 LEFT_BEHIND ?= switch revoked old-disk old-store go-on snapshots minority
 DELETIONS = retention erasure
 COMMANDS = access second
-OPEN_JOBS ?= zones restore
+OPEN_JOBS ?= classes zones restore
 RECOVERIES ?= restore go-on old-database move full damage no-quorum
 check-promises: build .venv/installed checked servers
+	@command -v zstd >/dev/null || { $(call install,zstd); }
 	@# This scene is expected to fail, since it shows the known issue T70.
 	test/promises/scenes.py strangers || test -z "$$SLICEPROOF_KNOWN_BUGS_FAIL"
 	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
@@ -180,7 +181,7 @@ check-promises: build .venv/installed checked servers
 		$(COMMANDS:%='commands.py %') $(COMMANDS:%='commands.py % external') 'commands.py undo' \
 		$(DELETIONS:%='deletions.py %') $(DELETIONS:%='deletions.py % external') \
 		$(OPEN_JOBS:%='open-jobs.py %') $(OPEN_JOBS:%='open-jobs.py % external') \
-		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py \
+		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py 'migration.py $(SEED)' \
 		$(LEFT_BEHIND:%='left-behind.py %') $(patsubst %,'left-behind.py % external',$(filter-out old-store,$(LEFT_BEHIND))); do \
 		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \
 		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }

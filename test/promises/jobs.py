@@ -179,7 +179,7 @@ class Jobs:
         jobs = [job for job in self.jobs if job.tenant == tenant and job.shown()]
         lone = {id: all[-1] for (owner, id), all in self.clients.said.items() if owner == tenant and all[-1]["status"] == 200}
         outcomes = {id: (s["state"], s["version"], s["input"], s["outputs"]) for id, s in lone.items()}
-        usage = collections.Counter(("live", s["state"]) for s in lone.values())
+        usage = collections.Counter((self.clients.said[tenant, id][0].get("service") or "live", s["state"]) for id, s in lone.items())
 
         def gist(o: Call) -> tuple[Any, ...]:
             return o["status"], o["model_commitment"], o["input_commitment"], o["outputs"][0]["data"] if o["status"] == "done" else None

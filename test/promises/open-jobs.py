@@ -4,6 +4,7 @@
 Usage, in the checkout's root after `make build servers`, as root:   open-jobs.py SCENE [external]
 
   calm     no fault
+  classes  live requests overtake bulk jobs, and standard requests are sent again as live ones
   zones    each zone is drained, and each is cut off, while the master key is replaced; then a tenant is erased
   restore  with no prover, the stores are wiped in turn and backed up; the master key is replaced, and the backup restored
 """
@@ -38,6 +39,25 @@ def recover() -> None:
 
 async def calm() -> None:
     await asyncio.gather(jobs.offer(3, 10), clients.offer(3, 10, clients.score))
+
+
+async def standard_then_live() -> None:
+    request, claim = (clients.rng.choice(clients.tenants), clients.new_id()), clients.claim()
+    await clients.insist(lambda: clients.put(*request, claim, service="standard"), again=(0, 429, 503))
+    await clients.insist(lambda: clients.put(*request, claim, service="live"))
+
+
+async def classes() -> None:
+    """It judges by order and not by time: the bulk work is many times that of a live batch."""
+    cluster.activate(cluster.publish(2, layers=8, width=256))
+    await asyncio.gather(*(standard_then_live() for _ in range(10)))
+    file, heavy = jobs.file(30_000), clients.tenants[0]
+    for job in jobs.new(heavy), jobs.new(heavy):
+        check(100, (await clients.insist(lambda job=job: jobs.put(job, file, "bulk")))["status"] == 202, "a bulk job is refused, though it has a day")
+    live = await asyncio.gather(*map(clients.score, clients.tenants))
+    check(100, all(clients.said[tenant, id][-1].get("state") == "done" for tenant, id, _ in live), "bulk work shuts live requests out")
+    check(100, (c := await clients.insist(lambda: jobs.call(job, "GET")))["status"] == 202, "live requests have waited for all the bulk work")
+    cluster.note("the live requests are done, and the second job has", c["job"]["counts"])
 
 
 async def demand_result(without: str) -> None:
@@ -107,7 +127,7 @@ async def restore() -> None:
 
 
 async def main() -> bool:
-    await {"calm": calm, "zones": zones, "restore": restore}[sys.argv[1]]()
+    await {"calm": calm, "classes": classes, "zones": zones, "restore": restore}[sys.argv[1]]()
     await clients.settle()
     await clients.read_all()
     await jobs.read_all()

@@ -127,6 +127,26 @@ var Bugs = []Bug{{
 	Story: "Every job is recorded as bulk.",
 	Edits: []Edit{{"internal/gateway/intake/job.go", "Class: u.Class, Accepted:", "Class: service.Bulk, Accepted:"}},
 }, {
+	Name: "sealers-in-one-zone", Breaks: history.Recovery, Shows: "no result without the zone", Scene: "open-jobs.py zones",
+	Story: "Every sealer is dealt to the first zone, and the status does not count them.",
+	Edits: []Edit{
+		{"internal/deploy/layout.go", "c.Zone = p.Zones[i%len(p.Zones)]", "if c.Zone = p.Zones[i%len(p.Zones)]; c.Role == cluster.Sealer { c.Zone = p.Zones[0] }"},
+		{"internal/gateway/status/nodes.go", " left[cluster.Sealer],", ""},
+	},
+}, {
+	Name: "sealer-awaited", Breaks: history.Recovery, Shows: "with a sealer paused", Run: "--faults=pause-sealer --rounds=4 --stores=3",
+	Story: "The scheduler sends every seal to the first sealer, whichever it has chosen.",
+	Edits: []Edit{{"internal/scheduler/sealers/task.go", "attempt(ctx, s.Peer)",
+		`attempt(ctx, func() cluster.Peer { p.mu.Lock(); defer p.mu.Unlock(); if first := p.sealers["sealer-1"]; first != nil { return first.Peer }; return s.Peer }())`}},
+}, {
+	Name: "old-ids-freed", Breaks: history.Retrievable, Shows: "BROKEN 81", Scene: "migration.py 1",
+	Story: "The migration files old results under IDs that no gateway looks for.",
+	Edits: []Edit{{"internal/twin/twin.go", "\t\terr = keys.Hide(", "s.Outcomes[i].Header.Key.ID += \".\"\nerr = keys.Hide("}},
+}, {
+	Name: "old-logs-kept", Breaks: history.Revocation, Shows: "BROKEN 109", Scene: "migration.py 1",
+	Story: "A migrated store keeps the log that has old requests in the clear.",
+	Edits: []Edit{{builtin + "server/twins.go", "os.Stat(marker); err == nil ||", "os.Stat(marker); err != nil ||"}},
+}, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout-with-open-work --rounds=3",
 	Story: "A store acknowledges a request before it is on disk.",
 	Edits: []Edit{
