@@ -87,7 +87,7 @@ def restart(name: str) -> None:
 
 
 def search_disks() -> None:
-    found = subprocess.run(["grep", "-rlF", "\n".join(facts["Requests"]), *(cluster.nodes[name]["data"] for name in stores)], capture_output=True)
+    found = subprocess.run(["grep", "-rlF", "\n".join(facts["Requests"]), *(cluster.nodes[name]["data"] for name in stores)], capture_output=True, check=False)
     check(109, not found.stdout, "old IDs can be read in", found.stdout)
 
 

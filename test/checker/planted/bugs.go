@@ -24,6 +24,12 @@ const withJobs = "--faults=none --job-every=300ms"
 // the cluster before a client can see a false answer.
 var noWitness = Edit{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"}
 
+// With these, neither kind of storage heeds the latest state that a gateway has seen, which would stop the cluster too.
+var (
+	noMark         = Edit{builtin + "server/lease.go", "seen store.Mark) (follows bool, _ error) {", "seen store.Mark) (follows bool, _ error) { seen = store.Mark{}"}
+	noExternalMark = Edit{external + "lease.go", "seen store.Mark) (*store.Lease, error) {", "seen store.Mark) (*store.Lease, error) { seen = store.Mark{}"}
+)
+
 // Bugs has at least one bug for each promise.
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
@@ -153,12 +159,14 @@ var Bugs = []Bug{{
 		{builtin + "consensus/storage.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
 		// Or the stores notice that their logs are short, and wait for an operator.
 		{builtin + "voter/verify.go", "last < watermark {", "false {"},
+		noMark,
 	},
 }, {
 	Name: "disk-trusted", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
 	Story: "A store votes at once with whatever log it finds, as plain Raft does.",
 	Edits: []Edit{
 		{builtin + "member/supervise.go", "\tvar readAgainAt time.Time\n", `if m.hasLog.Load() { m.lifecycle.Lock(); m.turnOn("", 0, m.floor); m.lifecycle.Unlock() }; var readAgainAt time.Time;`},
+		noMark,
 	},
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
@@ -177,6 +185,9 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{builtin + "server/accept.go", " && group[i].Since >= active[asked].Since", ""},
 		{builtin + "state/apply.go", " || version.Model != c.Model || version.Since != c.Since", ""},
+		// Or a gateway's word would be wrong for only a tenth of a second, in which a run may send nothing.
+		{"internal/gateway/catalog/catalog.go", "\treturn active(c.Cached(), name, tenant)\n}",
+			"newest := c.Cached()\ntime.AfterFunc(time.Second, func() { lagging = newest })\nreturn active(lagging, name, tenant)\n}\nvar lagging *store.Catalog"},
 	},
 }, {
 	// This one was real.
@@ -364,14 +375,14 @@ var Bugs = []Bug{{
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
 	Edits: []Edit{
 		{external + "postgres/commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"},
-		noWitness,
+		noWitness, noExternalMark,
 	},
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
-	Edits: []Edit{{external + "postgres/commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tnotices := conn"}, noWitness},
+	Edits: []Edit{{external + "postgres/commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tnotices := conn"}, noWitness, noExternalMark},
 }, {
 	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
 	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",
-	Edits: []Edit{noWitness},
+	Edits: []Edit{noWitness, noExternalMark},
 }}
