@@ -88,6 +88,37 @@ func TestAJobsResultsComeInOrder(t *testing.T) {
 	g.call(alice, "POST /v1/jobs/night/cancel", "").is(202, `"cancelled":true`, `"done":3,"failed":1`)
 }
 
+// recordless stores know of each job only what its segments say, as after a go-on from an old database.
+type recordless struct{ store.Store }
+
+func (s recordless) Job(ctx context.Context, key store.Key) (*store.JobStatus, error) {
+	j, err := s.Store.Job(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return &store.JobStatus{Job: store.Job{Key: j.Key}, Number: j.Number, Runs: j.Runs, Done: j.Done, Lost: true}, nil
+}
+
+func TestALostJobKeepsItsDecidedLines(t *testing.T) {
+	h := newHarness(t)
+	before, card := h.start(), h.activate(2)
+	before.call(alice, putNight, jobFile(4)).is(202)
+	h.finishRequests(card, nil, h.lines("night", 1, 3))
+	h.wrapStores = func(s store.Store) store.Store { return recordless{s} }
+	after := h.start()
+	for _, tail := range []string{"l1", "l3", "l3/receipt", "l3/proof", "l3/inclusion"} {
+		line := "GET /v1/jobs/night/requests/" + tail
+		if after.call(alice, line, "").is(200).body != before.call(alice, line, "").is(200).body {
+			t.Errorf("%s has changed", line)
+		}
+	}
+	for _, tail := range []string{"", "/results", "/requests/l2?wait=600", "/requests/l4/receipt"} {
+		after.call(alice, "GET /v1/jobs/night"+tail, "").is(410, "job_lost")
+	}
+	after.call(alice, putNight, jobFile(4)).is(410, "job_lost")
+	after.call(bob, "GET /v1/jobs/night/requests/l1", "").is(404)
+}
+
 func TestAJobsLinesExpireOneByOne(t *testing.T) {
 	h := newHarness(t)
 	h.retention = time.Second

@@ -67,13 +67,20 @@ func (co *Core) FindJob(c *caller.Caller, name string) (*store.JobStatus, error)
 
 // Job returns the caller's job that has a name now. An expiry frees the name, so a call must look it up only once.
 func (co *Core) Job(c *caller.Caller, name string) (*store.JobStatus, error) {
+	return shown(co.jobEvenIfLost(c, name))
+}
+
+func (co *Core) jobEvenIfLost(c *caller.Caller, name string) (*store.JobStatus, error) {
 	key, err := ownJob(c, name)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	job, err := shown(co.intake.Stores.Job(ctx, key))
+	job, err := co.intake.Stores.Job(ctx, key)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, errNoJob
+	}
 	return job, cmp.Or(err, c.CheckToken())
 }
 
@@ -173,7 +180,7 @@ func (co *Core) JobAcceptance(c *caller.Caller, j *store.JobStatus) (string, err
 	return string(note), err
 }
 
-// FindLine is Find for one of a job's lines.
+// FindLine is Find for one of a job's lines. One that is decided outlasts the loss of its job.
 func (co *Core) FindLine(c *caller.Caller, name, id string) (store.Status, error) {
 	until := time.Now().Add(c.Wait)
 	key, err := ownKey(c, id)
@@ -181,17 +188,20 @@ func (co *Core) FindLine(c *caller.Caller, name, id string) (store.Status, error
 		return store.Status{}, err
 	}
 	key.ID = receipt.LineID(name, id)
-	job, err := co.Job(c, name)
+	job, err := co.jobEvenIfLost(c, name)
 	if err != nil {
 		return store.Status{}, err
 	}
+	job.Key.ID = name // which a lost record lacks
 	number, status, err := co.results.Line(c.Context(), job, key)
 	if err == nil && status.State == store.Open && c.Wait > 0 {
 		if job, err = co.AwaitLine(c, job, number, until); err == nil && job.Decided(number) {
 			_, status, err = co.results.Line(c.Context(), job, key)
 		}
 	}
-	if err == nil && number == 0 {
+	if err == nil && number == 0 && job.Lost {
+		err = errJobLost
+	} else if err == nil && number == 0 {
 		err = problem.New(problem.NotFound, "the job has no line with that ID").WithCode(problem.NoRequest)
 	}
 	return status, cmp.Or(err, c.CheckToken())

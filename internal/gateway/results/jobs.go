@@ -35,7 +35,7 @@ func hashLine(id string) uint32 { return uint32(maphash.String(lineSeed, id)) }
 // lineIndexTime allows for reading all of a large job's segments and pieces. The reading outlasts a caller who gives up.
 const lineIndexTime = 5 * time.Minute
 
-// Line returns the number and the status of the line that has some key, or 0 if the job has none.
+// Line returns the number and the status of the line that has some key, or 0 if the job has none. A lost job has only its decided lines.
 func (r *Reader) Line(ctx context.Context, job *store.JobStatus, key store.Key) (int, store.Status, error) {
 	index, err := r.lineIndex(ctx, job)
 	if err != nil {
@@ -58,7 +58,9 @@ func (r *Reader) lineIfAt(ctx context.Context, job *store.JobStatus, key store.K
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	run, decided := job.Run(number)
-	if !decided {
+	if !decided && job.Lost {
+		return status, nil
+	} else if !decided {
 		err := r.finding.Do(ctx, key.Tenant, func() error {
 			if err := r.finders.Acquire(ctx, 1); err != nil {
 				return err
@@ -97,9 +99,13 @@ func (r *Reader) lineIndex(ctx context.Context, job *store.JobStatus) (lineIndex
 }
 
 func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineIndex, error) {
-	index, known := make(lineIndex, job.Lines), make([]bool, job.Lines)
+	count := job.Lines
+	if job.Lost && len(job.Runs) > 0 {
+		count = job.Runs[len(job.Runs)-1].End() - 1
+	}
+	index, known := make(lineIndex, count), make([]bool, count)
 	for i := range index {
-		if known[i] {
+		if known[i] || job.Lost && !job.Decided(i+1) {
 			continue
 		}
 		first, lines, err := r.linesAround(ctx, job, i+1)
