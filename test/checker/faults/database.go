@@ -157,10 +157,11 @@ func (s *scene) follows(server, leader string) (does bool) {
 // leadWithOldDisk brings the primary back while it still has its lease. Patroni then lets it lead, and
 // the standbys can't follow it. An administrator clones them anew, so the lost commits are gone from all three.
 // The gateways must notice, and a go-on must bring back every result.
-// Open requests would be lost for good, as the guide says, so the clients first let them all finish.
+// Open requests and jobs would be lost for good, as the guide says, so the clients first let them all finish.
 func leadWithOldDisk(s *scene) {
 	defer s.clients.HoldChanges()()
 	primary, standbys := s.primary()
+	snapshot := s.clients.Now()
 	s.backUp(primary)
 	s.demandResult("after a snapshot")
 	s.letWorkHappen()
@@ -169,6 +170,8 @@ func leadWithOldDisk(s *scene) {
 	s.linger(1, 1)
 	s.awaitNoOpenRequest(primary)
 	s.powerOff(primary)
+	lost := history.Span{From: snapshot, To: s.clients.Now()}
+	s.clients.Edit(func(h *history.History) { h.Rollbacks = append(h.Rollbacks, lost) })
 	s.putBack(primary, len(s.nodes[primary].copies)-1)
 	if s.rng.IntN(2) == 0 { // so that only the bucket remembers
 		s.kill(s.storeClients()...)
@@ -203,7 +206,7 @@ func (s *scene) awaitNoOpenRequest(primary string) {
 				return err
 			}
 			defer conn.Close(ctx)
-			return conn.QueryRow(ctx, "SELECT WHERE NOT EXISTS (SELECT FROM sliceproof.open_requests)").Scan()
+			return conn.QueryRow(ctx, "SELECT WHERE NOT EXISTS (SELECT FROM sliceproof.open_requests UNION ALL SELECT FROM sliceproof.jobs WHERE open)").Scan()
 		})
 	})
 }
