@@ -247,12 +247,15 @@ async def roles():
 
     def post(name, path):
         connection = http.client.HTTPSConnection(*cluster.ports(name)[0], context=tls, timeout=5)
-        connection.request("POST", path, b"\xa0")
+        connection.request("POST", "/cluster/ping", b"\xa0")
+        (greeting := connection.getresponse()).read()
+        connection.request("POST", path, b"\xa0", {"Sliceproof-Release": greeting.getheader("Sliceproof-Release", "")})
         return connection.getresponse().status
     if post(cluster.scheduler(), "/scheduler/term") != 200:
         raise RuntimeError("the rig failed: a prover's own call is refused")
     paths = "/store/accept /store/read /store/tokens /store/finish /store/activate /store/segment /peer/fetch /peer/stage /peer/round /peer/inventory /store/confirm /gateway/rate /gateway/met " \
-            "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot /scheduler/offer /sealer/seal /sealer/referee /sealer/import /sealer/room"
+            "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot /scheduler/offer /sealer/seal /sealer/referee /sealer/import /sealer/room " \
+            "/scheduler/job /scheduler/vacated /store/twin /store/purge /peer/promise /peer/piece/stage /peer/index/read /gateway/tokens"
     for name, path in itertools.product(cluster.processes, paths.split()):
         check(65, (status := post(name, path)) in (403, 404, 421), "a prover's call of", path, "at", name, "is answered", status)
     commands = [("tenant", "add", "late"), ("tenant", "revoke", "late"), ("prover", "add", "--host", "198.18.0.99"), ("prover", "revoke", "prover-3"), ("model", "activate", "fraud", versions[0]),

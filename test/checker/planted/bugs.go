@@ -203,8 +203,8 @@ var Bugs = []Bug{{
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
 		{"internal/gateway/models/models.go", "\tswitch err := h.Stores.Activate(ctx, to); {",
-			"go func(late store.Switch) {" + pause(3000) + "late.Nonce = rand.Text()\n" +
-				"late.After, _ = h.follows(context.Background(), name, api.Version{})\nh.Stores.Activate(context.Background(), late) }(to)\n" +
+			"go func(late store.Switch) { for range 3 {" + pause(3000) + "late.Nonce = rand.Text()\n" +
+				"late.After, _ = h.follows(context.Background(), name, api.Version{})\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
 				"switch err := h.Stores.Activate(ctx, to); {"},
 		importTime("internal/gateway/models/models.go"),
 	},
