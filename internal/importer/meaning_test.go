@@ -61,6 +61,22 @@ func TestAFunctionOfPaddingKeepsItsStages(t *testing.T) {
 	}
 }
 
+// quantize_static gives such biases to a trained ResNet-50, if each channel has a scale of its own.
+func TestABiasMayFillAnInt32(t *testing.T) {
+	layer := func(g *testGraph) string {
+		one, zero := g.float(1), g.tensor(onnx.Int8, nil, 0)
+		x, w := g.node("QuantizeLinear", g.input(onnx.Float, 1, 1), one, zero), g.tensor(onnx.Int8, []int{1, 4}, 127)
+		scales := g.tensor(onnx.Float, []int{4}, 0x1p-27, 0x1p-26, 0x1p-32, 0x1p-7)
+		bias := g.tensor(onnx.Int32, []int{4}, math.MinInt32+9, math.MaxInt32-9, math.MaxInt32, 128)
+		return g.node("DequantizeLinear", g.node("QGemm", x, one, zero, w, scales, g.tensor(onnx.Int8, []int{4}, 0), bias, one, zero), one, zero)
+	}
+	checkMeanings(t, map[string]meaning{
+		"below the least int32":        {layer, []float64{-100}, "[-16.00 32.00 0.00 -98.00]"},
+		"rounded to a tie by float32":  {layer, []float64{1}, "[-16.00 32.00 0.00 2.00]"},
+		"beyond that and the greatest": {layer, []float64{2}, "[-16.00 32.00 1.00 3.00]"},
+	})
+}
+
 func TestAScalerKeepsADoublesPrecision(t *testing.T) {
 	scaled := func(g *testGraph, x string) string {
 		return g.fake(g.with("Scaler", map[string]any{"offset": []float32{1.7e9}, "scale": []float32{0.01}}, x), 0.05)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -191,9 +192,41 @@ func (im *importer) requantize(e *expr, dims []int, q quantization) (*expr, erro
 	if len(x.scales) == 1 && x.size < x.shape.Len() {
 		x = im.wholeProduct(x, dims) // so that only the elements in use are paid for
 	}
-	y := im.b.Requantize(im.accumulators(x.product), multipliers, codes)
+	y, err := im.rescale(x, multipliers, codes)
+	if err != nil {
+		return nil, err
+	}
 	im.unbiased[y] = unbiased
 	return im.result(y, x.from, q), nil
+}
+
+// rescale emits the codes of a product. A channel whose weights have decayed can have a bias that nearly fills an int32 and
+// still counts. If an accumulator could then pass 32 bits, the biases are left out of the sum, and move the steps instead.
+func (im *importer) rescale(x *expr, multipliers []float32, codes tensor.Range) (model.TensorID, error) {
+	p := x.product
+	isLarge := func(b int64) bool { return max(b, -b) > 1<<30 }
+	isOdd := func(m float32) bool { return !(m >= 0 && isFinite(m)) } // which Requantize refuses
+	if !slices.ContainsFunc(p.bias, isLarge) || slices.ContainsFunc(multipliers, isOdd) || !im.b.Overflows(p.shape, p.terms, p.bias) {
+		return im.b.Requantize(im.accumulators(p), multipliers, codes), nil
+	}
+	im.budget.workLeft -= 32 * len(p.bias) * int(codes.Len())
+	if err := im.afford(2 * tableBytes(len(p.bias), codes.Len())); err != nil {
+		return 0, err
+	}
+	sums, lists := im.accumulators(x.withBias(nil).product), make([][]model.Step, len(p.bias))
+	for c, bias := range p.bias {
+		code := func(sum int64) int32 {
+			scaled := float32(float32(sum+bias) * at(multipliers, c))
+			return int32(math.RoundToEven(float64(min(max(scaled, float32(codes.Lo)), float32(codes.Hi)))))
+		}
+		r := im.b.Tensor(sums).RangeOf(c, len(lists))
+		for from := r.Lo; from <= r.Hi; {
+			step := model.Step{From: int32(from), Value: code(from)}
+			lists[c] = append(lists[c], step)
+			from += int64(sort.Search(int(r.Hi-from+1), func(i int) bool { return code(from+int64(i)) != step.Value }))
+		}
+	}
+	return im.b.Steps(sums, lists...), nil
 }
 
 // countBias counts a constant among the parameters if it is the first to be added to a product.

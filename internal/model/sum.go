@@ -22,6 +22,20 @@ func (b *Builder) Sum(shape tensor.Shape, terms ...tensor.Term) TensorID {
 	return b.emit(s, shape, b.model.sumRanges(shape, terms)...)
 }
 
+// Overflows reports whether Sum would refuse some terms for their range, were a bias for each channel added to them.
+func (b *Builder) Overflows(shape tensor.Shape, terms []tensor.Term, bias []int64) bool {
+	if _, err := b.newSum(shape, terms); err != nil {
+		return false
+	}
+	ranges := b.model.sumRanges(shape, terms)
+	for c, v := range bias {
+		if !AddRanges(ranges[c%len(ranges)], exactly(v)).Within(tensor.Int32) {
+			return true
+		}
+	}
+	return false
+}
+
 // newSum checks some terms, and copies them, since Finish renames their tensors.
 func (b *Builder) newSum(shape tensor.Shape, terms []tensor.Term) (*Sum, error) {
 	shapeOf := func(t TensorID) tensor.Shape {
