@@ -200,13 +200,19 @@ func times(outer, inner []field.Ext) []field.Ext {
 	if len(inner) == 1 && inner[0] == field.ExtOne {
 		return outer
 	}
-	product := make([]field.Ext, 0, len(outer)*len(inner))
-	for _, x := range outer {
-		for _, y := range inner {
-			product = append(product, x.Mul(y))
+	packed := poly.Vec(inner, poly.Vars(len(inner)))[:field.Packs(len(inner))]
+	product, scaled := make([]field.Ext, len(outer)*len(inner)+field.Lanes), make(field.Vec, len(packed))
+	for i, x := range outer {
+		if len(inner) < field.Lanes/4 {
+			for k, y := range inner {
+				product[i*len(inner)+k] = x.Mul(y)
+			}
+			continue
 		}
+		field.Scale(scaled, packed, x)
+		field.Unpack(product[i*len(inner):][:len(scaled)*field.Lanes], scaled)
 	}
-	return product
+	return slices.Clip(product[:len(outer)*len(inner)])
 }
 
 // eqOver is scale·eq(at, e) for each element e of a shape, without padding.

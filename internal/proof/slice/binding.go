@@ -232,8 +232,8 @@ func bindExts(exts []field.Ext, bindings []binding) []field.Ext {
 		switch b := bindings[i]; {
 		case inner >= field.Lanes/4:
 			exts = bindExtLines(exts, outer, b, inner)
-		case inner == 1 && b.size == 1 && b.length >= field.Lanes/4:
-			exts = bindExtDots(exts, outer, b)
+		case b.size == 1 && b.length >= field.Lanes/4:
+			exts = bindExtDots(exts, outer, b, inner)
 		default:
 			exts = bindEachExt(exts, outer, b, inner)
 		}
@@ -270,14 +270,17 @@ func bindExtLines(from []field.Ext, outer int, b binding, inner int) []field.Ext
 }
 
 // bindExtDots is bindDots for extension elements.
-func bindExtDots(from []field.Ext, outer int, b binding) []field.Ext {
-	weights, exts := poly.Vec(b.row(), poly.Vars(b.length))[:field.Packs(b.length)], make([]field.Ext, outer)
-	parallel.Ranges(outer, max(1, valuesPerTask/b.length), func(lo, hi int) {
+func bindExtDots(from []field.Ext, outer int, b binding, inner int) []field.Ext {
+	weights, exts := poly.Vec(b.row(), poly.Vars(b.length))[:field.Packs(b.length)], make([]field.Ext, outer*inner)
+	parallel.Ranges(len(exts), max(1, valuesPerTask/b.length), func(lo, hi int) {
 		line, packed := make([]field.Ext, len(weights)*field.Lanes), make(field.Vec, len(weights))
-		for o := lo; o < hi; o++ {
-			copy(line, from[o*b.length:][:b.length])
+		for i := lo; i < hi; i++ {
+			source := from[i/inner*b.length*inner+i%inner:]
+			for k := range b.length {
+				line[k] = source[k*inner]
+			}
 			field.Repack(packed, line)
-			exts[o] = field.Dot(weights, packed)
+			exts[i] = field.Dot(weights, packed)
 		}
 	})
 	return exts
