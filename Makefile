@@ -243,6 +243,7 @@ check-large: .venv/torch build
 # Every test model of prepare from each of PyTorch's exporters. make test takes a few.
 check-prepare: .venv/torch build
 	mkdir -p .cache/float
+	cp python/tests/zoo/*.onnx python/tests/zoo/*.npz .cache/float
 	.venv/bin/python -B python/tests/zoo/export_torch.py .cache/float --all
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/importer -run Prepared -float $(CURDIR)/.cache/float
 	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
