@@ -94,9 +94,10 @@ def find_extremes(
     def run(feeds: Mapping[Tensor, Array]) -> dict[Tensor, Array]:
         values = dict(zip(measured, program.run(feeds)))
         for t, x in values.items():
-            x = values[t] = x if np.isfinite(x).all() else np.where(np.isfinite(x), x, np.nan)
+            if not (finite := np.isfinite(x)).all():
+                x, values[t] = np.where(finite, x, np.nan), np.where(finite, x, 0)
             statistics[t].reach(*(f.reduce(x, 0 if t.raw else None) for f in (np.fmin, np.fmax)))
-        return {t: np.nan_to_num(values[t]).reshape(len(values[t]), -1) for t in targets}
+        return {t: values[t].reshape(len(values[t]), -1) for t in targets}
 
     def alone(choice: Choice) -> Iterator[tuple[Array, dict[Tensor, Array]]]:
         for first in range(0, len(choice.values), step):
@@ -116,9 +117,9 @@ def find_extremes(
         for values, found in alone(choice):
             for t, sign in total:
                 moved = sign * (found[t] - start[t])
-                further = moved.max(0) > furthest[t, sign]
-                furthest[t, sign][further] = moved.max(0)[further]
-                best[t, sign][-1][further] = values[moved.argmax(0)[further]]
+                further = np.flatnonzero(moved.max(0) > furthest[t, sign])
+                moved = moved.take(further, 1)
+                furthest[t, sign][further], best[t, sign][-1][further] = moved.max(0), values[moved.argmax(0)]
         for goal in total:
             total[goal] += furthest[goal]
     aims = dict.fromkeys(tuple(values[total[goal].argmax()] for values in best[goal]) for goal in total)
