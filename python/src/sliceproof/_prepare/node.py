@@ -109,11 +109,12 @@ class Node:
             a.name: a for a in self.proto.attribute
         }
         for node in function.node:
-            for attribute in node.attribute:
-                if attribute.ref_attr_name:
-                    name = attribute.name
-                    attribute.CopyFrom(given[attribute.ref_attr_name])
-                    attribute.name = name
+            for attribute in [a for a in node.attribute if a.ref_attr_name]:
+                name = attribute.name
+                attribute.CopyFrom(given[attribute.ref_attr_name])
+                attribute.name = name
+                if not attribute.type:  # It was left out and has no default, and would be read as 0.
+                    node.attribute.remove(attribute)
         return function if function.node else None
 
 
