@@ -37,6 +37,22 @@ class PrecisionTest(test_fidelity.FidelityTest):
         self.assertEqual(costs, sorted(set(costs)))
         self.assertLess(max(sizes), 1.05 * min(sizes))
 
+    def test_the_scores_of_many_classes_keep_their_labels_where_the_model_is_unsure(self) -> None:
+        text = "(float[N, 16] x) => (float[N, 1000] y) { a = MatMul(x, w) b = Relu(a) c = MatMul(b, v) d = Tanh(c) y = MatMul(d, u) }"
+        w, v = normal(16, 4000) / 4, normal(4000, 32) / 64
+        w[:, 0], v[0], v[:, 0] = 4 * w[:, 0], 0, 10 * v[:, 0]  # One neuron sets the range, and one column the unit.
+        u = normal(32, 1000) * f32(np.arange(32) > 0)[:, None]
+        self.prepare(model(text, w=w, v=v, u=u), {"x": normal(200, 16)}, bits="auto")
+        self.assertLess(self.error({"x": f32(random.uniform(-1.7, 1.7, (50, 16)))}), 0.0016)
+
+    def test_a_difference_of_two_large_values_has_no_bias(self) -> None:
+        text = """(float[N, 300] a, float[N, 300] b) => (float[N, 1] y) { p = ReduceMax(a, last) q = ReduceMax(b, last) y = Sub(p, q) }"""
+        for spread in (1, 2, 3):
+            rows = {"a": 100 + normal(2000, 300), "b": 100 + spread * normal(2000, 300)}
+            self.prepare(model(text, last=[1]), rows, bits="auto", tolerance=0.008)
+            errors = sliceproof.run(self.out, rows)["y"].ravel() - (rows["a"].max(1) - rows["b"].max(1))
+            self.assertLess(abs(errors.mean()), errors.std() / 4)
+
     def test_an_outlying_token_costs_the_others_no_accuracy_wherever_it_is(self) -> None:
         text = """(float[N, 12, 32] x, bool[N, 12, 1] huge) => (float[N, 12, 32] y) { f = Cast<to = 1>(huge) m = Mul(f, spike) r = Add(x, m)
             a = LayerNormalization(r, ones) b = MatMul(a, w) s = Add(r, b) y = LayerNormalization(s, ones) }"""
@@ -91,6 +107,17 @@ class PrecisionTest(test_fidelity.FidelityTest):
     def test_a_vocabularys_unlikely_tokens_count_in_its_likelihoods(self) -> None:
         graph, samples = self.language_model("float[N, 6] y", "axes = Constant<value_ints = [2]>() y = ReduceLogSumExp<keepdims = 0>(logits, axes)")
         self.assertLess(self.prepare(graph, samples, bits=16, tolerance=math.inf).outputs["y"].greatest, 0.03)
+
+    def test_a_texts_cross_entropy(self) -> None:
+        ending = """t = Transpose<perm = [0, 2, 1]>(logits) pads = Constant<value_ints = [0, 0, 0, 1]>() end = Constant<value_int = 7>()
+            labels = Pad(next, pads, end) y = SoftmaxCrossEntropyLoss<reduction = "none">(t, labels)"""
+        graph, samples = self.language_model("float[N, 6] y", ending)
+        graph.graph.input.append(onnx.helper.make_tensor_value_info("next", onnx.TensorProto.INT64, ["N", 5]))
+        samples["next"] = random.integers(1, 40_000, (len(samples["ids"]), 5))
+        rows = {"ids": samples["ids"][:2], "next": np.array([[0, 1, 255, 256, 32_768], [39_935, 39_936, 39_999, 0, 500]])}
+        for bits, most in ((None, 1e-5), ("auto", 0.001)):
+            self.prepare(graph, samples, bits=bits)
+            self.assertLess(self.error(rows), most)
 
     def test_all_of_a_language_models_logits_are_refused_before_it_is_run(self) -> None:
         graph, samples = self.language_model("float[N, T, V] y", "y = Identity(logits)", 64)

@@ -20,8 +20,6 @@ from sliceproof._prepare.rewrite import rewrite
 EMBEDDINGS = "minilm", "e5", "mpnet", "dinov2"
 TIMED = "minilm", "distilbert", "resnet18", "gpt2"
 SLICES = 7
-# These are M13 in docs/known-issues.md.
-EXPECTED_TO_MISS = set() if os.environ.get("SLICEPROOF_KNOWN_BUGS_FAIL") else {"resnet18 (like)", "gpt2-perplexity (like)"}
 
 
 def holds(model: Path, prepared: Path, part: str) -> bool:
@@ -61,14 +59,11 @@ def main(folder: Path, names: list[str]) -> None:
     missed = []
     for model in [folder / f"{name}.onnx" for name in names] or sorted(folder.glob("*.onnx")):
         began, prepared = core_seconds(), model.with_suffix(".prepared")
-        # One token's likelihood is a difference of two values near -100, and misses the default tolerance.
-        tolerance = 0.02 if model.stem.endswith("perplexity") else 0.01
-        sliceproof.prepare(model, dict(np.load(model.with_suffix(".npz"))), prepared, bits="auto", tolerance=tolerance)
+        sliceproof.prepare(model, dict(np.load(model.with_suffix(".npz"))), prepared, bits="auto")
         print(f"{model.stem}: prepared in {core_seconds() - began:.0f} core-seconds, {prepared.stat().st_size >> 20} MiB", flush=True)
         missed += [f"{model.stem} ({part})" for part in ("like", "unlike") if not holds(model, prepared, part)]
         if model.stem in TIMED:
             prove(model, prepared)
-    missed = [name for name in missed if name not in EXPECTED_TO_MISS]
     sys.exit(f"not near enough: {', '.join(missed)}" if missed else 0)
 
 

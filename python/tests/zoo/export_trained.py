@@ -108,8 +108,7 @@ def next_tokens(m: Any, ids: Any) -> Any:
 
 def surprises(m: Any, ids: Any) -> Any:
     """Returns each token's negative log-likelihood, whose mean is the logarithm of the perplexity."""
-    states = m.base_model(ids, use_cache=False).last_hidden_state[:, :-1]
-    return m.lm_head(states).logsumexp(-1) - (states * torch.nn.functional.embedding(ids[:, 1:], m.lm_head.weight)).sum(-1)
+    return torch.nn.functional.cross_entropy(m(ids, use_cache=False).logits[0, :-1], ids[0, 1:], reduction="none")[None]
 
 
 def language(name: str, ending: Callable[..., Any] = next_tokens) -> tuple[Model, Rows]:

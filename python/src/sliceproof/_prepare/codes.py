@@ -12,7 +12,7 @@ INT16 = 2**15 - 1
 
 @dataclass(frozen=True)
 class Codes:
-    """An int16 tensor of the file. Its values, from lo to hi, stand for themselves times the scale."""
+    """A 16-bit tensor of the file. Its values, from lo to hi, stand for themselves times the scale."""
 
     name: str
     scale: float
@@ -38,10 +38,11 @@ class Coder:
 
     def clipped(self, name: str, like: Codes) -> Codes:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
-        return replace(like, name=self.rounded(self.writer.node("Clip", name, *limits), like.scale))
+        return replace(like, name=self.rounded(self.writer.node("Clip", name, *limits), like))
 
-    def rounded(self, name: str, scale: float) -> str:
-        return self.writer.node("QuantizeLinear", name, np.array(scale, np.float32), np.zeros((), np.int16))
+    def rounded(self, name: str, like: Codes) -> str:
+        zero = np.zeros((), np.uint16 if like.lo >= 0 and like.hi > INT16 else np.int16)
+        return self.writer.node("QuantizeLinear", name, np.array(like.scale, np.float32), zero)
 
     def values(self, codes: Codes) -> str:
         return self.writer.node("DequantizeLinear", codes.name, np.array(codes.scale, np.float32))

@@ -3,6 +3,9 @@
 A product's budget bounds the operand's levels times the size of the weights. So the codes are written as x = base·high + low,
 and each digit has only √levels. Both go through the same weights, which can then be √levels times finer. The low digit's
 product is divided by the base, rounded, and added to the other. It has room for any digits, so it never saturates.
+
+At the utmost precision the weights have a second digit too: REST times what rounding leaves of them. Its product with x / REST
+has the worth of the low digit's product, and is added to that, so it needs no rounding of its own.
 """
 
 import math
@@ -15,6 +18,8 @@ from .codes import INT16, Coder, Codes, single
 from .graph import Shape, Tensor
 from .writer import integers
 
+REST = 16
+
 
 @dataclass(frozen=True)
 class Digits(Codes):
@@ -22,6 +27,7 @@ class Digits(Codes):
 
     base: int
     apart: tuple[Codes, Codes]  # the same, each at its own scale
+    whole: str  # the integers that they stand for
 
 
 def digits_of(q: Coder, x: str, codes: Codes, shape: Shape, ends: Sequence[int] = ()) -> Digits:
@@ -35,13 +41,20 @@ def digits_of(q: Coder, x: str, codes: Codes, shape: Shape, ends: Sequence[int] 
     if ends:
         q.writer.ends[upper.name] = [(end - lo) // base for end in ends]
     both = q.writer.concat([q.writer.reshape(digit.name, (1, *shape)) for digit in (upper, lower)], 1)
-    return Digits(both, upper.scale, like.lo, like.hi, base, (upper, lower))
+    return Digits(both, upper.scale, like.lo, like.hi, base, (upper, lower), x)
 
 
 def products(q: Coder, t: Tensor, digits: Digits, other: str) -> list[str]:
     """Writes the product t of each digit and another operand. The second, which is the low digit's, is base times too large."""
     both = q.writer.write(Tensor(t.op, t.args, (2, *t.shape), **t.attributes), q.values(digits), other)
     return [q.writer.reshape(q.writer.node("Slice", both, integers(i), integers(i + 1), integers(1)), t.shape) for i in (0, 1)]
+
+
+def for_rests(q: Coder, digits: Digits, shape: Shape) -> Codes:
+    """Writes the operand of the weights' second digit. The high digit would not do, since most values may have none."""
+    lo, hi = (round(end * (digits.base + 1) / REST) for end in (digits.lo, digits.hi))
+    coarse = q.clipped(digits.whole, Codes("", REST, lo, hi))
+    return Codes(q.writer.reshape(coarse.name, shape), digits.scale, lo, hi)
 
 
 def divided(q: Coder, low: str, base: int, unit: float, reach: float, step: float) -> str:

@@ -1,6 +1,6 @@
 """Writing the rewritten graph as a quantized file.
 
-Every activation becomes int16 codes with no zero point, and a Clip says how many of them it uses. A proof can
+Every activation becomes 16-bit codes with no zero point, and a Clip says how many of them it uses. A proof can
 requantize only a sum whose values are at most 2^28 apart, for any input. That budget is all that limits precision, so
 each product shares it between its operands. Weights have one scale for the tensor: with so many bits they need no
 more, and all channels then share one table in the proof.
@@ -38,6 +38,8 @@ FLOAT_DIGITS = 5  # of a float that is compared with another
 WINDOW = 64  # a compared sum has codes for this part of its range on each side of the constants
 MAX_NODES = 16  # of a function that leaves room for its digits, within the importer's limit on one table
 DRIFT = 1 << 20  # units by which a bias may move each way, in the room that BUDGET leaves
+RESTS = 0.6 * BUDGET  # the most that the rests of the weights may take of a sum
+SLIGHT = 32  # times smaller than the largest tensor: the digits of such a one cost little
 STEP = 0.5  # of the allowed noise: the step of a rounding that can be made finer at no cost to a row
 
 
@@ -46,6 +48,7 @@ class Precision:
     bits: int  # the most bits that an activation has
     noise: float = math.inf  # the error that one rounding may add to a tensor, over the size of its typical values
     reach: float = math.inf  # how many times larger the extremes may make a range
+    utmost: bool = False  # whether weights have two digits, which doubles the file, and codes that are never negative are uint16
 
 
 class Inexact(g.Unsupported):
@@ -61,9 +64,10 @@ class Quantizer(Coder):
         super().__init__()
         self.exact = set(exact)  # the results that are of no use if they are a unit off
         self.statistics = {t: s.widened(precision.reach) for t, s in statistics.items()}
-        self.most, self.noise = 1 << precision.bits, precision.noise
+        self.most, self.noise, self.utmost = 1 << precision.bits, precision.noise, precision.utmost
         self.tensors = g.ancestors(results)
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
+        self._largest = max(t.size for t in self.tensors)
         self._guards: set[Tensor] = set()
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
@@ -102,8 +106,9 @@ class Quantizer(Coder):
         else:
             if t.op == "Softmax":
                 lo, hi = 0, 1
+            greatest = 2 * INT16 if self.utmost and lo >= 0 and t.op != "Embed" else INT16
             steps = max(1, levels - 1 - (lo < 0))
-            scale = 1.0 if exact else single(max((hi - lo) / steps, max(hi, -lo) / INT16, 1e-30))
+            scale = 1.0 if exact else single(max((hi - lo) / steps, max(hi, -lo) / greatest, 1e-30))
             outward = 0.49 * exact
             made = self._quantize(t, Codes("", scale, round(lo / scale - outward), round(hi / scale + outward)))
         self._codes[t].append(made)
@@ -195,7 +200,7 @@ class Quantizer(Coder):
 
     def _same(self, t: Tensor, operand: Codes) -> str:
         """Writes a node whose results are among its operand's values."""
-        return self.rounded(self.writer.write(t, self.values(operand)), operand.scale)
+        return self.rounded(self.writer.write(t, self.values(operand)), operand)
 
     def _index(self, t: Tensor, rows: int) -> str:
         if t.raw:
@@ -493,17 +498,22 @@ class Quantizer(Coder):
                 term, shift = self._standardize(term)
                 bias = bias + shift
             plain.append(term)
-        operands, small = self._with_fine_gains(t, self._operands(t, plain))
+        operands, small = self._with_fine_gains(t, self._operands(t, plain), public)
         terms = [(replace(term, weights=term.weights * codes.scale), codes) for term, codes in operands]
         # A low digit's product is base times smaller than the high one's, and has as much room on both sides of zero.
         spare = max([3 / codes.base for _, codes in terms if isinstance(codes, digits.Digits)], default=0)
-        unit = _unit(terms, bias, integer, BUDGET / (1 + spare), public)
+        unit = _unit(terms, bias, integer, (BUDGET - max(self._room_for_rests(*each) for each in terms)) / (1 + spare), public)
         names, drift = [], np.zeros(())
         for term, codes in terms:
-            integers = term.rounded(unit)
+            has_rests = self._room_for_rests(term, codes) > 0
+            integers = effective = np.rint(term.weights / unit) if has_rests else term.rounded(unit)
             names += self._term(term, integers, codes, unit)
             if isinstance(codes, digits.Digits):
                 reach = max(map(abs, _ends(term, integers, codes)))
+                if has_rests:
+                    rests, coarse = np.rint((term.weights / unit - integers) * digits.REST), digits.for_rests(self, codes, term.operand.shape)
+                    (rest,), effective = self._term(term, rests, coarse, unit), integers + rests / digits.REST
+                    names[-1], reach = self.apply("Add", names[-1], rest), reach + max(map(abs, _ends(term, rests, coarse)))
                 while small:
                     gains, digit = small.pop()
                     gains = np.rint(gains * digit.scale * codes.base / unit)
@@ -511,7 +521,7 @@ class Quantizer(Coder):
                 names[-1] = digits.divided(self, names[-1], codes.base, unit, reach, STEP * self._allowed(t))
             # A sum with no bias keeps its exact zeros.
             if bias.any() and not integer and term.product and (means := self.statistics[term.product].means).size:
-                drift = drift + term.of_constant(means / codes.scale, integers * unit - term.weights)
+                drift = drift + term.of_constant(means / codes.scale, effective * unit - term.weights)
         # What rounding the weights adds to the samples on average is taken off again.
         bias = bias - np.clip(drift, -DRIFT * unit, DRIFT * unit)
         total = names[0]
@@ -521,6 +531,13 @@ class Quantizer(Coder):
         if integer and (unit != 1 or public and _magnitude(terms, bias) >= g.EXACT):
             self.writer.inexact.add(total)
         return total
+
+    def _room_for_rests(self, term: Term, codes: Codes) -> float:
+        """Returns the budget that a split product needs for a second digit of its weights, or 0 if they have none."""
+        if not self.utmost or not isinstance(codes, digits.Digits):
+            return 0
+        room = len(term.by_channel(term.weights)) * (codes.base**2 + digits.REST)
+        return room if room <= RESTS else 0
 
     def _term(self, term: Term, integers: Array, codes: Codes, unit: float) -> list[str]:
         if term.product is None:
@@ -550,23 +567,29 @@ class Quantizer(Coder):
             levels, exact = shares[i][0], len(terms) == 1 and not x.raw and self._is_stretched(x)
             if split:
                 # The operand's error still falls with its levels, and the weights' now grows only with their root. Fine codes have more room.
-                found.append((term, self._split(x, max(FINE, 2 * levels ** (4 / 3)), exact)))
+                levels = 0.95 * RESTS / len(term.by_channel(term.weights)) if self.utmost else 2 * levels ** (4 / 3)
+                found.append((term, self._split(x, max(FINE, levels), exact)))
             else:
                 found.append((term, self.codes(x, min(self._enough(x, FINE), levels), exact)))
         return found
 
-    def _with_fine_gains(self, total: Tensor, terms: list[tuple[Term, Codes]]) -> tuple[list[tuple[Term, Codes]], list[tuple[Array, Codes]]]:
+    def _with_fine_gains(self, total: Tensor, terms: list[tuple[Term, Codes]], public: bool) -> tuple[list[tuple[Term, Codes]], list[tuple[Array, Codes]]]:
         """A gain is a whole number of units for each code. Where fine codes make that too coarse, this keeps only their high digit.
 
         It also returns the gains and low digits that are left out, for a split product to add to its own. If there is none, they stay."""
-        if self.noise == math.inf or total.integer or all(term.product or not term.weights.ndim for term, _ in terms):
+        if self.noise == math.inf or total.integer or all(term.product for term, _ in terms):
             return terms, []
+        # Unless it is public, the unit will divide the first gain that is a single number, and so any multiple of that.
+        plain = next((float(term.weights) * codes.scale for term, codes in terms if not term.weights.ndim), 1)
         unit = sum(_spread(term, term.weights, codes) * codes.scale for term, codes in terms) / BUDGET
         base = next((codes.base for _, codes in terms if isinstance(codes, digits.Digits)), 0)
         kept: list[tuple[Term, Codes]] = []
         small: list[tuple[Array, Codes]] = []
         for term, codes in terms:
-            if term.product or not term.weights.ndim or codes.levels <= 256 or unit * self.statistics[term.operand].rms / codes.scale <= self._allowed(total):
+            is_whole = not (public or term.weights.ndim) and (float(term.weights) * codes.scale / plain).is_integer()
+            # This error is the same in every request, so it stays in a mean, and in a difference of two large values.
+            allowed = self._allowed(total) if SLIGHT * term.operand.size > self._largest else 0
+            if term.product or is_whole or codes.levels <= 256 or unit * self.statistics[term.operand].rms / codes.scale <= allowed:
                 kept.append((term, codes))
                 continue
             high, low = self._digits_of(codes, term.operand.shape).apart

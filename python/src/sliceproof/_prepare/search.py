@@ -15,9 +15,10 @@ import numpy as np
 import onnx
 
 from . import guards, ports, quantized
+from .algebra import affine
 from .calibrate import Statistics, calibrate
 from .extremes import find_extremes
-from .graph import EXACT, INEXACT, Array, Tensor, Unsupported, ancestors
+from .graph import EXACT, INEXACT, MOVES, Array, Tensor, Unsupported, ancestors
 from .preparation import Preparation, Proved, Rejected
 from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_OF_ORIGINAL_SPREAD, Accuracy, Report, misses
@@ -25,7 +26,10 @@ from .writer import session
 
 # A precision is taken if it beats the tolerance by this factor. The first margins are wide, since the samples are few and
 # more bits cost little. The others leave room for requests that are unlike the samples. Each is dearer than the one before.
-_MARGINS = {Precision(8): 10, Precision(12): 10} | {Precision(16, noise): 3 for noise in (math.inf, 8e-3, 4e-3, 2e-3, 1e-3, 1e-6)}
+_ROOM = 3
+_MARGINS = {Precision(8): 10, Precision(12): 10} | {Precision(16, noise): _ROOM for noise in (math.inf, 8e-3, 4e-3, 2e-3, 1e-3, 1e-6)}
+_MARGINS[Precision(16, 1e-6, utmost=True)] = _ROOM
+_MANY_WEIGHTS = 10**8  # with two digits for each, the file would pass 400 MB
 _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
@@ -92,23 +96,37 @@ def _deep_recursion(tensors: int) -> Iterator[None]:
         sys.setrecursionlimit(limit)
 
 
+def _label_risk(t: Tensor) -> float:
+    """Returns the share of labels that an output's error changes, over that error, or 1 if the usual margin leaves room for it.
+
+    It is for requests of which the model is unsure, as it is of those unlike the samples: their n scores are like normal
+    values, so the greatest two are 1/√(2 ln n) of the spread apart. Scores are what a last layer gives, unlike an embedding."""
+    risk = math.sqrt(2 * math.log(t.shape[-1]) / math.pi)
+    while t.op in MOVES or t.op in ("Softmax", "Sigmoid"):
+        t = t.source
+    return risk if risk > _ROOM / 2 and affine(t)[0].op in ("MatMul", "Conv") else 1
+
+
 def _choose(
     precisions: list[Precision],
     attempt: Callable[[Precision], list[Accuracy]],
     tolerance: float,
     doubt: float,
+    risks: list[float],
     statistics: Mapping[Tensor, Statistics],
     is_small: bool,
 ) -> tuple[Precision, Precision]:
     """Finds the least precision that is accurate on the samples' ranges, and then room for the extremes that costs them nothing.
 
-    It returns the one with room, and the one without. doubt is the error that so few samples could hide."""
+    It returns the one with room, and the one without. doubt is the error that so few samples could hide, and each
+    output's margin grows by its risk."""
 
     def differ(reach: float, other: float) -> bool:
         return any(s.widened(reach).range(k) != s.widened(other).range(k) for s in statistics.values() for k in (0.25, 2))
 
-    def is_accurate(tried: list[Accuracy], margin: float, hidden: float = 0) -> bool:
-        return bool(tried) and not any(accuracy.misses(tolerance / margin - hidden) for accuracy in tried)
+    def is_accurate(tried: list[Accuracy], margin: float, hidden: float = 0, spare: float = 1) -> bool:
+        margins = [max(margin, _ROOM * risk) if margin > 1 else 1 for risk in risks]
+        return bool(tried) and not any(accuracy.misses(tolerance / each / spare - hidden) for accuracy, each in zip(tried, margins, strict=True))
 
     def plainly(i: int) -> list[Accuracy]:
         """Is empty if some integers would be rounded, and a finer precision is left."""
@@ -117,14 +135,14 @@ def _choose(
         return []
 
     def will_do(i: int, spare: float = 1) -> bool:
-        margin = _MARGINS[precisions[i]] * spare
-        return tolerance / margin > doubt and is_accurate(plainly(i), margin, doubt)
+        margin = _MARGINS[precisions[i]]
+        return tolerance / margin / spare > doubt and is_accurate(plainly(i), margin, doubt, spare)
 
     def is_as_good(tried: list[Accuracy], others: list[Accuracy]) -> bool:
         return is_accurate(tried, 1) and (not is_accurate(others, 1) or all(a.is_as_good_as(b) for a, b in zip(tried, others, strict=True)))
 
     last = len(precisions) - 1
-    i = first = 0 if is_small else next((i for i, each in enumerate(precisions) if each.noise <= _NOISE * tolerance), last)
+    i = first = 0 if is_small else next((i for i, each in enumerate(precisions) if each.noise * max(risks) <= _NOISE * tolerance), last)
     while i > 0 and will_do(i, 1.5) and will_do(i - 1):
         i -= 1
     while i < last and not will_do(i):
@@ -171,9 +189,12 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
         return list(p.accuracies(expected, p.run(session(written(precision)), trial), trial).values())
 
     weights = sum(x.size for t in ancestors(model.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
-    precisions = [Precision(bits)] if bits else [*_MARGINS]
+    precisions = [Precision(bits)] if bits else [each for each in _MARGINS if not each.utmost or weights <= _MANY_WEIGHTS]
+    risks = [_label_risk(t) if y.dtype.kind == "f" and t.ndim > 1 else 1 for t, y in zip(model.numeric, expected, strict=True)]
     while True:
-        precision, plain = _choose(precisions, attempt, tolerance, doubt, statistics, weights <= _FEW_WEIGHTS)
+        # The utmost precision is dear, so a margin alone calls for it only if labels are at risk.
+        worthwhile = [each for each in precisions if not each.utmost or max(risks) > 1] or precisions
+        precision, plain = _choose(worthwhile, attempt, tolerance, doubt, risks, statistics, weights <= _FEW_WEIGHTS)
         say(f"measuring the quantized model on {len(held_out)} samples")
         try:
             proved = p.proved(save(written(precision)), held_out)
@@ -190,8 +211,8 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
 
 
 def _described(precision: Precision) -> str:
-    splitting = f", split where a rounding would add {precision.noise:.2%}" * (precision.noise < math.inf)
-    return f"{precision.bits} bits{splitting}{', with room for rare values' * (precision.reach > 1)}"
+    splitting = f", split where a rounding would add {100 * precision.noise:g}%" * (precision.noise < math.inf)
+    return f"{precision.bits} bits{splitting}{', with two digits for each weight' * precision.utmost}{', with room for rare values' * (precision.reach > 1)}"
 
 
 def _refusal(missed: list[str], precision: Precision, bits: int | None, proved: Proved) -> str:
@@ -209,6 +230,8 @@ def _report(
     p, notes, original = model.p, ["This is a model of its own. Its proofs say nothing of the float model."], {}
     if precision.noise < math.inf:
         notes.append("The products that rounding would harm most are split in two. A greater tolerance= splits fewer, which is cheaper.")
+    if precision.utmost:
+        notes.append("Their weights have two digits each, which doubles the file.")
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
     if proved.marked.any():
