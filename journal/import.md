@@ -49,3 +49,9 @@ accepted.
 
 **Not done.** A float output straight from a product is refused: the card has one byte for an output's value.
 Preprocessing of an input was refused at first too: see [tabular-models.md](tabular-models.md).
+
+## A bias that fills an int32
+
+With a scale for each channel, `quantize_static` gives a trained ResNet-50's decayed channels biases within 215,000 of −2^31, so their sums could overflow, and the file was refused. We had dropped only the biases that round to 0.
+Clamping the others would change codes. Now a layer that could overflow sums with no bias, and each channel's steps are moved by it. Other layers are imported as before, so no commitment changed.
+On 12 pictures, the QDQ and QOperator files both gave ONNX Runtime's outputs in every bit.

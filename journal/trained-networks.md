@@ -44,14 +44,36 @@ Outlying tokens are found in each request. A fixed gain for GPT-2's first positi
 - **A scale for each channel of the weights** was worked out, and not built. As one step function for each channel, a layer of 512 costs every batch 0.5 core-seconds. As a second rounding it costs about what a split does,
   and gains only the ratio of the longest column to the mean one, where digits gain over 100.
 - **A margin of two was too little.** ResNet-50 stopped at a precision that gave 0.92% on other photographs. It is now three. The guide's figures for transformers were taken with two, and GPT-2's agreement also before the changes for MPNet. After those it was 99.6%, on 128 rows.
-- **ResNet-18 still changes 3 labels in 512**, where we aimed at 99.5%. So `make check-trained` fails on it.
-- **GPT-2's perplexity is 0.39% off**, where we aimed at 0.2%, so the check fails on that too. At first it was 2.7% too low, since most of a vocabulary's exponentials were rounded to 0. They now have two scales.
-  Splitting more products hardly changes what is left, so it is probably in the rounding of logits that lie near −100.
-  It is not the exponentials: simulated on the float model's logits, two scales of 12 bits with the floor at −16 made the perplexity at most 0.06% too low.
+- **GPT-2's perplexity was 2.7% too low**, since most of a vocabulary's exponentials were rounded to 0. They now have two scales, which leave at most 0.06%.
 - **SmolLM2 is refused.** One token's gated activation is 3,600 where the others' are 0.18, and the next sum is 66% off. The operand would need two scales too.
 - **Setting a layer's largest channels apart** had marked every result of one model on unlike inputs. Nothing here depends on which channels are large.
 
-MiniLM's floor has no one cause: the weights give 0.23%, and four kinds of rounding about 0.13% each. A third digit would be the next step.
+MiniLM's floor has no one cause: the weights give 0.23%, and four kinds of rounding about 0.13% each.
+
+## Labels and perplexity
+
+With all that, ResNet-18 still changed 3 labels in 512, and GPT-2's perplexity was 0.39% off. The aims were 0.5% and 0.2%.
+
+**Labels.** Samples can't show so small a share. But a model that is unsure has scores like n normal values, whose best two are 1/√(2 ln n) of the spread apart. An error of ε then changes ε·√(2 ln n / π) of the labels:
+0.5% for ResNet-18's 0.24%. So the margin of a last layer's scores grows by that factor, if it is over 1.5. No precision was fine enough for that, so there is one more. These are errors over the spread, on 12 to 16 pictures.
+
+| | ResNet-18; on unlike pictures | ResNet-50; unlike |
+|---|---|---|
+| Every product split | 0.25%; 0.26% | 0.47%; 0.34% |
+| With no rounding of the low digit's product, which no proof could do | 0.24%; 0.24% | 0.46%; 0.33% |
+| A second digit for the weights, times the operand's high digit, in the layers that have few weights | 0.20%; 0.21% | |
+| In all layers | 0.14%; 0.17% | 0.30%; 0.29% |
+| And uint16 after each Relu | 0.15%; 0.19% | |
+| And times x/16 in place of the high digit. Chosen | 0.09%; 0.11% | 0.14%; 0.17% |
+
+The high digit was a wrong guess: in the last layers most values are below one step of it. The chosen way doubles the file, and adds a table and a product to each layer. MiniLM would gain only a third, so an embedding gets it only as a last resort.
+ResNet-18 now keeps all 512 labels. So does Microsoft's ResNet-50, which we had not used before, at 0.14% and 0.17%. But 15 of its results on other photographs were marked, since they went beyond the ranges that crops of six pictures had set.
+
+**Perplexity.** The 0.39% was luck: with 64 samples it was −2.2% at one precision and +3.3% at another. We had blamed the rounding of logits. But only the first gain of a sum was a whole number of units, and the second was off by a part in 5,000,
+in a difference of two values near −100. A small tensor's gain now gets two digits. That left 0.25%, on 256 rows.
+
+The rest came from our export. `prepare` could not pick from a vocabulary, so we had multiplied the last states by the token's embedding: a second copy of the weights, rounded differently.
+It now takes `cross_entropy` itself. That centres the logits in the weights, and picks a line of 256 and then a value, by two products. A token's error fell from 1.2% of the spread to 0.3%, and `make check-trained` has that export in place of the other.
 
 ## Time
 
