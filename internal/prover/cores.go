@@ -6,17 +6,24 @@ import (
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
-// cores decides which tasks may compute. Beside any that does not yield, one that does computes only if fewer than width others do,
+// cores decides which tasks may compute. Beside any that does not yield, one that does computes only if the others leave some of the width,
 // the oldest first. Otherwise it pauses at its proof's next challenge, and keeps its memory. The scheduler times tasks by the same rule.
 type cores struct {
 	width int
 
 	mu       sync.Mutex
 	changed  sync.Cond
-	entered  []uint64 // the attempts that are computing or paused, oldest first
+	entered  []entrant // oldest first
 	yielding []uint64
+}
+
+// An entrant is an attempt that is computing or paused.
+type entrant struct {
+	attempt uint64
+	memory  int64
 }
 
 func newCores(width int) *cores {
@@ -36,32 +43,34 @@ func (c *cores) change(f func()) {
 func (c *cores) setYielding(attempts []uint64) { c.change(func() { c.yielding = attempts }) }
 
 // enter returns the context in which an attempt must compute. It is not paused once that has ended.
-func (c *cores) enter(ctx context.Context, attempt uint64) (_ context.Context, leave func()) {
-	c.change(func() { c.entered = append(c.entered, attempt) })
+func (c *cores) enter(ctx context.Context, attempt uint64, memory int64) (_ context.Context, leave func()) {
+	own := entrant{attempt, memory}
+	c.change(func() { c.entered = append(c.entered, own) })
 	stop := context.AfterFunc(ctx, func() { c.change(func() {}) })
 	pause := func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		for !c.mayCompute(attempt) && ctx.Err() == nil {
+		for !c.mayCompute(own) && ctx.Err() == nil {
 			c.changed.Wait()
 		}
 	}
 	return parallel.WithPause(ctx, pause), func() {
 		stop()
 		c.change(func() {
-			i := slices.Index(c.entered, attempt) // two terms may each have an attempt of this number
+			i := slices.Index(c.entered, own) // two terms may each have an attempt of this number
 			c.entered = slices.Delete(c.entered, i, i+1)
 		})
 	}
 }
 
-func (c *cores) mayCompute(attempt uint64) bool {
-	ahead, own := 0, slices.Index(c.entered, attempt)
+func (c *cores) mayCompute(own entrant) bool {
+	urgent, older, place := 0, 0, slices.Index(c.entered, own)
 	for i, other := range c.entered {
-		if i < own || !slices.Contains(c.yielding, other) {
-			ahead++
+		if !slices.Contains(c.yielding, other.attempt) {
+			urgent += duty.Takes(other.memory)
+		} else if i < place {
+			older++
 		}
 	}
-	urgent := slices.ContainsFunc(c.entered, func(other uint64) bool { return !slices.Contains(c.yielding, other) })
-	return !urgent || ahead < c.width || !slices.Contains(c.yielding, attempt)
+	return urgent == 0 || urgent+older < c.width || !slices.Contains(c.yielding, own.attempt)
 }

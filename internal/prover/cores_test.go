@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 func TestTasksThatYieldPauseBesideOneThatDoesNot(t *testing.T) {
@@ -16,10 +17,10 @@ func TestTasksThatYieldPauseBesideOneThatDoesNot(t *testing.T) {
 			c.setYielding([]uint64{1, 2, 3})
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			_, leave := c.enter(t.Context(), 4)
+			_, leave := c.enter(t.Context(), 4, 0)
 			var passed atomic.Uint64 // the sum of their numbers
 			for attempt := range uint64(3) {
-				ctx, _ := c.enter(ctx, 1+attempt)
+				ctx, _ := c.enter(ctx, 1+attempt, 0)
 				go func() {
 					parallel.PauseOf(ctx)()
 					passed.Add(1 + attempt)
@@ -33,5 +34,16 @@ func TestTasksThatYieldPauseBesideOneThatDoesNot(t *testing.T) {
 				t.Error("all should go on once", end)
 			}
 		})
+	}
+}
+
+func TestALargeLiveTaskHasEightCoresToItself(t *testing.T) {
+	for cores, paused := range map[int]bool{8: true, 12: false} {
+		c := newCores(duty.Width(duty.SlotsFor(cores)))
+		c.setYielding([]uint64{1})
+		c.enter(t.Context(), 1, 0)
+		if c.enter(t.Context(), 2, 1<<30); c.mayCompute(entrant{attempt: 1}) == paused {
+			t.Errorf("on %d cores the other task should be paused: %v", cores, paused)
+		}
 	}
 }

@@ -56,3 +56,12 @@ func SlotsFor(cores int) int { return min(max(cores/2, 2), cores, 16) }
 
 // Width is how many tasks a prover with so many slots runs side by side, before they slow each other.
 func Width(slots int) int { return max(1, slots/2) }
+
+// Takes is how much of that width a live task keeps from those that yield, by its memory. A large one has long loops, which can
+// use eight cores, and it would take half as long again beside another.
+func Takes(memory int64) int {
+	if memory >= 256<<20 {
+		return 2
+	}
+	return 1
+}

@@ -61,7 +61,7 @@ func (p *Prover) unpaused() []*Job {
 		if j.Yields {
 			yielding++
 		} else if !j.Late {
-			urgent++
+			urgent += duty.Takes(j.Memory)
 		}
 	}
 	if urgent == 0 || yielding == 0 {
