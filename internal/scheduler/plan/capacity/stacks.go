@@ -28,7 +28,7 @@ type stacks struct {
 	versions int
 	// sealers is how many seals can be made at once.
 	sealers float64
-	// busy is the predicted core-seconds that have lately been proved in a second.
+	// busy is the predicted core-seconds of the batches that have lately closed in a second.
 	busy float64
 }
 
@@ -49,7 +49,7 @@ func (m *Meter) LimitStacks(memory int64, seconds float64, versions int) {
 	}
 }
 
-// SetBusy says how many predicted core-seconds have lately been proved in a second.
+// SetBusy says how many predicted core-seconds of batches have lately closed in a second.
 func (m *Meter) SetBusy(cores float64) { m.busy = cores }
 
 // Headway is how long after one stack urgent members wait for company.

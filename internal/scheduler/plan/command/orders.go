@@ -99,6 +99,9 @@ type Proved struct {
 	// Took is the time since the batch closed, and Forecast what was expected then.
 	// A recovered batch counts from its recovery, and has no forecast.
 	Took, Forecast time.Duration
+	// Open is how long its first request had waited when it closed, and Stacking the part of Took since it was ready for a stack.
+	Open, Stacking time.Duration
+	Live           bool
 }
 
 // A Result is what came of an attempt, once the driver has checked it. One field is set,

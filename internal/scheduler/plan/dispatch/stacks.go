@@ -32,7 +32,7 @@ func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 	for i, t := range joins {
 		members[i] = timetable.Member{
 			Units: t.Batch.Class.Units, Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
-			Again: t.Assigned(), Alone: t.NextIsRepeat(),
+			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}
 	stacks := map[*workload.Batch]departing{}

@@ -1,15 +1,18 @@
 package queue
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
-// ratePeriod is the seconds over which a Rate averages.
-const ratePeriod = 30
+// usualPeriod is the time over which a Rate averages, unless it has its own.
+const usualPeriod = 30 * time.Second
 
 // A Rate is how much of something has lately come in a second, as an exponential average.
 type Rate struct {
+	Period time.Duration
+
 	rate float64
 	at   time.Time
 }
@@ -19,10 +22,12 @@ func (r *Rate) Add(at time.Time, amount float64) {
 	if at.After(r.at) {
 		r.rate, r.at = r.At(at), at
 	}
-	r.rate += amount * fade(r.at.Sub(at)) / ratePeriod
+	r.rate += amount * r.fade(r.at.Sub(at)) / r.period()
 }
 
 // At is the rate at the given time.
-func (r *Rate) At(now time.Time) float64 { return r.rate * fade(now.Sub(r.at)) }
+func (r *Rate) At(now time.Time) float64 { return r.rate * r.fade(now.Sub(r.at)) }
 
-func fade(age time.Duration) float64 { return math.Exp(-max(0, age.Seconds()) / ratePeriod) }
+func (r *Rate) period() float64 { return cmp.Or(r.Period, usualPeriod).Seconds() }
+
+func (r *Rate) fade(age time.Duration) float64 { return math.Exp(-max(0, age.Seconds()) / r.period()) }

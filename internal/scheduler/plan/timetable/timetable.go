@@ -17,7 +17,7 @@ import (
 
 const (
 	// MaxHeadway is the headway of a cluster that can afford no more stacks.
-	MaxHeadway = 600 * time.Millisecond
+	MaxHeadway = 650 * time.Millisecond
 	// MaxWait is the longest that a member waits for company. To wait longer would save less than a seal in that time.
 	MaxWait = 4 * time.Second
 	// A stack is full once members have fullAt of its units.
@@ -31,6 +31,8 @@ type Member struct {
 	Ready, LeaveBy time.Time
 	// Again says that a stack of its own has failed or is late, and Alone that the fault may well be its own.
 	Again, Alone bool
+	// Crowded says that it has as many live requests as come in half a headway, so waiting would delay more than it brings.
+	Crowded bool
 }
 
 // A Stack is some members, as indices into the list that was given to Pack, and the least size that holds them.
@@ -113,7 +115,9 @@ func (t *Timetable) partial(now time.Time, members []Member, urgent, patient []i
 	for _, i := range all {
 		leaveBy = earlier(leaveBy, members[i].leaveBy())
 	}
-	leaveBy = later(leaveBy, t.departure)
+	if !slices.ContainsFunc(urgent, func(i int) bool { return members[i].Crowded }) {
+		leaveBy = later(leaveBy, t.departure)
+	}
 	switch {
 	case next.IsZero() || next.After(leaveBy) && len(urgent) == 0:
 	case now.Before(leaveBy) && !next.After(leaveBy):

@@ -58,6 +58,9 @@ func TestLateMembersShareAStackEachHeadway(t *testing.T) {
 	if table.Pack(now, late, time.Time{}, 32) == nil {
 		t.Error("it should not wait if none is coming")
 	}
+	if late[0].Crowded = true; table.Pack(now, late, soon, 32) == nil {
+		t.Error("it should not wait for fewer requests than it has")
+	}
 }
 
 func TestABusyClusterKeepsUrgentStacksSmall(t *testing.T) {

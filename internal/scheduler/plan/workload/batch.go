@@ -99,6 +99,10 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 		keepUntil = w.keepUntil(v, f, members.Due)
 	}
 	b := w.add(v, f.Class, members, keepUntil)
+	w.closed.Add(w.clock.Now, f.Class.CoreSeconds())
+	if b.Service == service.Live {
+		w.live.Add(w.clock.Now, float64(b.Requests))
+	}
 	b.Before = w.BacklogBefore(b.Due)
 	b.Left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
 	w.out.Emit(command.Open{Batch: b.Batch})

@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/service"
 )
 
 // A shared stack should take a prover no more than stackShare of the target latency. Two smaller ones cost
 // only a seal more, and are proved side by side.
 const stackShare = 0.25
+
+// The headway follows the work of the batches that closed in the last busyPeriod, so that it shortens as soon as the load jumps.
+const busyPeriod = 5 * time.Second
 
 // stackProvers lists those that may be given a stack. It needs no weights, so any version will do to show that a prover works.
 // If all of them are suspended, those are still used.
@@ -37,8 +42,13 @@ func (w *Workload) limitStacks() {
 			inUse++
 		}
 	}
-	w.meter.SetBusy(w.proved.At(w.clock.Now))
+	w.meter.SetBusy(w.closed.At(w.clock.Now))
 	w.meter.LimitStacks(memory[len(memory)/2], stackShare*w.clock.Target.Seconds(), inUse)
+}
+
+// Crowded reports whether a batch is live, and has as many requests as all the live ones of half a headway.
+func (w *Workload) Crowded(b *Batch) bool {
+	return b.Service == service.Live && float64(b.Requests) >= w.live.At(w.clock.Now)*w.meter.Headway().Seconds()/2
 }
 
 // Stack returns the assignment of some batches' last joins, which are listed with the most urgent first. The one that has
@@ -70,10 +80,12 @@ func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []by
 		if stack.Due.IsZero() || b.Due.Before(stack.Due) {
 			stack.Due = b.Due
 		}
-		stack.Batches = append(stack.Batches, command.Proved{Batch: m.Batch, Pass: m.Pass, Place: place, Took: w.clock.Since(b.closed), Forecast: b.forecast})
+		stack.Batches = append(stack.Batches, command.Proved{
+			Batch: m.Batch, Pass: m.Pass, Place: place, Took: w.clock.Since(b.closed), Forecast: b.forecast,
+			Open: b.closed.Sub(b.Began()), Stacking: w.clock.Since(b.Advanced), Live: b.Service == service.Live,
+		})
 		s.Batches, s.rows = append(s.Batches, b), s.rows+b.Rows
 		w.hashed.add(by, b.LastJoin().key())
-		w.proved.Add(w.clock.Now, b.Class.CoreSeconds())
 		b.Version.CountProof(b.Rows)
 		w.end(b)
 		w.pass(b)
