@@ -59,3 +59,19 @@ func TestABatchOfFewRequestsStaysOpenLonger(t *testing.T) {
 		t.Error(stays(5), stays(100))
 	}
 }
+
+func TestAVersionThatIsOnTimeKeepsOneMarginAndNotTwo(t *testing.T) {
+	t.Parallel()
+	s := newExchange(t, 0, 8, 4)
+	v := s.planner.catalog.Version(s.models[0].digest)
+	if s.steadily(10*time.Second, 400); !v.OnTime {
+		t.Error("it should be on time")
+	}
+	if f := v.Menu.Steady; f.Patience(capacity.Queue{OnTime: true}) <= f.Patience(capacity.Queue{}) {
+		t.Error("its batches should then have more time to fill")
+	}
+	s.bias = 10
+	if s.steadily(30*time.Second, 400); v.OnTime {
+		t.Error("it should be late")
+	}
+}

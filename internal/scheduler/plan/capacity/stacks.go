@@ -97,7 +97,7 @@ func (m *Meter) MemberWork(units int) float64 {
 // Stacked learns how many units the members of a stack took.
 func (m *Meter) Stacked(units int) { m.usual += (float64(units) - m.usual) / 4 }
 
-// Notice is how many seconds before it is due a member's stack should leave. That has the same margins as a batch's closing has.
+// Notice is how many seconds before it is due a member's stack should leave. That allows for a slow one, and for a stall.
 func (m *Meter) Notice() float64 {
 	proving := m.stacking(m.largest)
 	return outsideTime + makespanMargin*(proving+m.Sealing(m.largest)+m.Storing(0)) + LateFactor*proving + LateSlack

@@ -27,6 +27,8 @@ type Version struct {
 	// Wanted is when a client last asked for it, and Batches how many it has had.
 	Wanted  time.Time
 	Batches int
+	// OnTime says that its last live batch was proved before it was due.
+	OnTime bool
 	// Forgotten says that it has left the catalog for good. If its model comes back, that is a new Version.
 	Forgotten bool
 
@@ -176,6 +178,9 @@ func (v *Version) CountBatch() { v.Batches++ }
 
 // CountProof says that a batch of so many rows has been proved.
 func (v *Version) CountProof(rows int) { v.Costs.Largest = max(v.Costs.Largest, rows) }
+
+// SetOnTime sets OnTime.
+func (v *Version) SetOnTime(onTime bool) { v.OnTime = onTime }
 
 // Pin says whether the version has work to do even without requests, as during a trial.
 func (v *Version) Pin(pinned bool) { v.pinned = pinned }

@@ -86,7 +86,9 @@ func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []by
 		})
 		s.Batches, s.rows = append(s.Batches, b), s.rows+b.Rows
 		w.hashed.add(by, b.LastJoin().key())
-		b.Version.CountProof(b.Rows)
+		if b.Version.CountProof(b.Rows); b.Service == service.Live {
+			b.Version.SetOnTime(w.clock.Now.Before(b.Due))
+		}
 		w.end(b)
 		w.pass(b)
 	}
