@@ -1,5 +1,46 @@
 # Families of models, measured
 
+## Beside other systems
+
+The aim is twice the speed of the best peer. These runs are of 0.2.0. Each system had the same four cores of a Zen 5 in turn, while other work of low priority shared them, and the machine's load was about 200.
+Our time is for the forward pass, two slices, the ends, a stack, the seal and its check. It is the median of three batches, with a process's first batch in brackets. No time includes making keys, and every proof verified.
+
+| Model | System | Requests | Seconds | Core-seconds | Proof | Verifying |
+|---|---|---|---|---|---|---|
+| A perceptron, 64-256-128-10 | EZKL 23.0.5 | 1 | 5.2, 5.7, 6.4 | 14.2 to 16.3 | 3 KB | 30 ms |
+| | | 16 | 45 | 124 | 5.6 KB | 146 ms |
+| | Ours, in float32 | 1 | 0.32 (0.59) | 0.78 | 156 KB | 6 ms |
+| | | 16 | 0.40 (0.52) | 0.99 | 161 KB | 6 ms |
+| | Ours, at 16 bits | 1 | 0.23 (0.32) | 0.57 | 152 KB | 8 ms |
+| | | 16 | 0.29 (0.44) | 0.65 | 155 KB | 7 ms |
+| | | 4,096 | 0.54 (0.68) | 1.4 | 161 KB | 6 ms |
+| VGG-11, 32 × 32 | zkCNN (bdc3309), which uses one core | 1 | 35 | about 35 | 311 KB | 23 ms, and 9.4 s for the wiring |
+| | Ours, at 8 bits | 1 | 0.41 (0.64) | 1.1 | 155 KB | 7 ms |
+| | | 16 | 0.66 (0.91) | 1.6 | 158 KB | 7 ms |
+| Two blocks of GPT-2, 64 tokens | zkTransformer (55344d7) | 1 | 32 | not measured | 781 KB | 0.9 s |
+| | Ours, at 16 bits | 1 | 1.1 (1.2) | 2.5 | 259 KB | 17 ms |
+| | | 16 | 2.5 (3.6) | 6.6 | 259 KB | 18 ms |
+
+Our size is that of one request's whole receipt, with the card and the output, which is 98 KB for the transformer. A batch's receipts share one seal. EZKL's proof is 50 times smaller than ours.
+
+| System | What it proves | Security | How it was run |
+|---|---|---|---|
+| Ours | The output of a committed model on a committed input, in zero knowledge | 100 proven bits, from hashes, with no setup | |
+| EZKL | A fixed-point copy of the model, here with 13 bits of fraction and a public input | Halo 2 with KZG on BN254, usually put at about 100 bits; a trusted setup | The same ONNX file as ours, calibrated for resources. Its time includes the witness, and reading a key of 0.3 or 2.2 GB |
+| zkCNN | Its own quantization. It is interactive, and its README says that it is not fully zero-knowledge | Hyrax on BLS12-381, about 120 bits; no setup | Its own weights, and ours random in the same shape. One run, by its own timers, without the forward pass. It took 6.5 GiB, so no batch was tried |
+| zkTransformer | Its own fixed-point model, with 10 bits of fraction. We found no blinding in the code | KZH on BN254; a trusted setup | Random weights on both sides. One run, counted by its own script, without the forward pass or the weights' commitment. We cut it from twelve blocks to two, which took 7.4 GiB, and took out its GPU dependencies. Its program takes no batch |
+
+**The fastest published peer was not run, so the aim is not shown against it.**
+
+| Not run | Why |
+|---|---|
+| Jolt Atlas | Its licence makes any use the acceptance of a contract, and it pins a newer Rust than we had. Its README gives 1.16 s on 32 Graviton3 cores for GPT-2 at 16 tokens, with a proof of 1.33 MiB, a target of 128 bits and no zero knowledge |
+| DeepProve | A like licence, and nine dependencies that are in no registry. We did not try to build it |
+| JSTprove 2.12.1 | It installs, but its licence grants no right to run it |
+| zkGPT | It asks for 200 GB of memory |
+
+## The rest of this page
+
 These figures were taken for release 0.1.0, when each batch had a seal of its own. [Stacks](stacks.md) and [cheaper rows](rows-again.md) came later, and the tables have not been made again.
 [models.md](../docs/reference/models.md) says what is accepted and computed today.
 
@@ -19,7 +60,7 @@ Only the forest is trained; the networks' weights are random. The three transfor
 | BERT-base, 128 tokens | 12.5 | 4.7 | 16 in 17 | |
 | GPT-2, 64 tokens, ending in `ArgMax` | 9.5 | 2.7 | 16 in 8 | 550 (DeepProve) |
 
-**The last column is no like-for-like comparison.** Those figures are at other precisions and from other machines, and we ran none of them beside ours.
+**The last column is no like-for-like comparison.** Those figures are at other precisions and from other machines, and are as they were published.
 
 `make bench-models` makes these models and measures them. For a file of your own:
 
