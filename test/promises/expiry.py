@@ -73,4 +73,5 @@ async def expired_unread(clients: Clients, auditor: str, retention: int) -> set[
         alone = [c for c in refused if len(served := others[c["gateway"], int(c["from"])]) >= 3 and all(served)]
         clients.check(5, len(alone) <= 2, request, "expired unread, and was refused while others were served:", *alone[:3])  # an outage has two ends
     say(len(unread), "requests expired unread, after the answers", dict(collections.Counter(c["status"] for calls in unread.values() for c in calls)))
+    say(sum(map(len, results.values())), "of the log's results are left over, as erased tenants' are")
     return set() if unmatched else set(unread)
