@@ -25,9 +25,12 @@ const (
 
 // Sending more to stores that are slow only makes them slower. So a group also waits, and goes
 // on growing, while others are in flight. One that is full can gain nothing by waiting, and has more leeway.
+// Each slow answer takes some of that away, and each quick one gives some back: results are committed one segment at a
+// time, each behind all the groups in flight, so with a long queue the stores would accept much and finish little.
 const (
 	maxInFlight     = 2
 	maxFullInFlight = 8
+	slowAnswer      = 250 * time.Millisecond
 )
 
 // A Coalescer gathers calls of one kind. A call that finds it idle goes at once.
@@ -42,6 +45,7 @@ type Coalescer[In, Out any] struct {
 	mu       sync.Mutex
 	unsent   []*group[In, Out] // oldest first; all but the last are full
 	inFlight int
+	withheld int // of maxFullInFlight
 	lastSent time.Time
 	// gap is the longest recent pause between two calls of one group. Callers who were all waiting for the
 	// previous group arrive together, and keep it short. Independent callers keep it long, so groups wait longer
@@ -145,7 +149,7 @@ func (c *Coalescer[In, Out]) withdraw(g *group[In, Out]) {
 func (c *Coalescer[In, Out]) dispatch() {
 	for len(c.unsent) > 0 {
 		g := c.unsent[0]
-		mayGo := c.inFlight < maxInFlight && !time.Now().Before(g.due) || c.inFlight < maxFullInFlight && g.full()
+		mayGo := c.inFlight < maxInFlight && !time.Now().Before(g.due) || c.inFlight < maxFullInFlight-c.withheld && g.full()
 		if !mayGo {
 			return
 		}
@@ -156,6 +160,7 @@ func (c *Coalescer[In, Out]) dispatch() {
 }
 
 func (c *Coalescer[In, Out]) send(g *group[In, Out]) {
+	sent := time.Now()
 	g.out, g.err = c.Send(g.ctx, g.in)
 	if g.err == nil && len(*g.out) != len(g.in) {
 		g.err = store.Unavailable(errors.New("a store gave the wrong number of answers"))
@@ -164,6 +169,10 @@ func (c *Coalescer[In, Out]) send(g *group[In, Out]) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(g.done)
-	c.inFlight--
+	if c.inFlight--; time.Since(sent) > slowAnswer {
+		c.withheld = min(c.withheld+1, maxFullInFlight-maxInFlight)
+	} else {
+		c.withheld = max(c.withheld-1, 0)
+	}
 	c.dispatch()
 }

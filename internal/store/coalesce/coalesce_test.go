@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,36 @@ func TestSlowStoresMeanLargerGroupsAndThenBusy(t *testing.T) {
 		}
 		if busy := offer(2000); busy == 0 {
 			t.Error("none was refused")
+		}
+	})
+}
+
+// A segment's commit would wait behind them all.
+func TestFewGroupsQueueAtStoresThatAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queued, delay atomic.Int64
+		g := Coalescer[int, int]{
+			Size: func(int) int { return groupBytes },
+			Send: func(_ context.Context, in []int) (*[]int, error) {
+				queued.Add(1)
+				defer queued.Add(-1)
+				time.Sleep(time.Duration(delay.Load()))
+				return &in, nil
+			},
+		}
+		for _, c := range []struct {
+			delay time.Duration
+			want  int64
+		}{{time.Second, maxInFlight}, {100 * time.Millisecond, maxFullInFlight}} {
+			delay.Store(int64(c.delay))
+			var calls sync.WaitGroup
+			for i := range 200 {
+				calls.Go(func() { g.Do(t.Context(), i) })
+			}
+			if time.Sleep(c.delay * 11 / 2); queued.Load() != c.want {
+				t.Errorf("stores that answer in %v have %d groups", c.delay, queued.Load())
+			}
+			calls.Wait()
 		}
 	})
 }
