@@ -50,7 +50,7 @@ These are from one to three cores of a crowded AMD EPYC.
 A segment used to hold up the next for three round trips to the bucket: its upload, a read of its marker, and the marker's write. The read is gone, and the write overlaps the next header's. Those two were not timed apart.
 The index was not tried at 100 million. Its filter still has 32 MiB, so about 43% of new IDs would then be looked for on disk.
 
-## Priority for commits gained nothing
+## Accepting starved finishing
 
 Built-in stores that are offered more than they can take finish fewer. In 1c5caed6 each staged segment says whether others are waiting, and every store then holds its acceptances back.
 `BenchmarkLoad` ran five stores and their load on three cores, with batches of 2,048.
@@ -60,7 +60,22 @@ Built-in stores that are offered more than they can take finish fewer. In 1c5cae
 | Offered 12,000 | 3,004, 2,458, 3,550, 3,004 | 3,959, 3,550, 3,277 | 3,277 |
 | Offered 8,000 | 6,827 | | 5,598 |
 
-At 8,000 the median acceptance rose from 0.2 to 0.9 s, so it was taken out. The stores accepted about as many with it as without, so segments may have been waiting in the starved client, and not in the stores. Try it again with the load on cores of its own.
+At 8,000 the median acceptance rose from 0.2 to 0.9 s, so it was taken out. The stores accepted about as many with it as without, so segments may have been waiting in the starved client, and not in the stores.
+That guess was wrong. With the load on one core and the five stores on another, they finished all of 2,000 a second, and a quarter of that when offered 6,000. Batches were of 1,024.
+Two gateways kept 4,096 requests in flight, which is over a second of Raft's log. A segment goes through that queue twice, to catch up and to commit, and only one goes at a time.
+
+| Offered 6,000 | Finished a second | Accepted |
+|---|---|---|
+| As it was | 640, 512, 448 | 3,065, 2,563, 1,847 |
+| A segment is never sent to a second store | 512, 384 | 3,207, 2,694 |
+| One group passes for each overdue segment | 704, 256 | 2,111, 568 |
+| A store catches up only if its first try fails | 832, 640 | 2,670, 1,587 |
+| **Slow answers take a gateway from eight groups in flight to two** | 1,344, 1,024 | 2,320, 2,208 |
+| The last two together | 1,408, 1,856 | 2,243, 2,544 |
+
+To hold a group back at a store makes its gateway send it to all the others. Not catching up first gains too, but it changes when a store may stage a segment, and was left for want of a full run of the checkers.
+At 2,000 the median acceptance took 201, 582 and 204 ms, against 165, 282 and 184, on cores that others crowded. Stores whose every commit takes 500 ms now take about 1,000 a second from each gateway.
+So only admission still keeps the stores from accepting more than they finish.
 
 ## What went wrong
 

@@ -28,6 +28,24 @@ The list of witnesses lies among the tokens, with a MAC, so that no store can ma
 
 litewitness 0.9.0 cosigns in `test/operating`, on both kinds of storage and across a restore.
 
-## Left
+## Memory
 
-An audit of a folder, or with `--dir`, still reads everything, since only that finds an ID's outcomes in two periods.
+A million results took 3.3 GB on 32 cores. An audit held the outcomes of 256 segments, which for a file have 16,384 each, and 40 bytes for every ID that it had met.
+It now holds two more segments than there are cores, and only the outcomes that an acceptance names. The IDs' hashes are sorted through files, by the code that `fsck` had. Jobs' lines can't go as ranges there, since a cheat could give two lines one ID.
+
+A real cluster, with a master key, proved jobs of 100,000 lines for a model of 49 parameters. Its segments took 165 bytes a result. The auditor had two cores of a crowded AMD EPYC, and the gateway and the store others. Each is one run.
+
+| Results | Seconds | Core-µs each | Peak MiB |
+|---|---|---|---|
+| 1.2 million, before | 19.6 | 18.2 | 824 |
+| 1.1 million | 15.8 | 16.7 | 296 |
+| 10 million, with their jobs' acceptances | 94.5 | 15.1 | 446 |
+
+The gateway and the store took 1.9 core-µs a result. Smaller segments cost more, since each has a seal to verify.
+
+## A period, beside the stores
+
+`audit --dir` read all of history, whatever the period. It now computes the tiles from the stores, and takes the same path. One minute of those ten million took 2.7 s, where it took 80.
+It gives up what the audit from outside does: an ID's outcomes in two periods, and a first audit's verifying of all that its head covers. So its head is now the period's last segment.
+
+The whole audit stays, for a folder and for `--dir` with no period. It goes on past a lost segment, where a tile needs all 256 headers. It also serves while the log ends in the future, since the times then can't find a period.

@@ -305,6 +305,19 @@ stop and wait for an operator. So `check-bugs` calls it missed. The other old on
 | with Q7's fix | `--seed 5 --seconds 100 --retention 0 --external` | 24 | 964 | 4,431 | held |
 
 Those 27 were seen pending, and then not found 69 to 83 s later, under a retention of 60 s. The database had one fault after another in between, and their clients got no outcome. Usage counted one for every accepted request.
-So they seem to have expired unread, since retention does not stop for an outage. The judge can't tell that from a loss. It was not changed, and the run was not repeated.
+So they had outcomes, since usage is counted in the transaction that commits one, and those expired unread. That run's record was not kept.
+
+The code has no other way to a 404. Only a segment's commit, or an operator's repair, removes an open request. And an age is timed from a mark that follows the commit, so a segment that is dated long before its commit is deleted no sooner.
+The judge could not tell that from a loss. `expiry.py` now matches every accepted request to a result of its own in the log, a retention before its 404, and counts the retention from when it was last pending.
+
+| Run, on PostgreSQL | Expired unread | Verdict |
+|---|---|---|
+| `--seed 32` three times, once beside six busy loops | 0 | held. In the two that were timed, the gateways never all went without answering for over 16 s |
+| `--seed 32 --retention 10` | 6, after 503s alone | held |
+| The gateways down for 75 s, under a retention of 60 | 21, which the old rule calls lost | Each is in the log. Usage counted one more than the clients knew of, which we take for a submission whose answer was lost, and which was sent again after it had expired |
+| The like, with one open request deleted by hand | 47 | **5 is broken**, as it should be |
+
+Why the first run's clients had no answer for a whole minute is not known. [R1](bugs/R1-a-gateway-stayed-down-after-a-failover.md) could keep a gateway down for longer.
+The match is by tenant, version and time, so the result of a request whose every answer was lost could stand in for another's. An unread score is compared with nothing.
 
 No script checks promise 109, nor that an old master key reads nothing later.

@@ -35,6 +35,18 @@ Inputs can't have such a bound, since a request may stay open for longer than th
 
 The ledger takes what has expired from the notice's segment, and not from the ring. A ring can outlive its log in a go-on, and would then expire new segments that got the old numbers.
 
+## Bodies that were never committed
+
+On S3 a body is written first, under its hash. If its commit fails, nothing leads to it, so its hashed IDs, seal and ciphertext stayed after their keys had gone.
+
+| Option | Why not |
+|---|---|
+| List `bodies/`, and delete what no header names | It reads all of history |
+| Delete it when its commit fails | A kill skips that, and a commit that seemed to fail may have happened |
+| **A row for each, until its commit, and the same thinning as for a segment** | Chosen. It removes only what has no key, so a row that is wrong does no harm. It leaves 32 bytes an outcome, and all of it in a cluster that deletes nothing |
+
+That is a third transaction for each segment, outside its turn. `BenchmarkSegments` gave 7, 21, 21, 17, 16 and 20 a second, against 23, 20, 23, 19, 19 and 16 without it, in turn on crowded cores.
+
 ## A new master key
 
 Each replacement adds a key that all later data needs. IDs keep their hashes. With a key for each generation, every new ID would cost one more lookup for each replacement, for as long as that generation has a result.

@@ -120,7 +120,7 @@ func warnOfUndoneDeletions(con *console, dir string) {
 		erased = strings.Join(append(layout.Erased, "any tenant that was erased with --gateway"), " and ")
 	}
 	con.note("This may have undone an erasure. Once the cluster runs, run `tenant erase` again for %s.", erased)
-	con.note("Any outcomes that had expired may be back too, until the cluster's retention deletes them again.")
+	con.note("Any outcomes that had expired may be back too. They are deleted again only if this cluster has a retention.")
 }
 
 // fitKeys makes sure that the cluster will be able to read the backup. A store's own host has no master key, and can't tell.
