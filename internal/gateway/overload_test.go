@@ -138,3 +138,31 @@ func TestInAFloodASubmissionWaitsForRoomToBeRefusedIn(t *testing.T) {
 		}
 	})
 }
+
+// If all waited, an HTTP/2 connection would get four answers in four seconds.
+func TestInAFloodOnlyOneOfATenantsPutsWaitsForRoom(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/known", claim("1")).is(202)
+	for range 1000 {
+		g.refused.Next(time.Now().Add(time.Hour), bob) // so that the flood outlasts the test
+	}
+	until(func() bool { return g.resources.Calls.Load() == 0 })
+	others := g.resources.Budget.Charge(alice)
+	for others.Grow(1<<10, quota.Brief) {
+	}
+	for range 4 { // so that another is in line whenever one gives up
+		go func() {
+			for t.Context().Err() == nil {
+				c := caller.New(t.Context(), g.resources, func() string { return alice }, nil)
+				c.AwaitRoom(1)
+				c.Release()
+			}
+		}()
+	}
+	until(func() bool { return g.call(alice, "PUT /v1/requests/new", claim("1")).code == 429 })
+	g.call(alice, "PUT /v1/requests/known", claim("1")).is(503) // a known ID is never busy
+	if h.status("new").Known() {
+		t.Error("a request that nobody paid for was recorded")
+	}
+}

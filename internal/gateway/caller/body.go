@@ -21,29 +21,40 @@ type Body interface {
 // AwaitRoom waits, for limit.RoomTime at most, until the tenant has room for a call with a short body, and keeps the body's.
 // A submission that has none can't even be told busy. Call it before Admit.
 func (c *Caller) AwaitRoom(bodyBytes int64) {
-	if bodyBytes <= 0 || bodyBytes > limit.ShortBody {
-		return
-	}
-	take := func() bool {
-		return c.BodyCharge.Resize(limit.CallBytes+int(bodyBytes), quota.Submission) && c.BodyCharge.Resize(int(bodyBytes), quota.Submission)
-	}
-	if take() {
+	if bodyBytes <= 0 || bodyBytes > limit.ShortBody || c.takeRoom(bodyBytes) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, limit.RoomTime)
 	defer cancel()
 	c.resources.awaitingRoom.Do(ctx, c.Tenant, func() error {
-		for !take() && process.Sleep(ctx, 50*time.Millisecond) {
+		for !c.takeRoom(bodyBytes) && process.Sleep(ctx, 50*time.Millisecond) {
 		}
 		return nil
 	})
 }
 
+func (c *Caller) takeRoom(bodyBytes int64) bool {
+	return c.BodyCharge.Resize(limit.CallBytes+int(bodyBytes), quota.Submission) && c.BodyCharge.Resize(int(bodyBytes), quota.Submission)
+}
+
+// AwaitRoomForPut is AwaitRoom, unless another of the tenant's calls is waiting already. A PUT can be told busy without its body,
+// so it then goes on Unpaid, which takes no more memory than the wait would, and no longer.
+func (c *Caller) AwaitRoomForPut(bodyBytes int64) {
+	if bodyBytes <= 0 || bodyBytes > limit.ShortBody || !c.resources.awaitingRoom.Held(c.Tenant) {
+		c.AwaitRoom(bodyBytes)
+	} else if !c.takeRoom(bodyBytes) {
+		c.ctx, c.endUnpaid = context.WithTimeout(c.ctx, limit.RoomTime)
+	}
+}
+
+// Unpaid reports whether the call is charged to nobody but its connection, and so can only be refused.
+func (c *Caller) Unpaid() bool { return c.endUnpaid != nil }
+
 // CountPut counts the call among the PUTs that the gateway is working on, until done is called. If the tenant has too
 // many, the body is thrown away and the error is ErrCrowded.
 func (c *Caller) CountPut() (done func(), _ error) {
 	charge := c.resources.Puts.Charge(c.Tenant)
-	if !charge.Grow(1, quota.Brief) {
+	if c.Unpaid() || !charge.Grow(1, quota.Brief) {
 		c.body.DiscardBody()
 		return nil, ErrCrowded
 	}

@@ -43,6 +43,7 @@ type Caller struct {
 	admitted  int           // what Admit charged
 	counted   *atomic.Int64 // among the calls or the waits, if at all
 	holder    func() string
+	endUnpaid context.CancelFunc
 	leased    time.Time // when the lease was last checked
 }
 
@@ -69,6 +70,8 @@ func (c *Caller) Admit(wait time.Duration, headBytes int) error {
 	}
 	size := limit.CallBytes + headBytes
 	switch {
+	case c.Unpaid():
+		return c.CheckToken()
 	case wait > 0 && c.Charge.Grow(size, quota.Lasting):
 		c.Wait, c.counted = wait, &c.resources.Waits
 	case c.Charge.Grow(size, quota.Brief):
@@ -87,6 +90,9 @@ func (c *Caller) Release() {
 	c.BodyCharge.Release()
 	if c.counted != nil {
 		c.counted.Add(-1)
+	}
+	if c.Unpaid() {
+		c.endUnpaid()
 	}
 }
 

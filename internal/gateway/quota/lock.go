@@ -20,6 +20,9 @@ func (l *TenantLock) Do(ctx context.Context, tenant string, f func() error) erro
 	}
 }
 
+// Held reports whether some call has the tenant's lock.
+func (l *TenantLock) Held(tenant string) bool { return len(l.of(tenant)) > 0 }
+
 func (l *TenantLock) of(tenant string) chan struct{} {
 	lock, _ := l.byTenant.LoadOrStore(tenant, make(chan struct{}, 1))
 	return lock.(chan struct{})
