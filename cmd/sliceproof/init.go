@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -56,6 +58,16 @@ type initCmd struct {
 	PublicKey  string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"The same for its key."`
 	PublicCA   string `group:"A public certificate from another authority" name:"public-ca" type:"path" placeholder:"FILE" help:"That authority's certificate, here. Default: the system's roots."`
 	PublicURL  string `group:"A public certificate from another authority" placeholder:"https://…" help:"A load balancer that the certificate names. Commands then call it in place of each gateway."`
+}
+
+// Validate is called by kong. It refuses an empty flag, as from a shell variable that is unset, which would pass for one that was left out.
+func (c *initCmd) Validate(parsed *kong.Context) error {
+	for _, given := range parsed.Path {
+		if given.Flag != nil && parsed.FlagValue(given.Flag) == "" {
+			return fmt.Errorf("--%s can't be empty", given.Flag.Name)
+		}
+	}
+	return nil
 }
 
 func (c *initCmd) Run(ctx context.Context, con *console) error {
