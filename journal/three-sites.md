@@ -64,3 +64,7 @@ On two sites the other busy models are back under 4 s within ten seconds, and th
 The average hour on these 192 cores, for 20 s from cold, cost 0.039 core-seconds and 1,431 bytes, with a p99 of 3.6 and 3.2 s: the planner spends spare cores on smaller batches.
 
 The three runs took 152 core-hours, of which about a third went on publishing the 200 versions from one machine of 8 cores.
+
+## The fourth run
+
+A key is now hashed once in a cluster, and the busy versions' stacks are smaller. The simulator says that the 60M model's p99 is then 3.2 s from the first ten seconds, on two sites too. Is it, on real ones?
