@@ -40,8 +40,11 @@ A real cluster, with a master key, proved jobs of 100,000 lines for a model of 4
 | 1.2 million, before | 19.6 | 18.2 | 824 |
 | 1.1 million | 15.8 | 16.7 | 296 |
 | 10 million, with their jobs' acceptances | 94.5 | 15.1 | 446 |
+| 20 million, in the same way | 175 | 16.5 | 1,034 |
+| 2.7 million, with `GOMAXPROCS=32` | 26.8 | 18.8 | 2,058 |
 
-The gateway and the store took 1.9 core-µs a result. Smaller segments cost more, since each has a seal to verify.
+Memory now follows the cores and the segments' size. The live heap stayed under 200 MB through the first ten million, whose segments had up to 33,000 results. It reached 510 where they grew to 81,000, and was under 300 at the end.
+At that rate 50 million would take 7 minutes. The gateway and the store took 1.9 core-µs a result. Smaller segments cost more, since each has a seal to verify.
 
 ## A period, beside the stores
 
