@@ -113,3 +113,21 @@ So a gateway now refuses an upload of over a quarter of its heap's limit, before
 | Compare it with the heap that is free at the moment | The answer would depend on when the collector last ran, and load may rise during the import |
 | Import in a child process | It would count against the same container's memory |
 | **A fixed fraction of the heap's limit** | Built. The same file always gets the same answer. A large import beside a full load can still pass 2 GiB |
+
+## Adding it up again
+
+Seals and imports then left for the sealers, and other bounds were raised one by one. Those in package `limit` came to 1,316 MiB, and jobs' uploads and gRPC were charged to the tenants' part. Reading found four things outside the sum.
+Small tests show the first three. I took no gateway past 2 GiB with any of them.
+
+| Outside the sum | At most | Now |
+|---|---|---|
+| The windows and unpaid streams of 4,096 cheap connections | 1.3 GiB | They borrow from a pool of 128 MiB, and are not read while it is empty |
+| A segment for each call that queued for a verifier | All that can be read in 8 s | The call lets it go, and finds it again in its turn |
+| A run's statuses, which a stream made before it was charged | 4 MiB a call | It is charged first |
+| A piece for each tenant that asked for an open line | Over 2 MiB a tenant | Four are read at once |
+
+Charging a cheap connection's backlog to its tenant would need no pool. But the calls that wait for room would then hold the room that they wait for. I first had each old segment verified as it was read, and that changed nothing: finding the request's status had read it already.
+
+The sum is now 1,444 of the heap's 1,600 MiB, and the compiler checks it. The rest must hold up to twelve segments that are being read, verified or disclosed. Those are bounded by their number alone, so segments near the stores' limit of 256 MiB would not fit.
+
+`TestFloodOfEverything` peaked at 1,635 MiB before these changes. With them, 2,000 tenants who sent 4,000 calls a second took a gateway to 1,001.

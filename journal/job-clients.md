@@ -44,6 +44,8 @@ Four jobs are now collected at once, each into a scratch file. So a kept list is
 | The folder, in bytes a claim | 955 | 749, and 890 with UUIDs |
 | `BenchmarkOutcomes` on four shared cores, five runs each in turn | 28,000 to 37,000 a second | 36,000 to 52,000 |
 
+Eight later runs of that benchmark gave 47,000 to 57,000, with a median of 53,000. Other programs and the test's gateway shared the four cores.
+
 On four cores, shared with the whole cluster, the million takes 150 s and 506 core-seconds: 148 in the client, 171 in provers and sealers, and 186 in the service.
 That is 16 s of 32 cores, and about 8 s more in which one core reads the table. The aim of 60 s has not been timed on an idle machine.
 
@@ -62,3 +64,4 @@ Before a new salt key is used, `POST /v1/known` asks about 1,024 IDs at once. Fo
   A larger cache only moves that limit, so a long answer now holds its segment, and waits its turn for the room. The 90 is with both changes.
 - A value that the model can't take was refused as "line 1" when it was on a table's line 2, and only after the earlier jobs had been accepted. `submit` now quantizes each line as it reads it.
 - One of eight Python threads raised `AttributeError`. Before Python 3.12, `sysconfig` fails if two threads first use it at once.
+- Each newcomer to a shared poll cuts its call short within half a second. So under steady arrivals a gateway that took longer could not answer for up to a minute. A poll now takes no newcomer after six calls with no news.

@@ -50,6 +50,7 @@ A stream of results was first made on one core, at 20,000 a second. Groups on th
 
 A later try at the 250 gained nothing that could be measured. Short decimals skip the wide division, and keys a general parser, which the profile put at 15 together.
 Old and new, twice each in turn on four crowded cores, took 480 to 520. A quieter run took 315, of which 107 were the idle nodes' 0.28 of a core.
+The release took 360 and 308 on four crowded cores, for 50,000 lines each time, of which about 65 were the idle nodes'. The largest part of its profile is reading the numbers, at 27.
 
 ## Waiting
 
@@ -64,6 +65,8 @@ With the demo model, three stores and one prover, all on four cores. These are r
 | A sealer | 303 | 303 | 303 | 301 |
 
 A store's live heap was then 178 MB, of which 160 were Pebble's caches and the index's filter, whose sizes are fixed. Beside those lines, 50 live requests a second had a median of 2.2 s and a p99 of 3.8, in one run of 40 s.
+A store's memory was still rising there, so I went further, with one store and a model of four inputs. From 9.7 to 17.8 million waiting lines, the scheduler's live heap stayed within 152 to 173 MB, and a gateway's within 16 to 26.
+The store's went from about 200 to 255 or 276, while 1.9 million results came too, and it had 406 to 601 MiB resident. The prover stayed within 1,433 to 1,488 MiB, and the sealer within 669 to 736.
 [The clients' page](job-clients.md) has what a million claims take.
 
 ## The records of ended jobs

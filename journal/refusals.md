@@ -52,7 +52,7 @@ Here one gateway and its cluster had three cores, and the generator a fourth, wh
 | That, with eight `infer` calls each, and the store paused for 1.8 s | Calls that were being refused filled the budget | A short submission waits for room, and cheap connections may fill all of it | 12% | none, twice. With no pause, 8 of 52,809 |
 | HTTP/1.1, four connections each | A newcomer closed one that had yet to call, which then connected again | 2 s to call, from a tenant's address | 62 to 75% | none |
 
-Giving every address that time failed an older test: an honest newcomer then waits longer behind strangers. The cheap connections are the one bound on memory that does not add up. The peak in these floods was 1.6 GB.
+Giving every address that time failed an older test: an honest newcomer then waits longer behind strangers. The cheap connections were then the one bound on memory that [did not add up](gateway-budget.md#adding-it-up-again). The peak in these floods was 1.6 GB.
 
 | A refusal, at the gateway, in µs | `PUT` | `infer`, parsed | `infer`, by its outline |
 |---|---|---|---|
@@ -76,3 +76,38 @@ and 0.81 and 0.96 over HTTP/2. All 490,000 calls got 202 or 429. Like runs diffe
 Refusals used to take the memory that a submission needs, so the provers idled. Now the flood waits for that memory, so far more is accepted, and more of the rest times out.
 
 **T70 and G23** passed twice each on eight cores of an AMD EPYC. But so did release 0.1.0, once each, so this machine can't show that they are fixed.
+
+## HTTP/2's own roofline
+
+The 43 µs above were for HTTP/1.1. So I ran a bare net/http server beside two gateways, all at once on three crowded cores of an EPYC. Each had 2,000 connections of HTTP/2, and refused 1,000 calls a second of 6.5 KB. Each figure is from 8 s.
+
+| | µs a refusal |
+|---|---|
+| The bare server | 292 and 271 |
+| A gateway | 392 and 424 |
+| A gateway that holds an answer's frames for a millisecond, to write them together | 405 and 416 |
+
+So a refusal takes 1.45 times what net/http does. I had expected a fifth from joining the writes, and dropped it. Nothing of ours is over a tenth of the profile, so much more would need another HTTP/2 server.
+
+Then a whole cluster with three stores had those three cores, and the 60M model. Its 2,000 tenants ignored `Retry-After`, and sent 400 and 1,310 calls a second in turn, for 30 s each. The second is like 14,000 on 32 cores.
+
+| | Results a second at 400 | At 1,310 | Kept | The gateway, for each further refusal |
+|---|---|---|---|---|
+| HTTP/1.1 | 195 and 238 | 197 and 206 | 0.93 | 155 µs |
+| HTTP/2 | 290 and 196 | 239 and 183 | 0.87 | 255 µs |
+
+Other programs took a tenth to a fifth of those cores, so the ratios are rough. By the last column they would be 0.94 and 0.90. Every call got 202 or 429. So did all 237,000 at 4,000 a second over HTTP/2, with a smaller model and the only store paused for 1.8 s.
+
+## One waits, and the rest are refused
+
+In P2's scene, all of the flood's calls waited for room, for up to 4 s each. But a `PUT` can be refused unread, and that takes no more memory than waiting. So now one of a tenant's calls waits, and its other `PUT`s are refused at their connections' cost.
+
+| On eight cores, of which other programs had three | 202 | 429 | 503 | No answer |
+|---|---|---|---|---|
+| Before | 130,426 | 59,909 | 4,970 | 94,146 |
+| After | 58,577 | 638,270 | none | 37,309 |
+| Again | 41,440 | 535,014 | 669 | 100,027 |
+
+The cost is that the flooding tenant has far less accepted, since its refusals now take its share of the core. The light tenant had none refused, and nothing was late.
+
+The flood `puts` of `make check-floods` did not change. There a stock Go client sends 10,000 calls a second over HTTP/2 and TLS, and 95% get no answer. I suspect that it dials for each waiting call, and did not trace it.

@@ -12,6 +12,7 @@ In the same scene the light tenant had none of 354 refused, and later none of 37
 **What is left.** The flood's own calls are not all told busy, which promise 11 demands, as an independent check pointed out. In the last run 274,000 got 429, 354,000 got 503 and 369,000 got no answer.
 A 429 says that the ID is free, so it takes a read of the stores, and a tenant that has filled its memory gets 503 without one. The flood also has more connections than a gateway has files for.
 That is worse than with the lobby alone, when 445,000 got 429 and 131,000 got 503. A tenant's connections now become its own before they wait for its turn, and probably fill its memory sooner. [Waiting for room](../refusals.md#five-more-causes) has since ended nearly all of the 503s, and none of the time-outs.
+[Refusing all but one of those who would wait](../refusals.md#one-waits-and-the-rest-are-refused) then left 5 and 15% with no answer. Nine in ten of those were new connections that a gateway closed, probably because its lobby was full.
 
 **Fixes that failed.** See G1's page.
 
