@@ -195,6 +195,8 @@ async def hung_disk():
 async def hung_tokens():
     name, tenant = cluster.beside(scheduler := cluster.scheduler()), "insurer-01"
     token, id = cluster.tokens[tenant], (await clients.score(tenant))[1]
+    # prover revoke rewrites the operator's copy of each node.json, which on real hosts is not on that node's disk.
+    operator = shutil.copytree(cluster.dir, scratch / "operator", ignore=shutil.ignore_patterns("data", "*.image"))
     with contextlib.nullcontext() if CONTROL else cluster.disks[name].frozen(), contextlib.nullcontext() if CONTROL else cluster.disks[scheduler].frozen():
         cluster.note("the disks hang of", name, scheduler)
         done = await thread(cli, "tenant", "revoke", tenant, "--dir", cluster.dir, check=False)
@@ -203,7 +205,7 @@ async def hung_tokens():
         body = {"model": "fraud", "inputs": tensor([clients.claim()[0]])}
         for call in ("GET", f"/v1/requests/{id}", tenant, None), ("PUT", "/v1/requests/after?wait=20", tenant, body):
             check(50, (c := (await clients.call(*call, name, 30, token))[0])["status"] in (401, 503), "20 s after its revocation a token is served", c)
-        [await thread(cli, "prover", "revoke", prover, "--dir", cluster.dir, check=False) for prover in provers]
+        [await thread(cli, "prover", "revoke", prover, "--dir", operator, check=False) for prover in provers]
         await asyncio.sleep(20)
         await clients.put("insurer-02", "unproved", clients.claim())
         check(51, (s := await clients.get("insurer-02", "unproved", 15))["status"] != 200, "a result comes 20 s after every prover was revoked", s)
