@@ -35,10 +35,11 @@ type fsckCmd struct {
 
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var want archive.Inventory
+	var operator *cluster.Config
 	answered, scope := false, archive.Scope{From: c.From.start, AllPacks: c.AllPacks}
 	if c.Dir != "" {
-		operator, err := loadAdmin(c.Dir)
-		if err != nil {
+		var err error
+		if operator, err = loadAdmin(c.Dir); err != nil {
 			return err
 		}
 		if operator.External != nil && len(c.Data) == 0 {
@@ -70,6 +71,9 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var unsure []error
 	for _, data := range c.Data {
 		f, err := checkFolder(ctx, data, scope, func(inUse bool) (_ archive.Inventory, err error) {
+			if inUse && len(want.Pieces) > 0 {
+				want.Pieces = stillNamed(ctx, operator, want.Pieces)
+			}
 			if answered || !inUse {
 				return want, nil
 			}
@@ -119,6 +123,12 @@ func checkFolder(ctx context.Context, dir string, scope archive.Scope, wanted fu
 		return history.Fsck(ctx, dir, scope.From)
 	}
 	return admin.FsckAgainst(ctx, dir, scope, wanted)
+}
+
+// stillNamed leaves out the pieces of jobs' lines that have been decided since, which the stores delete.
+func stillNamed(ctx context.Context, operator *cluster.Config, pieces []store.Digest) []store.Digest {
+	now, err := admin.Committed(ctx, operator)
+	return slices.DeleteFunc(pieces, func(piece store.Digest) bool { return err == nil && !slices.Contains(now.Pieces, piece) })
 }
 
 // committedFor asks the cluster as the store whose folder holds data.

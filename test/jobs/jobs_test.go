@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -43,6 +44,34 @@ func TestJobsOnPostgreSQLAndS3(t *testing.T) {
 		e2e.Check(t, storage.Bucket.Delete(t.Context(), "", func(name string) bool { pieces += strings.Count(name, "/pieces/"); return false }))
 		return pieces
 	})
+}
+
+// The check is held up before it reaches a store, as it is by the stores before that one.
+func TestFsckMissesNoPieceOfAJobThatHasSinceEnded(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetwork(t)
+	pieces := func() int { return len(e2e.Must(filepath.Glob(n.Path("cluster/store-1/data/archive/pieces/*")))) }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 16 --inputs 16 --requests claims.jsonl --count 50")
+	n.Run(t, 0, nil, "model publish m.onnx --name fraud --activate --dir cluster")
+	s := &story{Network: n, files: map[string]string{}, claims: slices.Collect(bytes.Lines(n.Read("claims.jsonl")))}
+	s.submit(t, "night", "&service_class=bulk", s.file("n", 5000))
+	for _, prover := range n.Nodes(cluster.Prover) {
+		e2e.Check(t, n.Kill(prover.Name))
+	}
+
+	unlock := e2e.Must(durable.LockDir(n.Path("cluster/store-1/data/archive")))
+	var said bytes.Buffer
+	fsck := n.Command(t.Context(), "fsck --dir cluster --stores store-1")
+	fsck.Stderr = &said
+	e2e.Check(t, fsck.Start())
+	for _, prover := range n.Nodes(cluster.Prover) {
+		e2e.Check(t, n.Start(prover.Name))
+	}
+	s.call(t, 200, "GET", "jobs/night?wait=600", "")
+	e2e.Eventually(t, func() bool { return pieces() == 0 })
+	if unlock(); fsck.Wait() != nil {
+		t.Error(&said)
+	}
 }
 
 func tell(t *testing.T, n *e2e.Network, pieces func() int) {
