@@ -303,7 +303,7 @@ var Bugs = []Bug{{
 		{builtin + "consensus/storage.go", "\t\tif m.GetTerm() != 0 {\n", "for range m.Entries { n.config.DB.LogData(nil, pebble.Sync) }\nif m.GetTerm() != 0 {\n"},
 	},
 }, {
-	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
+	Name: "four-versions", Breaks: history.Recovery, Shows: "the provers can't hold it", Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
 	Story: "Provers hold four versions, however small they are.",
 	Edits: []Edit{{"internal/scheduler/plan/placement/placement.go", "len(s.versions) < duty.MaxLoads", "len(s.versions) < min(4, duty.MaxLoads)"}},
 }, {
