@@ -23,8 +23,8 @@ const (
 	KeepFor = 10 * time.Second
 )
 
-// usesToKeep is how many uses in a row, each within KeepFor of the last, make a key of so many bytes whole. Two standard
-// batches often come close together, and would take a gigabyte for nothing.
+// usesToKeep is how many uses in a row, each within KeepFor of the last, make a key of so many bytes whole. Two batches
+// of a rare class often come close together, and would take a gigabyte for nothing.
 func usesToKeep(bytes int64) int64 { return min(2+bytes>>26, 4) }
 
 // kept is shared by all provers of a process, as its memory is.
