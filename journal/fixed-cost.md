@@ -39,6 +39,8 @@ The small models are those of `synth.Exchange(12, 1)`, at 16 rows: number 1 is t
 
 ## What is kept, and where
 
+The rule for making a key whole has [since become stricter](shared-memos.md#memory).
+
 One cache (`proof/kept.go`) has the last 512 keys. Each has its memo, as before. A key is also kept whole from its second proof within three minutes, if it fits in the free room: a slice's columns and codewords, or a circuit with its wiring.
 The 60M model's two take 1.6 GiB, for a tenth of their slices. That is a poor price, so they get only memory that is spare.
 

@@ -19,7 +19,7 @@ const (
 	// maxMemos bounds the bytes of the memos. They never give way, since hashing a key costs several proofs.
 	maxMemos = 256 << 20
 	// KeepFor is how long a key counts as busy after a use. A gigabyte of whole keys saves a batch a fifth of a core-second,
-	// so only live batches come often enough to earn it (journal/memory.md).
+	// so only live batches come often enough to earn it (journal/shared-memos.md).
 	KeepFor = 10 * time.Second
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 )
 
-// memoBytes is room for all the keys of the 60M model, or for the first few classes of hundreds of small ones.
+// memoBytes is room for 128 of the largest memos. A small model's have 32 KiB.
 const memoBytes = 128 << 20
 
 // memos holds the keys' memos that provers have sent, for other provers. It takes only true ones, so no prover can hide
