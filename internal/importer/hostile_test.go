@@ -81,6 +81,7 @@ type trial struct {
 	Path            string
 	Inputs, outputs map[string][][]float32
 	Nudge           float64 // is for ONNX Runtime alone: see tracedToTies
+	Seed            int     // if not 0, picks half of the values for the nudge
 }
 
 // newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
@@ -107,7 +108,7 @@ func newTrial(t *testing.T, path string, m *model.Model) []trial {
 			return nil
 		}
 	}
-	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs)), 0}}
+	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs)), 0, 0}}
 }
 
 func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {

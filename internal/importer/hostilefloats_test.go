@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -40,7 +41,7 @@ func TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			if len(trials) < group/2 {
 				t.Fatalf("only %d files were taken, which tests too little", len(trials))
 			}
-			judgeFloats(t, trials)
+			judgeFloats(t, trials, first >= usualFiles/5)
 		})
 	}
 }
@@ -68,14 +69,22 @@ func unmarked(t *testing.T, m *model.Model, all trial) trial {
 }
 
 // judgeFloats lets a few values differ by more than rounding, since a jump or a pole may follow a sum that is rounded otherwise.
-func judgeFloats(t *testing.T, trials []trial) {
+// Beyond the files that make test takes, it leaves out what ONNX Runtime's own approximations decide.
+func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 	refused, values, far := 0, 0, 0
 	for i, theirs := range askOracle(t, trials...) {
 		ours, file := trials[i], filepath.Base(trials[i].Path)
+		// Its Gelu is 0 below about -5, where ours is tiny and true. A cast to bool, a Floor or a quotient makes much of that.
+		nudged := sync.OnceValue(func() []verdict {
+			all := slices.Repeat([]trial{ours}, 4)
+			all[0].Nudge, all[1].Nudge, all[2].Nudge, all[3].Nudge = 2e-7, -2e-7, 2e-7, -2e-7
+			all[2].Seed, all[3].Seed = 1, 2 // since a softmax ignores what changes all its scores alike
+			return askOracle(t, all...)
+		})
 		if theirs.Error != "" {
 			refused++
 			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", file, theirs.Error)
-			if strings.Contains(theirs.Error, "out of data bounds") {
+			if strings.Contains(theirs.Error, "out of data bounds") && !(mayTrace && slices.ContainsFunc(nudged(), func(v verdict) bool { return v.Error == "" })) {
 				t.Errorf("%s has a request whose index is outside its table, and that is not marked", file)
 			}
 			continue
@@ -86,7 +95,11 @@ func judgeFloats(t *testing.T, trials []trial) {
 				t.Fatalf("%s gives %d values, and ONNX Runtime %d", file, len(mine), len(other))
 			}
 			for c, v := range mine {
-				if !near(v, other[c], max(1e-4, 1e-4*math.Abs(float64(v)))) {
+				margin, width := max(1e-4, 1e-4*math.Abs(float64(v))), len(rows[0])
+				moves := func(n verdict) bool {
+					return n.Error == "" && !near(other[c], n.Outputs[name][c/width][c%width], margin)
+				}
+				if !near(v, other[c], margin) && !(mayTrace && slices.ContainsFunc(nudged(), moves)) {
 					count++
 				}
 			}

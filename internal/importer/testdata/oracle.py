@@ -14,18 +14,26 @@ FIXED_POINT = {"Softmax", "LayerNormalization", "SimplifiedLayerNormalization", 
 ROUNDED_BIAS = {"Conv", "ConvTranspose", "Gemm"}
 
 
-def nudged(path, nudge):
-    """Returns the file with a small number added to the result of each inner node that is proved in fixed point, or whose bias is rounded."""
+def nudged(path, nudge, seed):
+    """Returns the file with a small number added to the result of each inner node that is proved in fixed point, or whose bias is rounded.
+
+    In a file in floats, those are the functions that ONNX Runtime approximates. With a seed, only a random half of their values are nudged."""
     import onnx  # few cases need it, and it would slow every fork
 
     model = onnx.load(path)
     graph = model.graph
     graph.node.append(onnx.helper.make_node("Constant", [], ["nudge"], value=onnx.numpy_helper.from_array(np.float32(nudge))))
     rounded = [n for n in graph.node if n.op_type in FIXED_POINT or n.op_type in ROUNDED_BIAS and len(n.input) > 2]
+    if any(entry.key == "sliceproof.floats" for entry in model.metadata_props):
+        rounded = [n for n in graph.node if n.op_type in ("Gelu", "Tanh")]
     for node in [n for n in rounded if n.output[0] not in [y.name for y in graph.output]]:
         result = node.output[0]
         node.output[0] += " before the nudge"
-        graph.node.append(onnx.helper.make_node("Add", [node.output[0], "nudge"], [result]))
+        if seed:
+            graph.node.append(onnx.helper.make_node("RandomUniformLike", [node.output[0]], [f"{result} drawn"], seed=float(seed)))
+            graph.node.append(onnx.helper.make_node("Round", [f"{result} drawn"], [f"{result} chosen"]))
+            graph.node.append(onnx.helper.make_node("Mul", [f"{result} chosen", "nudge"], [f"{result} nudge"]))
+        graph.node.append(onnx.helper.make_node("Add", [node.output[0], f"{result} nudge" if seed else "nudge"], [result]))
     return model.SerializeToString()
 
 
@@ -36,7 +44,7 @@ def run(case):
     options.add_session_config_entry("session.disable_quant_qdq", "1")
     # These two change a quantized graph's arithmetic, whatever that setting says.
     rounding = ["DoubleQDQPairsRemover", "WeightBiasQuantization"]
-    file = nudged(case["Path"], case["Nudge"]) if case.get("Nudge") else case["Path"]
+    file = nudged(case["Path"], case["Nudge"], case["Seed"]) if case.get("Nudge") else case["Path"]
     session = ort.InferenceSession(file, options, providers=["CPUExecutionProvider"], disabled_optimizers=rounding, enable_fallback=False)
     batches = {}
     for x in session.get_inputs():

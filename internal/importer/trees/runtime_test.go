@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -177,24 +178,27 @@ var odd = flag.Int("odd", 500, "how many random and damaged files to hold agains
 // A file may be refused. But if it is taken and ONNX Runtime runs it, the outputs must be the same.
 func TestOddFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 	const group = 250
+	var compared atomic.Int64
+	t.Cleanup(func() {
+		if compared.Load() < int64(*odd/2) {
+			t.Errorf("only %d files were compared, which tests too little", compared.Load())
+		}
+	})
 	for first := 0; first < *odd; first += group {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
-			dir, compared := t.TempDir(), 0
+			dir := t.TempDir()
 			python(t, "testdata/odd.py", dir, fmt.Sprint(first), fmt.Sprint(group))
 			eachFile(t, dir, 40, func(t *testing.T, f imported, answers []answer) {
 				answers = slices.DeleteFunc(answers, func(a answer) bool { return len(a.Outputs) == 0 })
 				if f.err != nil || len(answers) == 0 {
 					t.Skipf("ONNX Runtime gives %d answers, and Import says: %v", len(answers), f.err)
 				}
-				compared++
+				compared.Add(1)
 				if wrong, first := compare(t, f.model, f.card, answers); wrong > 0 {
 					t.Error(first)
 				}
 			})
-			if compared < group/2 {
-				t.Errorf("only %d files were compared, which tests too little", compared)
-			}
 		})
 	}
 }
