@@ -86,7 +86,7 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		`"t0" depends on itself`:             func(g g) string { return g.node("Relu", "t0") },
 		"which overflows 32 bits": func(g g) string {
 			bias := g.node("DequantizeLinear", g.tensor(onnx.Int32, []int{3}, math.MaxInt32), g.float(0.001))
-			return g.fake(g.node("Add", g.product(g.x()), bias), 1)
+			return g.fake(g.node("Tanh", g.node("Add", g.product(g.x()), bias)), 1)
 		},
 		"(Softmax): its input is a product with the scale 0": func(g g) string {
 			return g.fake(g.node("Softmax", g.with("Gemm", map[string]any{"alpha": float32(0)}, g.x(), g.weights(3, 3))), 0.01)
