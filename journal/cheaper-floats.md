@@ -80,3 +80,17 @@ GPT-2's import took the sealer to 2.3 GiB.
 
 **Publishing is no quicker than 0.1.0's**, which compiles its own MiniLM in 93. The default has 35 classes in five cuts: each cut hashes every weight, and each class records and hashes its joins.
 `prepare` of MiniLM took 66 in 0.1.0. It now takes 9 in floats, and 42 with `bits="auto"`.
+
+MiniLM in floats has since run with the default deadline and one prover, on a share of three crowded cores. A lone request took 44 s on the built-in stores, and 31 s on PostgreSQL and S3.
+Of three sent at once some were answered busy, and `submit` had them all after 163 and 73 s. They were within 10^-7 of ONNX Runtime, and the prover peaked at 3.6 GiB.
+
+## The last profile
+
+With the commitments frozen, only the prover could change. Two rows of MiniLM spend 17% in the lookups' sum-checks, 14% binding tensors, 11% in the forward pass and 9% hashing. Two loops were still scalar.
+
+| Now in vectors | Was | Three runs in turn |
+|---|---|---|
+| The tensor product of a lookup's weights | 6% of a perceptron's batch | 3 to 12% less |
+| Binding an axis that has two rows within it | 3% of MiniLM's | Not timed |
+
+In single runs a further row then cost 2.7 times the quantized one for logistic regression, 3.7 for the small perceptron, 6.4 for seven layers of 984, and 26 for MiniLM. The third is not the model above, and its runs were noisy, so we don't count that aim as met.

@@ -67,6 +67,7 @@ With all that, ResNet-18 still changed 3 labels in 512, and GPT-2's perplexity w
 | And times x/16 in place of the high digit. Chosen | 0.09%; 0.11% | 0.14%; 0.17% |
 
 The high digit was a wrong guess: in the last layers most values are below one step of it. The chosen way doubles the file, and adds a table and a product to each layer. MiniLM would gain only a third, so an embedding gets it only as a last resort.
+ViT-base gains only a quarter, for a file of 331 MiB.
 ResNet-18 now keeps all 512 labels. So does Microsoft's ResNet-50, which we had not used before, at 0.14% and 0.17%. But 15 of its results on other photographs were marked, since they went beyond the ranges that crops of six pictures had set.
 
 **Perplexity.** The 0.39% was luck: with 64 samples it was −2.2% at one precision and +3.3% at another. We had blamed the rounding of logits. But only the first gain of a sum was a whole number of units, and the second was off by a part in 5,000,
@@ -74,6 +75,7 @@ in a difference of two values near −100. A small tensor's gain now gets two di
 
 The rest came from our export. `prepare` could not pick from a vocabulary, so we had multiplied the last states by the token's embedding: a second copy of the weights, rounded differently.
 It now takes `cross_entropy` itself. That centres the logits in the weights, and picks a line of 256 and then a value, by two products. A token's error fell from 1.2% of the spread to 0.3%, and `make check-trained` has that export in place of the other.
+The perplexity is then 0.09% too high, and that of DistilGPT-2, which we had not measured before, 0.15%. We suspect the floor of the exponentials at −16, and have not tried a lower one.
 
 ## Time
 
@@ -86,3 +88,12 @@ The rest of `prepare` is mostly the float model's own products: DistilGPT-2 has 
 
 Compiling MiniLM takes 56 core-seconds for the default 64 slices, and 25 for 4. Nearly half of the former is hashing. `prove` could not choose fewer slices by itself, since they are part of the commitment,
 and its receipts must verify against what `model commit` prints. So it keeps the manifest instead, under a hash of the program and of the model.
+
+These are core-seconds for MiniLM, with default flags, on three crowded cores. Each release proves the file that it prepared, and 0.1.0's has seven times the error.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| `prepare`, quantizing; two runs | 70, 78 | 33, and 29 with fewer passes in the search for extremes |
+| `prepare`, in floats | | 9 |
+| The first `prove` of eight rows | 89 | 81 |
+| A later one | The same: it keeps nothing | 20 |
