@@ -130,4 +130,4 @@ Charging a cheap connection's backlog to its tenant would need no pool. But the 
 
 The sum is now 1,444 of the heap's 1,600 MiB, and the compiler checks it. The rest must hold up to twelve segments that are being read, verified or disclosed. Those are bounded by their number alone, so segments near the stores' limit of 256 MiB would not fit.
 
-`TestFloodOfEverything` peaked at 1,635 MiB before these changes. With them, 2,000 tenants who sent 4,000 calls a second took a gateway to 1,001.
+`TestFloodOfEverything` peaked at 1,635 MiB before these changes, and 1,633 after. With them, 2,000 tenants who sent 4,000 calls a second took a gateway to 1,001.

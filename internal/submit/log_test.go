@@ -17,6 +17,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
@@ -232,7 +233,7 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 // A run with no key keeps no checkpoint, so only its receipt or its results show that the failure is false.
 func TestNoSignedFailureTakesBackAResult(t *testing.T) {
 	failed := logtest.New()
-	failed.Add(time.Now(), nil, store.Outcome{Header: headerOf(0), Failure: "no prover could prove it"})
+	failed.Decide(time.Now(), body.Draft{Failures: []body.Failure{{Request: &store.Request{Header: headerOf(0)}, Reason: "no prover could prove it"}}})
 	for _, noReceipts := range []bool{false, true} {
 		first := job(t, operator(t, history(0), signers, nil), "", t.TempDir(), 0)
 		again := job(t, operator(t, failed, signers, nil), key, first.Out, 0)
