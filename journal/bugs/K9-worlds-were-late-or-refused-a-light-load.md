@@ -73,6 +73,14 @@ After that, 1,934 of the 2,000 worlds with classes from 1,200,000 were run, and 
 | 1201566, 1201820 | Standard work was refused in the calm, when a tenant's unsent files came all at once |
 | 1200745, 1200979, 1201816, 1201874, 1201898 | Work was refused in the calm: 19% in 1200979, and at most 12 requests in the others. Only the last refused live ones |
 
-**What is still open.** Those eleven, which we have not traced to their ends.
+After [the changes for live waits](../slow-start.md), five of the 2,000 worlds of `make check-worlds` fail. Nothing was changed because of them. The earlier planner fails 31586 and 31603, and was not run on the other 1,995.
+
+| Worlds | What happened |
+|---|---|
+| 31229, 31586 and 31700, with classes | Up to 3.4% is refused in the calm, beginning with standard work, on fleets of under two cores. In the two that we traced, small live batches and a standard one keep the provers full: fixed costs may take half of their time, beside a load of up to half |
+| 31603, with classes | A request waits beside an idle prover while stacks queue for their seals. A further batch would not have helped. The test excuses busy stores, but not busy sealers, and we left it so |
+| 31045 | Late and refused, long after the loss of nine tenths of the capacity ([C10](C10-no-slack-for-the-fastest-prover.md)) |
+
+**What is still open.** Those five, and the eleven, which we have not traced to their ends.
 
 **Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.
