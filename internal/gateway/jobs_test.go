@@ -119,6 +119,17 @@ func TestALostJobKeepsItsDecidedLines(t *testing.T) {
 	after.call(bob, "GET /v1/jobs/night/requests/l1", "").is(404)
 }
 
+func TestALostJobsCursorHasExpired(t *testing.T) {
+	h := newHarness(t)
+	before := h.start()
+	h.activate(2)
+	before.call(alice, putNight, jobFile(1)).is(202)
+	var page struct{ After string }
+	h.must(json.Unmarshal([]byte(before.call(alice, "GET /v1/jobs", "").is(200).body), &page))
+	h.wrapStores = func(s store.Store) store.Store { return recordless{s} }
+	h.start().call(alice, "GET /v1/jobs?after="+page.After, "").is(410, "cursor_expired")
+}
+
 func TestAJobsLinesExpireOneByOne(t *testing.T) {
 	h := newHarness(t)
 	h.retention = time.Second

@@ -120,7 +120,7 @@ func (co *Core) numberAt(c *caller.Caller, cursor string) (uint64, error) {
 		return 0, problem.New(problem.Invalid, "after: is no cursor of this list")
 	}
 	job, err := co.Job(c, name)
-	if errors.Is(err, errNoJob) || err == nil && cursorAt(job) != cursor {
+	if errors.Is(err, errNoJob) || errors.Is(err, errJobLost) || err == nil && cursorAt(job) != cursor {
 		return 0, problem.New(problem.RequestFailed, "after: that cursor's job is gone; list again from the start").WithCode("cursor_expired")
 	} else if err != nil {
 		return 0, err
