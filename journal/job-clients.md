@@ -65,3 +65,8 @@ Before a new salt key is used, `POST /v1/known` asks about 1,024 IDs at once. Fo
 - A value that the model can't take was refused as "line 1" when it was on a table's line 2, and only after the earlier jobs had been accepted. `submit` now quantizes each line as it reads it.
 - One of eight Python threads raised `AttributeError`. Before Python 3.12, `sysconfig` fails if two threads first use it at once.
 - Each newcomer to a shared poll cuts its call short within half a second. So under steady arrivals a gateway that took longer could not answer for up to a minute. A poll now takes no newcomer after six calls with no news.
+
+## Two faults in the table of scores
+
+- `fetch --scores` wrote `false` under `saturated` for a claim whose input had been clamped, since only the claim shows that. The cell is now empty unless the receipt is marked. The folder could keep the marks, but they say something of the claims, and it is for others to read.
+- `--scores` took any file that began with a byte order mark and `index,id,` for its own, so it would replace a table of claims with those columns. The header's end must now match too.

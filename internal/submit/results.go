@@ -156,13 +156,17 @@ func readOld(path, kind, start string, check func(line []byte) error) error {
 	lines := bufio.NewScanner(file)
 	for lines.Buffer(nil, math.MaxInt); lines.Scan(); start = "" {
 		if !bytes.HasPrefix(lines.Bytes(), []byte(start)) {
-			return fmt.Errorf("%s is not a file of %s: remove it, or name another file for these", path, kind)
+			return errOtherKind(path, kind)
 		}
 		if err := check(lines.Bytes()); err != nil {
 			return err
 		}
 	}
 	return lines.Err()
+}
+
+func errOtherKind(path, kind string) error {
+	return fmt.Errorf("%s is not a file of %s: remove it, or name another file for these", path, kind)
 }
 
 // writeResults replaces the file of results in one step.

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -18,15 +19,23 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// scoresStart begins a table of scores. The byte order mark tells a spreadsheet that it is UTF-8.
-const scoresStart = "\ufeffindex,id,"
+// These begin and end the header of a table of scores. The byte order mark tells a spreadsheet that it is UTF-8.
+const scoresStart, scoresEnd = "\ufeffindex,id,", ",saturated,model_commitment,error"
 
 // checkOldScores refuses to replace a file that is not a table of scores, such as the input.
 func (r *run) checkOldScores() error {
 	if r.Scores == "" {
 		return nil
 	}
-	return readOld(r.Scores, "scores", scoresStart, func([]byte) error { return nil })
+	lines, ended := 0, false // a table of claims may begin in the same way
+	err := readOld(r.Scores, "scores", scoresStart, func(line []byte) error {
+		lines, ended = lines+1, ended || bytes.HasSuffix(line, []byte(scoresEnd))
+		return nil
+	})
+	if err == nil && lines > 0 && !ended {
+		return errOtherKind(r.Scores, "scores")
+	}
+	return err
 }
 
 // writeScores writes the file of results again, as a table.
@@ -44,7 +53,7 @@ func (r *run) writeScores() error {
 	}
 	return durable.Replace(r.Scores, func(file io.Writer) error {
 		table := csv.NewWriter(file)
-		table.Write(slices.Concat(strings.Split(scoresStart, ",")[:2], names, []string{"saturated", "model_commitment", "error"}))
+		table.Write(slices.Concat(strings.Split(scoresStart, ",")[:2], names, strings.Split(scoresEnd, ",")[1:]))
 		err := r.eachResult(func(line Line) error {
 			own, values := cells(line.Outputs)
 			end := []string{"", "", line.Error}
@@ -54,13 +63,22 @@ func (r *run) writeScores() error {
 			case !slices.Equal(own, names):
 				return fmt.Errorf("the versions' outputs differ, so they can't share a table: they are in %s", r.Results)
 			default:
-				end = []string{strconv.FormatBool(len(r.summary.Saturated[line.ID]) > 0), line.Model.String(), ""}
+				end = []string{r.saturatedCell(line.ID), line.Model.String(), ""}
 			}
 			return table.Write(slices.Concat([]string{strconv.Itoa(line.Index), asText(line.ID)}, values, end))
 		})
 		table.Flush()
 		return errors.Join(err, table.Error())
 	})
+}
+
+// saturatedCell is empty if the run can't tell: a receipt does not show that an input was clamped.
+func (r *run) saturatedCell(id string) string {
+	marked := len(r.summary.Saturated[id]) > 0
+	if !marked && r.Input == nil {
+		return ""
+	}
+	return strconv.FormatBool(marked)
 }
 
 func (r *run) eachResult(take func(Line) error) error {
