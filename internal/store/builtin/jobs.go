@@ -40,14 +40,6 @@ type JobListing struct {
 	Limit  int
 }
 
-// value is for a reply that is not to be returned as a pointer.
-func value[T any](reply *T, err error) (none T, _ error) {
-	if err != nil {
-		return none, err
-	}
-	return *reply, nil
-}
-
 func (c *Client) BeginUpload(ctx context.Context, tenant string) (store.Upload, error) {
 	return value(ask(ctx, c, BeginUploadCall, &tenant, quick))
 }

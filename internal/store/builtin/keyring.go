@@ -10,9 +10,5 @@ import (
 var KeyringCall = call[store.Keyring, store.Keyring]("keyring", 16<<20, 16<<20)
 
 func (c *Client) Keyring(ctx context.Context, next store.Keyring) (store.Keyring, error) {
-	current, err := ask(ctx, c, KeyringCall, &next, quick)
-	if err != nil {
-		return store.Keyring{}, err
-	}
-	return *current, nil
+	return value(ask(ctx, c, KeyringCall, &next, quick))
 }

@@ -9,19 +9,11 @@ import (
 // This file is the calls about the log of outcomes.
 
 func (c *Client) Finish(ctx context.Context, f store.Finish) (uint64, error) {
-	number, err := ask(ctx, c, FinishCall, &f, bulky)
-	if err != nil {
-		return 0, err
-	}
-	return *number, nil
+	return value(ask(ctx, c, FinishCall, &f, bulky))
 }
 
 func (c *Client) Head(ctx context.Context) (uint64, error) {
-	head, err := ask(ctx, c, HeadCall, new(uint64(0)), quick)
-	if err != nil {
-		return 0, err
-	}
-	return *head, nil
+	return value(ask(ctx, c, HeadCall, new(uint64(0)), quick))
 }
 
 func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
@@ -46,11 +38,7 @@ func (c *Client) Segment(ctx context.Context, number uint64) (*store.Segment, er
 
 // EncodedSegment is Segment, as the bytes whose hash its child names.
 func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
-	data, err := ask(ctx, c, SegmentCall, &number, c.readPatience())
-	if err != nil {
-		return nil, err
-	}
-	return *data, nil
+	return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
 }
 
 func (c *Client) Headings(ctx context.Context, first uint64, count int) ([]store.Heading, error) {
