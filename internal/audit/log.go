@@ -132,8 +132,8 @@ func (l Log) canSearch(ctx context.Context) bool {
 	if err != nil || head == 0 || l.Now.IsZero() {
 		return true
 	}
-	last, err := l.Running.Headings(ctx, head, 1)
-	return err != nil || last[0].Time.Before(l.Now.Add(time.Minute))
+	last, err := store.HeadingOf(ctx, l.Running, head)
+	return err != nil || last.Time.Before(l.Now.Add(time.Minute))
 }
 
 // conclude ends an audit, which an error may have cut short.

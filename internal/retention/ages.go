@@ -80,7 +80,7 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 		k.marks[head.Head()] = now.Elapsed
 	}
 	if old.Number > 0 {
-		if found, err := k.heading(ctx, old.Number); err != nil {
+		if found, err := store.HeadingOf(ctx, k.Vault, old.Number); err != nil {
 			return 0, err
 		} else if found.Head() != old { // an operator has gone on without it
 			delete(k.marks, old)

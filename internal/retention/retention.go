@@ -138,13 +138,5 @@ func (k *Keeper) head(ctx context.Context) (store.Heading, error) {
 	if err != nil || number == 0 {
 		return store.Heading{}, err
 	}
-	return k.heading(ctx, number)
-}
-
-func (k *Keeper) heading(ctx context.Context, number uint64) (store.Heading, error) {
-	found, err := k.Vault.Headings(ctx, number, 1)
-	if err != nil {
-		return store.Heading{}, err
-	}
-	return found[0], nil
+	return store.HeadingOf(ctx, k.Vault, number)
 }

@@ -43,6 +43,15 @@ func CheckHeadings(first uint64, count int) error {
 	return nil
 }
 
+// HeadingOf returns that of one segment, which the caller knows to exist.
+func HeadingOf(ctx context.Context, log Headings, number uint64) (Heading, error) {
+	found, err := log.Headings(ctx, number, 1)
+	if err != nil {
+		return Heading{}, err
+	}
+	return found[0], nil
+}
+
 // FirstAt returns the first of a log's segments whose Time is not before t, or segments+1. No time goes back, so it searches by halves.
 func FirstAt(ctx context.Context, log Headings, segments uint64, t time.Time) (_ uint64, err error) {
 	before := sort.Search(int(segments), func(i int) bool {

@@ -91,7 +91,7 @@ func (l *Log) segmentHash(ctx context.Context, segment uint64) (store.Digest, er
 	if kept, err := l.summary(ctx, segment); err != nil || kept.Hash != (store.Digest{}) {
 		return kept.Hash, err
 	}
-	h, err := l.heading(ctx, segment)
+	h, err := store.HeadingOf(ctx, l.stores, segment)
 	return h.Hash, err
 }
 

@@ -87,7 +87,7 @@ func (l *Log) origin(ctx context.Context) (string, error) {
 
 func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {
 	return l.blocks.Get(ctx, segment, func(ctx context.Context) (*Block, int, error) {
-		if h, err := l.heading(ctx, segment); err != nil || !h.Format1 {
+		if h, err := store.HeadingOf(ctx, l.stores, segment); err != nil || !h.Format1 {
 			b := blockOf(h.SegmentHeader)
 			return b, b.size(), err
 		}
@@ -103,14 +103,6 @@ func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {
 	})
 }
 
-func (l *Log) heading(ctx context.Context, segment uint64) (store.Heading, error) {
-	found, err := l.stores.Headings(ctx, segment, 1)
-	if err != nil {
-		return store.Heading{}, err
-	}
-	return found[0], nil
-}
-
 // Cached says whether a segment's inclusion files are likely to need no call to the stores.
 func (l *Log) Cached(segment uint64) bool { return l.blocks.Has(segment) }
 
@@ -119,7 +111,7 @@ func (l *Log) Has(ctx context.Context, segment uint64) bool {
 	if l.blocks.Touch(segment) > 0 {
 		return true
 	}
-	if _, err := l.heading(ctx, segment); err != nil { // not through the cache, whose reads outlast their callers
+	if _, err := store.HeadingOf(ctx, l.stores, segment); err != nil { // not through the cache, whose reads outlast their callers
 		return false
 	}
 	_, err := l.stores.Incarnation(ctx) // a bucket alone does not say whose hashes would be cached

@@ -170,6 +170,6 @@ func (v *Vault) survey(ctx context.Context) (used, encrypted bool, _ error) {
 	if err != nil || head == 0 {
 		return used, encrypted, err
 	}
-	last, err := v.Headings(ctx, head, 1)
-	return true, encrypted || err == nil && !last[0].Format1, err
+	last, err := store.HeadingOf(ctx, v, head)
+	return true, encrypted || err == nil && !last.Format1, err
 }

@@ -43,11 +43,8 @@ func (v *Vault) logTime(ctx context.Context) (time.Time, error) {
 	if err != nil || head == 0 {
 		return time.Unix(0, 0), err
 	}
-	last, err := v.Headings(ctx, head, 1)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return last[0].Time, nil
+	last, err := store.HeadingOf(ctx, v, head)
+	return last.Time, err
 }
 
 // ErrPlain means that what release 0.1.0 stored has not been encrypted yet, so that destroying keys would not delete it.
