@@ -35,7 +35,7 @@ type Jobs interface {
 	// DropUpload gives up an upload and its pieces, unless it has become a job.
 	DropUpload(ctx context.Context, u Upload) error
 	// AcceptJob makes a job of its upload, provided that v is the active version of its model's name at that instant. If the key is
-	// known it changes nothing, and returns the first job. Otherwise it may return ErrSwitched, or ErrNotFound if the upload is gone.
+	// known it changes nothing, and returns the first job. Otherwise it may return ErrSwitched, ErrTooMuch, or ErrNotFound if the upload is gone.
 	AcceptJob(ctx context.Context, j Job, v Version) (*JobStatus, error)
 
 	// Job returns a job's status, or ErrNotFound.

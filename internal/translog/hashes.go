@@ -13,7 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A gateway has no disk, and can't read years of segments when it starts. So whoever first computes the hash of a
+// A gateway keeps no hashes on disk, and can't read years of segments when it starts. So whoever first computes the hash of a
 // subtree of 2^cachedLevel entries or more leaves it in the stores' cache. Any hash then takes one read, or
 // one call's headings. A hash that is lost is only computed again. A lower level would make the ledger grow faster.
 const cachedLevel = 8

@@ -50,7 +50,7 @@ func (v *Vault) KeepSwitchesLogged(ctx context.Context) {
 	}
 }
 
-// logSwitches appends the notices that the log may lack. A cached value has the Since of each name's last that it does not.
+// logSwitches appends the notices that the log may lack. A cached value has, for each name, the Since of the last switch that was logged.
 func (v *Vault) logSwitches(ctx context.Context, active store.Active) error {
 	incarnation, err := v.Incarnation(ctx) // since a restore may number the switches afresh
 	if err != nil {

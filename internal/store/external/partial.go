@@ -14,7 +14,7 @@ import (
 var errPartial = errors.New("the database lacks outcomes of its own log, as when it was only partly restored: " +
 	"restore it again, or run sliceproof store go-on on an empty one")
 
-// fill records that a table has a row. It is for those that hold promises, and from which nothing is deleted.
+// fill records that a table has a row. It is for those that hold promises. Whatever may empty one must take it out of Filled.
 func (t *txn) fill(table string) {
 	if !slices.Contains(t.Filled, table) {
 		t.Filled = append(slices.Clone(t.Filled), table)

@@ -264,7 +264,7 @@ func (a *Archive) HasBlob(hash store.Digest) bool {
 }
 
 // Stage keeps a segment that may or may not be committed, until the log has
-// passed its number. With number zero it keeps a blob, for good.
+// passed its number. With number zero it keeps a blob, until DeleteBlob.
 func (a *Archive) Stage(number uint64, data []byte) error {
 	if number == 0 {
 		return a.Put(0, data)

@@ -98,7 +98,7 @@ func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens
 	return query(ctx, s, (*state.View).Tokens)
 }
 
-// elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.
+// elect writes only for a request that may win. Every scheduler that is not elected asks all the time.
 func (s *server) elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
 	if request.Stale != store.NeverStale {
 		current, err := query(ctx, s, (*state.View).Leader)

@@ -35,7 +35,7 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download, Carried, Revoked, Fault and Retry.
+// at a time, except for Download, Carried, Notes, Fault and Retry.
 type Disk struct {
 	dir         string
 	self, count int

@@ -11,7 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
-// PieceFolder begins the name of every job's piece. No other object is ever deleted.
+// PieceFolder begins the name of every job's piece.
 const PieceFolder = "pieces/"
 
 // PieceName names the object that holds a piece.
