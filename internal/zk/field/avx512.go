@@ -14,7 +14,7 @@ import (
 //
 // They are written around three habits of the compiler. It uses only 15 vector
 // registers. It folds an offset into an address only if the base is an argument
-// or a loop variable, so the loops step pointers. And an inlined call costs a NOP unless
+// or a loop variable, so a loop steps pointers or calls a function. And an inlined call costs a NOP unless
 // its line has an instruction of its own, so helpers seldom call helpers.
 type avx512 struct{}
 

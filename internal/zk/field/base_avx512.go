@@ -7,92 +7,57 @@ import (
 	"unsafe"
 )
 
-// Each kernel handles as many whole vectors, or packs of four, as it can. It returns the number of
-// elements done, and the plain loop does the rest.
-
-const packLen = 4 * Lanes
-
-// packOf returns the first pack of s, which may be read only if s is so long.
-func packOf(s []Elem) *pack16 { return unsafe.SliceData(view[pack16](s)) }
+// Each kernel handles as many whole vectors as it can. It returns the number of elements done, and
+// the plain loop does the rest.
 
 func (avx512) addBase(dst, a, b []Elem) int {
-	p, d, x, y := k16.p, packOf(dst), packOf(a), packOf(b)
-	for n := len(dst) / packLen; n > 0; d, x, y = advance(d, packSize), advance(x, packSize), advance(y, packSize) {
-		d[0], d[1], d[2], d[3] = add16(x[0], y[0], p), add16(x[1], y[1], p), add16(x[2], y[2], p), add16(x[3], y[3], p)
-		if n--; n == 0 {
-			break
-		}
+	p, d := k16.p, view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
+	for i := range d {
+		d[i] = add16(x[i], y[i], p)
 	}
-	done := len(dst) &^ (packLen - 1)
 	archsimd.ClearAVXUpperBits()
-	if done < len(dst) {
-		done += avx2{}.addBase(dst[done:], a[done:], b[done:])
-	}
-	return done
+	return len(d) * Lanes
 }
 
 func (avx512) subBase(dst, a, b []Elem) int {
-	p, d, x, y := k16.p, packOf(dst), packOf(a), packOf(b)
-	for n := len(dst) / packLen; n > 0; d, x, y = advance(d, packSize), advance(x, packSize), advance(y, packSize) {
-		d[0], d[1], d[2], d[3] = sub16(x[0], y[0], p), sub16(x[1], y[1], p), sub16(x[2], y[2], p), sub16(x[3], y[3], p)
-		if n--; n == 0 {
-			break
-		}
+	p, d := k16.p, view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
+	for i := range d {
+		d[i] = sub16(x[i], y[i], p)
 	}
-	done := len(dst) &^ (packLen - 1)
 	archsimd.ClearAVXUpperBits()
-	if done < len(dst) {
-		done += avx2{}.subBase(dst[done:], a[done:], b[done:])
-	}
-	return done
+	return len(d) * Lanes
 }
 
 func (avx512) mulBase(dst, a, b []Elem) int {
-	m, d, x, y := k16.modulus(), packOf(dst), packOf(a), packOf(b)
-	for n := len(dst) / packLen; n > 0; d, x, y = advance(d, packSize), advance(x, packSize), advance(y, packSize) {
-		d[0] = m.reduce(products16(x[0], y[0]))
-		d[1] = m.reduce(products16(x[1], y[1]))
-		d[2] = m.reduce(products16(x[2], y[2]))
-		d[3] = m.reduce(products16(x[3], y[3]))
-		if n--; n == 0 {
-			break
-		}
+	m, d := k16.modulus(), view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
+	for i := range d {
+		xLow, xHigh := widen16(x[i])
+		yLow, yHigh := widen16(y[i])
+		d[i] = m.reduce(xLow.Mul(yLow), xHigh.Mul(yHigh))
 	}
-	done := len(dst) &^ (packLen - 1)
 	archsimd.ClearAVXUpperBits()
-	if done < len(dst) {
-		done += avx2{}.mulBase(dst[done:], a[done:], b[done:])
-	}
-	return done
+	return len(d) * Lanes
 }
 
 func (avx512) sumProducts(dst []Elem, a, b [][]Elem) int {
 	if len(a) == 1 {
 		return avx512{}.mulBase(dst, a[0], b[0])
 	}
-	operand := func(x [][]Elem, j int) *u32x16 { return unsafe.SliceData(view[u32x16](x[min(j, len(a)-1)])) }
-	sumProducts16(unsafe.SliceData(view[u32x16](dst)), operand(a, 0), operand(b, 0), operand(a, 1), operand(b, 1),
-		operand(a, 2), operand(b, 2), operand(a, 3), operand(b, 3), len(a), len(dst)/Lanes)
-	archsimd.ClearAVXUpperBits()
-	return len(dst) &^ (Lanes - 1)
-}
-
-func sumProducts16(dst, x0, y0, x1, y1, x2, y2, x3, y3 *u32x16, count, n int) {
-	m := k16.modulus()
-	for at := uintptr(0); at < uintptr(n)*vectorSize; at += vectorSize {
-		low, high := products16(*advance(x0, at), *advance(y0, at))
-		l, h := products16(*advance(x1, at), *advance(y1, at))
-		low, high = low.Add(l), high.Add(h)
-		if count > 2 {
-			l, h = products16(*advance(x2, at), *advance(y2, at))
-			low, high = low.Add(l), high.Add(h)
-			if count > 3 {
-				l, h = products16(*advance(x3, at), *advance(y3, at))
-				low, high = low.Add(l), high.Add(h)
-			}
+	m, d, b := k16.modulus(), view[u32x16](dst), b[:len(a)]
+	for i := range d {
+		var low, high u64x8
+		for j := range a {
+			xLow, xHigh := widen16(*advance((*u32x16)(unsafe.Pointer(unsafe.SliceData(a[j]))), uintptr(i)*64))
+			yLow, yHigh := widen16(*advance((*u32x16)(unsafe.Pointer(unsafe.SliceData(b[j]))), uintptr(i)*64))
+			low, high = low.Add(xLow.Mul(yLow)), high.Add(xHigh.Mul(yHigh))
 		}
-		*advance(dst, at) = m.reduceWide(low, high)
+		d[i] = m.reduceWide(low, high)
 	}
+	archsimd.ClearAVXUpperBits()
+	return len(d) * Lanes
 }
 
 func (avx512) splitBase(even, odd, src []Elem) int {

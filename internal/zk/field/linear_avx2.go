@@ -23,12 +23,10 @@ func (space *matrix8Space) product(e *Ext) *matrix8 {
 	return k
 }
 
-// dots8 multiplies the even lanes of x, and those of y. It uses each entry of k twice running, which spares registers.
-func dots8(x, y limbs8, k *[4]u32x8) (_, _ u32x8) {
-	a, b := x.l0.MulEvenWiden(k[0]), y.l0.MulEvenWiden(k[0])
-	a, b = a.Add(x.l1.MulEvenWiden(k[1])), b.Add(y.l1.MulEvenWiden(k[1]))
-	a, b = a.Add(x.l2.MulEvenWiden(k[2])), b.Add(y.l2.MulEvenWiden(k[2]))
-	return a.Add(x.l3.MulEvenWiden(k[3])).AsUint32x8(), b.Add(y.l3.MulEvenWiden(k[3])).AsUint32x8()
+// dot multiplies even lanes only.
+func (x limbs8) dot(k *[4]u32x8) u32x8 {
+	return x.l0.MulEvenWiden(k[0]).Add(x.l1.MulEvenWiden(k[1])).
+		Add(x.l2.MulEvenWiden(k[2])).Add(x.l3.MulEvenWiden(k[3])).AsUint32x8()
 }
 
 // A walk8 says how the operands of applyAdd8 move.
@@ -45,10 +43,10 @@ func applyAdd8(dst, a *halfPack, k *matrix8, x0, x1, x2, x3 *u32x8, n int, w wal
 		x := limbs8{*x0, *x1, *x2, *x3}
 		y := limbs8{odd8(x.l0, c.odds), odd8(x.l1, c.odds), odd8(x.l2, c.odds), odd8(x.l3, c.odds)}
 		m := modulus8{c.p, c.inverse}
-		dst[0] = add8(m.reduceWide(dots8(x, y, &k[0])), a[0], m.p)
-		dst[2] = add8(m.reduceWide(dots8(x, y, &k[1])), a[2], m.p)
-		dst[4] = add8(m.reduceWide(dots8(x, y, &k[2])), a[4], m.p)
-		dst[6] = add8(m.reduceWide(dots8(x, y, &k[3])), a[6], m.p)
+		dst[0] = add8(m.reduceWide(x.dot(&k[0]), y.dot(&k[0])), a[0], m.p)
+		dst[2] = add8(m.reduceWide(x.dot(&k[1]), y.dot(&k[1])), a[2], m.p)
+		dst[4] = add8(m.reduceWide(x.dot(&k[2]), y.dot(&k[2])), a[4], m.p)
+		dst[6] = add8(m.reduceWide(x.dot(&k[3]), y.dot(&k[3])), a[6], m.p)
 		if n--; n == 0 {
 			return
 		}
@@ -124,10 +122,10 @@ func fold8(dst, a *halfPack, src *[8]u32x8, k *matrix8, n int) {
 		dst[6], x.l3 = even, sub8(odd, even, p)
 		y := limbs8{odd8(x.l0, c.odds), odd8(x.l1, c.odds), odd8(x.l2, c.odds), odd8(x.l3, c.odds)}
 		m := modulus8{p, c.inverse}
-		dst[0] = add8(m.reduceWide(dots8(x, y, &k[0])), a[0], m.p)
-		dst[2] = add8(m.reduceWide(dots8(x, y, &k[1])), a[2], m.p)
-		dst[4] = add8(m.reduceWide(dots8(x, y, &k[2])), a[4], m.p)
-		dst[6] = add8(m.reduceWide(dots8(x, y, &k[3])), a[6], m.p)
+		dst[0] = add8(m.reduceWide(x.dot(&k[0]), y.dot(&k[0])), a[0], m.p)
+		dst[2] = add8(m.reduceWide(x.dot(&k[1]), y.dot(&k[1])), a[2], m.p)
+		dst[4] = add8(m.reduceWide(x.dot(&k[2]), y.dot(&k[2])), a[4], m.p)
+		dst[6] = add8(m.reduceWide(x.dot(&k[3]), y.dot(&k[3])), a[6], m.p)
 		if n--; n == 0 {
 			return
 		}

@@ -75,11 +75,10 @@ func (avx512) mulSum(dst, a, b, c, d Vec) {
 	archsimd.ClearAVXUpperBits()
 }
 
-// accumulate8 returns sum + x below P·2^32, given sum below that and x below 2P². Only the upper words
-// differ in the minimum, which is twice as fast on words.
+// accumulate8 returns sum + x below P·2^32, given sum below that and x below 2P².
 func accumulate8(sum, x, highP u64x8) u64x8 {
-	words := sum.Add(x).AsUint32x16()
-	return words.Min(words.Sub(highP.AsUint32x16())).AsUint64x8()
+	sum = sum.Add(x)
+	return sum.Min(sum.Sub(highP))
 }
 
 // totals sets sum to the Montgomery reductions of the sums of the lanes of four
@@ -96,46 +95,42 @@ func totals(sum *Ext, a, b, c, d u64x8) {
 
 func (avx512) dot(a, b Vec) (sum Ext) {
 	var c0, c1, c2, c3, c4, c5, c6 u64x8 // the coefficients of X^0 to X^6
-	k, p, x, y := k16, k16.highP, (*halfPack)(unsafe.Pointer(a.first())), (*halfPack)(unsafe.Pointer(b.first()))
-	// Half a pack at a time, or the registers would run out.
-	for n, step := 2*len(a), uintptr(firstStep); n > 0; x, y, step = advance(x, step), advance(y, step), step^otherStep {
-		y0, y1, y2, y3 := y[0].ExtendToUint64(), y[2].ExtendToUint64(), y[4].ExtendToUint64(), y[6].ExtendToUint64()
-		u := x[0].ExtendToUint64()
-		c0, c1, c2, c3 = accumulate8(c0, u.Mul(y0), p), c1.Add(u.Mul(y1)), c2.Add(u.Mul(y2)), c3.Add(u.Mul(y3))
-		u = x[2].ExtendToUint64()
-		c1, c2, c3, c4 = accumulate8(c1, u.Mul(y0), p), accumulate8(c2, u.Mul(y1), p), accumulate8(c3, u.Mul(y2), p), c4.Add(u.Mul(y3))
-		if n == nowhere[0] {
-			break
-		}
-		u = x[4].ExtendToUint64()
-		c2, c3, c4, c5 = accumulate8(c2, u.Mul(y0), p), c3.Add(u.Mul(y1)), accumulate8(c4, u.Mul(y2), p), c5.Add(u.Mul(y3))
-		u = x[6].ExtendToUint64()
-		c3, c4, c5, c6 = accumulate8(c3, u.Mul(y0), p), accumulate8(c4, u.Mul(y1), p), accumulate8(c5, u.Mul(y2), p), accumulate8(c6, u.Mul(y3), p)
-		if n--; n == 0 {
-			break
-		}
+	k := k16
+	for i := range 2 * len(a) {
+		// Half a pack at a time, or the registers would run out.
+		c0, c1, c2, c3, c4, c5, c6 = dotHalf(a.half(i), b.half(i), c0, c1, c2, c3, c4, c5, c6)
 	}
 	totals(&sum, k.shrink(c0).Add(k.shrink(c4).Mul(k.three)), k.shrink(c1).Add(k.shrink(c5).Mul(k.three)),
 		k.shrink(c2).Add(k.shrink(c6).Mul(k.three)), k.shrink(c3))
 	return sum
 }
 
+// dotHalf accumulates the product of x and y, keeping each sum below P·2^32.
+func dotHalf(x, y *halfPack, c0, c1, c2, c3, c4, c5, c6 u64x8) (_, _, _, _, _, _, _ u64x8) {
+	k := k16
+	y0, y1, y2, y3 := y[0].ExtendToUint64(), y[2].ExtendToUint64(), y[4].ExtendToUint64(), y[6].ExtendToUint64()
+	u, v := x[0].ExtendToUint64(), x[2].ExtendToUint64()
+	c0, c1, c2, c3 = c0.Add(u.Mul(y0)), c1.Add(u.Mul(y1)), c2.Add(u.Mul(y2)), c3.Add(u.Mul(y3))
+	c1, c2, c3, c4 = c1.Add(v.Mul(y0)), c2.Add(v.Mul(y1)), c3.Add(v.Mul(y2)), c4.Add(v.Mul(y3))
+	p := k.highP
+	c0, c1, c2, c3, c4 = c0.Min(c0.Sub(p)), c1.Min(c1.Sub(p)), c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p))
+	u = x[4].ExtendToUint64()
+	c2, c3, c4, c5 = c2.Add(u.Mul(y0)), c3.Add(u.Mul(y1)), c4.Add(u.Mul(y2)), c5.Add(u.Mul(y3))
+	u = x[6].ExtendToUint64()
+	c3, c4, c5, c6 = c3.Add(u.Mul(y0)), c4.Add(u.Mul(y1)), c5.Add(u.Mul(y2)), c6.Add(u.Mul(y3))
+	return c0, c1, c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p)), c5.Min(c5.Sub(p)), c6.Min(c6.Sub(p))
+}
+
 func (avx512) dotBase(a Vec, b []Elem) (sum Ext) {
 	var c0, c1, c2, c3 u64x8
-	k, p, x, y := k16, k16.highP, a.first(), unsafe.SliceData(view[u32x16](b))
-	for n := len(a); n > 0; x, y = advance(x, packSize), advance(y, vectorSize) {
-		u, v := widen16(*y)
-		low, high := widen16(x[0])
-		c0 = accumulate8(c0, low.Mul(u).Add(high.Mul(v)), p)
-		low, high = widen16(x[1])
-		c1 = accumulate8(c1, low.Mul(u).Add(high.Mul(v)), p)
-		low, high = widen16(x[2])
-		c2 = accumulate8(c2, low.Mul(u).Add(high.Mul(v)), p)
-		low, high = widen16(x[3])
-		c3 = accumulate8(c3, low.Mul(u).Add(high.Mul(v)), p)
-		if n--; n == 0 {
-			break
-		}
+	k, ys := k16, view[u32x16](b)
+	for i, xs := 0, view[pack16](a); len(xs) > 0; i, xs = i+1, xs[1:] {
+		even, odd := evenHalf(&xs[0], k.lowWords), oddHalf(&xs[0], k)
+		u, v := ys[i].And(k.lowWords).AsUint64x8(), ys[i].AsUint64x8().ShiftRight(k.word)
+		c0 = accumulate8(c0, even.l0.Mul(u).Add(odd.l0.Mul(v)), k.highP)
+		c1 = accumulate8(c1, even.l1.Mul(u).Add(odd.l1.Mul(v)), k.highP)
+		c2 = accumulate8(c2, even.l2.Mul(u).Add(odd.l2.Mul(v)), k.highP)
+		c3 = accumulate8(c3, even.l3.Mul(u).Add(odd.l3.Mul(v)), k.highP)
 	}
 	totals(&sum, k.shrink(c0), k.shrink(c1), k.shrink(c2), k.shrink(c3))
 	return sum

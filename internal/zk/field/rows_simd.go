@@ -76,46 +76,24 @@ func (avx512) dotRows(dst *Pack, rows []Row, indices []int32, weights []Wide) {
 	archsimd.ClearAVXUpperBits()
 }
 
-// dotRows takes half of the columns at a time.
+// dotRows takes one limb at a time.
 func (avx2) dotRows(dst *Pack, rows []Row, indices []int32, weights []Wide) {
-	table, p := view[[2]u32x8](rows), archsimd.BroadcastUint64x4(P<<32).AsUint32x8()
-	for half := range 2 {
-		var c0, c1, c2, c3 sums8
+	table, odds, p := view[[2]u32x8](rows), k8.odds, archsimd.BroadcastUint64x4(P<<32).AsUint32x8()
+	accumulate := func(sum, x, a, y, b u32x8) u32x8 {
+		sum = sum.AsUint64x4().Add(x.MulEvenWiden(a).Add(y.MulEvenWiden(b))).AsUint32x8()
+		return sum.Min(sum.Sub(p))
+	}
+	for limb := range dst {
+		var s0, s1, s2, s3 u32x8
 		for i := 0; i < len(indices); i += 2 {
 			index, w := second(indices, weights, i)
-			v, a, b := &weights[i], rowAt(table, indices[i])[half], rowAt(table, index)[half]
-			x, y := lanes8{a, odd8(a, k8.odds)}, lanes8{b, odd8(b, k8.odds)}
-			c0 = c0.add(x, archsimd.BroadcastUint64x4(v[0])).add(y, archsimd.BroadcastUint64x4(w[0])).trim(p)
-			if i == nowhere[0] {
-				break
-			}
-			c1 = c1.add(x, archsimd.BroadcastUint64x4(v[1])).add(y, archsimd.BroadcastUint64x4(w[1])).trim(p)
-			if i == nowhere[1] {
-				break
-			}
-			c2 = c2.add(x, archsimd.BroadcastUint64x4(v[2])).add(y, archsimd.BroadcastUint64x4(w[2])).trim(p)
-			if i == nowhere[2] {
-				break
-			}
-			c3 = c3.add(x, archsimd.BroadcastUint64x4(v[3])).add(y, archsimd.BroadcastUint64x4(w[3])).trim(p)
+			x, y := rowAt(table, indices[i]), rowAt(table, index)
+			a, b := archsimd.BroadcastUint64x4(weights[i][limb]).AsUint32x8(), archsimd.BroadcastUint64x4(w[limb]).AsUint32x8()
+			s0, s1 = accumulate(s0, x[0], a, y[0], b), accumulate(s1, odd8(x[0], odds), a, odd8(y[0], odds), b)
+			s2, s3 = accumulate(s2, x[1], a, y[1], b), accumulate(s3, odd8(x[1], odds), a, odd8(y[1], odds), b)
 		}
-		m, d := modulus8{k8.p, k8.inverse}, (*halfPack)(unsafe.Pointer(&dst[0][8*half]))
-		d[0], d[2], d[4], d[6] = m.reduce(c0.even, c0.odd), m.reduce(c1.even, c1.odd), m.reduce(c2.even, c2.odd), m.reduce(c3.even, c3.odd)
+		m, d := modulus8{k8.p, k8.inverse}, (*[2]u32x8)(unsafe.Pointer(&dst[limb]))
+		d[0], d[1] = m.reduce(s0, s1), m.reduce(s2, s3)
 	}
 	archsimd.ClearAVXUpperBits()
-}
-
-// sums8 has the 64-bit sums of the even lanes and of the odd.
-type sums8 struct{ even, odd u32x8 }
-
-func (s sums8) add(x lanes8, weight u64x4) sums8 {
-	return sums8{
-		s.even.AsUint64x4().Add(x.even.MulEvenWiden(weight.AsUint32x8())).AsUint32x8(),
-		s.odd.AsUint64x4().Add(x.odd.MulEvenWiden(weight.AsUint32x8())).AsUint32x8(),
-	}
-}
-
-// trim takes sums below 2P·2^32 to below P·2^32.
-func (s sums8) trim(highP u32x8) sums8 {
-	return sums8{s.even.Min(s.even.Sub(highP)), s.odd.Min(s.odd.Sub(highP))}
 }
