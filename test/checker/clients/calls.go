@@ -45,6 +45,7 @@ type Clients struct {
 	likely            atomic.Int64  // the version of the last receipt
 	verifying         chan struct{} // bounds the cores that verify, so that answers are timed when they come
 	changing          sync.RWMutex  // is shared by the operator's changes
+	switching         sync.RWMutex  // is shared by the switches, which use the admin's token
 	submitting        sync.RWMutex  // is shared by the calls that may record a request
 	witness           witness
 	ledger            ledger

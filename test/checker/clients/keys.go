@@ -7,9 +7,13 @@ import (
 )
 
 // ReplaceKey runs the command once. Exit 3 means that some node could not be told, which RetireKey makes up for.
-func (o *Operator) ReplaceKey(ctx context.Context, kind string) error {
-	return o.DemandOnce(ctx, history.Recovery, "keys replace "+kind+" works", func(patient context.Context) error {
-		if err := o.Run(patient, nil, "keys", "replace", kind, "--dir", o.Dir); exitCode(err) != 3 {
+func (c *Clients) ReplaceKey(ctx context.Context, kind string) error {
+	if kind == "admin-token" { // the old one is refused at once, even to a switch that has begun
+		c.switching.Lock()
+		defer c.switching.Unlock()
+	}
+	return c.DemandOnce(ctx, history.Recovery, "keys replace "+kind+" works", func(patient context.Context) error {
+		if err := c.Run(patient, nil, "keys", "replace", kind, "--dir", c.Dir); exitCode(err) != 3 {
 			return err
 		}
 		return patient.Err()

@@ -214,6 +214,8 @@ func (c *Clients) activate(ctx context.Context, v int) error { return c.activate
 func (c *Clients) activateFrom(ctx context.Context, dir string, v int, tenants ...string) error {
 	c.changing.RLock()
 	defer c.changing.RUnlock()
+	c.switching.RLock()
+	defer c.switching.RUnlock()
 	s := history.Switch{Span: history.Span{From: c.Now()}, Model: c.setup.Versions[v].Name, Version: c.setup.Versions[v].Commitment, Tenants: tenants}
 	activate := []string{"model", "activate", s.Model, s.Version.String(), "--dir", dir}
 	if len(tenants) > 0 {
