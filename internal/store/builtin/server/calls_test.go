@@ -3,6 +3,7 @@ package server_test
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -16,10 +17,9 @@ func TestConformance(t *testing.T) {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			t.Parallel()
 			storetest.Conformance(t, func(t *testing.T) storetest.Connect {
-				c, next := storetest.Start(t, deploy.Plan{Stores: stores, Gateways: 3}), 0
+				c, next := storetest.Start(t, deploy.Plan{Stores: stores, Gateways: 3}), new(atomic.Int32)
 				return func() store.Store { // each prefers another store
-					next++
-					name := fmt.Sprint("gateway-", next%3+1)
+					name := fmt.Sprint("gateway-", next.Add(1)%3+1)
 					return builtin.NewClient(c.Config(name), c.Credentials(name))
 				}
 			})
