@@ -321,3 +321,33 @@ Why the first run's clients had no answer for a whole minute is not known. [R1](
 The match is by tenant, version and time, so the result of a request whose every answer was lost could stand in for another's. An unread score is compared with nothing.
 
 No script checks promise 109, nor that an old master key reads nothing later.
+
+## `make check`, before the release of 0.2.0
+
+An independent tester ran these parts between 0570f8ac and ce11f12c, up to twenty runs at once, on a machine whose cores were mostly under 5% idle. A run had about one core, where it asks for eight.
+So a run that broke only a limit of time counts as **not judged**. No run found a wrong score, a second outcome or a lost request. They found [R1](bugs/R1-a-gateway-stayed-down-after-a-failover.md), [R2](bugs/R2-a-lost-job-hid-its-results.md) and [R3](bugs/R3-fsck-reported-damage-that-was-none.md).
+
+| Run | Result |
+|---|---|
+| `run-faults` | **Not judged.** It ended at its 102nd fault of 413, when two empty stores had copied 976 of 1,381 segments in the four minutes allowed. The whole run had 0.94 of a core. It was not repeated |
+| `run-faults-apart` | It reached its end, and no answer was false. **Time was not judged**: on 1.1 cores, no fault explained 196 late results and 7,439 calls |
+| `run-external` | **Failed** by R1, and then by R2. With both fixes, 3 rounds of its 12 reached their end with no false answer, on 0.94 of a core. **Time was not judged**: no fault explained 199 late results and 11,860 calls. One switch exited 1, by the checker's own race |
+| `run-cold` | Passed at the third run. The first had 0.9 of a core, and refused work for four minutes after a restore: it made dozens of batches of one to four requests, which we have not traced. The second **failed** by R3 |
+| `run-slow-storage` | Passed with half of the cores idle. On crowded ones 12 results had been late, while a batch of one row took 54 s in place of 2.4 |
+| The rest of `check-external`, `check-damage`, and `check-drills` but for `unequal-cores` | Passed |
+| `check-promises` | Passed, after two scenes were mended. Four runs were stopped for want of memory, and begun again |
+| `check-race` | Three packages passed. `store/builtin/server` was told busy twenty times on crowded cores. On freer ones it **failed** by a race in a test's own counter, which is mended |
+| `check-kubernetes` | On six cores, six parts passed, with autoscaling. The seventh **failed**, since a panel shows the age of a backup and none had been taken. On crowded cores autoscaling had failed twice. In the run that we traced, the gateways refused nothing, so the client had held back 73% of its load |
+| `check-bugs` | Every bug was caught, eight only after they were mended, but for `never-busy`, which was stopped at 12 GiB. Only eight had their controls |
+| Known issues | The tests of S4, S10, T3, G13, G19, K2, C10, P8 and O84 still fail. Those of K9 and T70 passed. P2, G23 and M13 were not tried |
+
+| What had gone out of date | Now |
+|---|---|
+| `edges.py roles` named no release, which nodes now demand | It names one |
+| `edges.py hung-tokens` hung, since `prover revoke` wrote to a frozen disk | It runs from a copy of the operator's folder |
+| The checker replaced the admin's token during its own switch | It lets the switch end |
+| A gateway's mark turned five planted bugs into a stop, or hid them | They take the mark out too |
+| `cached-version` and `held-up-switch` showed only for an instant | They last longer |
+| `four-versions` is now stopped by `model activate` | It must be caught by that refusal, so no bug is left that only `--light` catches |
+
+The scenes `migration.py` and `open-jobs.py classes` are new, with planted bugs for zones, sealers and the migration.
