@@ -255,6 +255,8 @@ func (r *release) autoscale(t *testing.T) {
 
 // dashboard runs each panel's queries, and requires that nothing above has set off an alert.
 func (r *release) dashboard(t *testing.T) {
+	run(t, "sliceproof backup --dir cluster --out backup") // whose age a panel shows
+	await(t, `promtool query instant http://127.0.0.1:9090 'sliceproof_backup_timestamp_seconds > 0' | grep -q backup`)
 	var file struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
