@@ -98,6 +98,7 @@ type jobGateway struct {
 	// breakAfter, if not zero, is how many lines an answer has before it breaks off in the next.
 	breakAfter int
 	uploads    atomic.Int32
+	readings   atomic.Int32
 }
 
 func (g *jobGateway) start(t testing.TB, j *provedJob) string {
@@ -113,6 +114,7 @@ func (g *jobGateway) start(t testing.TB, j *provedJob) string {
 		case strings.HasSuffix(r.URL.Path, "/card"):
 			w.Write(j.card.Bytes())
 		case strings.HasSuffix(r.URL.Path, "/results"):
+			g.readings.Add(1)
 			for i, line := range lines[must(strconv.Atoi(r.FormValue("from"))):] {
 				if i > 1 {
 					line.Proof, line.Inclusion = nil, ""
@@ -157,7 +159,9 @@ func (j *provedJob) run(t *testing.T, c *client.Client, kept bool) (endings stri
 				continue
 			}
 			must(receipt.Verify(o.Result.Receipt(), receipt.Expect{Model: j.card.Commitment(), ID: o.ID}))
-			must(must(logproof.ParseKey(j.logKey)).VerifyReceipt(o.Result.Inclusion, o.Result.Receipt(), nil))
+			if j.logKey != "" {
+				must(must(logproof.ParseKey(j.logKey)).VerifyReceipt(o.Result.Inclusion, o.Result.Receipt(), nil))
+			}
 		}
 	}
 	return endings, nil
@@ -206,6 +210,31 @@ func TestNoLieAboutAJobIsBelieved(t *testing.T) {
 		if got, err := j.run(t, j.connect(liar, liar, new(jobGateway).start(t, j), liar), false); got != allLines || err != nil {
 			t.Errorf("%s, beside an honest gateway: got %q and %v", name, got, err)
 		}
+	}
+}
+
+func TestWithoutALogALinesFailureStandsOnlyIfNoGatewayHasItsResult(t *testing.T) {
+	j := new(*smallJob())
+	j.logKey = ""
+	failAll := func(_ *logproof.JobAcceptance, lines []api.Line) {
+		for i := range lines {
+			lines[i].Error = api.Cancelled
+		}
+	}
+	g := &jobGateway{lie: failAll}
+	liar, honest := g.start(t, j), new(jobGateway).start(t, j)
+	for range 20 { // since each client has its own order
+		if got, err := j.run(t, j.connect(liar, honest, liar), false); got != allLines || err != nil {
+			t.Fatalf("beside an honest gateway: got %q and %v", got, err)
+		}
+	}
+	g.readings.Store(0)
+	if got, err := j.run(t, j.connect(liar, liar), false); strings.Count(got, "!") != len(j.lines) || err != nil || int(g.readings.Load()) > len(j.lines) {
+		t.Errorf("when all agree: got %q and %v, in %d calls", got, err, g.readings.Load())
+	}
+	down := (&gateway{before: answering(http.StatusServiceUnavailable)}).start(t)
+	if got, err := j.run(t, j.connect(honest, down), false); got != allLines || err != nil {
+		t.Errorf("beside a gateway that is down: got %q and %v", got, err)
 	}
 }
 

@@ -42,7 +42,10 @@ func (c *Client) Outcomes(ctx context.Context, s *JobSubmission) iter.Seq2[[]Out
 	}
 }
 
-var errEnough = errors.New("the caller wants no more")
+var (
+	errEnough     = errors.New("the caller wants no more")
+	errSaidFailed = errors.New("a gateway says that the next line has failed")
+)
 
 // A follower reads a job's results from one gateway after another.
 type follower struct {
@@ -51,6 +54,8 @@ type follower struct {
 	version *version
 	checker *JobChecker
 	yield   func([]Outcome, error) bool
+	// The gateways have all been asked about the failures before this line, and none had a result.
+	agreed int
 }
 
 func (f *follower) follow(ctx context.Context) (err error) {
@@ -63,19 +68,28 @@ func (f *follower) follow(ctx context.Context) (err error) {
 	for turn := 0; f.checker.next < f.job.Lines; {
 		from, asked := f.checker.next, time.Now()
 		var fault error
+		var runs []int // how many lines in a row have failed, by each gateway that says so of the next
+		path := fmt.Sprintf("%s/results?from=%d&receipts=true&card=omit&proofs=true&inclusion=%t", jobPath(f.job.ID), from, f.log != nil)
 		// An answer that has brought some lines counts as good, however it ends, since the next call must ask for the others.
 		_, err := f.call(ctx, call{
 			method: http.MethodGet, owed: true, turn: turn, extraTime: streamTime,
-			path: fmt.Sprintf("%s/results?from=%d&receipts=true&card=omit&proofs=true&inclusion=%t&wait=%.0f", jobPath(f.job.ID), from, f.log != nil, streamTime.Seconds()),
+			path: fmt.Sprintf("%s&wait=%.0f", path, streamTime.Seconds()), unheld: path + "&wait=0",
 			stream: func(body io.Reader) (broken error) {
-				if fault, broken = f.read(ctx, body); f.checker.next > from {
+				var failures int
+				if failures, fault, broken = f.read(ctx, body); f.checker.next > from {
 					return nil
+				}
+				if failures > 0 {
+					runs = append(runs, failures)
 				}
 				return broken
 			},
 			check: func(*answer) error {
 				if f.checker.next > from && errors.Is(fault, ErrUnverified) {
 					return nil
+				}
+				if f.checker.next == from && fault == nil && len(runs) > 0 { // only a result overrules it, as in weighFailure
+					return errSaidFailed
 				}
 				return fault
 			},
@@ -85,6 +99,9 @@ func (f *follower) follow(ctx context.Context) (err error) {
 			return nil
 		case err == errOtherLines:
 			return fmt.Errorf("%w: %w", ErrUnverified, err)
+		case err == errSaidFailed:
+			f.agreed = from + slices.Min(runs)
+			continue
 		case err != nil:
 			return err
 		case f.checker.next > from:
@@ -97,9 +114,11 @@ func (f *follower) follow(ctx context.Context) (err error) {
 	return nil
 }
 
-// read verifies and yields an answer's lines, as many together as have arrived.
-func (f *follower) read(ctx context.Context, body io.Reader) (fault, broken error) {
+// read verifies and yields an answer's lines, as many together as have arrived. It stops at a failure that the other
+// gateways must be asked about. If the answer begins with one, it returns how many there are in a row.
+func (f *follower) read(ctx context.Context, body io.Reader) (failures int, fault, broken error) {
 	const bytesPerOutput = 32
+	from := f.checker.next
 	scanner := bufio.NewScanner(body)
 	scanner.Buffer(make([]byte, 2<<20), maxAnswer+bytesPerOutput*receipt.Width(f.version.card.Outputs))
 	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
@@ -113,17 +132,53 @@ func (f *follower) read(ctx context.Context, body io.Reader) (fault, broken erro
 		texts := slices.Collect(bytes.Lines(scanner.Bytes()))
 		page, err := f.decode(ctx, texts[:min(len(texts), f.job.Lines-f.checker.next)], shared)
 		if err != nil {
-			return err, nil
+			return 0, err, nil
 		}
-		outcomes, err := f.checker.Check(page)
-		if err != nil {
-			return err, nil
+		n := f.credible(page)
+		if n > 0 {
+			outcomes, err := f.checker.Check(page[:n])
+			if err != nil {
+				return 0, err, nil
+			}
+			if !f.yield(outcomes, nil) {
+				return 0, errEnough, nil
+			}
 		}
-		if !f.yield(outcomes, nil) {
-			return errEnough, nil
+		if f.checker.next == from {
+			return countFailures(scanner, f.job.Lines-from), nil, nil
+		}
+		if n < len(page) {
+			break
 		}
 	}
-	return nil, scanner.Err()
+	return 0, nil, scanner.Err()
+}
+
+// credible counts the lines before the first failure that has only this gateway's word, when there are others to ask.
+func (f *follower) credible(page []Evidence) int {
+	if f.log == nil && len(f.gateways.all) > 1 {
+		for i := max(0, f.agreed-f.checker.next); i < len(page); i++ {
+			if page[i].failure != "" {
+				return i
+			}
+		}
+	}
+	return len(page)
+}
+
+// countFailures counts the failed lines in a row, beginning with those that the scanner holds.
+// So the rest of a cancelled job takes one round of the gateways, however long it is.
+func countFailures(scanner *bufio.Scanner, most int) (n int) {
+	for more := true; more; more = scanner.Scan() {
+		for text := range bytes.Lines(scanner.Bytes()) {
+			var l line
+			if n == most || json.Unmarshal(text, &l) != nil || l.Error == "" {
+				return n
+			}
+			n++
+		}
+	}
+	return n
 }
 
 // sharedEvidence is what an answer sends once for many lines.
