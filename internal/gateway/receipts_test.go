@@ -246,6 +246,13 @@ func TestAWaitForManyBringsTheirInclusionFiles(t *testing.T) {
 	g.call(alice, "GET /v1/requests/b/inclusion", "").is(200, string(file.Bytes()))
 }
 
+func TestAFlagIsTrueOrFalse(t *testing.T) {
+	g := newHarness(t).start()
+	g.call(alice, "POST /v1/receipts?inclusion=yes", `{"ids": ["a"]}`).is(400, "inclusion: must be true or false")
+	g.call(alice, "GET /v1/checkpoint?witnessed=yes", "").is(400, "witnessed: must be true or false")
+	g.call(alice, "GET /v1/checkpoint?witnessed=false&other=1", "").is(200)
+}
+
 func TestATenantLearnsWhichOfItsIDsAreSpent(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)

@@ -27,6 +27,13 @@ func (c *Call) Query() *Query {
 	return q
 }
 
+// Flag reads one flag, for a call that ignores the parameters that it doesn't know.
+func (c *Call) Flag(name string) (bool, error) {
+	q := &Query{unread: c.R.URL.Query()}
+	flag := q.Flag(name)
+	return flag, q.err
+}
+
 // Refuse records what is wrong with a parameter.
 func (q *Query) Refuse(name, why string) {
 	if q.err == nil {

@@ -35,6 +35,10 @@ func (h *Handler) Receipts(c *call.Call) error {
 	if err != nil {
 		return err
 	}
+	withInclusion, err := c.Flag("inclusion")
+	if err != nil {
+		return err
+	}
 	ids, after, err := readWanted(c)
 	if err != nil {
 		return err
@@ -43,7 +47,7 @@ func (h *Handler) Receipts(c *call.Call) error {
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return err
 	}
-	return h.sendReceipts(c, ids, after, statuses, answer{withCard: withCard, withInclusion: c.Query().Flag("inclusion")})
+	return h.sendReceipts(c, ids, after, statuses, answer{withCard: withCard, withInclusion: withInclusion})
 }
 
 // Known says which of some IDs have been accepted.

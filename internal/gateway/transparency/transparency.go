@@ -58,7 +58,11 @@ func New(config Config) *Handler {
 
 // Checkpoint sends the log's signed size and hash, with any cosignatures that it has of those. With ?witnessed=true it asks for them first.
 func (h *Handler) Checkpoint(c *call.Call) error {
-	if c.Query().Flag("witnessed") {
+	witnessed, err := c.Flag("witnessed")
+	if err != nil {
+		return err
+	}
+	if witnessed {
 		round, err := h.cosigned.Fresh(c.R.Context())
 		if err != nil {
 			return err
