@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,6 +60,39 @@ func TestInferWaitsForTheResult(t *testing.T) {
 	g.call(alice, infer, nested, inference.HeaderLength, "20").is(200, `"data":[2]`)
 	g.call(alice, infer, gzipped(nested), "Content-Encoding", "gzip").is(200, `"data":[2]`)
 	g.call(alice, "PUT /v1/requests/a", claim("0.1, 2")).is(200)
+}
+
+// watchedStores say how many reads came before each request was accepted.
+type watchedStores struct {
+	store.Store
+	reads    atomic.Int32
+	accepted func(id string, reads int32)
+}
+
+func (s *watchedStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	s.reads.Add(1)
+	return s.Store.Read(ctx, key)
+}
+
+func (s *watchedStores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
+	defer s.accepted(r.Header.Key.ID, s.reads.Load())
+	return s.Store.Accept(ctx, r, v)
+}
+
+func TestInferDoesNotLookUpAnIDThatItDrew(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202) // so that it knows the version
+	ids := make(chan string, 1)
+	g.intake.Stores = &watchedStores{Store: h.stores, accepted: func(id string, reads int32) {
+		if reads > 0 {
+			t.Errorf("it made %d reads first", reads)
+		}
+		ids <- id
+	}}
+	waiting := g.begin("POST /v2/models/fraud/infer", claim("1, 2"))
+	h.finish(card, nil, <-ids)
+	(<-waiting).is(200)
 }
 
 func TestInferRefusals(t *testing.T) {

@@ -84,9 +84,11 @@ func (co *Core) divide(c *caller.Caller, rows *Rows, format Format) ([]*intake.S
 	err = c.Parse(body, func(body []byte) error {
 		t, err := format.Parse(body)
 		if err == nil {
+			drawn := t.ID == ""
 			t.ID = cmp.Or(t.ID, rand.Text())
 			rows.ID, rows.pins, kept = t.ID, t.Pins, t.KeptBytes
 			whole = intake.NewSubmission(c.Tenant, t.Request, &c.BodyCharge)
+			whole.Drawn = drawn
 		}
 		return err
 	})

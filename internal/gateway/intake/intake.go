@@ -62,6 +62,8 @@ type Submission struct {
 	Check func(*receipt.Card) *problem.Problem
 	// Crowded says that the tenant has no room for it, so it is busy if it is new.
 	Crowded bool
+	// Drawn says that the gateway has just drawn the ID at random, so no earlier call had it.
+	Drawn bool
 
 	header  store.Header     // without the version and the input commitment
 	request *receipt.Request // nil once its values have been let go

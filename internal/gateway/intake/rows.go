@@ -66,7 +66,7 @@ func TakesRows(card *receipt.Card) bool {
 
 // refuseIfRows refuses a new call of one request if its ID was that of a call of several rows.
 func (in *Intake) refuseIfRows(ctx context.Context, s *Submission) error {
-	if _, released := in.Released(s.header.Key); released || s.Crowded {
+	if _, released := in.Released(s.header.Key); released || s.Crowded || s.Drawn {
 		return nil
 	}
 	whole, err := in.Stores.Read(ctx, s.header.Key)
