@@ -310,3 +310,12 @@ func TestRowsWhoseCodesDoNotFitInOneCommitAreRefusedForGood(t *testing.T) {
 	g.call(alice, inferFraud, body).is(413, "900 new rows", "at most")
 	h.noneRecorded("a.0")
 }
+
+func TestBusyNamesAVersionThatIsTooSlow(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.intake.Admit = func(context.Context, service.Ask) (service.Permit, service.Busy) {
+		return nil, service.Busy{TooSlow: true}
+	}
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(429, "too slow for the provers")
+}

@@ -30,4 +30,6 @@ type Busy struct {
 	// Fit is how many of the requests there was room for.
 	Fit        int
 	RetryAfter time.Duration
+	// TooSlow says that the version could not be proved in time even by an idle cluster.
+	TooSlow bool
 }

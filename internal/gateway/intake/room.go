@@ -66,6 +66,8 @@ func (in *Intake) reserveInAll(ctx context.Context, ask service.Ask) (service.Pe
 		switch {
 		case ask.Class == service.Bulk:
 			when = "by the job's deadline"
+		case busy.TooSlow:
+			when += ", even by itself: the version is too slow for the provers, so the operator must add some or lengthen the deadline"
 		case ask.Job != "":
 			when += "; a bulk job may take longer"
 		}

@@ -52,6 +52,8 @@ type Terms struct {
 	Price, Opening float64
 	// Live requests pass the work that is due later, unless their tenant is overflowing. Those and standard ones join the end of the line.
 	Live, Overflow, Standard Room
+	// TooSlow says that even the version's quickest batch would miss the deadline. It only explains refusals.
+	TooSlow bool
 }
 
 // Room is how much more work may be admitted.
@@ -224,7 +226,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	}
 	if short := -free(ask.Count - 1); short > 0 {
 		fit := sort.Search(ask.Count-1, func(n int) bool { return free(n) < 0 })
-		return nil, service.Busy{Fit: fit, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
+		return nil, service.Busy{Fit: fit, TooSlow: terms.TooSlow, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
 	}
 	p := &Permit{
 		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Model,

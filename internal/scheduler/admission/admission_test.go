@@ -223,3 +223,11 @@ func TestOnlyTheExcusedGetTheExtraRoom(t *testing.T) {
 		t.Error("each tenant's first file should be admitted, and not a second at once")
 	}
 }
+
+func TestARefusalSaysThatTheVersionIsTooSlow(t *testing.T) {
+	var c Controller
+	c.Renew(start, Grant{Gateways: 1, Terms: map[[32]byte]Terms{dear: {Price: 1, TooSlow: true, Live: Room{Headroom: -1}}}})
+	if permit, busy := c.Admit(start, service.Ask{Model: dear, Class: service.Live, Count: 1}); permit != nil || !busy.TooSlow {
+		t.Errorf("got %v and %+v", permit, busy)
+	}
+}
