@@ -78,9 +78,9 @@ After [the changes for live waits](../slow-start.md), five of the 2,000 worlds o
 | Worlds | What happened |
 |---|---|
 | 31229, 31586 and 31700, with classes | Up to 3.4% is refused in the calm, beginning with standard work, on fleets of under two cores. In the two that we traced, small live batches and a standard one keep the provers full: fixed costs may take half of their time, beside a load of up to half |
-| 31603, with classes | A request waits beside an idle prover while stacks queue for their seals. A further batch would not have helped. The test excuses busy stores, but not busy sealers, and we left it so |
+| 31603, with classes | A request waits beside an idle prover while stacks queue for their seals. At that instant three stacks wait behind the only sealer's, so a further batch would not have helped. But the request had waited 13 s, and the sealer was idle in 7 of 27 samples of that time, five of them in a row. The planner leaves the sealers slack, and counts batches that are not yet proved as their backlog. To excuse busy sealers would hide that, so the rule stands |
 | 31045 | Late and refused, long after the loss of nine tenths of the capacity ([C10](C10-no-slack-for-the-fastest-prover.md)) |
 
-**What is still open.** Those five, and the eleven, which we have not traced to their ends.
+**What is still open.** Those five, and the eleven, which we have not traced to their ends. World 1201695 now passes, so the marked test plays 31586.
 
 **Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.
