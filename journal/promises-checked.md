@@ -337,7 +337,7 @@ So a run that broke only a limit of time counts as **not judged**. No run found 
 | The rest of `check-external`, `check-damage`, and `check-drills` but for `unequal-cores` | Passed |
 | `check-promises` | Passed, after two scenes were mended. Four runs were stopped for want of memory, and begun again |
 | `check-race` | Three packages passed. `store/builtin/server` was told busy twenty times on crowded cores. On freer ones it **failed** by a race in a test's own counter, which is mended |
-| `check-kubernetes` | On six cores, six parts passed, with autoscaling. The seventh **failed**, since a panel shows the age of a backup and none had been taken. It takes one now, and that panel has data, but the whole was not repeated. On crowded cores autoscaling had failed twice. In the run that we traced, the gateways refused nothing, so the client had held back 73% of its load |
+| `check-kubernetes` | On six cores, six parts passed, with autoscaling. The seventh **failed**, since a panel shows the age of a backup and none had been taken. It takes one now, and a later run of the whole passed. On crowded cores autoscaling had failed twice. In the run that we traced, the gateways refused nothing, so the client had held back 73% of its load |
 | `check-bugs` | Every bug was caught, eight only after they were mended, but for `never-busy`, which was stopped at 12 GiB. Only eight had their controls |
 | Known issues | The tests of S4, S10, T3, G13, G19, K2, C10, P8 and O84 still fail. Those of K9 and T70 passed. P2, G23 and M13 were not tried |
 
