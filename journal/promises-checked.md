@@ -351,3 +351,33 @@ So a run that broke only a limit of time counts as **not judged**. No run found 
 | `four-versions` is now stopped by `model activate` | It must be caught by that refusal, so no bug is left that only `--light` catches |
 
 The scenes `migration.py` and `open-jobs.py classes` are new, with planted bugs for zones, sealers and the migration.
+
+## Once more, on idle cores
+
+A second independent tester ran these once each at adda45ac, with the seed 7741, on eight cores a run. The first four judged time.
+
+| Run | Accepted | Result |
+|---|---|---|
+| `run-faults`, one round of its seven | 12,227 | Passed, with nothing unexplained |
+| `run-external`, one round of its twelve | 3,860 | Passed, with nothing unexplained |
+| `run-unequal-cores` | 62,762 | Passed. All were on time |
+| `run-false-boundaries` | 624 | Passed. All were on time |
+| `together.py` and `overlap.py --jobs 0.5`, on both kinds of storage; `migration.py` | | Passed |
+| `together.py --retention 0` | | **Failed before it judged its record.** Beside faults of the stores, `tenant add` printed no token, and the script crashed on that. It was not repeated |
+
+In a scene that was not kept, three `tenant erase --gateway` ran at once, with work open, while the gateways were killed. On both kinds of storage the audit then counted all 502 outcomes as erased, and verified every other result.
+The scene exited 1, since it had counted refused requests among those that the audit should verify. Plantard's reduction agreed with the scalar arithmetic in 200,000 rounds of edge values and worst roundings.
+
+That tester also read the tests that had changed since 0570f8ac.
+
+| Test | As strict? |
+|---|---|
+| The scenes, and the checker's wait for its switch | Yes |
+| The judge of lost jobs, and `expiry.py` | Each excuses one more documented answer, and no other |
+| Planted bugs | Seven are now easier to catch, and `four-versions` no longer tries `--light` |
+| The importer's long check in floats | No. A value that moves under the nudge is excused, however far ours is from all the nudged ones. `make test` is as before |
+| The odd forests' floor | Nearly: the same share, of the whole run. Each comparison is as before |
+| `check-trained`'s perplexity | Its limits are stricter, but it is another export. The old one is 0.25% off, where the aim is 0.2%, and is no longer tested |
+| `storetest`'s cached values | Stricter |
+| `TestTheKeyOfAStandardBatchIsNotKeptWhole` | Yes, for the new rule |
+| `prepare`'s three tests of ties | Narrower than 0.1.0's, by what float32's rounding decides. The reference says so |
