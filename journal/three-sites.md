@@ -68,3 +68,27 @@ The three runs took 152 core-hours, of which about a third went on publishing th
 ## The fourth run
 
 A key is now hashed once in a cluster, and the busy versions' stacks are smaller. The simulator says that the 60M model's p99 is then 3.2 s from the first ten seconds, on two sites too. Is it, on real ones?
+
+It was at 0a4b9489, on Zen 5. Nothing that was accepted failed, was lost or was wrong.
+
+| | Requests | Refused | Core-seconds | Bytes | Live p50 and p99: the 60M model | The other busy ones | Quiet p99 | Standard p99: alone, in files |
+|---|---|---|---|---|---|---|---|---|
+| The peak, 120 s | 1,200,641 | 0 | 0.0076 | 299 | 2.1, 3.6 | 1.7, 2.9 | 7.4 | 30, 27 |
+| 110 s, with the scheduler's site cut off after 33 | 1,100,098 | 82 | | 278 | 2.8, 11.2 | 2.1, 10.0 | 12.4 | 38, 78 |
+| 100 s, with the next scheduler's site losing its power after 31 | 1,000,207 | 0 | | 279 | 2.7, 12.2 | 2.1, 10.1 | 12.9 | 38, 47 |
+
+Of the 0.0076, provers took 0.0065, gateways 0.0005, sealers 0.0003, and the scheduler and the stores 0.0002 each. The largest prover reached 11.2 GiB, of its machine's 32. These are the 60M model's p99 for each ten seconds:
+
+    the peak      5.6 3.3  3.0  3.7 3.4 3.6 2.9 2.7 2.7 2.8 4.0 3.2
+    cut off       3.6 5.9  5.8 12.7 9.0 5.2 4.7 4.3 5.2 4.5 4.5
+    power lost    3.7 3.7 12.2 13.0 4.8 4.4 3.8 4.2 3.3 4.5
+
+**With the site cut off, 984 lines of standard jobs were late**, by up to 19 s. All were of one generator, whose jobs' lines trickled in by tens for a minute while its lone requests were as quick as the others'.
+A generator timed a line, and then waited for room in the queue of its one goroutine that runs the model, in turn with every lone request. So once that fell behind, its backlog counted in the next line's latency.
+The queue now has room for all.
+
+The run took 153 core-hours, of which 96 were wasted: the machines stood idle for 25 minutes between two loads.
+
+## The fifth run
+
+Was the generator's queue the whole cause of those late lines? The load and the cut are the same.

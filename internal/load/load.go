@@ -98,10 +98,12 @@ type run struct {
 // Run offers the traffic, and waits for what it started. If ctx ends first, the
 // requests in progress are reported as lost.
 func Run(ctx context.Context, config Config) *Report {
-	r := &run{Config: config, prefix: rand.Text()[:10], scores: make(chan score, checkRows)}
+	r := &run{Config: config, prefix: rand.Text()[:10]}
 	calls := config.plan(len(config.Tenants), config.Models)
 	records := slices.Concat(calls...)
 	r.stages = make([]atomic.Uint32, len(records))
+	// A job's lines are timed one after another, so a wait for room here would count in the next line's latency.
+	r.scores = make(chan score, len(records))
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
 
 	var requests, background sync.WaitGroup
