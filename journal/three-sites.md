@@ -89,6 +89,6 @@ The queue now has room for all.
 
 The run took 153 core-hours, of which 96 were wasted: the machines stood idle for 25 minutes between two loads.
 
-## The fifth run
+## Still to run
 
-Was the generator's queue the whole cause of those late lines? The load and the cut are the same.
+Was the generator's queue the whole cause of those late lines? The run has not been repeated.
