@@ -35,6 +35,10 @@ func (k Keyring) Replaces(current Keyring) bool {
 	return k.Serial > current.Serial && (current.Serial == 0 || k.ID == current.ID)
 }
 
+// LatestKeyring replaces no record, and is not the zero value. So a KeyringKeeper that is given it returns the record with every
+// change that was made before the call, or fails.
+var LatestKeyring = Keyring{ID: 1}
+
 // A KeyringKeeper has a cluster's keyring. The ledger decides what that is. The blobs have a copy, so that a ledger which is lost
 // takes no result with it.
 type KeyringKeeper interface {
