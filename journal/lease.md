@@ -96,4 +96,3 @@ A gateway can't tell stores that went back to an earlier incarnation from a rest
 
 - A store or a prover that starts from an old folder trusts a retired authority until it reaches a gateway. It holds no lease, so the rule can't end that. A gateway with no lease likewise shows its status to a retired admin's token.
 - A gateway that has seen nothing can be answered by stores that have gone back, until one that knows better reaches them. A gateway that is killed forgets up to 0.6 s of its mark.
-- A plain HTTP switch with no `after` that is held up before it reaches a gateway, as in a proxy, can still undo a later one.

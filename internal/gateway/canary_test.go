@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -13,7 +15,7 @@ func TestACanaryMovesOnlyItsTenants(t *testing.T) {
 	g, stale := h.start(), h.start()
 	next, old := h.activate(2).Commitment().String(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, 2}, Scale: 1}, nil).Commitment().String()
 	activate := func(version, more string) reply {
-		return g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+version+`"`+more+`}`)
+		return g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(version, more))
 	}
 	gets := func(tenant, id, version string) {
 		t.Helper()
@@ -38,4 +40,37 @@ func TestACanaryMovesOnlyItsTenants(t *testing.T) {
 	stale.call(alice, "PUT /v1/requests/before", claim("1, 2")).is(202, old)
 	activate(old, "").is(200)
 	gets(alice, "after", old)
+}
+
+// switchTo is the body of a switch of "fraud" that follows its last one, with some more fields.
+func (h *harness) switchTo(version any, more string) string {
+	catalog, err := h.stores.Catalog(h.t.Context())
+	h.must(err)
+	return fmt.Sprintf(`{"commitment": "%v", "after": %d%s}`, version, catalog.Active.Last("fraud"), more)
+}
+
+func TestASwitchMustSayWhichItFollows(t *testing.T) {
+	h := newHarness(t)
+	g, first, second := h.start(), h.activate(1).Commitment(), h.activate(2).Commitment()
+	var refusal struct{ After int64 }
+	h.must(json.Unmarshal([]byte(g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v"}`, first)).is(400, "after:").body), &refusal))
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(first, `, "name": "other"`)).is(400, "name:")
+	g.call(alice, "GET /v2/models/fraud", "").is(200, second.String())
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v", "after": %d}`, first, refusal.After)).is(200)
+	g.call(alice, "GET /v2/models/fraud", "").is(200, first.String())
+}
+
+func TestSwitchesThatShareANonceAreEachMade(t *testing.T) {
+	h := newHarness(t)
+	g, next, old := h.start(), h.activate(1).Commitment().String(), h.activate(2).Commitment().String()
+	for _, step := range []struct{ version, more, want string }{
+		{next, `, "tenants": ["insurer-01"]`, `"active":"` + old},
+		{next, ``, `"active":"` + next},
+		{next, `, "target_latency_seconds": 2`, `"target_latency_seconds":2`},
+		{old, ``, `"active":"` + old},
+		{next, ``, `"active":"` + next},
+	} {
+		g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(step.version, `, "nonce": "release-42"`+step.more)).is(200)
+		g.call(bob, "GET /v1/models", "").is(200, step.want)
+	}
 }

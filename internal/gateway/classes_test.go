@@ -20,7 +20,7 @@ func TestARequestIsRecordedWithItsClassAndDueTime(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
 	activate := func(target string) reply {
-		return g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v"%s}`, card.Commitment(), target))
+		return g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(card.Commitment(), target))
 	}
 	g.call(alice, "PUT /v1/requests/live", claim("1, 2")).is(202)
 	g.call(alice, "PUT /v1/requests/live", inClass("standard", claim("1, 2"))).is(202) // no conflict, and the first stands
@@ -74,6 +74,6 @@ func TestAnActivationThatDoesNotFitChangesNothing(t *testing.T) {
 	h := newHarness(t)
 	g, old, _ := h.start(), h.activate(1), h.activate(2)
 	h.network.full.Store(true)
-	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v"}`, old.Commitment())).is(422, "no room for 1")
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(old.Commitment(), "")).is(422, "no room for 1")
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 }

@@ -84,6 +84,15 @@ func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
 					tokens = append(tokens, scheme)
 				}
 			}
+			var query []string
+			for _, p := range slices.Concat(item.Parameters, operation.Parameters) {
+				if p.Value.In == "query" && p.Value.Name != "wait" {
+					query = append(query, p.Value.Name)
+				}
+			}
+			if slices.Sort(query); !slices.Equal(query, slices.Sorted(slices.Values(parameters[method+" "+path]))) {
+				t.Errorf("%s %s is described with the parameters %v, and takes %v", method, path, query, parameters[method+" "+path])
+			}
 			described = append(described, method+" "+path+" "+strings.Join(tokens, " or "))
 		}
 	}
@@ -113,14 +122,16 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 			"/v1/consistency": "?from=1&to=1", "/v1/admin/room": "?bytes=1", "/v1/usage": "?from=2020-01-01&to=2200-01-01",
 		}[rt.path]
 		if strings.HasSuffix(rt.path, "/active") {
-			body = `{"commitment": "` + version + `"}`
+			body = h.switchTo(version, "")
 		} else if rt.method+rt.path == "DELETE/v1/admin/tenants/{name}" {
 			rt.path += "?accept_loss=true"
 		} else if strings.HasPrefix(rt.path, "/v1/admin/t") {
 			body = map[string]string{"PUT/v1/admin/tokens/{name}": `{"role": "auditor"}`, "PUT/v1/admin/tenants/{name}": `{}`}[rt.method+rt.path]
 		} else if rt.path == "/v1/admin/witnesses" {
 			_, key, _ := note.GenerateKey(rand.Reader, "witness.invalid")
-			rt.path, body = rt.path+"?url=https://witness.invalid", map[string]string{"PUT": `{"url": "https://witness.invalid", "key": "` + key + `"}`}[rt.method]
+			if body = `{"url": "https://witness.invalid", "key": "` + key + `"}`; rt.method == "DELETE" {
+				rt.path, body = rt.path+"?url=https://witness.invalid", ""
+			}
 		} else if rt.method == "DELETE" {
 			rt.path = strings.Replace(rt.path, "{commitment}", old.Commitment().String(), 1)
 		} else if rt.path == "/v1/receipts" || rt.path == "/v1/known" {

@@ -250,7 +250,7 @@ func TestAFlagIsTrueOrFalse(t *testing.T) {
 	g := newHarness(t).start()
 	g.call(alice, "POST /v1/receipts?inclusion=yes", `{"ids": ["a"]}`).is(400, "inclusion: must be true or false")
 	g.call(alice, "GET /v1/checkpoint?witnessed=yes", "").is(400, "witnessed: must be true or false")
-	g.call(alice, "GET /v1/checkpoint?witnessed=false&other=1", "").is(200)
+	g.call(alice, "GET /v1/checkpoint?witnessed=false", "").is(200)
 }
 
 func TestATenantLearnsWhichOfItsIDsAreSpent(t *testing.T) {

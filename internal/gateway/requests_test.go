@@ -280,9 +280,9 @@ func TestStoppingEndsEveryWait(t *testing.T) {
 func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
 	h := newHarness(t)
 	g, old, _ := h.start(), h.activate(1), h.activate(2)
-	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+hashOf("")+`"}`).is(404)
-	g.call(tokens.Admin, "PUT /v1/admin/models/other/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(404)
-	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(hashOf(""), "")).is(404)
+	g.call(tokens.Admin, "PUT /v1/admin/models/other/active", h.switchTo(old.Commitment(), "")).is(404)
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(old.Commitment(), "")).is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+old.Commitment().String())
 	g.startSealer(1 << 30)
 	g.call(tokens.Admin, "POST /v1/admin/models/fraud/versions", "junk").is(400)
@@ -291,7 +291,7 @@ func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
 func TestAnAttemptThatWasHeldUpUndoesNoLaterSwitch(t *testing.T) {
 	h := newHarness(t)
 	frozen, other, first := h.start(), h.start(), h.activate(1)
-	attempt := `{"nonce": "n", "commitment": "` + first.Commitment().String() + `"}`
+	attempt := h.switchTo(first.Commitment(), `, "nonce": "n"`)
 	other.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", attempt).is(200)
 	second := h.activate(2)
 	frozen.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", attempt).is(200)
@@ -324,14 +324,14 @@ func (s slowSwitches) Activate(ctx context.Context, to store.Switch) error {
 	return s.Store.Activate(ctx, to)
 }
 
-func TestASwitchThatNamesNoOtherUndoesNoneThatOvertakesIt(t *testing.T) {
+func TestASwitchUndoesNoneThatOvertakesIt(t *testing.T) {
 	h := newHarness(t)
 	first, second := h.activate(1), h.activate(2)
 	h.wrapStores = func(s store.Store) store.Store {
 		return slowSwitches{s, func() { storetest.Switch(t.Context(), h.stores, second.Commitment()) }}
 	}
 	g := h.start()
-	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+first.Commitment().String()+`"}`).is(503, "came first")
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(first.Commitment(), "")).is(409, "after:")
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
 }
 

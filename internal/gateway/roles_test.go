@@ -109,7 +109,7 @@ func TestAnOwnerHasOnlyItsOwnModels(t *testing.T) {
 	g, version := h.start(), h.activate(1).Commitment().String()
 	g.addToken("ours", `{"role": "owner", "models": ["fraud"]}`)
 	g.addToken("theirs", `{"role": "owner", "models": ["pricing"]}`)
-	activate := `{"commitment": "` + version + `"}`
+	activate := h.switchTo(version, "")
 	g.call("ours", "PUT /v1/admin/models/fraud/active", activate).is(200)
 	g.call("theirs", "PUT /v1/admin/models/fraud/active", activate).is(403)
 	g.call("theirs", "DELETE /v1/admin/models/fraud/versions/"+version, "").is(403)

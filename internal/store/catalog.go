@@ -40,8 +40,12 @@ func ParseSlot(slot string) (name, tenant string) {
 	return name, tenant
 }
 
-// For returns the version that a tenant's new requests get, which is zero if there is none.
+// For returns the version that a tenant's new requests get, which is zero if there is none. Every name that a caller spells
+// is looked up here, so this is where one that is a Slot finds nothing.
 func (a Active) For(name, tenant string) Version {
+	if strings.Contains(name, " ") {
+		return Version{}
+	}
 	if canary, ok := a[Slot(name, tenant)]; ok {
 		return canary
 	}

@@ -13,25 +13,34 @@ import (
 
 // A Query reads a call's parameters, and remembers the first that is wrong.
 type Query struct {
-	unread url.Values
+	values url.Values
 	err    error
 }
 
-// Query returns the call's parameters, but for wait, which every call may have.
-func (c *Call) Query() *Query {
+// ParseQuery refuses a parameter that is not among the known ones, or that is given twice.
+func (c *Call) ParseQuery(known []string) error {
 	values, err := url.ParseQuery(c.R.URL.RawQuery)
-	q := &Query{unread: values}
-	if values.Del("wait"); err != nil {
+	q := c.Query()
+	if q.values = values; err != nil {
 		q.Refuse("query", err.Error())
 	}
-	return q
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if !slices.Contains(known, name) {
+			q.Refuse(name, "is no parameter of this call")
+		} else if len(values[name]) > 1 {
+			q.Refuse(name, "is given twice")
+		}
+	}
+	return q.err
 }
 
-// Flag reads one flag, for a call that ignores the parameters that it doesn't know.
+// Query returns the parameters that ParseQuery has found.
+func (c *Call) Query() *Query { return &c.query }
+
+// Flag reads one flag.
 func (c *Call) Flag(name string) (bool, error) {
-	q := &Query{unread: c.R.URL.Query()}
-	flag := q.Flag(name)
-	return flag, q.err
+	flag := c.query.Flag(name)
+	return flag, c.query.err
 }
 
 // Refuse records what is wrong with a parameter.
@@ -41,22 +50,11 @@ func (q *Query) Refuse(name, why string) {
 	}
 }
 
-// Err is for the end. It also refuses a parameter that has not been read, since that may be a misspelt pin.
-func (q *Query) Err() error {
-	for _, name := range slices.Sorted(maps.Keys(q.unread)) {
-		q.Refuse(name, "is no parameter of this call")
-	}
-	return q.err
-}
+// Err returns the first refusal.
+func (q *Query) Err() error { return q.err }
 
 // Text returns a parameter, and whether it was given.
-func (q *Query) Text(name string) (string, bool) {
-	defer q.unread.Del(name)
-	if len(q.unread[name]) > 1 {
-		q.Refuse(name, "is given twice")
-	}
-	return q.unread.Get(name), q.unread.Has(name)
-}
+func (q *Query) Text(name string) (string, bool) { return q.values.Get(name), q.values.Has(name) }
 
 // Flag returns a parameter that is false by default.
 func (q *Query) Flag(name string) bool {

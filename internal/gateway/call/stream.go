@@ -80,8 +80,11 @@ func (s *Stream) Spill() error {
 	return s.Flush()
 }
 
-// Flush sends all that is unsent.
+// Flush sends all that is unsent, unless the caller's token has ended meanwhile.
 func (s *Stream) Flush() error {
+	if err := s.c.CheckToken(); err != nil {
+		return err
+	}
 	if s.c.Status == 0 {
 		s.c.begin(http.StatusOK, s.contentType)
 	}

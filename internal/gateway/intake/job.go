@@ -148,6 +148,9 @@ func (u *upload) record(ctx context.Context, version store.Version) (status *sto
 func (u *upload) accept(ctx context.Context, version store.Version) (*store.JobStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
+	if !u.in.Limits(u.Key.Tenant).Allow(u.ModelName) { // any longer, since an upload may take half an hour
+		return nil, NoModel(u.ModelName)
+	}
 	now, err := u.in.Clock.Now(ctx)
 	if err != nil {
 		return nil, problem.New(problem.Unavailable, "%v; send it to another gateway", err)

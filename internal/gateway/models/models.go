@@ -155,11 +155,9 @@ func (h *Handler) Activate(c *call.Call) error {
 	if err := c.ReadJSON(&v); err != nil {
 		return err
 	}
-	to := store.Switch{Name: name, Model: v.Commitment, Nonce: cmp.Or(v.Nonce, rand.Text())}
-	if v.Tenants != nil {
-		if to.Tenants, err = h.checkTenants(v.Tenants); err != nil {
-			return err
-		}
+	to, err := h.switchFor(c, name, v)
+	if err != nil {
+		return err
 	}
 	if err := cmp.Or(h.checkRoom(c, to), c.CheckToken()); err != nil {
 		return err
@@ -172,24 +170,47 @@ func (h *Handler) Activate(c *call.Call) error {
 	} else if errors.Is(err, store.ErrUnavailable) {
 		return err
 	}
-	if to.After, err = h.follows(ctx, name, v); err != nil {
-		return err
-	}
 	if to.Target, err = h.target(ctx, name, v); err != nil {
 		return err
 	}
 	switch err := h.Stores.Activate(ctx, to); {
 	case errors.Is(err, store.ErrNotFound):
 		return problem.New(problem.NotFound, "%v is not a published version of %q, or has been retired", v.Commitment, name)
-	case errors.Is(err, store.ErrSwitched) && v.After != nil:
+	case errors.Is(err, store.ErrSwitched):
 		return problem.New(problem.Conflict, "after: the last switch of %q is not %d; GET /v1/models has its number", name, to.After)
-	case errors.Is(err, store.ErrSwitched): // and only the caller knows whether it still wants this one
-		return problem.New(problem.Unavailable, "another switch of %q came first; send it again", name)
 	case err != nil:
 		return err
 	}
 	h.Log.Info("activated", "model", name, "commitment", v.Commitment)
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
+}
+
+// switchFor returns the switch that a body asks for, but for its target. Only the caller knows which switch it has seen last:
+// the call may have been held up on its way here.
+func (h *Handler) switchFor(c *call.Call, name string, v api.Version) (to store.Switch, err error) {
+	if v.Name = cmp.Or(v.Name, name); v.Name != name {
+		return to, problem.New(problem.Invalid, "name: must be that in the path, or be left out")
+	}
+	if v.Tenants != nil {
+		if v.Tenants, err = h.checkTenants(v.Tenants); err != nil {
+			return to, err
+		}
+	}
+	if v.After == nil {
+		ctx, cancel := c.StoreContext()
+		defer cancel()
+		fresh, err := h.Catalog.Fresh(ctx)
+		if err != nil {
+			return to, err
+		}
+		last := fresh.Active.Last(name)
+		refusal := problem.New(problem.Invalid, "after: missing; a switch must give the number of the one that it follows, which is now %d", last)
+		refusal.After = &last
+		return to, refusal
+	}
+	// A call is a repeat only if it asks for all the same, so two switches that share a nonce are both made.
+	v.Nonce = cmp.Or(v.Nonce, rand.Text())
+	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: string(call.Encode(v))}, nil
 }
 
 // checkRoom refuses a switch after which the provers could not hold all the active versions.
@@ -222,17 +243,4 @@ func (h *Handler) target(ctx context.Context, name string, v api.Version) (time.
 		return 0, problem.New(problem.Invalid, "target_latency_seconds: must be from 1s to the deadline of %v, or 0 for the cluster's", h.Deadline)
 	}
 	return time.Duration(*v.TargetLatency * float64(time.Second)), nil
-}
-
-// follows returns the number of the switch that a new one follows. If the caller names none, it is the last one now, while
-// the caller is still connected. So a switch that is then held up on its way to the stores can't undo a later one.
-func (h *Handler) follows(ctx context.Context, name string, v api.Version) (int64, error) {
-	if v.After != nil {
-		return *v.After, nil
-	}
-	fresh, err := h.Catalog.Fresh(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return fresh.Active.Last(name), ctx.Err()
 }

@@ -40,8 +40,9 @@ type Problem struct {
 	Code       string // for programs: it never changes, as Detail may
 	Detail     string
 	RetryAfter time.Duration
-	// ExpiredUntil is as in an api.Problem.
+	// ExpiredUntil and After are as in an api.Problem.
 	ExpiredUntil time.Time
+	After        *int64
 }
 
 // The codes of what was never accepted, or has expired.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -74,9 +73,8 @@ func readWanted(c *call.Call) (ids []string, after uint64, err error) {
 		return nil, 0, errTooManyIDs
 	}
 	var wanted api.Wanted
-	err = c.ParseList(func() error { return json.Unmarshal(body, &wanted) })
-	if err != nil {
-		return nil, 0, problem.Malformed(fmt.Errorf("body: %w", err))
+	if err := c.ParseList(func() error { return call.ParseJSON(body, &wanted) }); err != nil {
+		return nil, 0, err
 	}
 	if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
 		return nil, 0, errTooManyIDs

@@ -1,0 +1,104 @@
+package gateway
+
+// These tests are of what is checked as a call enters: its names, its parameters, and its access once its body has come.
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/grant"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+)
+
+func (f *front) change(changes store.Tokens) {
+	_, err := f.lease.Change(f.h.t.Context(), changes)
+	f.h.must(err)
+}
+
+func TestNoCallerCanNameACanarysSlot(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	h.must(storetest.Switch(t.Context(), h.stores.Store, card.Commitment(), alice))
+	g.change(grant.MakePrivate(&store.Tokens{}, "fraud", []string{alice}))
+	slot := store.Slot("fraud", alice)
+	for _, c := range [][2]string{
+		{"GET /v2/models/fraud"}, {"GET /v2/models/fraud/ready"}, {"PUT /v1/requests/a", claim("1, 2")}, {"PUT /v1/jobs/a?model=fraud", jobLine("a", "1, 2")},
+		{"POST /v2/models/fraud/infer", claim("1, 2")},
+		{"POST /v2/models/fraud/infer", `{"inputs": [{"name": "x", "shape": [2, 2], "datatype": "FP32", "data": [1, 2, 3, 4]}]}`},
+	} {
+		for _, tenant := range []string{bob, alice} {
+			g.call(tenant, strings.Replace(c[0], "fraud", url.PathEscape(slot), 1), strings.Replace(c[1], "fraud", slot, 1)).is(404, "no_such_model")
+		}
+	}
+}
+
+func TestEveryCallRefusesAParameterThatItWouldIgnore(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	for _, rt := range g.handlers.routes() {
+		if rt.access == nil {
+			continue
+		}
+		who := alice
+		if strings.Contains(rt.access.String(), "admin") {
+			who = tokens.Admin
+		}
+		line := rt.method + " " + regexp.MustCompile(`{.+?}`).ReplaceAllString(rt.path, "fraud")
+		for query, want := range map[string]string{"commitment=1": "commitment: is no parameter", "wait=0&wait=1": "wait: is given twice", "a;b": "query:"} {
+			g.call(who, line+"?"+query, claim("1, 2")).is(400, want)
+		}
+	}
+	g.call(alice, "PUT /v1/requests/fraud?commitments="+hashOf(""), claim("1, 2")).is(400, "commitments:")
+	g.call(alice, "POST /v1/known", `{"ids": ["fraud"], "job": "night"}`).is(400, "job")
+	g.call(alice, "GET /v1/requests/fraud", "").is(404)
+}
+
+// lateBody lets something happen before its first byte.
+type lateBody struct {
+	io.Reader
+	meanwhile func()
+}
+
+func (b *lateBody) Read(p []byte) (int, error) {
+	b.meanwhile()
+	b.meanwhile = func() {}
+	return b.Reader.Read(p)
+}
+
+// callLate returns the status of a call whose body the gateway has asked for before meanwhile is called.
+func (f *front) callLate(who, line, body string, meanwhile func()) int {
+	method, path, _ := strings.Cut(line, " ")
+	request, err := http.NewRequest(method, "http://"+f.addr+path, &lateBody{strings.NewReader(body), meanwhile})
+	f.h.must(err)
+	request.Header = http.Header{"Authorization": {"Bearer " + f.h.Tenants[who]}, "Expect": {"100-continue"}}
+	response, err := (&http.Transport{ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}).RoundTrip(request)
+	f.h.must(err)
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestAnUploadDoesNotOutlastTheLossOfItsModel(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	if got := g.callLate(bob, putNight, jobLine("a", "1, 2"), func() { g.change(grant.MakePrivate(&store.Tokens{}, "fraud", []string{alice})) }); got != 404 {
+		t.Errorf("the job got %d", got)
+	}
+	g.call(bob, "GET /v1/jobs/night", "").is(404)
+}
+
+func TestASlowBodyDoesNotOutlastItsToken(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	revoke := func() { g.change(store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[bob]): true}}) }
+	if got := g.callLate(bob, "POST /v1/known", `{"ids": ["a"]}`, revoke); got != 401 {
+		t.Errorf("the call got %d", got)
+	}
+}
