@@ -50,8 +50,7 @@ func (p Port) appendNumbers(numbers []float64, t *Tensor) ([]float64, error) {
 		if p.Datatype == "FP32" {
 			v = float64(float32(v))
 		}
-		// The raw digest takes -0 for 0, so the codes must too.
-		numbers = append(numbers, choose(v == 0, 0, v))
+		numbers = append(numbers, v)
 	}
 	return numbers, nil
 }
@@ -150,11 +149,13 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 		if p.Joined {
 			continue
 		}
+		in.dropSigns()
 		for _, reading := range p.readings() {
 			claim.Codes, err = reading.appendCodes(claim.Codes, &in, &claim.Saturated)
 			if err != nil {
 				return Claim{}, err
 			}
+			reading.noteSigns(&in, &claim.Saturated)
 		}
 		in = inputValues{}
 	}

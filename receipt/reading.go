@@ -84,21 +84,29 @@ func (r Reading) check(values int) (codes, work int, err error) {
 	return width * digits, work, err
 }
 
-// appendCodes takes all the values of some ports, and notes those that saturate, and the numbers that are unknown categories.
-func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) ([]byte, error) {
-	x := in.data
-	if len(r.Columns) > 0 {
-		x = make([]float64, len(r.Columns))
-		for i, column := range r.Columns {
-			x[i] = in.data[column]
-		}
+func (r Reading) pick(data []float64) []float64 {
+	if len(r.Columns) == 0 {
+		return data
 	}
-	column := func(stages []Stage, i int) int {
-		if i = origin(stages, len(x), i); len(r.Columns) > 0 {
-			return r.Columns[i]
-		}
+	x := make([]float64, len(r.Columns))
+	for i, column := range r.Columns {
+		x[i] = data[column]
+	}
+	return x
+}
+
+// column returns the column of the i-th value that the reading picks.
+func (r Reading) column(i int) int {
+	if len(r.Columns) == 0 {
 		return i
 	}
+	return r.Columns[i]
+}
+
+// appendCodes takes all the values of some ports, and notes those that saturate, and the numbers that are unknown categories.
+func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) ([]byte, error) {
+	x := r.pick(in.data)
+	column := func(stages []Stage, i int) int { return r.column(origin(stages, len(x), i)) }
 	digits, bitsEach := r.Digits()
 	noted := 0
 	note := func(stages []Stage, i int, unknown bool) {
@@ -201,6 +209,7 @@ type inputValues struct {
 	ports   []Port
 	tensors []*Tensor
 	data    []float64
+	signed  []float64 // the same with each -0 that the request has, or nil if it has none
 }
 
 // find returns the tensor that a column came from, its place there, and its name if it has one.
