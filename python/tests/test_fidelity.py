@@ -74,6 +74,16 @@ class FidelityTest(unittest.TestCase):
             else:
                 np.testing.assert_array_equal(got, expected)
 
+    def right_or_marked(self, rows: Rows, atol: float) -> Array:
+        """Holds the last output of each result that is not marked to ONNX Runtime's, and says which are marked. An unknown category excuses nothing."""
+        requests = [{name: x[i : i + 1] for name, x in rows.items()} for i in range(len(next(iter(rows.values()))))]
+        runtime, results = session(onnx.load(self.source), 1), self.results(requests)
+        marked = np.array([any(not value.get("unknown") for value in result.get("saturated", [])) for result in results])
+        for i in np.flatnonzero(~marked):
+            got, expected = list(from_tensors(results[i]["outputs"]).values())[-1], as_array(runtime.run(None, requests[i])[-1])
+            np.testing.assert_allclose(got.ravel(), expected.ravel(), 1e-5, atol, err_msg=str(requests[i]))
+        return marked
+
     def faithful(self, graph: onnx.ModelProto, rows: Rows, **tolerance: float) -> None:
         """Prepares a model on its first two rows, and tries it on all."""
         self.prepare(graph, {name: x[:2] for name, x in rows.items()})

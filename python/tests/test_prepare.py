@@ -325,7 +325,10 @@ class FloatTest(UnmarkedTest):
                 model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s }" % nodes, zero=np.float64(0), one=np.float64(1), table=np.arange(12.0) % 3)
                 self.accurate(model, {"x": x})
                 self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=0.1), 0)
-                self.marked_unless_right(model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
+                # A last bit decides the jump at e, and that of exp(-1e-17), so those may be marked. No other edge may.
+                PrepareTest.marked_unless_right(self, model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
+                clear = edges[edges[:, 0] > 1e-17 * nodes.startswith("n = Neg")]
+                self.marked_unless_right(model, {"x": np.r_[clear, math.e + np.array([[-1e-13], [1e-13]])]}, atol=0.1)
 
     def test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked(self):
         text = "(double[N, 2] x) => (double[N, 2] y) { l = Log(x) t = Gather<axis = 1>(l, swap) c = Greater(t, one) y = Cast<to = 11>(c) }"
@@ -675,7 +678,9 @@ class HardRequestsTest(UnmarkedTest):
                 model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s y = Floor(p) }" % nodes, k=k)
                 x = {"x": random.uniform(1, 1000, (400, 1))}
                 self.accurate(model, x, 0.05)
-                self.marked_unless_right(model, {"x": np.float64(ties[:, None])}, atol=0.1)
+                marked = PrepareTest.marked_unless_right(self, model, {"x": np.float64(ties[:, None])}, atol=0.1)
+                self.assertEqual(marked, 0.9 if "Log" in nodes else 0)  # A root is exact, and of the logarithms only that of 1.
+                self.marked_unless_right(model, {"x": np.outer(ties, [1 - 1e-12, 1 + 1e-12]).reshape(-1, 1)}, atol=0.1)
                 self.marked_unless_right(model, x, atol=0.1)
 
     def test_a_computed_double_is_not_taken_for_its_own_rounding(self):

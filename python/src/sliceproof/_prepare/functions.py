@@ -10,7 +10,8 @@ from .graph import Tensor, Value, add, mul, sub, where
 from .graph import elementwise as apply
 
 MAX_ANGLE = 1.5e6  # An angle has under 2^20 quarter turns, so their product with four bits of π/2 is exact.
-_MAX_PRODUCTS = 64  # A whole power up to this is multiplied out.
+MAX_PRODUCTS = 64  # A whole power up to this is multiplied out.
+HALF_LIMIT = 65520  # the least number that float16 rounds to infinity
 
 
 def div(a: Value | float, b: Value | float) -> Value:
@@ -25,6 +26,10 @@ def is_nan(x: Value) -> Value:
     return apply("Equal", apply("Equal", x, x), 0)
 
 
+def is_whole(x: Value) -> Value:
+    return apply("Equal", apply("Floor", x), x)
+
+
 def _is_odd(whole: Value) -> Value:
     return less(mul(apply("Floor", mul(whole, 0.5)), 2), whole)
 
@@ -36,6 +41,11 @@ def _series(square: Value, coefficients: Sequence[float]) -> Value:
     return y
 
 
+def _base(x: Value) -> Value:
+    """A power of -∞ that is not whole is that of ∞."""
+    return where(apply("Equal", mul(x, 0.5), x), apply("Abs", x), x)
+
+
 def _whole_power(x: Value, n: int) -> Value:
     if n == 1:
         return x
@@ -43,16 +53,31 @@ def _whole_power(x: Value, n: int) -> Value:
     return mul(mul(half, half), x if n % 2 else 1)
 
 
-def power(x: Value, p: Value) -> Value:
-    if not isinstance(p, Tensor) and p.size == 1 and 0 < abs(n := p.item()) <= _MAX_PRODUCTS and 2 * n % 1 == 0:
+def _whole_powers(x: Value, n: Value) -> Value:
+    """Squares and multiplies, for whole exponents up to MAX_PRODUCTS in size that differ or vary."""
+    y: Value = np.ones(())
+    rest = apply("Abs", n)
+    for _ in range(MAX_PRODUCTS.bit_length()):
+        y, x, rest = mul(y, where(_is_odd(rest), x, 1)), mul(x, x), apply("Floor", mul(rest, 0.5))
+    return where(less(n, 0), div(1, y), y)
+
+
+def power(x: Value, p: Value, double: bool) -> Value:
+    if not isinstance(p, Tensor) and p.size == 1 and 0 < abs(n := p.item()) <= MAX_PRODUCTS and 2 * n % 1 == 0:
+        x = _base(x) if n % 1 else x
         y = mul(_whole_power(x, int(abs(n))) if abs(n) >= 1 else 1, apply("Sqrt", x) if n % 1 else 1)
         return y if n > 0 else div(1, y)
     # Only a whole power of a negative number is defined. Any other leaves the logarithm a NaN.
-    is_whole = apply("Equal", apply("Floor", p), p)
-    with np.errstate(divide="ignore", invalid="ignore"):
-        size = apply("Exp", mul(p, apply("Log", where(is_whole, apply("Abs", x), x))))
+    whole, magnitude = is_whole(p), apply("Abs", x)
+    with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
+        size = apply("Exp", mul(p, apply("Log", where(whole, magnitude, _base(x)))))
+        # A round number, such as 10^5, must come out exactly. The card has room for few operations, and digits to spare.
+        if double:
+            size = where(mul(mul(whole, is_whole(x)), less(0, p)), apply("Round", size), size)
+        else:
+            size = where(mul(whole, less(apply("Abs", p), MAX_PRODUCTS + 1)), _whole_powers(magnitude, p), size)
     is_one = less(0, add(apply("Equal", p, 0), apply("Equal", x, 1)))
-    return where(is_one, 1, where(mul(is_whole, _is_odd(p)), mul(size, g.sign(x)), size))
+    return where(is_one, 1, where(mul(whole, _is_odd(p)), mul(size, g.sign(x)), size))
 
 
 def _sine(x: Value, quarters: int = 0) -> Value:
@@ -109,7 +134,7 @@ def _half(x: Value) -> Value:
     """Rounds to float16: by Veltkamp's splitting, or if that is subnormal to a multiple of 2^-24."""
     size, scaled = apply("Abs", x), mul(x, 2**13 + 1)
     finite = where(less(size, 2.0**-14), mul(apply("Round", mul(x, 2.0**24)), 2.0**-24), sub(scaled, sub(scaled, x)))
-    return where(less(size, 65520), finite, mul(x, np.inf))
+    return where(less(size, HALF_LIMIT), finite, mul(x, np.inf))
 
 
 # Each takes a node's arguments and attributes.
@@ -126,7 +151,7 @@ FUNCTIONS: dict[str, Callable[..., Value]] = {
     "HardSwish": lambda x: mul(x, _hard_sigmoid(x, 1 / 6)),
     "LeakyRelu": lambda x, alpha=0.01: where(less(x, 0), mul(x, alpha), x),
     "Mish": lambda x: mul(x, apply("Tanh", _softplus(x))),
-    "Pow": power,
+    "PRelu": lambda x, slope: where(less(0, x), x, mul(x, slope)),
     "Selu": lambda x, alpha=1.67326319, gamma=1.05070102: mul(_elu(x, alpha), gamma),
     "Sigmoid": lambda x: div(1, add(apply("Exp", mul(x, -1)), 1)),
     "Sign": lambda x: where(less(0, x), 1, where(less(x, 0), -1, x)),

@@ -94,9 +94,9 @@ def _attend(n: Node, q: Value, k: Value, v: Value, mask: Value | None, bias: Any
 
 
 def _embed_layer_normalization(n: Node) -> tuple[Value, ...]:
-    x = g.add(g.gather(n.inputs[2], n.x), g.gather(n.inputs[3], n.input(8, np.arange(n.x.shape[1]))))
+    x = g.add(g.gather(n.inputs[2], n.not_negative(n.x)), g.gather(n.inputs[3], n.not_negative(n.input(8, np.arange(n.x.shape[1])))))
     if n.input(1) is not None:
-        x = g.add(x, g.gather(n.inputs[4], n.inputs[1]))
+        x = g.add(x, g.gather(n.inputs[4], n.not_negative(n.inputs[1])))
     y = g.add(g.mul(g.normalize(x, [-1], n.get("epsilon", 1e-12), centered=True), n.inputs[5]), n.inputs[6])
     return y, g.reshape(g.reduce("ReduceSum", n.input(7, np.zeros(n.x.shape)), [1]), [-1]), x
 

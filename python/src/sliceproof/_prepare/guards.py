@@ -28,6 +28,10 @@ def _unless_zero(ok: g.Value) -> Tensor:
     return guard
 
 
+def holding(ok: Tensor) -> Tensor:
+    return _unless_zero(ok) if ok.raw else ok
+
+
 def marking(ok: g.Value) -> Tensor:
     """Returns a guard that marks a result, and refuses none. No card has a Sign, so the proof computes it."""
     guard = apply("Sign", ok)

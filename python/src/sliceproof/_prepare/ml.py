@@ -53,18 +53,18 @@ def _kernel_sums(n: Node, weights: Array) -> Value:
     gamma, offset, degree = n.get("kernel_params", (0, 0, 0))
     if kind == "LINEAR":
         return g.add(g.matmul(x, vectors.T @ weights), np.array(n.get("rho")))
-    products = g.matmul(x, vectors.T)
     if kind == "RBF":
-        distances = g.add(g.add(g.mul(products, -2), (vectors**2).sum(1)), reduction("SumSquare", x, [1]))
+        distances = Tensor("Distances", [x, vectors], (x.shape[0], len(vectors)))  # their squares
         kernel = apply("Exp", g.mul(distances, -gamma))
     else:
-        inner = g.add(g.mul(products, gamma), offset)
+        inner = g.add(g.mul(g.matmul(x, vectors.T), gamma), offset)
         kernel = apply("Pow", inner, degree) if kind == "POLY" else apply("Tanh", inner)
     return g.add(g.matmul(kernel, weights), np.array(n.get("rho")))
 
 
 def _svm_regressor(n: Node) -> Value:
     weights = np.reshape(n.get("coefficients"), (-1, 1))
+    n.get("kernel_params")  # With no support vectors, they count for nothing.
     y = _kernel_sums(n, weights) if n.get("n_supports") else g.add(g.matmul(_rows(n), weights), np.array(n.get("rho")))
     return g.sub(g.mul(apply("Less", 0, y), 2), 1) if n.get("one_class") else y
 
@@ -95,10 +95,12 @@ def _svm_classifier(n: Node) -> tuple[Value, Value]:
 def _normalizer(n: Node) -> Value:
     kind = n.get("norm", "MAX")
     if kind == "L2":
-        return g.along("Unit", n.x, -1)
+        return g.along("Unit", n.x, -1, by_squares=True)
     if kind == "L1" and n.x.op == "Softmax":
         return g.reshape(n.x, n.x.shape)
-    return apply("Div", n.x, apply("Nonzero", reduction("L1" if kind == "L1" else "Max", n.x, [-1])))
+    # ONNX Runtime's maximum passes over a NaN.
+    size = Tensor("SumInOrder", [apply("Abs", n.x)], (*n.x.shape[:-1], 1)) if kind == "L1" else reduction("Max", apply("Present", n.x), [-1])
+    return apply("Div", n.x, apply("Nonzero", size))
 
 
 def _imputer(n: Node) -> Value:
@@ -146,6 +148,10 @@ def _table(n: Node) -> tuple[Array, Array]:
 
 def _label_encoder(n: Node) -> Value:
     keys, values = _table(n)
+    if keys.dtype.kind == "f" and n.runtime.opsets["ai.onnx.ml"] < 4:  # Until then a NaN equals no key.
+        if np.isnan(keys).all():
+            raise Unsupported("its only key is NaN, which matches nothing before opset 4 of ai.onnx.ml")
+        keys, values = keys[~np.isnan(keys)], values[~np.isnan(keys)]
     if n.types[0] == object and any(t.op == "Embed" for t in g.ancestors([n.x])):
         raise Unsupported("it looks up strings that the model has computed")
     default = {"O": n.get("default_string", "_Unused"), "f": n.get("default_float", 0)}.get(values.dtype.kind, n.get("default_int64", -1))
@@ -168,13 +174,20 @@ def result_type(n: Node, output: int) -> np.dtype[Any]:
 
 
 def _array_feature_extractor(n: Node) -> Value:
-    index = g.reshape(n.inputs[1], [-1])
+    index = g.reshape(n.not_negative(n.inputs[1]), [-1])
     y = (
         g.move_axis(g.gather(g.move_axis(n.x, -1, 0), index), 0, -1)
         if isinstance(index, Tensor)
         else g.take(n.x, index, -1)
     )
     return g.with_rank(y, max(2, y.ndim))
+
+
+def _feature_vectorizer(n: Node) -> Value:
+    rows = [g.reshape(x, (x.shape[0], -1)) for x in n.inputs]
+    if n.get("inputdimensions") != [x.shape[1] for x in rows]:
+        raise Unsupported("it cuts or pads its inputs")
+    return g.concat(rows, 1)
 
 
 def _tree_classifier(n: Node) -> tuple[Value, Value]:
@@ -199,7 +212,7 @@ OPERATORS: dict[str, Operator] = {
     "LabelEncoder": _label_encoder,
     "CategoryMapper": _label_encoder,
     "ArrayFeatureExtractor": _array_feature_extractor,
-    "FeatureVectorizer": lambda n: g.concat([g.reshape(x, (x.shape[0], -1)) for x in n.inputs], 1),
+    "FeatureVectorizer": _feature_vectorizer,
     "ZipMap": lambda n: Tensor("ZipMap", [n.x], n.x.shape, **n.attributes),
     "TreeEnsembleRegressor": lambda n: _transform(n, *trees.regress(n)),
     "TreeEnsembleClassifier": _tree_classifier,

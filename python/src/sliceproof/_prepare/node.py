@@ -1,13 +1,13 @@
 """One node of the file that is being converted."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
-from .graph import Array, Tensor, Unsupported
+from .graph import Array, Tensor, Unsupported, Value, elementwise
 from .writer import session
 
 
@@ -41,19 +41,53 @@ class Runtime:
             raise Unsupported(f"ONNX Runtime can't run it ({str(error).strip()[:300]})") from None
 
 
+class _Inputs(list[Any]):
+    """A node's inputs, which know whether anything has looked at them."""
+
+    def __init__(self, values: Sequence[Any]) -> None:
+        super().__init__(values)
+        self.unread = {i for i, x in enumerate(values) if x is not None}
+
+    def __getitem__(self, i: Any) -> Any:
+        places = range(len(self))[i]
+        self.unread.difference_update(places if isinstance(places, range) else [places])
+        return super().__getitem__(i)
+
+    def __iter__(self) -> Iterator[Any]:
+        return (self[i] for i in range(len(self)))
+
+
 class Node:
     def __init__(self, proto: onnx.NodeProto, inputs: Sequence[tuple[Any, np.dtype[Any]]], runtime: Runtime) -> None:
         self.proto, self.op, self.runtime, self.opset = proto, proto.op_type, runtime, runtime.opsets[""]
         self.inputs: list[Any] = [value for value, _ in inputs]
         self.types = [dtype for _, dtype in inputs]
-        self.attributes = {a.name: _plain(helper.get_attribute_value(a)) for a in proto.attribute}
+        self._attributes = {a.name: plain(a) for a in proto.attribute}
+        self._unread = dict(self._attributes)
+        self.required: list[tuple[Value, str]] = []  # what must be 1 for ONNX Runtime to take a request, and the fault otherwise
+
+    def watch_inputs(self) -> None:
+        """Is called just before an operator converts the node."""
+        self.inputs = _Inputs(self.inputs)
+
+    def unread_inputs(self) -> list[int]:
+        return sorted(self.inputs.unread) if isinstance(self.inputs, _Inputs) else []
+
+    def unread_attributes(self) -> dict[str, Any]:
+        return self._unread
+
+    @property
+    def attributes(self) -> dict[str, Any]:
+        self._unread = {}
+        return self._attributes
 
     @property
     def x(self) -> Any:
         return self.inputs[0]
 
     def get(self, name: str, default: Any = None) -> Any:
-        return self.attributes.get(name, default)
+        self._unread.pop(name, None)
+        return self._attributes.get(name, default)
 
     def input(self, i: int, default: Any = None) -> Any:
         return self.inputs[i] if i < len(self.inputs) and self.inputs[i] is not None else default
@@ -67,8 +101,22 @@ class Node:
         """Returns what older opsets give as an attribute, and newer ones as an input."""
         return self.get(name, self.constant(i, default))
 
+    def not_negative(self, x: Value, what: str = "index") -> Value:
+        """Notes that ONNX Runtime refuses a negative x, which a table would count from its end. It returns x."""
+        source = x.source if isinstance(x, Tensor) and x.op == "Reshape" else x
+        if isinstance(source, Tensor) and source.op != "ArgMax":
+            self.required.append((elementwise("Less", -1, x), f"is given a negative {what}"))
+        return x
+
     def evaluate(self, first: Array | None = None) -> list[Array]:
+        """Runs the node with zeros or another array for its first input. The others must be constants."""
+        for i in range(1, len(self.inputs)):
+            self.constant(i)
+        return self.on_zeros(first)
+
+    def on_zeros(self, first: Array | None = None) -> list[Array]:
         """Runs the node with zeros for what depends on the request, and perhaps with another first input."""
+        self._unread = {}
         if self.op == "Constant" and "value" in self.attributes:
             return [self.get("value")]
         if self.op == "Identity" and first is None and not isinstance(self.x, Tensor):
@@ -116,6 +164,10 @@ class Node:
                 if not attribute.type:  # It was left out and has no default, and would be read as 0.
                     node.attribute.remove(attribute)
         return function if function.node else None
+
+
+def plain(attribute: onnx.AttributeProto) -> Any:
+    return _plain(helper.get_attribute_value(attribute))
 
 
 def _plain(value: Any) -> Any:

@@ -72,7 +72,7 @@ def _in_floats(n: Node, op: str, inputs: Sequence[Value], output: int) -> Value:
     if n.get("channels_last"):
         raise Unsupported("its channels come last, as in a file that ONNX Runtime has optimized")
     proto = helper.make_node(op, [""] * len(inputs), ["y"])
-    proto.attribute.extend(a for a in n.proto.attribute if a.name not in ("channels_last", "opset"))
+    proto.attribute.extend(a for a in n.proto.attribute if a.name in n.attributes.keys() - {"channels_last", "opset"})
     plain = Node(proto, [(x, np.dtype(np.float32)) for x in inputs], n.runtime)
     y: Value = operators.OPERATORS[op](plain)
     if n.input(output) is None:

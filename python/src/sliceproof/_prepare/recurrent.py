@@ -64,7 +64,8 @@ def unroll(n: Node, kind: str, weights: Array, recurrent: Array) -> tuple[Value,
     x = g.move_axis(n.x, 1, 0) if batch_first else n.x
     steps, batch = x.shape[:2]
     biases = n.constant(3, np.zeros((directions, 2 * gates * width))).reshape(directions, 2, -1)
-    lengths = g.reshape(n.input(4, np.full(batch, steps)), (-1, 1))
+    lengths = g.reshape(n.not_negative(n.input(4, np.full(batch, steps)), "length"), (-1, 1))
+    n.required.append((apply("Less", lengths, steps + 1), f"is given a length over {steps}"))
     functions = _activations(n, n.get("activations", defaults * directions))
     outputs, finals = [], []
     for d in range(directions):

@@ -129,7 +129,7 @@ def _reached(x: Value, nodes: list[TreeNode]) -> Value:
     owners, leaves = np.cumsum(np.diff(trees, prepend=trees[0]) != 0), [i for i, node in enumerate(nodes) if not node.test]
     if len(leaves) == len(nodes):
         return np.tile(owners, (x.shape[0], 1))
-    ranks, places = _features(x, list(dict.fromkeys(node.test for node in nodes if node.test)))
+    ranks, places = _features(Tensor("Features", [x], x.shape), list(dict.fromkeys(node.test for node in nodes if node.test)))
     features, thresholds = zip(*(places[node.test] if node.test else (0, 0) for node in nodes), strict=True)
     attributes = {
         "n_targets": int(owners[-1]) + 1,
@@ -200,12 +200,12 @@ def _ranks(x: Value, lists: list[Array]) -> list[Value]:
 
 def regress(n: Node) -> tuple[Value, str]:
     """Returns the scores, and the post_transform that is left to apply."""
-    targets, aggregate = n.get("n_targets"), n.get("aggregate_function", "SUM")
+    targets, aggregate, transform = n.get("n_targets"), n.get("aggregate_function", "SUM"), n.get("post_transform", "NONE")
     e = ensemble(n, "target", targets)
     if aggregate not in ("SUM", "AVERAGE") or e.base.any() and not e.certain.all():
         raise Unsupported("it must add up or average its trees, and if it has base values, give every request a score for each target")
     total = apply("Div", e.total(), e.values.shape[1] if aggregate == "AVERAGE" else 1)
-    return g.add(total, e.base if e.base.size else 0), n.get("post_transform", "NONE") if targets > 1 else "NONE"
+    return g.add(total, e.base if e.base.size else 0), transform if targets > 1 else "NONE"
 
 
 def classify(n: Node, labels: Array) -> tuple[Value, Value, str]:

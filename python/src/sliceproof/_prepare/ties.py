@@ -1,0 +1,139 @@
+"""Guarding the model's jumps against the last bits of a function such as Log, on which no two engines agree.
+
+Each such function's result gets a least and a greatest value that hold ours and ONNX Runtime's. Rounding keeps the order of
+numbers, so the same nodes, run on those bounds, bound whatever follows. A jump that is the same at all of them is the model's.
+A product of matrices ends the bounds, since the order of its terms is nobody's to know.
+"""
+
+import functools
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+
+from . import graph as g
+from .functions import MAX_PRODUCTS, is_whole, less
+from .graph import Tensor, Value, add, mul, sub, where
+from .graph import elementwise as apply
+
+Bounds = tuple[Value, Value]
+
+_UNIT = 2.0**-23  # of float32's last place
+_LOG_UNIT, _EXP_UNIT = 2.0**-50, 1.8e-13  # what stands for it in the card's series for doubles
+_JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves"}
+# These grow with each of their operands.
+_RISING = g.MOVES | {"Concat", "Add", "Max", "Min", "Where", "Sqrt", "Single", "Widened", "Present"}
+_RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Features"}
+_EXACT = {"Mul", "Div", "Abs", "Nonzero", "LeakyRelu", "PRelu", "HardSigmoid", "HardSwish", "Softsign", "ThresholdedRelu", "Remainder"}
+# How far two engines may differ in a function: in units of its result's last place, and of that of 1.
+_ERRORS = {
+    **dict.fromkeys(("Log", "Exp"), (5, 0)),
+    **dict.fromkeys(("Tanh", "Erf", "Atan", "Sinh", "Cosh", "Softplus"), (10, 0)),
+    "Sigmoid": (0, 3),
+    **dict.fromkeys(("Sin", "Cos", "Tan", "Elu", "Selu", "Celu", "Gelu", "Mish"), (10, 3)),
+}
+_RANGES = {"Sigmoid": (0, 1), **dict.fromkeys(("Tanh", "Erf", "Sin", "Cos"), (-1, 1))}
+
+
+def guards(results: Sequence[Tensor]) -> list[Tensor]:
+    bounds: dict[Tensor, Bounds] = {}
+    features: dict[Tensor, Bounds] = {}  # of trees. Only the splits on a request's way count, so their ranks have no guards
+    found = []
+    for t in g.ancestors([t for t in g.ancestors(results) if t.op in _JUMPS]):
+        is_near = any(x in bounds for x in t.tensors)
+        if t.op in _JUMPS and (is_near or t.op == "Leaves"):
+            fault = f"{t.origin} is so near a jump that the last bits of an earlier function decide it"
+            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds), False, fault)
+        if _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow"}:
+            double = _is_fine(t) if _is_inexact(t) else t.double
+            (features if t.op == "Features" else bounds)[t] = g.noted(functools.partial(_bounds, t, bounds), double, t.origin)
+    return found
+
+
+def _is_inexact(t: Tensor) -> bool:
+    if t.op == "Pow" and not isinstance(t.args[1], Tensor) and t.args[1].size == 1 and t.args[1].item() in (-1, 0.5, 1, 2, 3):
+        return False
+    return (t.op in _ERRORS or t.op in ("Pow", "Half")) and not t.integer
+
+
+def _is_fine(t: Tensor) -> bool:
+    """Whether the card computes a function in doubles. It has no Tanh or Erf, and no float that the proof has computed."""
+    return bool(t.double) and t.op not in ("Tanh", "Erf") and (t.source.op != "Widened" or g.is_given(t.source.source))
+
+
+def _on(t: Tensor, others: Mapping[Tensor, Value]) -> Tensor:
+    """Returns t's node with others in place of some operands."""
+    y = Tensor(t.op, [others.get(x, x) if isinstance(x, Tensor) else x for x in t.args], t.shape, **t.attributes)
+    y.integer, y.double = t.integer, t.double
+    return y
+
+
+def _corners(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> list[Value]:
+    """Returns t, and its node on each choice of its operands' bounds."""
+    near = [x for x in dict.fromkeys(t.tensors) if x in bounds]
+    return [t, *(_on(t, dict(zip(near, ends, strict=True))) for ends in itertools.product(*(bounds[x] for x in near)) if ends)]
+
+
+def _extremes(values: Sequence[Value]) -> Bounds:
+    return functools.reduce(functools.partial(apply, "Min"), values), functools.reduce(functools.partial(apply, "Max"), values)
+
+
+def _bounds(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Bounds:
+    gain = t.args[1] if t.op in ("Mul", "Div") and not isinstance(t.args[1], Tensor) else np.zeros(())
+    if t.op in _RISING or (gain > 0).all() or (gain < 0).all():
+        low, high = (_on(t, {x: bounds[x][end] for x in t.tensors if x in bounds}) for end in (0, 1))
+        return (high, low) if (gain < 0).all() else (low, high)
+    if t.op == "Half":  # ONNX Runtime may leave the rounding out.
+        return _extremes([*_corners(t, bounds), *bounds.get(t.source, [t.source])])
+    least, greatest = _extremes(_corners(t, bounds))
+    if not _is_inexact(t):
+        return least, greatest
+    error = apply("Min", _error(t), 1e36)  # An infinity is its own bounds.
+    least, greatest = sub(least, error), add(greatest, error)
+    return (apply("Max", least, _RANGES[t.op][0]), apply("Min", greatest, _RANGES[t.op][1])) if t.op in _RANGES else (least, greatest)
+
+
+def _error(t: Tensor) -> Value:
+    size, x, unit = apply("Abs", t), t.args[0], _UNIT if not _is_fine(t) else _LOG_UNIT if t.op == "Log" else _EXP_UNIT
+    if t.op != "Pow":
+        relative, absolute = _ERRORS[t.op]
+        error = add(mul(size, relative * unit), absolute * unit)
+        return error if t.op == "Softplus" else where(apply("Equal", x, 0), 0, error)
+    p, logarithm = t.args[1], apply("Min", apply("Abs", apply("Log", size)), 750)
+    is_exact = add(mul(mul(is_whole(x), is_whole(p)), less(logarithm, np.log(g.EXACT))), add(apply("Equal", x, 1), apply("Equal", p, 0)))
+    units = add(mul(logarithm, 4), add(mul(apply("Min", apply("Abs", p), MAX_PRODUCTS), 0.5), 4))
+    return where(less(0, is_exact), 0, mul(mul(size, unit), units))
+
+
+def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> list[Value]:
+    """Returns the guards of a jump. A NaN passes them, since it is one for every engine."""
+    return [sub(1, less(*_extremes(sides))) for sides in _sides(t, bounds)]
+
+
+def _sides(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Iterator[list[Value]]:
+    """Yields lists of values that say on which side of a jump the bounds lie."""
+    match t.op:
+        case "Equal":
+            for args in (t.args, t.args[::-1]):
+                test = Tensor("Less", args, t.shape)
+                test.double = t.double
+                yield _corners(test, bounds)
+        case "ThresholdedRelu":
+            yield [less(t.attributes.get("alpha", 1), end) for end in bounds[t.source]]
+        case "Lookup":
+            yield [apply("Sign", sub(g.reshape(end, (*t.shape, 1)), t.attributes["keys"])) for end in bounds[t.source]]
+        case "Remainder":
+            low, high = (_on(t, {t.source: end}) for end in bounds[t.source])
+            yield [less(high, low), np.zeros(())]
+        case "Leaves":
+            x = next(x for x in reversed(g.ancestors([t])) if x.op == "Features")
+            if x in bounds:
+                yield [t, *(_again(t, {x: end}) for end in bounds[x])]
+        case _:
+            yield _corners(t, bounds)
+
+
+def _again(t: Tensor, others: dict[Tensor, Value]) -> Value:
+    for x in g.ancestors([t], list(others)):
+        others[x] = _on(x, others)
+    return others[t]

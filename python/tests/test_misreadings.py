@@ -1,0 +1,139 @@
+"""Models that prepare could read rightly for their samples, and wrongly for some requests."""
+
+from typing import Any
+
+import numpy as np
+import onnx
+
+import sliceproof
+import test_fidelity
+from cases import f32, model, normal, random
+
+ONE = "(float[N, 1] x) => (float[N, 1] y) { %s }"
+TWO = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { %s }"
+
+
+def column(*values: float) -> Any:
+    return f32(values)[:, None]
+
+
+class MisreadingsTest(test_fidelity.FidelityTest):
+    def marks(self, graph: onnx.ModelProto, atol: float = 1e-5, **rows: Any) -> list[int]:
+        """Prepares a model on its first two rows, and lists those that are marked. The others must be right."""
+        self.prepare(graph, {name: x[:2] for name, x in rows.items()})
+        return np.flatnonzero(self.right_or_marked(rows, atol)).tolist()
+
+    def test_each_limit_marks_though_a_later_node_hides_it(self) -> None:
+        for nodes, beyond in [
+            ("h = Cast<to = 10>(x) z = Cast<to = 1>(h)", 65520),
+            ("h = Cast<to = 10>(x) m = Mul(h, h) z = Cast<to = 1>(m)", 300),
+            ("z = Sin(x)", 2e6),
+            ("z = Mod<fmod = 1>(x, k)", 1e6),
+            ("i = Cast<to = 6>(x) m = Add(i, i) z = Cast<to = 1>(m)", 2e9),
+        ]:
+            with self.subTest(nodes):
+                self.assertEqual(self.marks(model(ONE % f"{nodes} y = Tanh(z)", k=0.3), x=column(1, 2, 200, beyond, -beyond)), [3, 4])
+
+    def test_a_mask_of_float16_marks_nothing(self) -> None:
+        text = "(float[N, 2] x) => (float[N, 2] y) { h = Cast<to = 10>(x) s = Add(h, mask) w = Softmax(s) y = Cast<to = 1>(w) }"
+        self.assertEqual(self.marks(model(text, mask=np.float16([0, -65504])), x=100 * normal(20, 2)), [])
+
+    def test_whole_powers_and_roots_are_exact(self) -> None:
+        self.faithful(model(ONE % "y = Pow(ten, x)", ten=10.0), {"x": column(*range(-10, 11))}, rtol=0)
+        self.faithful(model("(float[N, 1] x) => (float[N, 4] y) { y = Pow(x, p) }", p=f32([0, 1, 2, 5])), {"x": column(*range(-20, 21))}, rtol=0)
+        hard = column(1.0000001, 1.0000004, 3.9999998, 1.9692776, 3.419936, *range(0, 100_000, 50))
+        self.faithful(model(ONE % "y = Sqrt(x)"), {"x": np.r_[hard, abs(test_fidelity.spread_out(500, -30, 38))]}, rtol=0)
+
+    def test_only_a_jump_that_a_last_bit_decides_is_marked(self) -> None:
+        for jump in ["y = Floor(e)", "c = GreaterOrEqual(e, k) y = Cast<to = 1>(c)", "c = Equal(e, k) y = Cast<to = 1>(c)", "y = Mod<fmod = 1>(e, k)",
+                     "i = Cast<to = 7>(e) y = Cast<to = 1>(i)", "y = ai.onnx.ml.LabelEncoder<keys_floats = [4.0], values_floats = [1.0]>(e)"]:  # fmt: skip
+            with self.subTest(jump):
+                graph = model(ONE % f"l = Log(x) e = Div(l, ln) {jump}", ln=float(np.log(10)), k=4.0)
+                self.assertEqual(self.marks(graph, x=column(20, 10_000, 1, 9999.5, 10_000.5)), [1])
+
+    def test_so_is_one_of_doubles(self) -> None:
+        x, digits = np.array([[23.0], [34], [1e6], [1e6 + 1e-4], [1e6 - 1e-4]]), "l = Log(x) e = Div(l, ln)"
+        for nodes in [f"{digits} y = Floor(e)", "e = Pow(x, third) y = Floor(e)", f"{digits} d = Floor(e) u = Pow(ten, d) q = Div(x, u) y = Floor(q)"]:
+            with self.subTest(nodes):
+                constants = {"ln": np.log(10), "third": np.float64(1 / 3), "ten": np.float64(10)}
+                self.assertEqual(self.marks(model((ONE % nodes).replace("float", "double"), **constants), x=x), [2])
+
+    def test_a_scaled_double_is_rounded_once(self) -> None:
+        for kind, x in [("float", 100 * normal(500, 3)), ("double", random.normal(0, 100, (500, 3)))]:
+            for nodes in ["s = Sub(d, m) z = Div(s, k)", "z = Mul(d, k)", "s = Sub(m, d) r = Abs(s) h = Mul(r, m) z = Div(h, k)"]:
+                with self.subTest(kind=kind, nodes=nodes):
+                    text = f"({kind}[N, 3] x) => (float[N, 3] y) {{ d = Cast<to = 11>(x) {nodes} y = Cast<to = 1>(z) }}"
+                    self.faithful(model(text, m=random.normal(0, 100, 3), k=random.uniform(1, 9, 3)), {"x": x}, rtol=0)
+
+    def test_a_divisor_of_zero_has_the_right_sign_or_is_marked(self) -> None:
+        rows = {"a": column(1, 2, 3, 3, 3), "b": column(2, -3, 0, -0.0, -0.25)}
+        for nodes, marked in [
+            ("q = Div(a, b)", [3]),
+            ("q = Pow(b, low)", [3]),
+            ("n = Neg(b) d = Round(n) q = Div(a, d)", [3]),
+            ("d = Abs(b) q = Div(a, d)", []),
+            ("d = Add(b, high) q = Div(a, d)", []),
+            ("i = Cast<to = 7>(b) d = Cast<to = 1>(i) q = Div(a, d)", [2, 3, 4]),
+            ("n = Neg(b) d = Relu(n) r = Div(a, d) c = Less(zero, d) q = Where(c, r, zero)", []),
+        ]:
+            with self.subTest(nodes):
+                self.assertEqual(self.marks(model(TWO % f"{nodes} y = Clip(q, low, high)", low=-5.0, high=5.0, zero=0.0), **rows), marked)
+
+    def test_a_file_with_marks_is_not_prepared_again(self) -> None:
+        samples = {name: np.int32([1, 2]) for name in "ab"}
+        self.prepare(model("(int32[N] a, int32[N] b) => (int32[N] y) { y = Mul(a, b) }"), samples)
+        for bits in (None, "auto"):
+            with self.assertRaisesRegex(sliceproof.Refused, "marks of its own"):
+                sliceproof.prepare(self.out, samples, self.out, bits=bits, quiet=True)
+
+    def test_what_is_not_read_is_refused(self) -> None:
+        samples = {"x": normal(2, 3, 3), "k": np.zeros(2, np.int64)}
+        for nodes, reason in [
+            ("y = Attention<q_num_heads = 1, kv_num_heads = 1, left_window_size = 4>(x, x, x)", "attribute left_window_size"),
+            ("y = Attention<q_num_heads = 1, kv_num_heads = 1, softmax_precision = 10>(x, x, x)", "attribute softmax_precision"),
+            ("s = Squeeze(k) y = Trilu(x, s)", "input 2 must not depend"),
+            ("y = Relu(x, k)", "input 2"),
+            ("y = custom.Relu(x)", "domain"),
+        ]:
+            with self.subTest(nodes), self.assertRaisesRegex(sliceproof.Refused, reason):
+                self.prepare(model(f"(float[N, 3, 3] x, int64[N] k) => (float[N, 3, 3] y) {{ {nodes} }}", 25), samples)
+
+    def test_a_remainder_of_floats_has_the_sign_of_its_divisor(self) -> None:
+        for day in (24.0, -24.0):
+            self.faithful(model(ONE % "y = Mod(x, day)", 28, day=day), {"x": np.sign(f32(day)) * column(8, 20, -4, -24, -30.5, 0)}, rtol=0)
+
+    def test_a_length_or_an_index_that_onnx_runtime_refuses_is_marked(self) -> None:
+        for op, gates in {"LSTM": 4, "GRU": 3, "RNN": 1}.items():
+            text = f"""(float[N, 5, 3] x, int32[N] n) => (float[N, 2] y) {{
+                t = Transpose<perm = [1, 0, 2]>(x) all, h = {op}<hidden_size = 2>(t, w, r, "", n) y = Squeeze(h, first) }}"""
+            graph = model(text, w=normal(1, 2 * gates, 3), r=normal(1, 2 * gates, 2), first=[0])
+            self.faithful(graph, {"x": normal(6, 5, 3), "n": np.int32([1, 5, 0, -1, 6, 100])}, atol=1e-5)
+        text = "(int64[N, 1] i) => (float[N, 1] y) { y = ai.onnx.ml.ArrayFeatureExtractor(table, i) }"
+        self.faithful(model(text, table=normal(3)), {"i": np.int64(column(0, 2, -1, 3, 4))})
+        text = '(int32[N, 1] i) => (float[N, 1, 4] y) { y, m = com.microsoft.EmbedLayerNormalization(i, "", table, table, "", gain, gain) }'
+        self.faithful(model(text, table=normal(3, 4), gain=normal(4)), {"i": np.int32(column(0, 2, -1, 3, 4))}, atol=1e-5)
+
+    def test_a_normalization_of_nearly_equal_values_keeps_its_digits(self) -> None:
+        graph = model("(float[N, 4] x) => (float[N, 4] y) { y = MeanVarianceNormalization<axes = [1]>(x) }", 13)
+        self.faithful(graph, {"x": np.r_[normal(2, 4), f32(5000 + random.integers(-3, 4, (50, 4)))]}, atol=1e-5)
+
+    def test_a_nan_that_a_later_node_hides_is_read_rightly_or_marked(self) -> None:
+        x = f32([[1, 2], [3, 4], [2, np.nan], [np.nan, 5], [-3e38, 3e38]])
+        for nodes, marked in [
+            ('h = ai.onnx.ml.Normalizer<norm = "MAX">(x)', []),
+            ('a, b = Split<axis = 1, num_outputs = 2>(x) s = Squeeze(b) h = Clip(a, "", s)', []),
+            ("s = Gather<axis = 1>(x, last) h = PRelu(x, s)", []),
+            ("s = Add(x, x) h = Pow(s, power)", []),
+            ("h = ReduceMax(x, last)", [2, 3]),
+            ("h = ReduceMin(x, last)", [2, 3]),
+            ("h = CumSum(x, last)", [2, 3]),
+        ]:
+            with self.subTest(nodes):
+                text = f"(float[1, 2] x) => (float[1, K] y) {{ {nodes} c = IsNaN(h) t = Tanh(h) y = Where(c, power, t) }}"
+                self.assertEqual(self.marks(model(text, last=[1], power=1.5), x=x), marked)
+
+    def test_a_nan_is_a_key_only_from_opset_4(self) -> None:
+        for version in (2, 4):
+            graph = model(TWO % "k = Mul(a, b) y = ai.onnx.ml.LabelEncoder<keys_floats = [6.0, nan], values_floats = [0.25, 0.75], default_float = 0.5>(k)")
+            graph.opset_import[1].version = version
+            self.faithful(graph, {"a": column(2, 1, 2), "b": column(3, 1, np.nan)})
