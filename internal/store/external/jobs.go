@@ -117,6 +117,9 @@ func (s *jobCalls) CancelJob(ctx context.Context, key store.Key) (*store.JobStat
 func (s *jobCalls) withJob(
 	ctx context.Context, key store.Key, run runner, f func(*txn, *store.JobStatus) (*store.JobStatus, error), reads ...read,
 ) (status *store.JobStatus, _ error) {
+	if err := s.noticeGoOnLately(ctx); err != nil {
+		return nil, err
+	}
 	var known map[store.Key]*store.JobStatus
 	var seen state
 	err := s.decide(ctx, run, func(t *txn) (err error) {

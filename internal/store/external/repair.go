@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
@@ -123,6 +124,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	if err := r.bucket.Put(ctx, blobs.IncarnationName(counter)+blobs.CopySuffix, codec.Marshal(r.now.Head)); err != nil {
 		return err
 	}
+	process.Sleep(ctx, store.LeaseEnd) // by when a database that is left behind answers no more
 	var open int
 	var filled []string
 	return r.step(ctx, func(t *txn) error {

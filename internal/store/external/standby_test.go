@@ -3,7 +3,11 @@
 package external_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"net"
 	"os"
 	"strings"
 	"syscall"
@@ -128,6 +132,62 @@ func TestAStandbyThatAnswersAtOnceIsSeen(t *testing.T) {
 			}
 		}
 		check(s.Found(t.Context()))
+	}
+}
+
+// Each of the server's answers takes longer to arrive than any commit waits, as it does for a process on crowded cores.
+func TestAWaitIsSeenByAProcessThatSeldomRuns(t *testing.T) {
+	pair := ownPair(t)
+	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, staggered(t, pair.Primary))+"&connect_timeout=60", postgres.Trust{}))
+	defer db.Pool.Close()
+	if err := db.Commit(t.Context(), func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err != nil {
+		t.Error(err)
+	}
+}
+
+// staggered is a way to a server on which every answer is late, and so is each commit that is watched.
+func staggered(t *testing.T, server servers.Database) servers.Database {
+	const delay = 150 * time.Millisecond
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	relay := func(to, from net.Conn, pause func([]byte) time.Duration) {
+		defer to.Close()
+		for buffer := make([]byte, 1<<16); ; {
+			n, err := from.Read(buffer)
+			if err != nil {
+				return
+			}
+			time.Sleep(pause(buffer[:n]))
+			to.Write(buffer[:n])
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			onward := must(net.Dial("tcp", net.JoinHostPort(server.Host, fmt.Sprint(server.Port))))
+			go relay(client, onward, func([]byte) time.Duration { return delay })
+			go relay(onward, client, func(query []byte) time.Duration {
+				return delay / 8 * time.Duration(bytes.Count(query, []byte("setval")))
+			})
+		}
+	}()
+	return servers.Database{Host: server.Host, Port: listener.Addr().(*net.TCPAddr).Port}
+}
+
+func TestCommitsThatDoNotWaitDoNotFillTheLog(t *testing.T) {
+	pair := ownPair(t)
+	s := confirmsNothing(t, pair, "*", func() {})
+	written := func() (bytes int64) {
+		check(pair.Primary.Query(t.Context(), `SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint`, &bytes))
+		return bytes
+	}
+	before := written()
+	for range 3 {
+		if err := s.Found(t.Context()); !errors.Is(err, postgres.ErrUnsafe) {
+			t.Fatalf("the refusal is %v", err)
+		}
+	}
+	if mib := (written() - before) >> 20; mib > 20 {
+		t.Errorf("three refused transactions wrote %d MiB", mib)
 	}
 }
 

@@ -41,6 +41,7 @@ func (d Database) Patroni(name, etcd string) (argv []string, _ error) {
 					"parameters": object{
 						"unix_socket_directories": "", "dynamic_shared_memory_type": "sysv", "max_wal_size": "128MB",
 						"wal_retrieve_retry_interval": "1s",
+						"wal_keep_size":               "1GB", // as the guide advises, for a former primary to rejoin from
 					},
 				},
 			},

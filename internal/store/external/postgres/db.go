@@ -31,6 +31,8 @@ type DB struct {
 	trust  Trust
 	turn   atomic.Uint32               // of the URL's hosts, the one to try first
 	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
+
+	paddedInVain atomic.Pointer[time.Time] // when seeWait last did
 }
 
 // Trust is what the operator has said of a database. With none, each commit must be seen to reach a standby.
@@ -44,6 +46,7 @@ func (t Trust) needsStandby() bool { return t == Trust{} }
 // Open makes no call.
 func Open(url string, trust Trust) (_ *DB, err error) {
 	db := &DB{trust: trust}
+	db.paddedInVain.Store(new(time.Time))
 	db.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	db.Pool, err = newPool(url, &db.turn)
 	return db, err

@@ -38,16 +38,19 @@ const (
 	// serverKey is where it keeps the time at which its server started, which tells servers apart even behind one address.
 	serverKey = "server"
 
-	// waitsForStandby looks at a session so many times, and gives a row as soon as it waits. The server does the
+	// waitsForStandby looks at a session for a good part of a second, and gives a row as soon as it waits. The server does the
 	// repeating, since a wait may be far shorter than a round trip. Only the login's own role may see it.
-	waitsForStandby = `SET LOCAL ROLE NONE; SELECT FROM generate_series(1, %d) AS look, pg_stat_get_activity(%s + 0 * look)
+	waitsForStandby = `SET LOCAL ROLE NONE; SET LOCAL jit = off; SET LOCAL statement_timeout = 0;
+		SELECT FROM (SELECT generate_series(1, 200000) AS look) AS looks, pg_stat_get_activity(%s + 0 * look)
 		WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' LIMIT 1`
 
-	// As a rule the first commit is seen. Each further one is watched for longer, in case the two calls arrive apart.
-	looksPerCommit, leastCommits, leastWatch = 100, 30, time.Second
-	// A standby on fast storage may answer before the watcher has had a core. So the commits that follow a miss carry
+	// As a rule the first commit is seen. Commits are said not to wait only after so many were watched, for so long.
+	leastCommits, leastWatch = 30, time.Second
+	// A standby on fast storage may answer before the watcher has had a core. So the commits after the first few carry
 	// a message in the write-ahead log, which doubles so many times, and takes the standby longer and longer.
-	firstPadding, paddedCommits = 32 << 10, 9
+	emptyCommits, firstPadding, paddedCommits = 4, 32 << 10, 9
+	// Once that has been in vain, commits most likely don't wait. It is not tried again for paddingRest, or it would fill the server's disk.
+	paddingRest = time.Minute
 	// keptLoads is more than the connections, each of which may have its own time of loading.
 	keptLoads = 64
 )
@@ -68,36 +71,45 @@ func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 		db.Pool.Reset() // or it would hand out the same two again
 		return errSplit
 	}
-	for n, began := 1, time.Now(); n <= leastCommits || time.Since(began) < leastWatch; n++ {
-		commit := flush
-		if misses := n - 2; misses >= 0 && misses < paddedCommits {
-			commit += fmt.Sprintf(`, pg_logical_emit_message(true, 'sliceproof', repeat(' ', %d))`, firstPadding<<misses)
+	session := other.Conn().PgConn()
+	pad := time.Since(*db.paddedInVain.Load()) > paddingRest
+	watching := fmt.Sprintf(waitsForStandby, session.CustomData()[processKey])
+	for n, began := 0, time.Now(); n < leastCommits || time.Since(began) < leastWatch; {
+		// The watch is sent first, and spans the commits. So it misses none, however seldom this process runs.
+		watch, ended := conn.Conn().PgConn().Exec(ctx, watching), make(chan error, 1)
+		var results []*pgconn.Result
+		go func() {
+			var err error
+			results, err = watch.ReadAll()
+			ended <- err
+		}()
+		for ; err == nil && len(ended) == 0; n++ {
+			err = commitWatched(ctx, session, n, pad)
 		}
-		if waited, err := watchCommit(ctx, conn, other, commit, n*looksPerCommit); waited || err != nil {
+		if err := cmp.Or(err, <-ended); err != nil || results[len(results)-1].CommandTag.RowsAffected() > 0 {
 			return err
 		}
+	}
+	if pad {
+		db.paddedInVain.Store(new(time.Now()))
 	}
 	return errNoWait
 }
 
-func watchCommit(ctx context.Context, watcher, committer *pgxpool.Conn, statement string, looks int) (waited bool, err error) {
-	session := committer.Conn().PgConn()
-	watched := session.CustomData()[processKey].(string)
-	query := fmt.Sprintf(waitsForStandby, looks, watched)
-	committed := make(chan error, 1)
-	go func() {
-		results, err := session.Exec(ctx, `BEGIN; SELECT pg_backend_pid(); `+statement+`; COMMIT`).ReadAll()
-		if err == nil && string(results[1].Rows[0][0]) != watched {
-			err = errShared
-		}
-		committed <- err
-	}()
-	for !waited && err == nil && len(committed) == 0 {
-		var rows pgconn.CommandTag
-		rows, err = watcher.Exec(ctx, query)
-		waited = rows.RowsAffected() > 0
+// commitWatched makes one of seeWait's commits, after so many earlier ones.
+func commitWatched(ctx context.Context, session *pgconn.PgConn, earlier int, pad bool) error {
+	statement := flush
+	switch misses := earlier - emptyCommits; {
+	case pad && misses >= 0 && misses < paddedCommits:
+		statement += fmt.Sprintf(`, pg_logical_emit_message(true, 'sliceproof', repeat(' ', %d))`, firstPadding<<misses)
+	case earlier > leastCommits:
+		process.Sleep(ctx, time.Millisecond)
 	}
-	return waited, cmp.Or(<-committed, err)
+	results, err := session.Exec(ctx, `BEGIN; SELECT pg_backend_pid(); `+statement+`; COMMIT`).ReadAll()
+	if err == nil && string(results[1].Rows[0][0]) != session.CustomData()[processKey] {
+		return errShared
+	}
+	return err
 }
 
 var standbyCount = regexp.MustCompile(`(?i)^\s*(?:any|first)?\s*(\d+)\s*\(`)
