@@ -13,7 +13,7 @@ import (
 
 const (
 	// Current is this binary's release. It is also that of python/pyproject.toml, web/npm/package.json and the chart, and the first in CHANGELOG.md.
-	Current = "0.2.0"
+	Current = "0.2.1"
 	// Oldest is the first release whose nodes may run beside this one's.
 	Oldest = "0.2.0"
 	// Span is what a node tells its peers of both.
