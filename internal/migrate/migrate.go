@@ -16,7 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
-// steps are run in order. Each must do nothing if it has been done, and be safe to kill. Those up to checkDrained must
+// steps are run in order. Each must do nothing if it has been done, and be safe to kill. Until checkDrained has passed they must
 // leave a cluster that the earlier release can still run, since only that can finish the open requests.
 var steps = []func(context.Context, *migration) error{
 	checkStopped,

@@ -130,15 +130,27 @@ func (m *migration) runLocalStores(ctx context.Context) error {
 func checkDrained(ctx context.Context, m *migration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	listing, err := store.Listing(ctx, m.stores)
+	open, err := m.fenceIfDrained(ctx)
 	if err != nil {
 		return err
 	}
-	if open := len(listing.Accepted); open > 0 {
+	if open > 0 {
 		return fmt.Errorf("requests are open (%d), and no version was changed. Start the nodes with the release that accepted them, "+
 			"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again", open)
 	}
 	return nil
+}
+
+// fenceIfDrained counts the open requests. If there are none, no node of release 0.1.0 can add one afterwards.
+func (m *migration) fenceIfDrained(ctx context.Context) (open int, _ error) {
+	if database, ok := m.converter.(*external.Store); ok {
+		return database.FenceIfDrained(ctx)
+	}
+	listing, err := store.Listing(ctx, m.stores) // the built-in stores run this release, and refuse that one's calls
+	if err != nil {
+		return 0, err
+	}
+	return len(listing.Accepted), nil
 }
 
 // addRoles lays out the schedulers and the sealers, if the cluster has none.

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -143,33 +144,40 @@ func (k *Keys) Watch(ctx context.Context, log *slog.Logger) error {
 	return nil
 }
 
-// WritingRing is Ring for a caller that has something to encrypt. It makes the cluster's first if need be.
+// WritingRing is Ring for a caller that has something to encrypt. It makes the cluster's first if need be. That shuts release 0.1.0
+// out of the storage, so it is refused while a request is open that only that release can finish.
 func (v *Vault) WritingRing(ctx context.Context) (*keyring.Ring, error) {
 	if ring, err := v.Ring(ctx); ring != nil || err != nil {
 		return ring, err
 	}
-	used, encrypted, err := v.survey(ctx)
+	held, err := v.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if encrypted { // by a process that made the ring just now, or under one that is lost
+	if held.encrypted { // by a process that made the ring just now, or under one that is lost
 		return v.needRing(ctx)
 	}
-	return v.offer(ctx, keyring.New(used).Wrap(v.masters()[0]))
+	if held.open {
+		return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, ErrPlain)
+	}
+	return v.offer(ctx, keyring.New(held.open || held.decided).Wrap(v.masters()[0]))
 }
 
-// survey reports whether the storage has had any request, and whether it holds an encrypted one.
-func (v *Vault) survey(ctx context.Context) (used, encrypted bool, _ error) {
+// A survey says whether the storage has any open request, any decided one, and any that is encrypted.
+type survey struct{ open, decided, encrypted bool }
+
+func (v *Vault) survey(ctx context.Context) (held survey, _ error) {
 	open, err := store.Listing(ctx, v.Store)
 	if err != nil {
-		return false, false, err
+		return held, err
 	}
-	used, encrypted = len(open.Accepted) > 0, slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Ciphertext != nil })
-	encrypted = encrypted || open.Jobs != nil && len(open.Jobs.Open) > 0
+	held.open, held.encrypted = len(open.Accepted) > 0, slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Ciphertext != nil })
+	held.encrypted = held.encrypted || open.Jobs != nil && len(open.Jobs.Open) > 0
 	head, err := v.Head(ctx) // after the listing, so that a request which was decided meanwhile is seen
 	if err != nil || head == 0 {
-		return used, encrypted, err
+		return held, err
 	}
 	last, err := store.HeadingOf(ctx, v, head)
-	return true, encrypted || err == nil && !last.Format1, err
+	held.decided, held.encrypted = true, held.encrypted || err == nil && !last.Format1
+	return held, err
 }

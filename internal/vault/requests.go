@@ -40,16 +40,16 @@ func (v *Vault) accept(ctx context.Context, rs []store.Request, record recording
 
 func (v *Vault) tryAccept(ctx context.Context, rs []store.Request, record recording) ([]store.Status, error) {
 	ring, err := v.WritingRing(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// No ID is stored in the clear any more, so one that is absent now stays so.
-	if ring.Record().PlainIDs {
+	if errors.Is(err, ErrPlain) || err == nil && ring.Record().PlainIDs {
 		if old, err := readAll(ctx, rs, v.Store.Read); err != nil {
 			return nil, err
 		} else if slices.ContainsFunc(old, store.Status.Known) {
 			return readAll(ctx, rs, v.Read)
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	hidden, earliest := make([]store.Request, len(rs)), int64(math.MaxInt64)
 	for i, r := range rs {
@@ -108,7 +108,7 @@ func (v *Vault) tryRead(ctx context.Context, key store.Key) (status store.Status
 		if status, err = v.Store.Read(ctx, hashed); err != nil {
 			return status, err
 		}
-	} else if _, encrypted, err := v.survey(ctx); encrypted || err != nil { // or every request would seem absent
+	} else if held, err := v.survey(ctx); held.encrypted || err != nil { // or every request would seem absent
 		if _, noRing := v.needRing(ctx); err != nil || noRing != nil {
 			return status, cmp.Or(err, noRing)
 		}

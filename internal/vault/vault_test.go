@@ -84,7 +84,17 @@ func TestTheIDsOfTheFirstReleaseStaySpent(t *testing.T) {
 		if read.State != state || read.Header != old.Header || set[0].Known() || set[1] != read || must(v.Accept(ctx, rival, version)) != read {
 			t.Errorf("it is read as %+v, and sent again as %+v", read, set)
 		}
+		must(below.Keyring(ctx, keyring.New(true).Wrap(keyring.NoMaster))) // as release 0.2.0 may have
 		fail(ctx, v, must(store.Listing(ctx, v)).Accepted...)
+	}
+}
+
+func TestNothingIsEncryptedWhileTheFirstReleaseHasARequestToFinish(t *testing.T) {
+	ctx, below, version := start(t)
+	must(below.Accept(ctx, storetest.Request(0, version), version))
+	_, err := New(below, NoMaster).Accept(ctx, storetest.Request(1, version), version)
+	if ring := must(below.Keyring(ctx, store.Keyring{})); !errors.Is(err, ErrPlain) || ring.Serial > 0 {
+		t.Errorf("a new request gets %v, and the keyring has the serial %d", err, ring.Serial)
 	}
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -24,6 +25,8 @@ import (
 // A Network is a running cluster in the folder "cluster" of Dir, where commands run.
 type Network struct {
 	env []string
+	// Program runs the commands, unless it is empty. Then Binary does.
+	Program string
 	*rig.Rig
 	Dir   string
 	Admin *client.Client
@@ -36,7 +39,12 @@ func StartNetwork(t *testing.T) *Network { return StartNetworkOn(t, "--stores 3"
 
 // StartNetworkOn takes the flags of init that choose the storage.
 func StartNetworkOn(t *testing.T, storage ...string) *Network {
-	n := &Network{Dir: t.TempDir()}
+	return StartProgram(t, Binary(), storage...)
+}
+
+// StartProgram is StartNetworkOn for any release's binary.
+func StartProgram(t *testing.T, program string, storage ...string) *Network {
+	n := &Network{Dir: t.TempDir(), Program: program}
 	n.Run(t, 0, nil, "init --dir cluster --gateways 2 --provers 3 --tenants 4 --base-port", Must(deploy.FreeBlock()), "--deadline", Patience, strings.Join(storage, " "))
 	plain := Must(deploy.Load(n.Path("cluster"))).Gateways[1]
 	for _, file := range []string{"cluster/cluster.json", "cluster/gateway-2/node.json"} {
@@ -86,7 +94,7 @@ func (n *Network) Read(name string) []byte { return Must(os.ReadFile(n.Path(name
 
 // Command is sliceproof with the words of args.
 func (n *Network) Command(ctx context.Context, args ...any) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, Binary(), strings.Fields(fmt.Sprintln(append(args, "--json")...))...)
+	cmd := exec.CommandContext(ctx, cmp.Or(n.Program, Binary()), strings.Fields(fmt.Sprintln(append(args, "--json")...))...)
 	cmd.Dir = n.Dir
 	cmd.Env = append(cmd.Environ(), n.env...)
 	return cmd

@@ -1,4 +1,4 @@
-// Package upgrade tests this release on what release 0.1.0 has stored.
+// Package upgrade tests this release on what earlier ones have stored, and beside their programs.
 package upgrade
 
 import (

@@ -30,7 +30,7 @@ import (
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-var oldBinary = flag.String("old", "", "the binary of release 0.1.0, with which to record the test data again, or to finish its open request")
+var oldBinary = flag.String("old", "", "the binary of release 0.1.0, with which to record the test data again")
 
 const archive = "testdata/0.1.0.tar.zst"
 

@@ -56,6 +56,7 @@ func TestAClusterOfTheFirstReleaseIsMigrated(t *testing.T) {
 			var first, second migration
 			n.Run(t, exit, &first, migrate)
 			n.checkEncrypted(t)
+			t.Run("0.1.0", func(t *testing.T) { checkFirstReleaseIsShutOut(t, n.Network) })
 			n.start(t)
 			before := n.AwaitProvers(t, 2).Models
 			n.Run(t, 0, nil, "keys replace master-key --dir cluster") // its first
@@ -109,12 +110,9 @@ func TestOpenRequestsStopTheMigration(t *testing.T) {
 			e2e.Check(t, json.Unmarshal([]byte(n.Open), &open))
 			n.submit(t, open.ID, n.Open, 202)
 			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
-			if *oldBinary == "" {
-				return
-			}
 			// The refusal's advice works: the old release still runs on that data.
 			n.stop(t)
-			n.startWith(t, *oldBinary)
+			n.startWith(t, e2e.Release(t, "0.1.0"))
 			if outcome := n.outcome(t, open.ID); !bytes.Contains(outcome, []byte(`"done"`)) {
 				t.Errorf("%s", outcome)
 			}

@@ -18,7 +18,11 @@ func (s *ledger) Keyring(ctx context.Context, next store.Keyring) (current store
 		return current, err
 	}
 	var saved []store.Keyring
-	err := s.look(ctx, onlyRead, readKeyring(&saved))
+	err := s.look(ctx, func(t *txn) {
+		if len(saved) > 0 { // which release 0.2.0 may have stored
+			t.fence()
+		}
+	}, readKeyring(&saved))
 	if current = only(saved); err == nil && (copied.Replaces(current) || next.Replaces(current)) {
 		err = s.change(ctx, func(t *txn) { current = t.offerKeyring(t.offerKeyring(only(saved), copied), next) }, readKeyring(&saved))
 	}
@@ -46,6 +50,7 @@ func (t *txn) offerKeyring(current, next store.Keyring) store.Keyring {
 		return current
 	}
 	t.Queue(`INSERT INTO keyring (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(next))
+	t.fence()
 	t.Changes++
 	return next
 }

@@ -2,6 +2,7 @@ package external
 
 import (
 	"cmp"
+	"encoding/json"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -44,6 +45,8 @@ type state struct {
 	Losses []string // the objects that were found missing or damaged; see losses.go
 	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.
 	Unnamed int64
+
+	Fence json.RawMessage `json:"Switched"` // see fence.go
 
 	election.Office
 }

@@ -47,6 +47,7 @@ type Disk struct {
 	applied     recovery.Position // how far Position last found the state
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
+	fenced      atomic.Bool
 	notebook    notebook
 	memTable    uint64
 	log         *slog.Logger

@@ -1,0 +1,39 @@
+package voter
+
+// Release 0.1.0 must not run on encrypted data. It looks for IDs in the clear, so it would deny each result, and take each ID again.
+// It takes a state of another version for a lost one, and the only folder that it refuses is one with the name movedName in it.
+// That release made a file of that name. A fence is a folder, so that no damage can turn one into the other.
+
+import (
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+const fenceText = `This store has not moved. Its data is encrypted, and this folder keeps release 0.1.0 from running on it.
+It stops 0.2.0 too. To go back to 0.2.0, stop the store and delete this folder.
+`
+
+// fence shuts release 0.1.0 out, if a state that the disk holds or is about to hold has a keyring.
+func (d *Disk) fence(view *state.View) error {
+	if ring, err := view.Keyring(); err != nil || ring.Serial == 0 {
+		return err
+	}
+	dir := filepath.Join(filepath.Dir(d.dir), movedName)
+	if note := filepath.Join(dir, "README"); !exists(note) {
+		if err := durable.MakeDir(dir); err != nil {
+			return err
+		}
+		if err := durable.WriteFile(note, []byte(fenceText)); err != nil {
+			return err
+		}
+	}
+	d.fenced.Store(true)
+	return nil
+}
+
+func (v *Voter) fence() error {
+	_, err := Read(v, func(view *state.View) (struct{}, error) { return struct{}{}, v.disk.fence(view) })
+	return err
+}

@@ -1,0 +1,26 @@
+package external
+
+// Release 0.1.0 must not use encrypted data. It looks for IDs in the clear, so it would deny each result, and take each ID again.
+// It checks no version. But it reads the state before every answer, and takes the field Switched for a boolean. No later release has
+// that field. So a text there stops 0.1.0 alone, even a process that is running, and an upgrade from 0.2.0 still rolls.
+
+import (
+	"context"
+	"encoding/json"
+)
+
+const fenceText = "the data is encrypted, so release 0.1.0 must not use it"
+
+// fence shuts release 0.1.0 out. Every transaction that finds or stores a keyring calls it.
+func (t *txn) fence() { t.Fence, _ = json.Marshal(fenceText) }
+
+// FenceIfDrained shuts release 0.1.0 out, unless a request is open, which only that release could finish. A migration begins with this,
+// since it can't tell whether a node that it can't reach is running.
+func (s *ledger) FenceIfDrained(ctx context.Context) (open int, _ error) {
+	err := s.transact(ctx, func(t *txn) {
+		if open = t.Open; open == 0 {
+			t.fence()
+		}
+	})
+	return open, err
+}

@@ -1,0 +1,65 @@
+package upgrade
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+// checkFirstReleaseIsShutOut takes a stopped cluster. No store may run with 0.1.0, and none of its commands may use a database.
+func checkFirstReleaseIsShutOut(t *testing.T, n *e2e.Network) {
+	t.Helper()
+	old := &e2e.Network{Dir: n.Dir, Program: e2e.Release(t, "0.1.0")}
+	if e2e.Must(deploy.LoadAdmin(n.Path("cluster"))).External != nil {
+		old.Refused(t, "Switched", migrate)
+	}
+	for _, node := range e2e.Must(deploy.Load(n.Path("cluster"))).Nodes {
+		if node.Role != cluster.Store {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if out, _ := exec.CommandContext(ctx, old.Program, node.Argv[1:]...).CombinedOutput(); !strings.Contains(string(out), "must not run") {
+			t.Fatalf("%s runs with 0.1.0: %s", node.Name, out)
+		}
+	}
+}
+
+func TestTheFirstReleaseIsShutOutOfANewClusterAndOfItsRestoredBackup(t *testing.T) {
+	onBothStorages(t, func(t *testing.T, storage string) {
+		n := e2e.StartNetworkOn(t, storage)
+		publish(t, n, "fraud", 1)
+		n.Run(t, 0, nil, "backup --dir cluster --out backup")
+		n.AwaitProvers(t, 3)
+		e2e.Check(t, n.Close())
+		checkFirstReleaseIsShutOut(t, n)
+		n.Run(t, 0, nil, "restore backup --dir cluster")
+		checkFirstReleaseIsShutOut(t, n)
+	})
+}
+
+// The operator's folder has another address for the gateway, as it has none that works for a pod.
+func TestAGatewayThatTheMigrationCannotReachStopsAnswering(t *testing.T) {
+	t.Parallel()
+	n := unpack(t, "external", "drained")
+	n.startWith(t, e2e.Release(t, "0.1.0"))
+	for _, prover := range n.Nodes(cluster.Prover) {
+		e2e.Check(t, n.Stop(prover.Name))
+	}
+	gateway, stopped := n.Nodes(cluster.Gateway)[0], n.Nodes(cluster.Prover)[0]
+	elsewhere := strings.Replace(string(n.Read("cluster/cluster.json")), gateway.Metrics, stopped.Metrics, 1)
+	e2e.Check(t, os.WriteFile(n.Path("cluster/cluster.json"), []byte(elsewhere), 0o600))
+	n.killMigration(t, "encrypting", 1)
+	for id, method := range map[string]string{"claim-1": "GET", "new": "PUT", "unknown": "GET"} {
+		if code, answer := n.Call(n.Layout.Tenants["insurer-01"], method, gateway.URL+"/v1/requests/"+id, n.newRequest(id)); code != 503 {
+			t.Errorf("%s %s: %d %s", method, id, code, answer)
+		}
+	}
+}
