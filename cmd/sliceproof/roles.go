@@ -62,6 +62,8 @@ func (c *addNodeCmd) Run(ctx context.Context, con *console) error {
 		if c.role.UsesStores() {
 			con.note("warning: the other nodes will know of it only once they start with their node.json from %s.", c.Dir)
 		}
+	} else {
+		adoptRetention(ctx, con, c.Dir, n.Name)
 	}
 	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\n%s",
 		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "), outlook)
@@ -80,7 +82,18 @@ func (c *revokeNodeCmd) Run(ctx context.Context, con *console) error {
 		con.note("It may still have keys to the storage or the log. If it was stolen, replace those too: see docs/guides/keys.md.")
 	}
 	if err == nil {
+		adoptRetention(ctx, con, c.Dir, "")
 		con.result(map[string]any{string(c.role): c.Name}, "Revoked the certificate of %s. It gets no work again.", c.Name)
 	}
 	return err
+}
+
+func adoptRetention(ctx context.Context, con *console, dir, added string) {
+	changed, err := access.AdoptRetention(ctx, dir, added)
+	if len(changed) > 0 {
+		con.note("The node.json of %s had another retention than the cluster runs with, and now has that.", strings.Join(changed, ", "))
+	}
+	if err != nil {
+		con.note("warning: check the retention in any node.json before you copy it to its host: %v", err)
+	}
 }

@@ -56,6 +56,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	for _, r := range s.Refused {
 		fmt.Fprintf(&text, "\nrefused    %v: %s", r.Version, r.Why)
 	}
+	if s.Retention > 0 || s.RetentionProblem != "" {
+		fmt.Fprintf(&text, "\nretention  %s", cmp.Or(s.RetentionProblem, time.Duration(s.Retention*float64(time.Second)).String()))
+	}
 	if !s.LastBackup.IsZero() {
 		fmt.Fprintf(&text, "\nbackup     last taken at %s", s.LastBackup.Format(time.RFC3339))
 	}

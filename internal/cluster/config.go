@@ -124,7 +124,7 @@ type Config struct {
 	Deadline Duration `json:"deadline,omitzero"`
 	// TargetLatency is the p99, from arrival to receipt, that batching aims for.
 	TargetLatency Duration `json:"target_latency,omitzero"`
-	// Retention, unless zero, is the age at which outcomes are deleted. Gateways and schedulers must all have the same.
+	// Retention, unless zero, is the age at which outcomes are deleted. Nothing is, unless all gateways and schedulers have the same.
 	Retention Duration `json:"retention,omitzero"`
 	// Tenants maps each tenant to the HashToken of its token. Only gateways have it.
 	Tenants map[string]string `json:"tenants,omitempty"`
@@ -145,6 +145,9 @@ func LoadConfig(path string) (*Config, error) {
 	c := Config{Path: path, Keys: KeysFile}
 	if err := ReadJSON(path, &c); err != nil {
 		return nil, err
+	}
+	if c.Retention.Duration != 0 && c.Retention.Duration < time.Second {
+		return nil, fmt.Errorf("%s: the retention must be at least 1s, or be left out", path)
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {

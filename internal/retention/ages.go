@@ -5,40 +5,16 @@ package retention
 // bound on an age, so one that is lost, old or overwritten can only make a deletion late.
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"maps"
-	"os"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
-
-// A Reading is the time on some stopwatch, which nobody can set.
-type Reading struct {
-	Stopwatch string
-	Elapsed   time.Duration
-}
-
-// ReadStopwatch reads the machine's uptime, so that a restart of every node loses no time. If the system does not tell that, it reads the process's.
-func ReadStopwatch() Reading { return Reading{origin.Stopwatch, origin.Elapsed + time.Since(started)} }
-
-var origin, started = readUptime(), time.Now()
-
-func readUptime() Reading {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	container, _ := os.Readlink("/proc/self/ns/pid") // which may have an uptime of its own
-	uptime, _ := os.ReadFile("/proc/uptime")
-	seconds, _, _ := strings.Cut(string(uptime), " ")
-	elapsed, err := time.ParseDuration(seconds + "s")
-	if err != nil || len(boot) == 0 {
-		return Reading{Stopwatch: rand.Text()}
-	}
-	return Reading{string(boot) + container, elapsed}
-}
 
 // A mark says that the log had some head by a time on a stopwatch.
 type mark struct {
@@ -55,75 +31,101 @@ type savedMarks struct {
 const marksName = "retention"
 
 type ages struct {
-	marks   map[store.Head]time.Duration // by the keeper's own stopwatch
+	marks   map[store.Head]time.Duration // by the stopwatch of now
+	now     Reading                      // the last
 	savedAt time.Duration
 }
 
-// oldEnough returns the last segment that has certainly existed for the retention, or 0.
+// oldEnough returns the last segment that has certainly been on offer for the retention, or 0.
 func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
-	if err := k.loadMarks(ctx); err != nil {
+	saved, err := k.loadMarks(ctx)
+	if err != nil {
 		return 0, err
 	}
 	head, err := k.head(ctx)
 	if err != nil {
 		return 0, err
 	}
-	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number > head.Number })
-	now, old, marked := k.Stopwatch(), store.Head{}, head.Number == 0
+	now, err := k.Stopwatch(ctx)
+	if err != nil {
+		return 0, err
+	}
+	k.retime(now, k.list(), saved)
+	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number > head.Number || h.Number < k.keyless })
+	_, marked := k.marks[head.Head()]
+	if marked = marked || head.Number == 0; !marked {
+		k.marks[head.Head()] = now.Elapsed
+	}
+	k.thin()
+	var old store.Head
 	for h, by := range k.marks {
-		marked = marked || h == head.Head() || now.Elapsed-by < k.Vault.Retention/25
-		if now.Elapsed-by >= k.Vault.Retention && h.Number > old.Number {
+		if k.Vault.Retention > 0 && now.Elapsed-by >= k.Vault.Retention && h.Number > old.Number {
 			old = h
 		}
-	}
-	if !marked {
-		k.marks[head.Head()] = now.Elapsed
 	}
 	if old.Number > 0 {
 		if found, err := store.HeadingOf(ctx, k.Vault, old.Number); err != nil {
 			return 0, err
 		} else if found.Head() != old { // an operator has gone on without it
 			delete(k.marks, old)
-			return 0, k.saveMarks(ctx, now)
+			return 0, k.saveMarks(ctx)
 		}
 	}
-	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number < old.Number })
-	if !marked || old != head.Head() && now.Elapsed-k.savedAt >= time.Second {
-		err = k.saveMarks(ctx, now)
+	if !marked || old != head.Head() && (now.Elapsed-k.savedAt).Abs() >= time.Second {
+		err = k.saveMarks(ctx)
 	}
 	return old.Number, err
 }
 
-// loadMarks adds those that were saved. The time since then counts only if it is on the keeper's own stopwatch.
-func (k *Keeper) loadMarks(ctx context.Context) error {
-	if k.marks == nil {
-		k.marks = map[store.Head]time.Duration{}
+// retime puts the marks of some lists on the stopwatch of a later reading. The time since a list's own reading counts only if it is on that stopwatch.
+func (a *ages) retime(now Reading, lists ...savedMarks) {
+	a.marks, a.now = map[store.Head]time.Duration{}, now
+	for _, list := range lists {
+		shift := now.Elapsed - list.Elapsed
+		if list.Stopwatch == now.Stopwatch {
+			shift = min(shift, 0)
+		}
+		for _, m := range list.Marks {
+			if by, known := a.marks[m.Head]; !known || m.By+shift < by {
+				a.marks[m.Head] = m.By + shift
+			}
+		}
 	}
-	var saved savedMarks
+}
+
+// thin drops each mark whose neighbours are within a 25th of their age of each other. So a few hundred suit any retention that may be set later.
+func (a *ages) thin() {
+	marks := a.list().Marks
+	for kept, i := 0, 1; i+1 < len(marks); i++ {
+		if next := marks[i+1]; next.By-marks[kept].By <= (a.now.Elapsed-next.By)/25 {
+			delete(a.marks, marks[i].Head)
+		} else {
+			kept = i
+		}
+	}
+}
+
+// list has the oldest mark first.
+func (a *ages) list() savedMarks {
+	list := savedMarks{Reading: a.now}
+	for h, by := range a.marks {
+		list.Marks = append(list.Marks, mark{h, by})
+	}
+	slices.SortFunc(list.Marks, func(x, y mark) int { return cmp.Or(cmp.Compare(x.By, y.By), cmp.Compare(x.Head.Number, y.Head.Number)) })
+	return list
+}
+
+func (k *Keeper) loadMarks(ctx context.Context) (saved savedMarks, _ error) {
 	data, err := k.Vault.Cached(ctx, store.Digest{}, marksName)
 	if errors.Is(err, store.ErrNotFound) {
-		return nil
+		return saved, nil
 	} else if err == nil {
 		err = codec.Unmarshal(data, &saved)
 	}
-	now := k.Stopwatch()
-	shift := now.Elapsed - saved.Elapsed
-	if saved.Stopwatch == now.Stopwatch {
-		shift = min(shift, 0)
-	}
-	for _, m := range saved.Marks {
-		if by, known := k.marks[m.Head]; !known || m.By+shift < by {
-			k.marks[m.Head] = m.By + shift
-		}
-	}
-	return err
+	return saved, err
 }
 
-func (k *Keeper) saveMarks(ctx context.Context, now Reading) error {
-	saved := savedMarks{Reading: now}
-	for h, by := range k.marks {
-		saved.Marks = append(saved.Marks, mark{h, by})
-	}
-	k.savedAt = now.Elapsed
-	return k.Vault.PutCached(ctx, store.Digest{}, marksName, codec.Marshal(saved))
+func (k *Keeper) saveMarks(ctx context.Context) error {
+	k.savedAt = k.now.Elapsed
+	return k.Vault.PutCached(ctx, store.Digest{}, marksName, codec.Marshal(k.list()))
 }

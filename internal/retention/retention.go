@@ -1,18 +1,20 @@
 // Package retention deletes outcomes once they are older than the cluster's retention (docs/design/archive.md). An act has three steps:
 // a notice in the log, which frees the IDs; the destruction of the keys; and the deletion of the bytes, which the stores do by themselves.
 //
-// It promises to delete nothing early, whatever any wall clock says, and that any number of keepers may run, or be killed, at once.
-// It imports vault and store.
+// It promises to delete nothing early, whatever any wall clock or any one node's setting says, and that any number of keepers may run, or be killed, at once.
+// It imports vault, store, rpc and cluster.
 package retention
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/vault"
@@ -20,10 +22,12 @@ import (
 
 // A Keeper is for one goroutine.
 type Keeper struct {
-	// Vault must have its Clock and its Retention.
+	// Vault must have its Clock and its Retention. If that is zero the keeper only measures ages, for a retention that may be set later.
 	Vault *vault.Vault
-	// Stopwatch is ReadStopwatch, except in tests.
-	Stopwatch func() Reading
+	// Stopwatch is GatewaysStopwatch, except in tests.
+	Stopwatch func(context.Context) (Reading, error)
+	// Roster has the nodes that the cluster was laid out with. The stores know of the changes since.
+	Roster cluster.Roster
 
 	ages
 	// No segment after the last that has expired, up to quiet, has an outcome. The keys of those up to keyless are gone.
@@ -36,13 +40,19 @@ const passTime = time.Minute
 // Run makes passes until ctx ends. An outcome waits for a mark and for two passes, which makes it at most 8% late.
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 	sometimes := rate.Sometimes{Interval: time.Minute}
-	for process.Sleep(ctx, min(k.Vault.Retention/50, time.Minute)) {
+	for start := time.Now(); process.Sleep(ctx, k.pause(time.Since(start))); {
 		pass, cancel := context.WithTimeout(ctx, passTime)
-		if err := k.Pass(pass); err != nil && ctx.Err() == nil {
+		if err := k.Pass(pass); err != nil && ctx.Err() == nil && k.Vault.Retention > 0 {
 			sometimes.Do(func() { log.Warn("can't delete the outcomes that are older than the retention", "error", err) })
 		}
 		cancel()
 	}
+}
+
+// pause is short while the keeper is new, so that a young cluster's marks suit a short retention.
+func (k *Keeper) pause(running time.Duration) time.Duration {
+	const longest = time.Minute
+	return min(cmp.Or(k.Vault.Retention/50, longest), max(running/50, time.Second), longest)
 }
 
 // Pass does whatever is due.
@@ -61,7 +71,7 @@ func (k *Keeper) Pass(ctx context.Context) error {
 	return k.destroyKeys(ctx, expired)
 }
 
-// expire takes the segments after done, up to old, if the wall clocks agree that they are due. It leaves out the last ones
+// expire takes the segments after done, up to old, if the nodes' settings and the wall clocks agree that they are due. It leaves out the last ones
 // that have no outcome, or each notice would call for another.
 func (k *Keeper) expire(ctx context.Context, done, old uint64) (store.Position, error) {
 	last, err := k.withOutcomes(ctx, old, done+1)
@@ -71,12 +81,30 @@ func (k *Keeper) expire(ctx context.Context, done, old uint64) (store.Position, 
 	case last == nil:
 		k.quiet = old
 	case now.Sub(last.Time) >= k.Vault.Retention:
-		err = k.Vault.Expire(ctx, store.PositionAt(last.Time, last.Number), now)
+		if err = k.checkAgreed(ctx); err == nil {
+			err = k.Vault.Expire(ctx, store.PositionAt(last.Time, last.Number), now)
+		}
 	}
 	if err != nil {
 		return store.Position{}, err
 	}
 	return k.Vault.Expired(ctx)
+}
+
+// checkAgreed returns an error unless the keeper's retention is the cluster's.
+func (k *Keeper) checkAgreed(ctx context.Context) error {
+	tokens, err := k.Vault.Tokens(ctx, store.Tokens{})
+	if err != nil {
+		return err
+	}
+	settings, err := ReadSettings(ctx, k.Vault, new(k.Roster.With(tokens.Roster())))
+	if err != nil {
+		return err
+	}
+	if agreed, err := settings.Agreed(); agreed != k.Vault.Retention {
+		return cmp.Or(err, errors.New("this node has yet to declare its retention"))
+	}
+	return nil
 }
 
 // withOutcomes returns the first segment that has any, going from one number to another in either direction, or nil.

@@ -3,10 +3,12 @@ package retention
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -42,6 +44,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{T: t, ctx: t.Context(), below: storetest.Start(t, deploy.Plan{}).Client(), wall: time.Now(), stopwatch: Reading{"first", 0}}
 	w.version, w.gateway = storetest.Activate(w.ctx, w.below, "v1"), w.newVault()
 	w.restart()
+	w.declare(retention, "gateway-1", "scheduler-1", "scheduler-2")
 	return w
 }
 
@@ -52,7 +55,16 @@ func (w *world) newVault() *vault.Vault {
 }
 
 func (w *world) restart() {
-	w.keeper = &Keeper{Vault: w.newVault(), Stopwatch: func() Reading { return w.stopwatch }}
+	w.keeper = &Keeper{Vault: w.newVault(), Stopwatch: func(context.Context) (Reading, error) { return w.stopwatch, nil }}
+	w.keeper.Roster.Members = []cluster.Member{{Name: "gateway-1"}, {Name: "scheduler-1"}, {Name: "scheduler-2"}}
+}
+
+func (w *world) declare(setting time.Duration, nodes ...string) {
+	v := w.newVault()
+	v.Retention = setting
+	for _, node := range nodes {
+		must(0, declare(w.ctx, v, node))
+	}
 }
 
 // run makes a pass now, and then as often as Run would for a short retention.
@@ -129,20 +141,21 @@ func TestNoWallClockDeletesEarly(t *testing.T) {
 	w.expect("at its true age", store.Absent)
 }
 
-func TestTimeCountsWhileEveryNodeIsStopped(t *testing.T) {
+func TestTimeCountsWhileEverySchedulerIsStopped(t *testing.T) {
 	w := newWorld(t)
 	w.decide(w.accept(0, 1))
 	w.run(0)
 	w.sleep(100)
 	w.restart()
 	w.run(0)
-	w.expect("after a restart on the same machine", store.Absent)
+	w.expect("after a restart beside the same gateway", store.Absent)
 }
 
 func TestAMarkOfAnotherHistoryDeletesNothing(t *testing.T) {
 	w := newWorld(t)
 	w.keeper.marks = map[store.Head]time.Duration{{Number: 1, Hash: store.Digest{1}}: -retention}
-	must(0, w.keeper.saveMarks(w.ctx, w.stopwatch))
+	w.keeper.now = w.stopwatch
+	must(0, w.keeper.saveMarks(w.ctx))
 	w.decide(w.accept(0, 1))
 	w.wall = w.wall.Add(retention)
 	w.run(10)
@@ -181,4 +194,103 @@ func TestASegmentThatWasHeldUpKeepsItsKey(t *testing.T) {
 	must(w.gateway.Decide(w.ctx, body.Draft{Failures: []body.Failure{{Request: &slow, Reason: "too late"}}}, nil, began))
 	w.gateway = w.newVault()
 	w.expect("after a scheduler's long pause", store.Decided, store.Absent)
+}
+
+// restored stores have all that they had, in another incarnation.
+type restored struct{ store.Store }
+
+func (restored) Incarnation(context.Context) (store.Incarnation, error) {
+	return store.Incarnation{Counter: 2, ID: 2}, nil
+}
+
+func TestNothingIsDeletedUntilEveryNodeHasTheSameRetention(t *testing.T) {
+	added := store.Adding(cluster.Member{Name: "gateway-2"})
+	for want, disagree := range map[string]func(*world){
+		"200h0m0s at gateway-1":  func(w *world) { w.declare(2*retention, "gateway-1") },
+		"50h0m0s at gateway-1":   func(w *world) { w.declare(retention/2, "gateway-1") },
+		"none at scheduler-2":    func(w *world) { w.declare(0, "scheduler-2") },
+		"has yet to declare":     func(w *world) { w.declare(2*retention, "gateway-1", "scheduler-1", "scheduler-2") },
+		"no word from gateway-2": func(w *world) { must(w.below.Tokens(w.ctx, added)) },
+		"no word from gateway-1, scheduler-2": func(w *world) {
+			w.below = restored{w.below}
+			w.restart()
+			w.declare(retention, "scheduler-1")
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			w := newWorld(t)
+			w.decide(w.accept(0, 1))
+			w.run(0)
+			disagree(w)
+			w.sleep(300)
+			if err := w.keeper.Pass(w.ctx); err == nil || !strings.Contains(err.Error(), want) {
+				t.Error("the pass says", err)
+			}
+			w.expect("while they differ", store.Decided)
+			must(0, w.below.Revoke(w.ctx, map[string]bool{store.NodeEntry("gateway-2"): true}))
+			w.declare(retention, "gateway-1", "scheduler-1", "scheduler-2")
+			w.run(0)
+			w.expect("once they agree", store.Absent)
+		})
+	}
+}
+
+func TestANewRetentionCountsTheAgesSoFar(t *testing.T) {
+	for _, before := range []time.Duration{0, 1000 * retention} {
+		t.Run(before.String(), func(t *testing.T) {
+			w := newWorld(t)
+			w.keeper.Vault.Retention = before
+			for i := range 3 {
+				w.decide(w.accept(i, 1))
+				w.run(10)
+			}
+			w.run(88)
+			w.expect("before the change", store.Decided, store.Decided, store.Decided)
+			w.restart()
+			w.run(0)
+			w.expect("after it", store.Absent, store.Absent, store.Decided)
+		})
+	}
+}
+
+func TestFewMarksGiveEveryAgeToWithinA25th(t *testing.T) {
+	const last = 10000
+	a := ages{marks: map[store.Head]time.Duration{}}
+	for number := uint64(1); number <= last; number++ {
+		a.now.Elapsed += time.Hour
+		a.marks[store.Head{Number: number}] = a.now.Elapsed
+		a.thin()
+	}
+	marks := a.list().Marks
+	if len(marks) > 300 || marks[0].Head.Number != 1 || marks[len(marks)-1].Head.Number != last {
+		t.Fatalf("%d marks begin with %v", len(marks), marks[0])
+	}
+	for i, m := range marks[1:] {
+		if hours, counted := last-marks[i].Head.Number-1, last-m.Head.Number; 25*hours > 26*counted {
+			t.Errorf("an age of %d hours counts as %d", hours, counted)
+		}
+	}
+}
+
+func TestAnotherGatewaysStopwatchAddsNothingToAnAge(t *testing.T) {
+	w := newWorld(t)
+	w.decide(w.accept(0, 1))
+	w.run(50)
+	w.wall, w.stopwatch = w.wall.Add(retention), Reading{"another gateway's", 1000 * retention}
+	w.run(48)
+	w.expect("just before its age", store.Decided)
+	w.run(2)
+	w.expect("at its age", store.Absent)
+}
+
+func TestANodeWithNoRetentionLearnsWhatHasExpired(t *testing.T) {
+	w := newWorld(t)
+	w.decide(w.accept(0, 1))
+	old := must(w.below.Segment(w.ctx, 1))
+	w.run(110)
+	w.gateway.Retention = 0
+	must(0, declare(w.ctx, w.gateway, "gateway-1"))
+	if err := w.gateway.CheckKept(w.ctx, old); !errors.Is(err, store.ErrExpired) || w.gateway.Young(w.ctx, old.Time) {
+		t.Error("it would serve what it has cached:", err)
+	}
 }

@@ -22,6 +22,9 @@ func (v *Vault) Expired(ctx context.Context) (store.Position, error) {
 // Young reports whether a segment of some time can't have expired. Two nodes that trust their clocks agree to within the margin.
 func (v *Vault) Young(ctx context.Context, t time.Time) bool {
 	const margin = 2*wallclock.MaxSkew + time.Second
+	if expired := v.expired.Load(); expired.Segment > 0 && store.PositionAt(t, 0).Time <= expired.Time { // under a shorter retention
+		return false
+	}
 	if v.Retention == 0 || v.Clock == nil {
 		return v.Retention == 0
 	}

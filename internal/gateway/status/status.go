@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/gateway/latest"
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
+	"github.com/sliceproof/sliceproof/internal/retention"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
@@ -98,6 +99,12 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 			status.Refused = append(status.Refused, h.unprovable(ctx, fresh)...)
 		}
 		status.LastBackup, _ = store.LastBackup(ctx, h.Stores)
+		if settings, err := retention.ReadSettings(ctx, h.Stores, h.Credentials.Roster()); err == nil {
+			agreed, differ := settings.Agreed()
+			if status.Retention = agreed.Seconds(); differ != nil {
+				status.RetentionProblem = differ.Error()
+			}
+		}
 	}
 	status.Models = catalog.List(known)
 	return status, nil

@@ -42,9 +42,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		n.Go(func(context.Context) { held.Run(n.Life) })
 		n.Go(func(life context.Context) { n.Fail(stores.Watch(life, log)) })
 		n.Go(stores.KeepSwitchesLogged)
-		if keeper := (retention.Keeper{Vault: stores, Stopwatch: retention.ReadStopwatch}); stores.Retention > 0 {
-			n.Go(func(context.Context) { keeper.Run(n.Life, log) })
-		}
+		keeper := retention.Keeper{Vault: stores, Stopwatch: retention.GatewaysStopwatch(n.Credentials), Roster: n.Config.Roster()}
+		n.Go(func(context.Context) { keeper.Run(n.Life, log) })
+		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
 		candidate.Run(ctx, n.Life)
 		return nil
 	})
