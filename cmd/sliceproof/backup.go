@@ -24,8 +24,8 @@ func init() {
 type backupCmd struct {
 	clusterDir
 	Out string `required:"" type:"path" placeholder:"B" help:"The backup's folder. An earlier backup there is brought up to date."`
-	// Reread mends old damage in the backup. It is off because it reads all of history. Turn it on once fsck has found some. See journal/tiers.md.
-	Reread bool `help:"Read all that the backup holds, and mend it. By default only its newest GiB is read again."`
+	// Reread is taken for the scripts that give it. Every update reads all of the backup.
+	Reread bool `hidden:""`
 }
 
 func (c *backupCmd) Run(ctx context.Context, con *console) error {
@@ -35,7 +35,7 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	}
 	var m *history.Manifest
 	err = withStorage(operator, func(storage history.Storage, credentials *rpc.Credentials) (err error) {
-		if m, err = history.Take(ctx, c.Out, storage, c.Reread); err != nil {
+		if m, err = history.Take(ctx, c.Out, storage); err != nil {
 			return err
 		}
 		if err := noteBackup(ctx, operator, credentials, m.Time); err != nil {

@@ -67,7 +67,7 @@ func destroyKey(ctx context.Context, dir, tenant string) error {
 // checkNotErased refuses a name whose key is gone.
 func checkNotErased(ctx context.Context, dir, tenant string) error {
 	return withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
-		ring, err := stores.Ring(ctx)
+		ring, err := stores.StoredRing(ctx)
 		if ring == nil {
 			return err
 		}

@@ -142,10 +142,22 @@ func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (
 			return false, err
 		}
 		for _, o := range segment.Outcomes {
-			delete(open, o.Header.Abridged())
+			if delete(open, o.Header.Abridged()); segment.Twin() {
+				dropOneLike(open, o.Header)
+			}
 		}
 	}
 	return len(open) == 0, nil
+}
+
+// dropOneLike is for a twin's outcome. With no key, its tenant and version are all that tie it to a request of release 0.1.0.
+func dropOneLike(open map[Header]bool, hidden Header) {
+	for h := range open {
+		if h.Key.Tenant == hidden.Key.Tenant && h.ModelName == hidden.ModelName && h.Model == hidden.Model {
+			delete(open, h)
+			return
+		}
+	}
 }
 
 // Extends reports whether c's log has had a head.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sort"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/codec"
 )
 
 // Headings show a log without its bodies, which may be large and far away.
@@ -25,6 +27,11 @@ type Heading struct {
 
 // Head returns the head that the segment makes.
 func (h Heading) Head() Head { return Head{h.Number, h.Hash} }
+
+// Twin reports whether the segment stands for one of format 1. Its hash is then not that of its header.
+func (h Heading) Twin() bool {
+	return !h.Format1 && h.Hash != HeaderHash(append([]byte{segmentFormat}, codec.Marshal(h.SegmentHeader)...))
+}
 
 // ParseHeading takes a segment's bytes, or just those before its body. It does not check the body.
 func ParseHeading(data []byte) (Heading, error) {

@@ -30,6 +30,9 @@ type Period struct {
 	Time int64
 }
 
+// IsNone reports whether k is the zero value.
+func (k Keyring) IsNone() bool { return k.ID == 0 && k.Serial == 0 }
+
 // Replaces reports whether k may take the place of the current record. Of two changes that were made from one record, only the first does.
 func (k Keyring) Replaces(current Keyring) bool {
 	return k.Serial > current.Serial && (current.Serial == 0 || k.ID == current.ID)

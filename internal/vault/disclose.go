@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/sliceproof/sliceproof/internal/body"
-	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // Disclose returns a segment for an auditor. It reads the ring afresh, and last, so that it gives no key
@@ -14,7 +13,7 @@ func (v *Vault) Disclose(ctx context.Context, number uint64) (*body.Disclosure, 
 	if err != nil {
 		return nil, err
 	}
-	ring, err := v.offer(ctx, store.Keyring{})
+	ring, err := v.StoredRing(ctx)
 	if err != nil {
 		return nil, err
 	} else if ring == nil && !s.Format1 {

@@ -44,9 +44,9 @@ func (k *Keys) Ring(ctx context.Context) (*keyring.Ring, error) {
 	})
 }
 
-// StoredRing is Ring for a caller that must not miss an erasure. It always asks the stores.
+// StoredRing is Ring for a caller that must not miss an erasure. It always asks the stores, and needs their quorum.
 func (k *Keys) StoredRing(ctx context.Context) (*keyring.Ring, error) {
-	return k.offer(ctx, store.Keyring{})
+	return k.offer(ctx, store.LatestKeyring)
 }
 
 // RingWith is Ring for a caller that has met something which was encrypted in a generation.
@@ -89,7 +89,11 @@ func (k *Keys) offer(ctx context.Context, next store.Keyring) (*keyring.Ring, er
 	if err != nil {
 		return k.known(), err
 	}
-	return k.adopt(record)
+	ring, err := k.adopt(record)
+	if errors.Is(err, keyring.ErrLocked) && next.IsNone() { // it may be an old copy, under a master key that has been retired
+		return k.StoredRing(ctx)
+	}
+	return ring, err
 }
 
 // adopt takes a stored record, unless a later one is known.

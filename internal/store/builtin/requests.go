@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
-	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -77,24 +75,10 @@ func (c *Client) Read(ctx context.Context, key store.Key) (store.Status, error) 
 // orArchived runs a call that needs a quorum. If that is slow, it looks for an
 // outcome in the archives too: one that is there is committed, and final.
 func (c *Client) orArchived(ctx context.Context, key store.Key, call func(context.Context) (store.Status, error)) (store.Status, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcome := make(chan store.Status, 1)
-	defer time.AfterFunc(quick, func() {
-		// The one store that has it may be slow, or just starting.
-		for pause := 2 * quick; ctx.Err() == nil; pause = min(2*pause, 8*quick) {
-			if status, err := c.Archived(ctx, key); err == nil && status.State == store.Decided {
-				outcome <- status
-				cancel()
-			}
-			process.Sleep(ctx, pause)
-		}
-	}).Stop()
-	status, err := call(ctx)
-	if err != nil && len(outcome) > 0 {
-		return <-outcome, nil
-	}
-	return status, err
+	return orCopy(ctx, call, func(ctx context.Context) (store.Status, bool) {
+		status, err := c.Archived(ctx, key)
+		return status, err == nil && status.State == store.Decided
+	})
 }
 
 // Archived needs no quorum. It returns the status Absent unless a store that answers soon has an outcome, and fails if none answers.
@@ -104,27 +88,20 @@ func (c *Client) Archived(ctx context.Context, key store.Key) (store.Status, err
 
 // askArchives returns the outcomes known to any store that answers soon.
 func (c *Client) askArchives(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*quick)
-	defer cancel()
-	stores := c.credentials.Stores()
-	replies := make(chan *[]store.Status, len(stores))
-	for _, peer := range stores {
-		go func() {
-			reply, _ := ArchivedCall.Call(ctx, c.fence, peer, &keys)
-			replies <- reply
-		}()
-	}
 	statuses, missing := make([]store.Status, len(keys)), len(keys)
 	err := store.Unavailable(errors.New("no store answers"))
-	for asked := 0; asked < len(stores) && missing > 0; asked++ {
-		if reply := <-replies; reply != nil && len(*reply) == len(keys) {
-			err = nil
-			for i, status := range *reply {
-				if status.State == store.Decided && statuses[i].State != store.Decided {
-					statuses[i] = status
-					missing--
-				}
+	for reply := range askAll(ctx, c, ArchivedCall, &keys) {
+		if len(reply) != len(keys) {
+			continue
+		}
+		for i, status := range reply {
+			if status.State == store.Decided && statuses[i].State != store.Decided {
+				statuses[i] = status
+				missing--
 			}
+		}
+		if err = nil; missing == 0 {
+			break
 		}
 	}
 	return &statuses, err

@@ -33,7 +33,7 @@ func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
 				}
 				return false
 			}))
-			m, err := history.Take(ctx, t.TempDir(), external.NewReader(overtaken), false)
+			m, err := history.Take(ctx, t.TempDir(), external.NewReader(overtaken))
 			if err != nil {
 				t.Fatal(err)
 			}

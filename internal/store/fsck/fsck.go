@@ -35,6 +35,7 @@ type Findings struct {
 	// Lacks lists what a stopped store's own state names and its archive does not have. That has been lost, unless the
 	// store has peers, and was stopped before it had copied it.
 	Lacks []string `json:"lacks,omitempty"`
+	Forms Forms    `json:"-"`
 }
 
 // MaxProblems ends a check that has found enough.
@@ -174,6 +175,7 @@ func (f *Findings) read(ctx context.Context, blobs store.Blobs, want store.Blob)
 	}
 	f.count(segment.Usage())
 	heading, err = store.ParseHeading(data)
+	f.Forms.Add(heading, store.Deleted(data))
 	heading.Hash = store.SegmentHash(data) // which covers the body too
 	return segment, heading, err
 }

@@ -25,9 +25,8 @@ type Storage interface {
 	store.Blobs
 }
 
-// Take writes a backup to dir, or brings the one there up to date. Of the segments that are there it reads only
-// the newest again, unless reread is set.
-func Take(ctx context.Context, dir string, from Storage, reread bool) (*Manifest, error) {
+// Take writes a backup to dir, or brings the one there up to date. It reads all that is there again, and mends it.
+func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if _, err := incarnation.Load(dir); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
 	}
@@ -48,23 +47,21 @@ func Take(ctx context.Context, dir string, from Storage, reread bool) (*Manifest
 	if err != nil {
 		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
 	}
-	had := archive.Earlier{Last: previous.Inventory.Head}
-	if !reread {
-		had.Whole = had.Last.Number
+	copied := archive.Copy{Dir: previous.archivePath(), From: from.Get, Last: previous.Inventory.Head}
+	if last.Number > copied.Last.Number {
+		copied.Last = last
 	}
-	if last.Number > had.Last.Number {
-		had.Last = last
-	}
+	// What the cluster deletes during the copy, a later state does not need. Each try has less left to copy.
 	var m *Manifest
-	err = archive.ErrNoPiece
-	for tries := 0; tries < 5 && errors.Is(err, archive.ErrNoPiece); tries++ { // each has fewer pieces left to copy
+	var losses []string
+	for range 5 {
 		if m, err = takeState(ctx, previous, from); err != nil {
 			return nil, err
 		}
-		if m.Inventory.Keyring.Disposal.Converted != previous.Inventory.Keyring.Disposal.Converted {
-			had.Whole = 0 // since its oldest segments are now to be encrypted
+		err = copied.Extend(ctx, m.Inventory)
+		if losses = copied.Forms.Losses(m.Inventory.Keyring); !errors.Is(err, archive.ErrNoPiece) && (err != nil || losses == nil) {
+			break
 		}
-		err = archive.Copy(ctx, m.archivePath(), had, m.Inventory, from.Get, nil)
 	}
 	if errors.Is(err, archive.ErrOtherHistory) {
 		return nil, fmt.Errorf("%s holds outcomes that the cluster has since gone on without: keep it, and use a new folder", dir)
@@ -81,8 +78,12 @@ func Take(ctx context.Context, dir string, from Storage, reread bool) (*Manifest
 		}
 	}
 	archive.Prune(m.archivePath(), m.Inventory)
-	if err := archive.ThinCopy(ctx, m.archivePath(), m.Inventory); err != nil {
-		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired or been erased: %w", err)
+	if err := copied.Finish(ctx); err != nil {
+		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired, or been erased or encrypted: %w", err)
+	}
+	if losses != nil {
+		return nil, fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
+			strings.Join(losses, "; "))
 	}
 	return m, nil
 }

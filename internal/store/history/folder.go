@@ -73,7 +73,7 @@ func (m *Manifest) archivePath() string { return filepath.Join(m.dir, archive.Fo
 
 // Get implements store.Blobs.
 func (m *Manifest) Get(ctx context.Context, blob store.Blob) ([]byte, error) {
-	return archive.FolderSource(m.archivePath()).Get(ctx, blob)
+	return archive.FolderSource(m.archivePath(), m.Inventory.Keyring).Get(ctx, blob)
 }
 
 // Contents reads the backup's ledger. The open requests have their inputs only if those are asked for.
@@ -133,11 +133,15 @@ func hashFile(path string) (store.Digest, error) {
 	return store.Digest(h.Sum(nil)), err
 }
 
-// Fsck is Check from a time on, and also looks for requests with two outcomes.
+// Fsck is Check from a time on, and also looks for requests with two outcomes, and for outcomes that are gone before their time.
 func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, error) {
 	m, err := Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	return m.check(ctx, from, true)
+	findings, err := m.check(ctx, from, true)
+	if err == nil {
+		findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
+	}
+	return findings, err
 }

@@ -45,7 +45,7 @@ func peakOfRestore(t *testing.T, segments uint64) (peak uint64) {
 		_, head := h.segment(number)
 		h.heads = append(h.heads, head)
 	}
-	m, err := history.Take(t.Context(), filepath.Join(dir, "backup"), h, false)
+	m, err := history.Take(t.Context(), filepath.Join(dir, "backup"), h)
 	if err != nil {
 		t.Fatal(err)
 	}

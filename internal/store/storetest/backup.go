@@ -16,7 +16,7 @@ func Backup(ctx context.Context, operator *cluster.Config, dir string) error {
 		return err
 	}
 	defer credentials.Close()
-	_, err = history.Take(ctx, dir, admin.NewRunning(operator, credentials), false)
+	_, err = history.Take(ctx, dir, admin.NewRunning(operator, credentials))
 	return err
 }
 

@@ -174,7 +174,7 @@ func moveAside(data string) (aside string, _ error) {
 func fill(ctx context.Context, config *cluster.Config, c *store.Contents, blobs store.Blobs, record incarnation.Record) error {
 	tier, err := cold.Open(config)
 	if err == nil {
-		err = archive.Copy(ctx, filepath.Join(config.Data, archive.Folder), archive.Earlier{}, archive.InventoryOf(c), blobs.Get, tier)
+		err = (&archive.Copy{Dir: filepath.Join(config.Data, archive.Folder), From: blobs.Get, Tier: tier}).Extend(ctx, archive.InventoryOf(c))
 	}
 	if err != nil {
 		return err

@@ -46,6 +46,10 @@ type Archive struct {
 
 	scrubbed scrubCursor
 
+	keyring atomic.Pointer[store.Keyring] // as it was last saved
+	wrong   wrongForms
+	aging   sync.Mutex // held while a segment is given the form that the keyring calls for
+
 	tier    *cold.Tier // may be nil
 	filing  sync.Mutex
 	moved   atomic.Uint64 // the last segment that has a stub
@@ -65,6 +69,8 @@ func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
+	a.wrong.full, a.wrong.thin = map[uint64]bool{}, map[Item]gap{}
+	a.keyring.Store(new(a.dir.keyring()))
 	a.dir.dropPartial()
 	a.findMoved()
 	err := a.findPieces()
@@ -162,8 +168,8 @@ func (a *Archive) Last() (store.Head, error) {
 // LastOf returns that file's number with no hash.
 func (a *Archive) LastOf(in store.Incarnation, start uint64) store.Head {
 	head, _ := a.Head()
-	number, _ := a.dir.lastSegment() // a folder that can't be listed names no file to wait for
-	for w := a.dir.walk(); number > max(head.Number, start); number-- {
+	w := a.dir.walk()
+	for number := range a.dir.after(max(head.Number, start)) { // a folder that can't be listed names no file to wait for
 		switch s, err := w.read(number); {
 		case unreadable(err):
 			return store.Head{Number: number}
@@ -346,6 +352,7 @@ func (a *Archive) advanceTo(k kept) error {
 		return err
 	}
 	a.mayMove(k.Number)
+	defer a.noteForm(k)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setProgress(m)

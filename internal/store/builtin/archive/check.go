@@ -51,18 +51,35 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool, scop
 		c.Problem("the segments can't be listed: %v", err)
 	}
 	c.Segments, c.Twice = max(want.Head.Number, c.progress.Head.Number, last), true
-	return c.End(c.run(ctx, want, append(c.dir.blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...)))
+	outage := c.run(ctx, want, append(c.dir.blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...))
+	c.checkForms(want.Keyring)
+	return c.End(outage)
+}
+
+// checkForms goes by the archive's keyring as it is now, or by the cluster's if that is known and later.
+func (c *checker) checkForms(clusters store.Keyring) {
+	ring := c.dir.keyring()
+	if clusters.Replaces(ring) {
+		ring = clusters
+	}
+	if clusters.IsNone() { // the other stores may have thinned the packs by a later one
+		c.Forms = c.onDisk
+	}
+	c.CheckForms(ring)
 }
 
 // CheckCopy is Check for a folder that Copy wrote. It passes over what an interrupted Copy left beyond want.
 // The chain shows that the segments are those that were committed, so it looks for second outcomes only if asked.
+// It leaves the Forms' losses to its caller, since the rest of such a copy can still be restored.
 func CheckCopy(ctx context.Context, dir string, want Inventory, from time.Time, twice bool) (*fsck.Findings, error) {
 	c := checker{Findings: fsck.New(want.Head.Number), Scope: Scope{From: from}, dir: folder(dir)}
 	if _, err := os.Stat(c.dir.join("model-files")); err != nil {
 		c.Problem("the list of the models' files: %v", err)
 	}
 	c.Twice = twice
-	return c.Findings, c.run(ctx, want, nil)
+	outage := c.run(ctx, want, nil)
+	c.Problems = append(c.Problems, c.Forms.Misfits(want.Keyring)...)
+	return c.Findings, outage
 }
 
 // FindLacking fills in f.Lacks. A segment counts whether it is in its place or still staged.
@@ -109,7 +126,7 @@ func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Di
 	if err := c.SkipUntil(ctx, &Reader{dir: c.dir}, c.From); err != nil {
 		return err
 	}
-	c.log = c.dir.walk()
+	c.log, c.keyring = c.dir.walk(), want.Keyring
 	if err := c.CheckLog(ctx, Source(c.read), want.Head, c.checkEntries); err != nil {
 		return err
 	}
@@ -119,7 +136,7 @@ func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Di
 	if _, _, err := checksummed.Read(c.dir.join("model-files")); err != nil && !os.IsNotExist(err) {
 		c.Problem("the list of the models' files: %v", err)
 	}
-	if _, _, err := checksummed.Read(c.dir.join("keyring")); err != nil && (want.Keyring.Serial > 0 || !os.IsNotExist(err)) {
+	if _, _, err := checksummed.Read(c.dir.join(keyringFile)); err != nil && (want.Keyring.Serial > 0 || !os.IsNotExist(err)) {
 		c.Problem("the copy of the keyring: %v", err)
 	}
 	if c.index != nil && c.Skipped == 0 {
@@ -154,10 +171,12 @@ type checker struct {
 	dir      folder
 	index    *index
 	progress progress
+	keyring  store.Keyring
 
 	log  *walk
 	last kept // that read has read
 	packs
+	onDisk fsck.Forms // of the files and the stubs
 	// The segments up to expired may be in the index or not. The later ones have indexed IDs.
 	expired uint64
 	indexed int
@@ -165,9 +184,11 @@ type checker struct {
 
 // read is a Source.
 func (c *checker) read(ctx context.Context, item Item) (_ []byte, err error) {
-	c.last, err = c.log.read(item.Number)
+	if c.last, err = c.log.read(item.Number); err == nil {
+		c.onDisk.Add(c.last.Heading, c.last.deleted())
+	}
 	if c.expired = max(c.expired, c.last.Expiry.Segment); c.last.stub == nil || ctx.Err() != nil {
-		return c.last.data, cmp.Or(ctx.Err(), err)
+		return c.dir.orTwin(item.Number, c.last.data, c.keyring), cmp.Or(ctx.Err(), err)
 	}
 	c.Cold++
 	if data := c.checkPack(ctx, c.last.stub); data != nil {

@@ -50,9 +50,13 @@ func (e unanswered) Unwrap() []error { return []error{e.error, store.ErrUnavaila
 // Probe reads one cold segment that is known to be lost, or else one at random, so that Cold is up to date though nobody reads.
 func (a *Archive) Probe(ctx context.Context) {
 	moved, _ := a.Cold()
-	if k, _ := a.committed(a.dir.walk(), cmp.Or(a.trouble.anyLost(), 1+rand.N(max(moved, 1)))); k.stub != nil {
-		_, err := a.tier.Read(ctx, k.stub.Pack, k.Head())
-		a.trouble.noteRead(ctx, k.stub, err)
+	lost := a.trouble.anyLost()
+	if k, _ := a.committed(a.dir.walk(), cmp.Or(lost, 1+rand.N(max(moved, 1)))); k.stub != nil {
+		data, err := a.tier.Read(ctx, k.stub.Pack, k.Head())
+		if a.trouble.noteRead(ctx, k.stub, err); err == nil && lost > 0 { // whoever has put it back may have had an old version
+			a.thinAgain(lost)
+		}
+		a.noteForm(kept{Heading: k.Heading, data: data})
 	} else if a.tier.Silent() {
 		a.tier.List(ctx, moved)
 	}

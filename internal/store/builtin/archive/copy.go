@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
+	"github.com/sliceproof/sliceproof/internal/store/fsck"
 )
 
 // A Source returns a blob by its hash, or a committed segment by its number alone.
@@ -31,20 +34,28 @@ var ErrNoPiece = errors.New("a piece of a job or a model could not be copied")
 // copyWindow is how many segments are fetched at once.
 const copyWindow = 8
 
-// An Earlier is what a folder has of earlier copies.
-type Earlier struct {
-	// Last is its last sound segment.
+// A Copy makes a folder an archive with no index. An earlier copy's segments are all read again, and until Finish are replaced only
+// if they are damaged. So that stays whole whatever becomes of this one.
+type Copy struct {
+	Dir  string
+	From Source
+	// Last is the last sound segment that the folder has.
 	Last store.Head
-	// Whole is how many segments a copy has finished with. Only the newest of those are read again.
-	Whole uint64
+	// Tier may be nil. Otherwise the segments that are due go on to it, as long as it answers, since the disk may be too small for all.
+	Tier *cold.Tier
+	// Forms are those of the segments that Extend has left in the folder.
+	Forms fsck.Forms
+
+	// Extend has read the segments up to whole, and judged them by a disposal.
+	whole          store.Head
+	disposal       store.Disposal
+	tooFull, plain []store.Head
 }
 
-// Copy makes dir an archive with no index that holds exactly the log in want, and its blobs. An earlier copy's segments
-// are replaced only if they are damaged, so that stays whole whatever becomes of this one. tier may be nil. Otherwise the
-// segments that are due go on to it, as long as it answers, since the disk may be too small for all.
-func Copy(ctx context.Context, dir string, had Earlier, want Inventory, from Source, tier *cold.Tier) error {
-	f := folder(dir)
-	if extends, err := (&store.Contents{Head: want.Head}).Extends(ctx, from, had.Last); !extends {
+// Extend makes the folder hold exactly the log in want, and its blobs. It may be called again with a later inventory.
+func (c *Copy) Extend(ctx context.Context, want Inventory) error {
+	f, from := folder(c.Dir), c.From
+	if extends, err := (&store.Contents{Head: want.Head}).Extends(ctx, from, c.Last); !extends {
 		return cmp.Or(err, ErrOtherHistory)
 	}
 	// The pieces come first, since a running cluster deletes a job's soon after its lines are decided, and a model's when it is retired.
@@ -58,15 +69,14 @@ func Copy(ctx context.Context, dir string, had Earlier, want Inventory, from Sou
 			return fmt.Errorf("%w: model %w", ErrNoPiece, err)
 		}
 	}
-	if err := f.copyLog(ctx, had, want.Head, want.Keyring.Disposal, from, tier); err != nil {
+	if err := c.copyLog(ctx, want.Head, want.Keyring.Disposal); err != nil {
 		return err
 	}
-	last, err := f.lastSegment()
-	if err != nil {
-		return err
-	}
-	for number := last; number > want.Head.Number; number-- { // left by a copy that was interrupted
-		if err := os.Remove(f.segment(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for number, err := range f.after(want.Head.Number) { // left by a copy that was interrupted
+		if err == nil {
+			err = os.Remove(f.segment(number))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -76,55 +86,105 @@ func Copy(ctx context.Context, dir string, had Earlier, want Inventory, from Sou
 	return checksummed.Save(f.join("model-files"), want.Files)
 }
 
-func (f folder) copyLog(ctx context.Context, had Earlier, want store.Head, d store.Disposal, from Source, tier *cold.Tier) error {
-	trusted := had.Whole
-	for left := scrubBytes; trusted > 0 && left > 0; trusted-- {
-		if file, err := os.Stat(f.segment(trusted)); err == nil {
-			left -= file.Size()
+// Finish gives the earlier copy's segments the form that the last inventory's keyring calls for. That copy is then whole no more.
+func (c *Copy) Finish(ctx context.Context) (err error) {
+	f := folder(c.Dir)
+	for i, segment := range c.plain {
+		path := f.segment(segment.Number)
+		err := os.Rename(f.waitingTwins().segment(segment.Number), path)
+		if i+1 == len(c.plain) || filepath.Dir(f.segment(c.plain[i+1].Number)) != filepath.Dir(path) {
+			err = cmp.Or(err, durable.SyncDir(filepath.Dir(path)))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	head, unmoved := store.Head{Number: trusted}, uint64(0)
-	for head.Number < want.Number {
-		first := head.Number + 1
-		headings := make([]store.Heading, min(cold.Hundred-first%cold.Hundred, want.Number-head.Number))
+	for i := 0; i < len(c.tooFull) && err == nil; i++ {
+		err = cmp.Or(f.thinFile(c.disposal, c.tooFull[i], f.writeSegment), ctx.Err())
+	}
+	return cmp.Or(err, os.RemoveAll(string(f.waitingTwins())))
+}
+
+// waitingTwins is where a copy keeps them until Finish. A keyring from before the migration can't read them, and one from after it
+// takes no segment in the clear.
+func (f folder) waitingTwins() folder { return folder(f.join("twins")) }
+
+// orTwin returns a segment's bytes, or its waiting twin's if the keyring calls for those.
+func (f folder) orTwin(number uint64, data []byte, ring store.Keyring) []byte {
+	if ring.Disposal.Stale(data) {
+		if twin, _, err := segmentFile.Read(f.waitingTwins().segment(number)); err == nil {
+			return twin
+		}
+	}
+	return data
+}
+
+func (c *Copy) copyLog(ctx context.Context, want store.Head, d store.Disposal) error {
+	if !c.disposal.Covers(d) { // so segments that were right may now be too full
+		c.whole, c.Forms, c.tooFull, c.plain = store.Head{}, fsck.Forms{}, nil, nil
+	}
+	c.disposal = d
+	for unmoved := uint64(0); c.whole.Number < want.Number; {
+		first := c.whole.Number + 1
+		segments := make([]copied, min(cold.Hundred-first%cold.Hundred, want.Number-c.whole.Number))
 		group, copying := errgroup.WithContext(ctx)
 		group.SetLimit(copyWindow)
-		for i := range headings {
-			number := first + uint64(i)
+		for i := range segments {
 			group.Go(func() (err error) {
-				headings[i], err = f.copySegment(copying, number, number <= had.Last.Number, d, from)
+				segments[i], err = c.copySegment(copying, first+uint64(i), d)
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		for _, h := range headings {
-			if h.Parent != head.Hash && (head.Number == 0 || head.Number > trusted) {
-				return fmt.Errorf("segment %d does not follow segment %d", h.Number, head.Number)
+		for _, s := range segments {
+			if s.Parent != c.whole.Hash {
+				return fmt.Errorf("segment %d does not follow segment %d", s.Number, c.whole.Number)
 			}
-			head = h.Head()
+			if c.whole = s.Head(); s.tooFull {
+				c.tooFull = append(c.tooFull, c.whole)
+			}
+			if s.waits {
+				c.plain = append(c.plain, c.whole)
+			}
+			c.Forms.Add(s.Heading, s.deleted)
 		}
-		if tier != nil && f.moveAll(ctx, tier, &unmoved, head.Number) != nil {
-			tier = nil // the store moves the rest
+		if c.whole.Number > c.Last.Number {
+			c.Last = c.whole
+		}
+		if c.Tier != nil && folder(c.Dir).moveAll(ctx, c.Tier, d, &unmoved, c.whole.Number) != nil {
+			c.Tier = nil // the store moves the rest
 		}
 	}
-	if head != want {
-		return fmt.Errorf("segment %d is not the one that was committed", head.Number)
+	if c.whole != want {
+		return fmt.Errorf("segment %d is not the one that was committed", c.whole.Number)
 	}
 	return nil
 }
 
-func (f folder) copySegment(ctx context.Context, number uint64, reuse bool, d store.Disposal, from Source) (h store.Heading, _ error) {
+type copied struct {
+	store.Heading
+	deleted store.Disposal
+	tooFull bool
+	waits   bool // among the waitingTwins
+}
+
+func (c *Copy) copySegment(ctx context.Context, number uint64, d store.Disposal) (none copied, _ error) {
 	if err := ctx.Err(); err != nil {
-		return h, err
+		return none, err
 	}
-	if reuse {
-		if k, err := f.walk().read(number); err == nil && !d.Stale(k.data) {
-			return k.Heading, nil
-		}
+	var had kept
+	f := folder(c.Dir)
+	if number <= c.Last.Number {
+		had, _ = f.walk().read(number)
 	}
-	data, err := from(ctx, Item{Number: number})
+	old := copied{had.Heading, had.deleted(), had.tooFull(d), d.Stale(had.data)}
+	if had.Number > 0 && !old.waits && d.Covers(old.deleted) {
+		return old, nil
+	}
+	var h store.Heading
+	data, err := c.From(ctx, Item{Number: number})
 	if err == nil {
 		h, err = store.ParseHeading(data)
 	}
@@ -134,9 +194,15 @@ func (f folder) copySegment(ctx context.Context, number uint64, reuse bool, d st
 		err = errors.New("it came in the clear, from a store that has yet to encrypt it: try again later")
 	}
 	if err != nil {
-		return h, fmt.Errorf("segment %d: %w", number, err)
+		return none, fmt.Errorf("segment %d: %w", number, err)
 	}
-	return h, checksummed.Write(f.segment(number), data, h.Hash)
+	if data, _ = d.Thin(data); partsLeft(had.data) > partsLeft(data) {
+		return old, nil
+	}
+	if old.waits {
+		f = f.waitingTwins()
+	}
+	return copied{Heading: h, deleted: store.Deleted(data), waits: old.waits}, f.writeSegment(h.Head(), data)
 }
 
 func copyBlob(ctx context.Context, path string, hash store.Digest, from Source) error {
@@ -153,8 +219,8 @@ func copyBlob(ctx context.Context, path string, hash store.Digest, from Source) 
 	return checksummed.Write(path, data, hash)
 }
 
-// FolderSource reads from the archive in dir, which has no stubs.
-func FolderSource(dir string) Source {
+// FolderSource reads from a copy that has no stubs. ring is that of its inventory.
+func FolderSource(dir string, ring store.Keyring) Source {
 	return func(ctx context.Context, item Item) ([]byte, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -166,6 +232,6 @@ func FolderSource(dir string) Source {
 			return readExactly(folder(dir).blob(item.Hash), item)
 		}
 		data, _, err := segmentFile.Read(folder(dir).segment(item.Number))
-		return data, err
+		return folder(dir).orTwin(item.Number, data, ring), err
 	}
 }

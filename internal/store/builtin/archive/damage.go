@@ -50,8 +50,11 @@ func (a *Archive) Damage() []Item {
 	return slices.Collect(maps.Keys(a.damage))
 }
 
-// Sound reports whether no damage is known, to an item, the index or a pack.
+// Sound reports whether no damage is known, to an item, the index or a pack. A segment that is too thin counts, unless no store has more of it.
 func (a *Archive) Sound() bool {
+	if len(a.gaps(func(g gap) bool { return !g.sought })) > 0 {
+		return false
+	}
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	return a.index != nil && a.index.sound() && len(a.Damage()) == 0 && a.trouble.anyLost() == 0

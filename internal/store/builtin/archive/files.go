@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 )
 
 // folder is an archive's folder, which holds:
@@ -42,6 +43,10 @@ func (f folder) join(names ...string) string {
 
 func (f folder) segment(number uint64) string {
 	return f.join("segments", fmt.Sprintf("%06d", number/1000), fmt.Sprintf("%09d.seg", number))
+}
+
+func (f folder) writeSegment(h store.Head, data []byte) error {
+	return checksummed.Write(f.segment(h.Number), data, h.Hash)
 }
 
 func (f folder) staged(h store.Head) string {
@@ -118,7 +123,7 @@ func (f folder) peek(number uint64) (h store.Heading) {
 }
 
 // numbers yields those that name the files in the folders of "segments" or "stubs", in the order of slices.All or
-// slices.Backward. An error is the last that it yields.
+// slices.Backward. It passes over a file that is not in its number's place, where no read would find it. An error is the last that it yields.
 func (f folder) numbers(within string, order func([]fs.DirEntry) iter.Seq2[int, fs.DirEntry]) iter.Seq2[uint64, error] {
 	return func(yield func(uint64, error) bool) {
 		list := func(names ...string) ([]fs.DirEntry, bool) {
@@ -139,9 +144,10 @@ func (f folder) numbers(within string, order func([]fs.DirEntry) iter.Seq2[int, 
 				return
 			}
 			for _, file := range order(files) {
-				digits, kind, _ := strings.Cut(file.Name(), ".")
-				number, err := strconv.ParseUint(digits, 10, 64)
-				if err == nil && (kind == "seg" || kind == "stubs") && !yield(number, nil) {
+				digits, _, _ := strings.Cut(file.Name(), ".")
+				number, _ := strconv.ParseUint(digits, 10, 64)
+				path := f.join(within, thousand.Name(), file.Name())
+				if (path == f.segment(number) || path == f.stubFile(number)) && !yield(number, nil) {
 					return
 				}
 			}
@@ -156,4 +162,39 @@ func (f folder) lastSegment() (last uint64, err error) {
 	}
 	stub, unlisted := f.lastStub(last)
 	return max(last, stub), cmp.Or(err, unlisted)
+}
+
+// after yields the later numbers that may have a file or a stub, from the highest down. It leaps over the thousands that have
+// neither, since a stray file may have any number. An error is the last that it yields.
+func (f folder) after(number uint64) iter.Seq2[uint64, error] {
+	return func(yield func(uint64, error) bool) {
+		next, err := f.lastSegment()
+		for ; err == nil && next > number && yield(next, nil); next-- {
+			if next%1000 == 0 {
+				next, err = f.endBefore(next)
+			}
+		}
+		if err != nil {
+			yield(0, err)
+		}
+	}
+}
+
+// endBefore returns one more than the highest lower number that may have a file or a stub.
+func (f folder) endBefore(number uint64) (uint64, error) {
+	if _, err := os.Stat(filepath.Dir(f.segment(number - 1))); err == nil {
+		return number, nil
+	}
+	end := uint64(1)
+	for within, count := range map[string]uint64{"segments": 1, "stubs": cold.Hundred} {
+		for first, err := range f.numbers(within, slices.Backward) {
+			if err != nil {
+				return number, err
+			} else if first < number {
+				end = max(end, first+count)
+				break
+			}
+		}
+	}
+	return end, nil
 }

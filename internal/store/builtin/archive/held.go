@@ -36,6 +36,21 @@ func (h Held) Size() int64 {
 	return int64(size)
 }
 
+// Heading returns that of the segment for which Get gave h.
+func (h Held) Heading() store.Heading {
+	if len(h.Stubs) > 0 {
+		return h.Stubs[len(h.Stubs)-1].Heading
+	}
+	heading, _ := store.ParseHeading(h.Data)
+	return heading
+}
+
+// TooThin reports whether a segment, or any of its stubs, lacks something that a disposal leaves.
+func (h Held) TooThin(d store.Disposal) bool {
+	return !d.Covers(store.Deleted(h.Data)) ||
+		slices.ContainsFunc(h.Stubs, func(s Stub) bool { return !d.Covers(kept{Heading: s.Heading, stub: &s}.deleted()) })
+}
+
 // Parent returns that of the segment for which Get gave h.
 func (h Held) Parent(of store.Head) (parent store.Head, err error) {
 	if parent.Number = of.Number - 1; len(h.Stubs) > 0 {

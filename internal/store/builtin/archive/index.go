@@ -197,6 +197,27 @@ func (x *index) forget(s expiry) error {
 	return batch.Commit(pebble.NoSync)
 }
 
+// remember undoes forget, but for the IDs that have been used again.
+func (x *index) remember(s expiry) error {
+	x.writing.Lock()
+	defer x.writing.Unlock()
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	statuses, err := x.lookup(s.Keys)
+	if err != nil || s.Expired {
+		return err
+	}
+	for i, key := range s.Keys {
+		if statuses[i].Segment < s.Number {
+			batch.Set(entryKey(key), codec.Marshal(s.Number), nil)
+		}
+	}
+	for _, u := range s.Usage {
+		batch.Set(positionKey(u.Tenant, store.PositionAt(s.Time, s.Number)), nil, nil)
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
 // hasAfter reports whether any later segment has been entered, or may have been.
 func (x *index) hasAfter(number uint64) bool {
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: hashKey(number + 1), UpperBound: []byte("t")})

@@ -61,20 +61,28 @@ func (f folder) lists(files []builtin.FileBlobs) bool {
 }
 
 // SaveKeyring keeps a copy of the keyring, so that the archive can be read without the state. It writes only what differs.
-func (a *Archive) SaveKeyring(k store.Keyring) error { return a.dir.saveKeyring(k) }
+func (a *Archive) SaveKeyring(k store.Keyring) error {
+	err := a.dir.saveKeyring(k)
+	if err == nil && k.Serial > 0 {
+		a.keyring.Store(&k)
+	}
+	return err
+}
 
 // Keyring returns the copy that was last saved, if it is sound.
-func (a *Archive) Keyring() store.Keyring { return a.dir.keyring() }
+func (a *Archive) Keyring() store.Keyring { return *a.keyring.Load() }
+
+const keyringFile = "keyring"
 
 func (f folder) saveKeyring(k store.Keyring) error {
 	if k.Serial == 0 || reflect.DeepEqual(k, f.keyring()) {
 		return nil
 	}
-	return checksummed.Save(f.join("keyring"), k)
+	return checksummed.Save(f.join(keyringFile), k)
 }
 
 func (f folder) keyring() (k store.Keyring) {
-	if checksummed.Load(f.join("keyring"), &k) != nil {
+	if checksummed.Load(f.join(keyringFile), &k) != nil {
 		return store.Keyring{}
 	}
 	return k

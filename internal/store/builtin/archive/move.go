@@ -58,8 +58,9 @@ func joins(tier *cold.Tier, before, k kept) bool {
 	return k.Parent == before.Hash && k.Number%cold.Hundred != 0 && tier.Due(k.Time).Equal(tier.Due(before.Time))
 }
 
-// upload returns the stubs of some segments, once it has read from the bucket a pack that has all that they do.
-func upload(ctx context.Context, tier *cold.Tier, own []kept) ([]Stub, error) {
+// upload returns the stubs of some segments, once it has read from the bucket a pack that has all that they do, and
+// nothing that the disposal deletes.
+func upload(ctx context.Context, tier *cold.Tier, d store.Disposal, own []kept) ([]Stub, error) {
 	p := cold.Pack{First: own[0].Number, Last: own[len(own)-1].Head()}
 	there, err := tier.ReadPack(ctx, p)
 	if err != nil && !errors.Is(err, store.ErrColdLost) {
@@ -67,11 +68,12 @@ func upload(ctx context.Context, tier *cold.Tier, own []kept) ([]Stub, error) {
 	}
 	segments, stubs := make([][]byte, len(own)), make([]Stub, len(own))
 	for i, k := range own {
-		// Whoever wrote a fuller copy may still need it, and will thin it if not.
-		if segments[i] = k.data; there != nil && !bytes.Equal(there[i], k.data) && partsLeft(there[i]) > partsLeft(k.data) {
-			segments[i] = there[i]
+		if segments[i], _ = d.Thin(k.data); there != nil && !bytes.Equal(there[i], segments[i]) {
+			if theirs, _ := d.Thin(there[i]); partsLeft(theirs) > partsLeft(segments[i]) && (Held{Data: theirs}).Heading().Body == k.Body {
+				segments[i] = theirs
+			}
 		}
-		if stubs[i], err = newStub(k.data, p); err != nil {
+		if stubs[i], err = newStub(segments[i], p); err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +86,7 @@ func upload(ctx context.Context, tier *cold.Tier, own []kept) ([]Stub, error) {
 // partsLeft tells which of two copies of a segment has been thinned less. Their lengths don't, since a part may be shorter than its hash.
 func partsLeft(data []byte) int {
 	s, err := store.ParseSegment(data)
-	if err != nil || s.Expired() {
+	if err != nil || s.Expired() || s.Format1 {
 		return 0
 	}
 	return 1 + len(slices.DeleteFunc(s.Sections, func(section []byte) bool { return section == nil }))
@@ -111,13 +113,13 @@ func (f folder) leave(stubs []Stub) error {
 }
 
 // moveAll is Move for a folder that no store is using. It goes on until no more is due.
-func (f folder) moveAll(ctx context.Context, tier *cold.Tier, from *uint64, last uint64) error {
+func (f folder) moveAll(ctx context.Context, tier *cold.Tier, d store.Disposal, from *uint64, last uint64) error {
 	for {
 		pack, next, err := f.duePack(tier, *from, last, time.Now())
 		if *from = next; len(pack) == 0 || err != nil {
 			return err
 		}
-		stubs, err := upload(ctx, tier, pack)
+		stubs, err := upload(ctx, tier, d, pack)
 		if err == nil {
 			err = f.leave(stubs)
 		}
@@ -129,6 +131,8 @@ func (f folder) moveAll(ctx context.Context, tier *cold.Tier, from *uint64, last
 
 // Move moves one pack to the cold bucket, and reports whether any was due. Only one goroutine may call it.
 func (a *Archive) Move(ctx context.Context, now time.Time) (bool, error) {
+	a.aging.Lock()
+	defer a.aging.Unlock()
 	head, _ := a.Head()
 	from := a.unmoved.Swap(head.Number + 1)
 	pack, next, err := a.dir.duePack(a.tier, from, head.Number, now)
@@ -143,9 +147,12 @@ func (a *Archive) Move(ctx context.Context, now time.Time) (bool, error) {
 }
 
 func (a *Archive) move(ctx context.Context, pack []kept) error {
-	stubs, err := upload(ctx, a.tier, pack)
+	stubs, err := upload(ctx, a.tier, a.Keyring().Disposal, pack)
 	if err != nil {
 		return err
+	}
+	if (Held{Stubs: stubs}).TooThin(store.Disposal{}) { // an earlier attempt may have left a fuller pack under another name
+		defer a.thinAgain(stubs[0].Number)
 	}
 	return a.replace(stubs[0].Pack.Last, func() error { return a.dir.leave(stubs) })
 }

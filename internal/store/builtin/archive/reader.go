@@ -43,14 +43,16 @@ func NewReader(dir string) (*Reader, error) {
 func LastSound(dir string) (store.Head, error) { return folder(dir).lastSound(0) }
 
 func (f folder) lastSound(after uint64) (store.Head, error) {
-	number, err := f.lastSegment()
-	for w := f.walk(); number > after && err == nil; number-- {
-		k, reading := w.read(number)
-		if reading == nil || unreadable(reading) {
-			return k.Head(), reading
+	w := f.walk()
+	for number, err := range f.after(after) {
+		if err != nil {
+			return store.Head{}, err
+		}
+		if k, err := w.read(number); err == nil || unreadable(err) {
+			return k.Head(), err
 		}
 	}
-	return store.Head{}, err
+	return store.Head{}, nil
 }
 
 // Segment returns a segment whose file matches its own hash.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +11,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 )
 
 // AsideFolder is where a store keeps the segments that the cluster went on without. It is beside the archive.
@@ -48,16 +48,14 @@ func (a *Archive) Rewind(keep uint64, aside string) (moved int, _ error) {
 		}
 		os.RemoveAll(a.dir.join(oldIndex))
 	}
-	last, err := a.dir.lastSegment()
-	if err != nil {
-		return 0, err
-	}
-	for number := last; number > keep; number-- {
+	stubFile := ""
+	for number, err := range a.dir.after(keep) {
 		path := a.dir.segment(number)
-		if err := durable.MakeDir(aside); err != nil {
+		if err := cmp.Or(err, durable.MakeDir(aside)); err != nil {
 			return moved, err
 		}
-		if number == last || (number+1)%cold.Hundred == 0 {
+		if stubFile != a.dir.stubFile(number) {
+			stubFile = a.dir.stubFile(number)
 			stubs, err := a.dir.rewindStubs(number, keep, aside)
 			if moved += stubs; err != nil {
 				return moved, err

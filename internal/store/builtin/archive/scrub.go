@@ -32,6 +32,7 @@ func (a *Archive) Scrub(ctx context.Context) (read int64) {
 	}
 	for w, left := a.dir.walk(), scrubBytes; at.segment > 0 && left > 0 && ctx.Err() == nil; at.segment-- {
 		k, _ := a.committed(w, at.segment)
+		a.noteForm(k)
 		size := int64(len(k.data))
 		if k.stub != nil {
 			size = scrubShare * int64(k.stub.size())

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,25 +30,18 @@ func TestTheScrubBeginsWithTheNewestAndComesToAll(t *testing.T) {
 	}
 }
 
-func TestACopyReadsOnlyItsNewestSegmentsAgainUnlessAsked(t *testing.T) {
+func TestACopyMendsAllOfAnEarlierOne(t *testing.T) {
 	shrinkTurns(t)
 	a, heads := filled(t)
 	dir, want := t.TempDir(), Inventory{Head: heads[3]}
-	update := func(had Earlier) (problems []string) {
-		if err := Copy(t.Context(), dir, had, want, FolderSource(a.Dir()), nil); err != nil {
-			t.Fatal(err)
+	for _, last := range []store.Head{{}, heads[3]} {
+		os.Truncate(folder(dir).segment(1), 10)
+		os.Remove(folder(dir).segment(2))
+		os.Truncate(folder(dir).segment(3), 10)
+		err := (&Copy{Dir: dir, From: FolderSource(a.Dir(), store.Keyring{}), Last: last}).Extend(t.Context(), want)
+		if f, _ := CheckCopy(t.Context(), dir, want, time.Time{}, false); err != nil || len(f.Problems) > 0 {
+			t.Errorf("found %q: %v", f.Problems, err)
 		}
-		f, _ := CheckCopy(t.Context(), dir, want, time.Time{}, false)
-		return f.Problems
-	}
-	update(Earlier{})
-	os.Truncate(folder(dir).segment(1), 10)
-	os.Truncate(folder(dir).segment(3), 10)
-	if found := update(Earlier{Last: heads[3], Whole: 3}); len(found) != 1 || !strings.HasPrefix(found[0], "segment 1:") {
-		t.Errorf("after an update, found %q", found)
-	}
-	if found := update(Earlier{Last: heads[3]}); len(found) > 0 {
-		t.Errorf("after all was read again, found %q", found)
 	}
 }
 

@@ -1,7 +1,7 @@
 package archive
 
-// This file deletes the bytes that a keyring can no longer read, from files and from packs. Every copy of the log is
-// thinned by itself. Each step is harmless to repeat, so a cursor that is lost costs only time.
+// This file deletes the bytes that the keyring can no longer read, from files and from packs. Every store thins by itself. A cursor
+// makes that prompt, and whatever it has missed is met by the scrub. Each step is harmless to repeat.
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 )
 
-// A thinned says how far a folder has been thinned.
+// A thinned says how far the archive has been thinned.
 type thinned struct {
 	// Expired is the last segment that has been passed for its age.
 	Expired store.Head
@@ -25,16 +25,15 @@ type thinned struct {
 	Next     uint64
 }
 
-// A thinning applies a disposal to a folder's segments, up to the last.
+const thinnedFile = "thinned"
+
+// A thinning applies a disposal to the segments up to the last.
 type thinning struct {
 	store.Disposal
-	dir  folder
-	last uint64
-	tier *cold.Tier
-	// forget durably deletes the index's entries for some segments.
-	forget func(context.Context, []expiry) error
-	// replace makes a change to a segment, if that is still on the chain.
-	replace func(store.Head, func() error) error
+	archive *Archive
+	last    uint64
+	// again has it read the packs, whatever their stubs say.
+	again bool
 }
 
 type expiry struct {
@@ -42,37 +41,36 @@ type expiry struct {
 	entries
 }
 
-// Thin takes one step, and reports whether there may be another. It belongs to the goroutine that calls Move.
-// last is a segment that was the head at some time after the disposal was committed.
-func (a *Archive) Thin(ctx context.Context, d store.Disposal, last uint64) (more bool, _ error) {
-	if head, _ := a.Head(); head.Number < last { // as while the index is rebuilt
+// Thin takes one step, and reports whether there may be another. It belongs to the goroutine that calls Move. It goes by the
+// saved keyring, so that this accounts for all that the archive lacks. committed is a keyring and a head of one instant.
+func (a *Archive) Thin(ctx context.Context, committed Inventory) (more bool, err error) {
+	a.aging.Lock()
+	defer a.aging.Unlock()
+	head, _ := a.Head() // which falls back while the index is rebuilt
+	ring := a.Keyring()
+	if head.Number < committed.Head.Number || ring.Serial != committed.Keyring.Serial || (store.Disposal{}).Covers(ring.Disposal) {
 		return false, nil
 	}
-	return thinning{d, a.dir, last, a.tier, a.forget, a.replace}.step(ctx)
-}
-
-// ThinCopy thins all of a folder that Copy wrote.
-func ThinCopy(ctx context.Context, dir string, held Inventory) (err error) {
-	t := thinning{
-		Disposal: held.Keyring.Disposal, dir: folder(dir), last: held.Head.Number,
-		forget:  func(context.Context, []expiry) error { return nil },
-		replace: func(_ store.Head, change func() error) error { return change() },
+	t := thinning{Disposal: ring.Disposal, archive: a, last: head.Number}
+	if more, err = t.step(ctx); more || err != nil {
+		return more, err
 	}
-	for more := true; more && err == nil; {
-		more, err = t.step(ctx)
+	first := a.wrong.takeFull()
+	if t.again = first > 0; t.again {
+		if err = t.thin(ctx, first, t.stepEnd(first)); err != nil {
+			a.thinAgain(first)
+		}
 	}
-	return err
+	return t.again, err
 }
 
 // step goes no further than the end of a hundred.
 func (t thinning) step(ctx context.Context) (more bool, err error) {
-	if t.Before == 0 && len(t.Erased) == 0 {
-		return false, nil
-	}
 	var was thinned
-	checksummed.Load(t.dir.join("thinned"), &was)
+	dir := t.archive.dir
+	checksummed.Load(dir.join(thinnedFile), &was)
 	at := was
-	if k, err := t.dir.walk().read(at.Expired.Number); errors.Is(err, fs.ErrNotExist) || err == nil && k.Hash != at.Expired.Hash {
+	if k, err := dir.walk().read(at.Expired.Number); errors.Is(err, fs.ErrNotExist) || err == nil && k.Hash != at.Expired.Hash {
 		at.Expired = store.Head{} // the log has been rewound
 	}
 	if at.Erasures != len(t.Erased) {
@@ -89,7 +87,7 @@ func (t thinning) step(ctx context.Context) (more bool, err error) {
 	if err != nil || at == was {
 		return false, err
 	}
-	return true, checksummed.Save(t.dir.join("thinned"), at)
+	return true, checksummed.Save(dir.join(thinnedFile), at)
 }
 
 func (t thinning) stepEnd(first uint64) uint64 {
@@ -98,7 +96,7 @@ func (t thinning) stepEnd(first uint64) uint64 {
 
 // lastExpired passes over segments that have no keys, and those that are damaged.
 func (t thinning) lastExpired(first uint64) (last store.Head) {
-	for w, number := t.dir.walk(), first; t.Before > 0 && number <= t.stepEnd(first); number++ {
+	for w, number := t.archive.dir.walk(), first; t.Before > 0 && number <= t.stepEnd(first); number++ {
 		switch k, err := w.read(number); {
 		case err != nil && last.Number == 0:
 			first = number + 1
@@ -116,8 +114,8 @@ func (t thinning) lastExpired(first uint64) (last store.Head) {
 func (t thinning) thin(ctx context.Context, first, last uint64) error {
 	var expired []expiry
 	var files []store.Head
-	packs := map[cold.Pack][]Stub{}
-	for w, number := t.dir.walk(), first; number <= last; number++ {
+	a, packs := t.archive, map[cold.Pack][]Stub{}
+	for w, number := a.dir.walk(), first; number <= last; number++ {
 		k, unread := w.read(number)
 		e, err := k.entries()
 		if unreadable(unread) || ctx.Err() != nil {
@@ -125,50 +123,62 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 		} else if unread != nil || err != nil { // and its repair brings a thin copy
 			continue
 		}
-		hasErased := func(u store.Usage) bool {
-			return slices.Contains(t.Erased, u.Tenant) && !slices.Contains(k.stub.Erased, u.Tenant)
-		}
 		if t.Expires(k.SegmentHeader) {
 			expired = append(expired, expiry{k.Heading, e})
 		}
+		unlisted := len(k.Overtaken) > 0 && !e.Expired // a stub does not say whose those rows are
 		if k.stub == nil {
 			files = append(files, k.Head())
-		} else if !e.Expired && (t.Expires(k.SegmentHeader) || slices.ContainsFunc(e.Usage, hasErased)) {
+		} else if t.again || unlisted || k.tooFull(t.Disposal) {
 			packs[k.stub.Pack] = append(packs[k.stub.Pack], *k.stub)
 		}
 	}
-	if err := t.forget(ctx, expired); err != nil {
+	if err := a.forget(ctx, expired); err != nil {
 		return err
 	}
 	for _, file := range files {
-		if err := t.thinFile(file); err != nil {
+		if err := a.dir.thinFile(t.Disposal, file, a.rewrite); err != nil {
 			return err
+		}
+	}
+	if len(packs) == 0 {
+		return nil
+	}
+	return t.thinPacks(ctx, last, packs)
+}
+
+func (f folder) thinFile(d store.Disposal, segment store.Head, write func(store.Head, []byte) error) error {
+	data, err := readExactly(f.segment(segment.Number), segment)
+	if thinner, changed := d.Thin(data); changed {
+		return write(segment, thinner)
+	}
+	return err
+}
+
+// thinPacks begins with the hundred's other packs of this log, to which no store's stubs may lead any more.
+func (t thinning) thinPacks(ctx context.Context, hundred uint64, packs map[cold.Pack][]Stub) error {
+	if t.archive.tier == nil {
+		return errNoTier
+	}
+	listed, err := t.archive.tier.List(ctx, hundred)
+	for _, p := range listed {
+		if own, _ := t.archive.Find(p.Last.Number); err == nil && own == p.Last && packs[p] == nil {
+			err = t.thinPack(ctx, p, nil)
 		}
 	}
 	for p, stubs := range packs {
-		if err := t.thinPack(ctx, p, stubs); err != nil {
-			return err
+		if err == nil {
+			err = t.thinPack(ctx, p, stubs)
 		}
-	}
-	return nil
-}
-
-func (t thinning) thinFile(segment store.Head) error {
-	path := t.dir.segment(segment.Number)
-	data, err := readExactly(path, segment)
-	if thinner, changed := t.Thin(data); changed {
-		return t.replace(segment, func() error { return checksummed.Write(path, thinner, segment.Hash) })
 	}
 	return err
 }
 
 // thinPack writes a pack over itself, unless another store has, and then makes some of its stubs again.
 func (t thinning) thinPack(ctx context.Context, p cold.Pack, stubs []Stub) error {
-	if t.tier == nil {
-		return errNoTier
-	}
-	segments, err := t.tier.ReadPack(ctx, p)
-	if errors.Is(err, store.ErrColdLost) { // which Probe reports
+	a := t.archive
+	segments, err := a.tier.ReadPack(ctx, p)
+	if errors.Is(err, store.ErrColdLost) { // which Probe reports. The stubs stay too full, so the scrub comes back to them
 		return nil
 	} else if err != nil {
 		return err
@@ -178,21 +188,22 @@ func (t thinning) thinPack(ctx context.Context, p cold.Pack, stubs []Stub) error
 		thinner[i], _ = t.Thin(segments[i])
 	}
 	if !slices.EqualFunc(segments, thinner, bytes.Equal) {
-		err = t.tier.Write(ctx, p, thinner)
+		err = a.tier.Write(ctx, p, thinner)
 	}
 	if errors.Is(err, store.ErrColdLost) { // so these are the last copies. They go back on the disk, and are moved again
 		for i, data := range thinner {
-			segment := store.BlobOf(p.First+uint64(i), data)
-			t.replace(segment, func() error { return checksummed.Write(t.dir.segment(segment.Number), data, segment.Hash) })
+			a.rewrite(store.BlobOf(p.First+uint64(i), data), data)
 		}
 	}
+	// A stub keeps its IDs until this store's own keyring says that they have expired.
+	stubs = slices.DeleteFunc(stubs, func(s Stub) bool { return t.FormOf(thinner[s.Number-p.First]).TooThin })
 	for i := 0; i < len(stubs) && err == nil; i++ {
 		stubs[i], err = newStub(thinner[stubs[i].Number-p.First], p)
 	}
-	if err != nil {
+	if err != nil || len(stubs) == 0 {
 		return err
 	}
-	return t.replace(stubs[len(stubs)-1].Head(), func() error { return t.dir.leave(stubs) })
+	return a.replace(stubs[len(stubs)-1].Head(), func() error { return a.dir.leave(stubs) })
 }
 
 func (a *Archive) forget(ctx context.Context, expired []expiry) error {

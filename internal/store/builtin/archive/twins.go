@@ -13,6 +13,9 @@ import (
 // convertedFile is empty. It says that the archive has no such segment, and that its index has been made anew since it last had one.
 const convertedFile = "converted"
 
+// PurgedFile is beside the archive. It says that the store's state has been written afresh since then.
+const PurgedFile = "purged"
+
 // IsConverted reports whether Convert has finished for the archive in dir.
 func IsConverted(dir string) bool {
 	_, err := os.Stat(folder(dir).join(convertedFile))
@@ -71,5 +74,5 @@ func (a *Archive) notePlain() error {
 	if !IsConverted(a.Dir()) {
 		return nil
 	}
-	return errors.Join(os.Remove(a.dir.join(convertedFile)), durable.SyncDir(a.Dir()))
+	return errors.Join(folder(a.dir.join("..")).remove(PurgedFile), a.dir.remove(convertedFile))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 )
 
 // coldPause is drawn anew each time, so that the stores seldom upload the same pack at once.
@@ -19,7 +20,7 @@ func (s *Syncer) coldPause() time.Duration {
 	return mean/2 + rand.N(mean)
 }
 
-// age thins what the keyring can't read, and sends what is due to any cold bucket, until ctx ends. A wrong clock changes only when a segment moves.
+// age gives each segment the keyring's form, and sends what is due to any cold bucket, until ctx ends. A wrong clock changes only when a segment moves.
 func (s *Syncer) age(ctx context.Context) {
 	var failure error
 	for process.Sleep(ctx, s.coldPause()) {
@@ -31,8 +32,9 @@ func (s *Syncer) age(ctx context.Context) {
 		if cancel(); err != nil || wanted.Revision == 0 || s.Diverged() != nil {
 			continue
 		}
+		s.archive.Refill(ctx, func(segment archive.Item) ([]archive.Held, error) { return s.allCopies(ctx, segment) }) // or the archive stays unsound
 		for more := true; more && ctx.Err() == nil; {
-			thinned, err := s.archive.Thin(ctx, wanted.Keyring.Disposal, wanted.Head.Number)
+			thinned, err := s.archive.Thin(ctx, wanted)
 			if err != nil && failure == nil && ctx.Err() == nil {
 				s.log.Warn("can't delete what has expired or been erased", "error", err)
 			}

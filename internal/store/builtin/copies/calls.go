@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -134,15 +133,14 @@ func (s *Syncer) restore(ctx context.Context, item archive.Item) error {
 	if held.Stubs != nil {
 		return s.archive.PutStubs(held.Stubs)
 	}
-	if item.Number > 0 {
-		held.Data, _ = s.Wanted().Keyring.Disposal.Thin(held.Data)
-	}
 	return s.archive.Put(item.Number, held.Data)
 }
 
 // fromPeers asks the other stores in turn for an item, not waiting long for one
 // that is silent. With no hash, it asks for the committed segment of that number. A hash must be known to be
 // committed, since its segment is last looked for among those that this store has set aside, and in the cold bucket.
+//
+// A segment comes in the keyring's form. One that is too thin is the last resort, since this store's keyring may only be behind.
 func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
@@ -156,6 +154,18 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 		}
 		return nil
 	}
+	var tooThin *archive.Held
+	isRight := func(held *archive.Held) bool {
+		if held == nil || item.Number == 0 {
+			return held != nil
+		}
+		d := s.Wanted().Keyring.Disposal
+		if held.Data, _ = d.Thin(held.Data); held.TooThin(d) {
+			tooThin = held
+			return false
+		}
+		return held.Size() > 0 && !d.Stale(held.Data)
+	}
 	others := s.peers.Answering(int(item.Number))
 	done := make(chan *archive.Held, len(others))
 	for asked, failed := 0, 0; failed < len(others); {
@@ -165,46 +175,47 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 		}
 		select {
 		case held := <-done:
-			if held != nil && !s.stale(item, held.Data) {
+			if isRight(held) {
 				s.fetched.Add(held.Size())
 				return *held, nil
 			}
 			failed++
 		case <-time.After(time.Second):
+			if tooThin != nil && len(s.peers.Answering(0)) <= failed {
+				return *tooThin, nil
+			}
 		}
 	}
 	if item.Number > 0 && item.Hash != (store.Digest{}) {
-		if data := s.archive.FindAside(item); data != nil && !s.stale(item, data) {
-			return archive.Held{Data: data}, nil
+		if held := (archive.Held{Data: s.archive.FindAside(item)}); isRight(&held) {
+			return held, nil
 		}
-		if data := s.archive.FindCold(ctx, item); data != nil {
-			return archive.Held{Data: data}, nil
+		if held := (archive.Held{Data: s.archive.FindCold(ctx, item)}); isRight(&held) {
+			return held, nil
 		}
 	}
+	if tooThin != nil {
+		return *tooThin, nil
+	}
 	return archive.Held{}, errNotAtHand(item)
-}
-
-// stale reports whether some bytes are a segment in the clear, which has an encrypted twin.
-func (s *Syncer) stale(item archive.Item, data []byte) bool {
-	return item.Number > 0 && s.Wanted().Keyring.Disposal.Stale(data)
 }
 
 func errNotAtHand(item archive.Item) error {
 	return fmt.Errorf("no store that answers has item %d %x", item.Number, item.Hash)
 }
 
-// OnChain returns how many of this store's segments are on the chain that leads to a peer's head.
-func (s *Syncer) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	head, _ := s.archive.Head()
-	var failure error
-	count := sort.Search(int(min(head.Number, chain.Number)), func(i int) bool {
-		number := uint64(i + 1)
-		own, err := s.archive.Find(number)
-		theirs, peerErr := FindCall.Call(ctx, s.peers, peer, &FindRequest{chain, number})
-		failure = errors.Join(failure, err, peerErr)
-		return failure != nil || own != *theirs
-	})
-	return uint64(count), failure
+// allCopies returns the other stores' copies of a segment. It also fails, unless each of them has answered.
+func (s *Syncer) allCopies(ctx context.Context, segment archive.Item) (copies []archive.Held, unheard error) {
+	others := s.peers.Answering(0)
+	if len(others) < s.peers.Count-1 {
+		unheard = errNotAtHand(segment)
+	}
+	for _, peer := range others {
+		if held, err := callPeer(ctx, s, FetchCall, peer, segment); err == nil && held.Is(segment) {
+			copies = append(copies, held)
+		} else if !errors.Is(err, archive.ErrMissing) {
+			unheard = errNotAtHand(segment)
+		}
+	}
+	return copies, unheard
 }

@@ -67,14 +67,15 @@ func (s *Syncer) work(ctx context.Context) (archive.Inventory, error) {
 	<-s.wake
 	target := s.Wanted()
 	err := s.archive.Mend()
-	if err == nil && s.Diverged() == nil {
-		err = s.convert(ctx, target.Keyring.Disposal)
+	if err != nil || s.Diverged() != nil {
+		return target, err
 	}
-	if err == nil && s.Diverged() == nil {
-		err = errors.Join(s.archive.SaveKeyring(target.Keyring), s.catchUp(ctx, target.Head), s.repair(ctx, target), s.fetchPieces(ctx, target))
+	unsaved := s.saveKeyring()
+	if err = s.convert(ctx, target.Keyring.Disposal); err == nil && s.Diverged() == nil {
+		err = errors.Join(s.catchUp(ctx, target.Head), s.repair(ctx, target), s.fetchPieces(ctx, target))
 		s.archive.DropStaged()
 	}
-	return target, err
+	return target, errors.Join(unsaved, err)
 }
 
 // fetchAtOnce is how many segments are fetched at once, by a store that is further behind than it has staged.

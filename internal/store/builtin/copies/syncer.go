@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +37,8 @@ type Syncer struct {
 	replayed chan struct{} // closed once the archive has read what it had on disk
 	working  sync.Mutex    // held while the archive's log is changed
 	leapt    time.Time     // when leap last ended. It needs working
+
+	savingKeyring sync.Mutex
 
 	scrubbed, diverged atomic.Bool
 	filesSuspect       atomic.Bool // asks for the saved list of model files to be read again
@@ -209,25 +210,3 @@ func (s *Syncer) Sound() bool { return s.scrubbed.Load() && s.archive.Sound() }
 
 // Fetched returns the bytes that have come from other archives, to catch up or to repair.
 func (s *Syncer) Fetched() int64 { return s.fetched.Load() }
-
-// Enter moves the store into an incarnation. It keeps the segments up to number keep, which must be on that
-// incarnation's chain, and first sets the rest aside.
-func (s *Syncer) Enter(record incarnation.Record, keep uint64) error {
-	s.working.Lock()
-	defer s.working.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.target = archive.Inventory{Keyring: s.target.Keyring}
-	aside := filepath.Join(s.archive.Dir(), "..", archive.AsideFolder, time.Now().UTC().Format("20060102T150405.000Z"))
-	moved, err := s.archive.Rewind(keep, aside)
-	if moved > 0 {
-		s.log.Warn("set aside segments that the cluster went on without", "segments", moved, "folder", aside)
-	}
-	for more := err == nil; more; {
-		more, err = s.archive.Advance()
-	}
-	if err != nil {
-		return err
-	}
-	return s.peers.Enter(record)
-}

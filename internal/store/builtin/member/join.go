@@ -22,8 +22,10 @@ type Committed struct {
 
 // InventoryCall is answered in any incarnation, since it is how a store finds its own.
 var InventoryCall = rpc.Method[builtin.None, Committed]{
-	Path: "/peer/inventory", Callers: peers.StoresAndAdmin, MaxReply: 64 << 20,
+	Path: "/peer/inventory", Callers: peers.StoresAndAdmin, MaxReply: maxInventory,
 }
+
+const maxInventory = 64 << 20
 
 // join makes this store a voter in a cluster that has a quorum without it.
 func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
@@ -32,7 +34,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		return err
 	}
 	// Copy most of the archive first, so that the seed is still recent when it is installed.
-	if err := m.copyArchive(ctx, donor); err != nil {
+	if _, err := m.copyArchive(ctx, donor); err != nil {
 		return err
 	}
 	m.lifecycle.Lock()
@@ -48,7 +50,8 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		return err
 	}
 	defer seed.Discard()
-	if err := m.copyArchive(ctx, donor); err != nil {
+	committed, err := m.copyArchive(ctx, donor)
+	if err != nil {
 		return err
 	}
 
@@ -56,6 +59,10 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	defer m.lifecycle.Unlock()
 	if !m.gate.Open(nonce) {
 		return errOvertaken
+	}
+	// This store's own keyring may be from before the others went back, and a round must not take it for a later one.
+	if err := m.Syncer.SetKeyring(committed.Keyring); err != nil {
+		return err
 	}
 	if err := m.Disk.Install(seed); err != nil {
 		return err
@@ -103,29 +110,29 @@ func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
 
 // copyArchive returns once the store is in the donor's incarnation, and its archive holds all that the
 // donor knows to be committed.
-func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
+func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) (*Committed, error) {
 	was := m.Peers.Incarnation()
 	had, err := m.Syncer.Head(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	committed, err := InventoryCall.Call(asking, m.Peers, donor, &builtin.None{})
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case was != committed.Incarnation:
 		if err := m.adopt(ctx, donor, committed); err != nil {
-			return err
+			return nil, err
 		}
 	case had.Number > committed.Head.Number:
-		return m.Syncer.Diverge()
+		return nil, m.Syncer.Diverge()
 	}
 	// The syncer continues after this timeout. The error only shows the operator how far the copy has got.
 	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	return m.awaitArchive(waiting, committed.Incarnation, committed.Inventory)
+	return committed, m.awaitArchive(waiting, committed.Incarnation, committed.Inventory)
 }
 
 // awaitArchive returns once the archive holds an inventory, or says how far it has got when ctx ends.
@@ -149,18 +156,18 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 	if own.Cluster != theirs.Cluster || own.Begun() && own.Counter >= theirs.Counter {
 		return fmt.Errorf("%s is in incarnation %s, and this store in %s", donor.Name, theirs.Stamp(), own.Stamp())
 	}
-	keep, err := m.Syncer.OnChain(ctx, donor, committed.Head)
+	history, err := m.Syncer.Compare(ctx, donor, committed.Head, committed.Keyring)
 	if err != nil {
 		return err
 	}
 	m.turnOff()
 	m.claim(0)
-	return m.enter(theirs, keep)
+	return m.enter(theirs, history)
 }
 
-// enter moves the store into an incarnation, with its first keep segments. It needs m.lifecycle, with the voter off.
-func (m *Member) enter(record incarnation.Record, keep uint64) error {
-	if err := m.Syncer.Enter(record, keep); err != nil {
+// enter moves the store into an incarnation. It needs m.lifecycle, with the voter off.
+func (m *Member) enter(record incarnation.Record, history archive.History) error {
+	if err := m.Syncer.Enter(record, history); err != nil {
 		return err
 	}
 	m.Disk.Enter(record.ID())

@@ -68,7 +68,20 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	if err := m.raiseHeadBeyondGap(ctx, v, floor.beyond); err != nil {
 		return err
 	}
+	if err := m.raiseKeyring(ctx, v); err != nil {
+		return err
+	}
 	_, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
+	return err
+}
+
+// raiseKeyring gives the archive's copy to a state that is behind it. A state that has been stopped gets it after the go-on.
+func (m *Member) raiseKeyring(ctx context.Context, v *voter.Voter) error {
+	copied := m.Syncer.Wanted().Keyring
+	current, err := voter.Read(v, (*state.View).Keyring)
+	if err == nil && copied.Replaces(current) && v.Machine().Meta().Stop == (state.Stop{}) {
+		_, err = v.Propose(ctx, state.Command{Keyring: &copied})
+	}
 	return err
 }
 

@@ -90,8 +90,9 @@ type Round struct {
 	bridge  [MaxStores]bool // set by Through
 	pledges [MaxStores]Pledge
 	// next is the incarnation to begin, if one is needed. Once the stores are chosen, it is theirs.
-	next    Incarnation
-	longest int
+	next     Incarnation
+	longest  int
+	counting Set
 
 	verb  Verb
 	step  int // how many calls of this verb are done
@@ -203,6 +204,9 @@ func (r *Round) Succeeded(p Pledge) error {
 	return r.choose()
 }
 
+// Counts reports whether a store's archive is of the history that the round keeps. It is false until all have confirmed.
+func (r *Round) Counts(store int) bool { return r.counting.Has(store) }
+
 // some reports whether f holds of any store that takes part.
 func (r *Round) some(f func(store int) bool) bool { return slices.ContainsFunc(r.order[:r.count], f) }
 
@@ -256,6 +260,8 @@ func (r *Round) discount() Census {
 	for i := range r.stores {
 		if p := &r.pledges[i]; !census.Counts(p.Incarnation) {
 			p.Log, p.Hidden, p.Segments = Position{}, Position{}, 0
+		} else {
+			r.counting |= 1 << i
 		}
 	}
 	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {

@@ -142,7 +142,7 @@ func BenchmarkHistory(b *testing.B) {
 		fmt.Printf("; the store has taken %.2f core-s and %.0f MiB, and fetched %.0f MB", d.metric(1, "process_cpu_seconds_total"),
 			d.metric(1, "sliceproof_node_peak_resident_bytes")/(1<<20), d.metric(1, "sliceproof_store_fetched_bytes_total")/1e6)
 	}
-	timed("the first backup", func() { must(history.Take(d.ctx, backup, h, false)) })
+	timed("the first backup", func() { must(history.Take(d.ctx, backup, h)) })
 	timed("a restore of one store", func() { check(d.restore(backup, true, 0)) })
 	d.wipe(1, 2)
 	timed("the first start of all", func() {
@@ -188,8 +188,8 @@ func BenchmarkHistory(b *testing.B) {
 // BenchmarkBackupUpdate needs no store, and so a quarter of BenchmarkHistory's disk.
 func BenchmarkBackupUpdate(b *testing.B) {
 	h, backup := newSynthetic("cluster"), b.TempDir()
-	must(history.Take(b.Context(), backup, h, false))
+	must(history.Take(b.Context(), backup, h))
 	for b.Loop() {
-		must(history.Take(b.Context(), backup, h, false))
+		must(history.Take(b.Context(), backup, h))
 	}
 }

@@ -54,7 +54,7 @@ func (s *server) purge(ctx context.Context, none builtin.None) (builtin.None, er
 // PurgeState writes a stopped store's state afresh, once its archive is converted. Pebble's files and the Raft log may have old inputs and IDs.
 // The caller must hold the folder's lock.
 func PurgeState(config *cluster.Config, log *slog.Logger) error {
-	marker := filepath.Join(config.Data, "purged")
+	marker := filepath.Join(config.Data, archive.PurgedFile)
 	if _, err := os.Stat(marker); err == nil || !archive.IsConverted(filepath.Join(config.Data, archive.Folder)) {
 		return nil
 	}

@@ -1,0 +1,66 @@
+package fsck
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Forms sum up the store.Form of many segments, so that a keyring which is read after them can judge it. The zero value has none.
+type Forms struct {
+	// Each of these names one segment of its kind.
+	plain, twin, expired uint64
+	erased               map[string]uint64 // by the tenant whose rows it lacks
+	before               int64             // what the expired one needs of a store.Disposal
+}
+
+// Add takes a segment's heading, and what store.Deleted says of it.
+func (f *Forms) Add(h store.Heading, deleted store.Disposal) {
+	if h.Format1 {
+		f.plain = h.Number
+	} else if h.Twin() {
+		f.twin = h.Number
+	}
+	if deleted.Before > f.before {
+		f.expired, f.before = h.Number, deleted.Before
+	}
+	for _, tenant := range deleted.Erased {
+		if f.erased == nil {
+			f.erased = map[string]uint64{}
+		}
+		f.erased[tenant] = h.Number
+	}
+}
+
+// Misfits says why a cluster with some keyring could not use the segments.
+func (f *Forms) Misfits(ring store.Keyring) (problems []string) {
+	if f.twin > 0 && ring.IsNone() {
+		problems = append(problems, fmt.Sprintf("segment %d is encrypted, and there is no keyring for it", f.twin))
+	}
+	if f.plain > 0 && ring.Disposal.Converted > 0 {
+		problems = append(problems, fmt.Sprintf("segment %d is in the clear, though the migration is complete", f.plain))
+	}
+	return problems
+}
+
+// Losses says what the segments lack, though some keyring can read it. It names one segment for each cause.
+func (f *Forms) Losses(ring store.Keyring) (problems []string) {
+	if f.before > ring.Disposal.Before {
+		problems = append(problems, fmt.Sprintf("segment %d, and perhaps earlier ones, have been emptied, though they have not expired", f.expired))
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(f.erased)) {
+		if !slices.Contains(ring.Disposal.Erased, tenant) {
+			problems = append(problems, fmt.Sprintf("segment %d, and perhaps others, lack the rows of %s, which has not been erased", f.erased[tenant], tenant))
+		}
+	}
+	return problems
+}
+
+// CheckForms judges the segments that CheckLog has read. The keyring must have been read after them.
+func (f *Findings) CheckForms(ring store.Keyring) {
+	for _, problem := range append(f.Forms.Misfits(ring), f.Forms.Losses(ring)...) {
+		f.Problem("%s", problem)
+	}
+}
