@@ -22,7 +22,8 @@ func init() {
 
 type statusCmd struct {
 	clusterFlags
-	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long for the cluster to be ready and every store caught up, and exit 3 if it isn't."`
+	Wait    time.Duration `placeholder:"TIME" help:"Wait up to this long for the cluster to be ready and every store caught up, and exit 3 if it isn't."`
+	Without []string      `placeholder:"STORE" help:"With --wait, the stores that are away. It then waits until any one of the others may restart."`
 }
 
 func (c *statusCmd) Run(ctx context.Context, con *console) error {
@@ -34,7 +35,7 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if c.Wait > 0 {
 		ctx, cancel := context.WithTimeout(ctx, c.Wait)
 		defer cancel()
-		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Sound }); err != nil {
+		if s, err = rig.Await(ctx, admin, c.isAwaited); err != nil {
 			return unreachableError(fmt.Errorf("the cluster was not ready, with every store caught up, within %v", c.Wait))
 		}
 	} else if s, err = admin.Status(ctx); err != nil {
@@ -79,6 +80,11 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(s, "%s", &text)
 	return nil
+}
+
+func (c *statusCmd) isAwaited(s client.Status) bool {
+	missed := func(st api.Store) bool { return !st.CaughtUp && !slices.Contains(c.Without, st.Name) }
+	return s.Ready && (s.Sound || s.Restartable && !slices.ContainsFunc(s.Stores, missed))
 }
 
 // describeNodes names the nodes that are down, and counts those of each release.

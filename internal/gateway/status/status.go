@@ -138,7 +138,7 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 	for _, r := range network.Refusals {
 		s.Refused = append(s.Refused, api.Refusal{Version: r.Model, Why: r.Why})
 	}
-	s.Sound, s.Redundant = health.Sound, health.Redundant
+	s.Sound, s.Redundant, s.Restartable = health.Sound, health.Redundant, health.Sound || health.Restartable
 	if _, err := h.Clock.Now(ctx); err != nil {
 		s.Clock = err.Error()
 	}

@@ -36,7 +36,7 @@ var (
 	TokensCall    = call[store.Tokens, store.Tokens]("tokens", 0, 16<<20)
 	ConfirmCall   = call[uint64, Confirmation]("confirm", 0, 16<<20)
 	ElectCall     = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
-	HealthCall    = call[None, store.StoreHealth]("health", 0, 0)
+	HealthCall    = call[HealthQuery, store.StoreHealth]("health", 0, 0)
 )
 
 func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Method[Request, Reply] {
@@ -58,6 +58,11 @@ const (
 
 // None is an empty message.
 type None struct{}
+
+// A HealthQuery may ask a store to look for new damage before it says that it is sound.
+type HealthQuery struct {
+	SpotCheck bool `cbor:",omitempty"`
+}
 
 // A Submission asks to accept Request if its model has been active since Since.
 type Submission struct {

@@ -28,7 +28,8 @@ func (c *Client) Purge(ctx context.Context) ([]string, error) {
 	return onEach(ctx, c, PurgeCall, &None{})
 }
 
-// onEach makes a call to every store, and again for as long as one says that it is busy. It returns those that failed, which must be a minority.
+// onEach makes a call to every store, and again for as long as one says that it is busy. It returns those that failed, which must be
+// a minority, each with any reason that it gave.
 func onEach[Request any](ctx context.Context, c *Client, m rpc.Method[Request, None], request *Request) (failed []string, _ error) {
 	stores := c.credentials.Stores()
 	failed, errs := make([]string, len(stores)), make([]error, len(stores))
@@ -40,6 +41,9 @@ func onEach[Request any](ctx context.Context, c *Client, m rpc.Method[Request, N
 			}
 			if errs[i] != nil {
 				failed[i] = peer.Name
+			}
+			if refusal, answers := errors.AsType[*rpc.Error](errs[i]); answers {
+				failed[i] += " (" + refusal.Message + ")"
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 )
 
 // One turn reads scrubBytes of segments, and a small share of that of each of the stubs and the index, which no
@@ -17,9 +18,10 @@ const scrubShare = 64
 
 // A scrubCursor is where the next turn goes on.
 type scrubCursor struct {
-	begun   bool
 	segment uint64 // 0 begins a lap
 	table   string
+	// These say that a lap has ended since the archive was opened.
+	allSegments, allTables atomic.Bool
 }
 
 // Scrub takes one turn, so that any damage that it meets is recorded, and returns the bytes that it has read. A lap
@@ -31,20 +33,46 @@ func (a *Archive) Scrub(ctx context.Context) (read int64) {
 		at.segment, read = head.Number, a.scrubLoose(ctx)
 	}
 	for w, left := a.dir.walk(), scrubBytes; at.segment > 0 && left > 0 && ctx.Err() == nil; at.segment-- {
-		k, _ := a.committed(w, at.segment)
-		a.noteForm(k)
-		size := int64(len(k.data))
-		if k.stub != nil {
-			size = scrubShare * int64(k.stub.size())
-		}
+		size := a.scrubSegment(w, at.segment)
 		read, left = read+size, left-size
 	}
-	if !at.begun && at.segment > 0 { // or a store that often restarts would never come to the oldest
-		at.segment = 1 + rand.N(at.segment)
+	if at.segment == 0 {
+		at.allSegments.Store(true)
 	}
 	a.scrubIndex(ctx, at)
-	at.begun = true
 	return read
+}
+
+// Checked reports whether the scrub has read all of the archive since that was opened.
+func (a *Archive) Checked() bool { return a.scrubbed.allSegments.Load() && a.scrubbed.allTables.Load() }
+
+// scrubSegment returns how many bytes the segment counts as.
+func (a *Archive) scrubSegment(w *walk, number uint64) int64 {
+	k, _ := a.committed(w, number)
+	if a.noteForm(k); k.stub != nil {
+		return scrubShare * int64(k.stub.size())
+	}
+	return int64(len(k.data))
+}
+
+// A SpotCheck reads about spotBytes of the segments, and as much of the other files. Each counts as spotFile at least.
+const spotBytes, spotFile = 16 << 20, 64 << 10
+
+// SpotCheck reads all of a small archive now, or a part of a large one from a random place on, and records any damage.
+// The scrub may not come by for minutes.
+func (a *Archive) SpotCheck(ctx context.Context) {
+	readSome := func(count uint64, read func(i uint64) int64) {
+		for i, first, left := uint64(0), rand.N(count+1), int64(spotBytes); i < count && left > 0 && ctx.Err() == nil; i++ {
+			left -= max(spotFile, read((first+i)%count))
+		}
+	}
+	head, _ := a.Head()
+	w, loose := a.dir.walk(), append(a.dir.blobs(), a.knownPieces()...)
+	readSome(head.Number, func(i uint64) int64 { return a.scrubSegment(w, i+1) })
+	readSome(uint64(len(loose)), func(i uint64) int64 {
+		data, _ := a.Blob(loose[i])
+		return int64(len(data))
+	})
 }
 
 // scrubLoose reads all the files that are not part of the log.
@@ -76,11 +104,11 @@ func (a *Archive) scrubIndex(ctx context.Context, at *scrubCursor) {
 	}
 	tables := slices.Sorted(slices.Values(live()))
 	next, _ := slices.BinarySearch(tables, at.table+"\x00")
-	if !at.begun {
-		next = rand.N(len(tables) + 1)
-	}
 	left := scrubBytes / scrubShare
-	for _, table := range slices.Concat(tables[next:], tables[:next]) {
+	for i, table := range slices.Concat(tables[next:], tables[:next]) {
+		if next+i == len(tables) {
+			at.allTables.Store(true)
+		}
 		if left <= 0 || ctx.Err() != nil {
 			return
 		}
@@ -90,4 +118,5 @@ func (a *Archive) scrubIndex(ctx context.Context, at *scrubCursor) {
 			x.broken.Store(true)
 		}
 	}
+	at.allTables.Store(true)
 }

@@ -24,8 +24,10 @@ func TestTheScrubBeginsWithTheNewestAndComesToAll(t *testing.T) {
 	if a.Scrub(t.Context()); !a.Sound() {
 		t.Error("the first turn went beyond its share")
 	}
-	a.Scrub(t.Context())
-	if a.Scrub(t.Context()); !slices.Equal(a.Damage(), heads[1:2]) {
+	if a.Scrub(t.Context()); a.Checked() {
+		t.Error("it counts as checked before its oldest segment has been read")
+	}
+	if a.Scrub(t.Context()); !slices.Equal(a.Damage(), heads[1:2]) || !a.Checked() {
 		t.Errorf("a lap has found %v", a.Damage())
 	}
 }

@@ -2,11 +2,8 @@ package copies
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -69,31 +66,4 @@ func (s *Syncer) fetchPieces(ctx context.Context, target archive.Inventory) (fai
 		}
 	}
 	return failure
-}
-
-// awaitPieces returns once each piece is in the archive, or is wanted no more.
-func (s *Syncer) awaitPieces(ctx context.Context, pieces []store.Digest) error {
-	for _, hash := range pieces {
-		for !s.archive.HasPiece(hash) && slices.Contains(s.Wanted().Pieces, hash) {
-			if !process.Sleep(ctx, 20*time.Millisecond) {
-				return ctx.Err()
-			}
-		}
-	}
-	return nil
-}
-
-// SecurePieces keeps copies of some pieces, and returns those that are lost.
-func (s Search) SecurePieces(ctx context.Context, pieces []store.Digest) (lost []store.Digest, _ error) {
-	for _, hash := range pieces {
-		if s.archive.HasPiece(hash) {
-			continue
-		}
-		if _, err := s.find(ctx, archive.Item{Hash: hash}, s.archive.PutPiece); errors.Is(err, ErrLost) {
-			lost = append(lost, hash)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return lost, nil
 }

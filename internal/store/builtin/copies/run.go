@@ -199,7 +199,7 @@ func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure 
 	return failure
 }
 
-// scrub takes one turn at the start, and from then on 1% of the time, or up to 10% if that is slow.
+// scrub takes half of the time until it has read all of the archive, and from then on 1%, or up to 10% if that is slow.
 func (s *Syncer) scrub(ctx context.Context) {
 	for {
 		var read int64
@@ -207,7 +207,11 @@ func (s *Syncer) scrub(ctx context.Context) {
 		s.scrubbed.Store(true)
 		s.filesSuspect.Store(true)
 		s.signal()
-		if !process.Sleep(ctx, scrubPause(took, read)) {
+		pause := took
+		if s.archive.Checked() {
+			pause = scrubPause(took, read)
+		}
+		if !process.Sleep(ctx, pause) {
 			return
 		}
 	}

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 )
@@ -17,7 +19,7 @@ import (
 // that was committed, this happens only if a majority of the disks have been lost.
 var ErrLost = errors.New("a majority of the stores lack it")
 
-// A Search looks for what a round may have to give up. It is for one attempt.
+// A Search tells what is lost from what has yet to be copied. It is for one attempt.
 type Search struct {
 	*Syncer
 	// MustAnswer says, by their indexes, which stores must have answered before anything counts as lost.
@@ -31,16 +33,89 @@ func (s *Syncer) NewSearch(ctx context.Context) Search {
 	return Search{Syncer: s, answering: sync.OnceValue(func() []cluster.Peer { return s.peers.AnsweringNow(ctx) })}
 }
 
-// SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
-func (s Search) SecureChain(ctx context.Context, head, start store.Head) error {
-	_, err := s.secureBack(ctx, head, start.Number)
+// NewSearchOfAll is NewSearch, for which nothing is lost while any store is silent.
+func (s *Syncer) NewSearchOfAll(ctx context.Context) Search {
+	search := s.NewSearch(ctx)
+	search.MustAnswer = slices.Repeat([]bool{true}, s.peers.Count)
+	return search
+}
+
+// Lost is the part of an inventory of which ErrLost holds.
+type Lost struct {
+	Segment bool
+	Files   []store.ModelKey
+	Pieces  []store.Digest
+}
+
+// Secure keeps copies of all that an inventory names, but for the segments up to start, and returns what it could not.
+func (s Search) Secure(ctx context.Context, inventory archive.Inventory, start store.Head) (lost Lost, failure error) {
+	isLost := func(_ any, err error) bool {
+		if !errors.Is(err, ErrLost) {
+			failure = cmp.Or(failure, err)
+		}
+		return errors.Is(err, ErrLost)
+	}
+	lost.Segment = isLost(s.secureBack(ctx, inventory.Head, start.Number))
+	for _, file := range inventory.Files {
+		for _, hash := range file.Blobs {
+			if failure == nil && !s.archive.HasBlob(hash) && isLost(s.secure(ctx, archive.Item{Hash: hash})) {
+				lost.Files = append(lost.Files, file.File)
+			}
+		}
+	}
+	for _, hash := range inventory.Pieces {
+		if failure == nil && !s.archive.HasPiece(hash) && isLost(s.find(ctx, archive.Item{Hash: hash}, s.archive.PutPiece)) {
+			lost.Pieces = append(lost.Pieces, hash)
+		}
+	}
+	lost.Files = slices.Compact(lost.Files)
+	return lost, failure
+}
+
+// await returns once the syncer has fetched all that lacking lists. It returns ErrLost if that holds of all that are left.
+func (s Search) await(ctx context.Context, lacking func() []archive.Item) error {
+	mayCome := func(item archive.Item) bool {
+		_, err := s.find(ctx, item, func([]byte) error { return nil })
+		return !errors.Is(err, ErrLost)
+	}
+	for {
+		left, pause := lacking(), 20*time.Millisecond
+		if len(left) == 0 {
+			return nil
+		}
+		if s.Obstacle() != "" { // or else they are on their way
+			if pause = 200 * time.Millisecond; !slices.ContainsFunc(left, mayCome) && len(lacking()) > 0 {
+				return ErrLost
+			}
+		}
+		if !process.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// AwaitRepairs returns once the scrub has had its first turn, and all that is known to be damaged has been replaced or is lost.
+func (s Search) AwaitRepairs(ctx context.Context) error {
+	for !s.scrubbed.Load() {
+		if !process.Sleep(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return UnlessLost(s.await(ctx, s.archive.Damage))
+}
+
+// UnlessLost is for a caller that does without what is lost, since waiting would not bring it back.
+func UnlessLost(err error) error {
+	if errors.Is(err, ErrLost) {
+		return nil
+	}
 	return err
 }
 
 // ErrUnlinked means that no chain of hashes leads from a segment back to the ones that are known to be committed.
 var ErrUnlinked = errors.New("put back what is missing, or move aside the files that are of another history")
 
-// Link is SecureChain for a head that nothing vouches for, which must not be wanted until this has succeeded.
+// Link secures the chain of a head that nothing vouches for, which must not be wanted until this has succeeded.
 // It returns ErrUnlinked if a segment of the chain is lost, or the chain does not lead to start.
 func (s Search) Link(ctx context.Context, head, start store.Head) error {
 	switch reached, err := s.secureBack(ctx, head, start.Number); {
@@ -63,18 +138,6 @@ func (s Search) secureBack(ctx context.Context, head store.Head, number uint64) 
 		}
 	}
 	return head, nil
-}
-
-// SecureBlobs keeps copies of some blobs, or returns ErrLost.
-func (s Search) SecureBlobs(ctx context.Context, blobs []store.Digest) error {
-	for _, hash := range blobs {
-		if !s.archive.HasBlob(hash) {
-			if _, err := s.secure(ctx, archive.Item{Hash: hash}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (s Search) secure(ctx context.Context, item archive.Item) (archive.Held, error) {

@@ -9,11 +9,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -163,7 +163,8 @@ func (s *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (
 	}
 }
 
-// AwaitAll returns once the archive holds all of an inventory that was committed in an incarnation.
+// AwaitAll returns once the archive holds all of an inventory that was committed in an incarnation, and is still wanted.
+// It returns ErrLost once the archive lacks only blobs and pieces that no store has.
 func (s *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
 	s.Want(in, inventory)
 	if _, err := s.Reach(ctx, inventory.Head.Number); err != nil {
@@ -178,14 +179,20 @@ func (s *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 	case own != inventory.Head:
 		return s.Diverge()
 	}
-	for _, hash := range inventory.Blobs() {
-		for !s.archive.HasBlob(hash) {
-			if !process.Sleep(ctx, 20*time.Millisecond) {
-				return ctx.Err()
+	left := append(inventory.Blobs(), inventory.Pieces...)
+	return s.NewSearchOfAll(ctx).await(ctx, func() (lacking []archive.Item) {
+		left = slices.DeleteFunc(left, func(hash store.Digest) bool { return s.archive.HasPiece(hash) || s.archive.HasBlob(hash) })
+		now, wanted := s.Wanted(), map[store.Digest]bool{}
+		for _, hash := range append(now.Blobs(), now.Pieces...) {
+			wanted[hash] = true
+		}
+		for _, hash := range left {
+			if wanted[hash] {
+				lacking = append(lacking, archive.Item{Hash: hash})
 			}
 		}
-	}
-	return s.awaitPieces(ctx, inventory.Pieces)
+		return lacking
+	})
 }
 
 // Diverge records that the archive has segments that are not in its incarnation's log. That happens only if a

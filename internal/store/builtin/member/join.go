@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 )
@@ -135,9 +136,9 @@ func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) (*Committe
 	return committed, m.awaitArchive(waiting, committed.Incarnation, committed.Inventory)
 }
 
-// awaitArchive returns once the archive holds an inventory, or says how far it has got when ctx ends.
+// awaitArchive returns once the archive holds all of an inventory that any store has, or says how far it has got when ctx ends.
 func (m *Member) awaitArchive(ctx context.Context, in incarnation.Record, want archive.Inventory) error {
-	err := m.Syncer.AwaitAll(ctx, in, want)
+	err := copies.UnlessLost(m.Syncer.AwaitAll(ctx, in, want))
 	if errors.Is(err, context.DeadlineExceeded) {
 		has, _ := m.Syncer.Head(context.WithoutCancel(ctx))
 		err = fmt.Errorf("copying the archive: %d of %d segments", has.Number, want.Head.Number)

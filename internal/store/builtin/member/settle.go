@@ -94,29 +94,22 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 	if err != nil || v.Machine().Meta().Incarnation == record.Incarnation {
 		return err
 	}
-	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head}
 	search := m.Syncer.NewSearch(ctx)
 	search.MustAnswer = record.TookPart[:]
-	switch err := search.SecureChain(ctx, inventory.Head, record.Start); {
-	case errors.Is(err, copies.ErrLost):
+	lost, err := search.Secure(ctx, inventory, record.Start)
+	if err != nil {
+		return err
+	}
+	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head, Lost: lost.Files, LostPieces: lost.Pieces}
+	if lost.Segment {
 		m.Log.Warn("segments are lost", "head", inventory.Head.Number, "going_on_from", record.Start.Number)
 		begin.Head = record.Start
-	case err != nil:
-		return err
 	}
-	for _, file := range inventory.Files {
-		switch err := search.SecureBlobs(ctx, file.Blobs); {
-		case errors.Is(err, copies.ErrLost):
-			m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", file.File.Model))
-			begin.Lost = append(begin.Lost, file.File)
-		case err != nil:
-			return err
-		}
+	for _, file := range lost.Files {
+		m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", file.Model))
 	}
-	if begin.LostPieces, err = search.SecurePieces(ctx, inventory.Pieces); err != nil {
-		return err
-	} else if len(begin.LostPieces) > 0 {
-		m.Log.Warn("jobs' pieces are lost, so those jobs are given up", "pieces", len(begin.LostPieces))
+	if len(lost.Pieces) > 0 {
+		m.Log.Warn("jobs' pieces are lost, so those jobs are given up", "pieces", len(lost.Pieces))
 	}
 	_, err = v.Propose(ctx, state.Command{Begin: begin}) // which is refused if another store was first
 	return err

@@ -73,9 +73,21 @@ func (c Census) Counts(i Incarnation) bool {
 // CensusOf is TakeCensus for reports, which are nil for the stores that did not answer.
 func CensusOf(reports []*Report) Census {
 	stores := make([]Incarnation, len(reports))
+	var unused Set
 	for i, r := range reports {
 		if r != nil {
-			stores[i] = r.Incarnation
+			stores[i], unused = r.Incarnation, unused|Set(rank(r.Unused))<<i
+		}
+	}
+	return censusBeside(unused, stores)
+}
+
+// censusBeside counts the stores that have never been used as empty, if any has been restored. They would otherwise outvote
+// the backup, and found a cluster without it.
+func censusBeside(unused Set, stores []Incarnation) Census {
+	for i, in := range stores {
+		if unused.Has(i) && in.Begun() && in.Counter == 1 && slices.ContainsFunc(stores, Incarnation.Restored) {
+			stores[i] = Incarnation{}
 		}
 	}
 	return TakeCensus(stores)

@@ -94,6 +94,7 @@ type Report struct {
 	Convening  bool // it is making a round's calls, or is in an operator's round
 	Beginning  bool // as in a Pledge
 	Spares     Set  // likewise
+	Unused     bool // likewise
 	Failing    bool // its disk returns errors
 }
 
@@ -151,5 +152,5 @@ func Parted(self int, reports []*Report) bool {
 		}
 		voting += rank(r.Voting)
 	}
-	return voting >= Majority(len(reports)) && !reports[self].Voting && reports[self].HasLog
+	return voting >= Majority(len(reports)) && !reports[self].Voting && !reports[self].Failing
 }

@@ -26,6 +26,8 @@ type Pledge struct {
 	// Spares is from its Pact, and is its answer to Confirm. An earlier one would not do, since a frozen guarantor may
 	// release a store that has yet to be frozen.
 	Spares Set
+	// Unused says that the log is as a new cluster's is founded, and has had no leader.
+	Unused bool `cbor:",omitempty"`
 }
 
 // A Verb is a kind of call in a round.
@@ -66,6 +68,8 @@ type Call struct {
 	Longest int
 	// Without is zero, except in a PactRound.
 	Without Set
+	// Through says that the round is one through a store.
+	Through bool `cbor:",omitempty"`
 }
 
 var (
@@ -121,8 +125,8 @@ func roundWithout(stores int, without Set) Round {
 	return r
 }
 
-// Through makes a round choose a store that reaches all the others, if that has a log. Any bare majority that includes
-// the best log is safe, but one without that store may be unable to talk.
+// Through makes a round choose a store that reaches all the others. Any bare majority that includes the best log is safe, but
+// one without that store may be unable to talk.
 func (r Round) Through(store int) Round {
 	r.bridge[store] = true
 	return r
@@ -149,7 +153,7 @@ func (r *Round) Call() Call {
 	if r.verb == Done {
 		return Call{Verb: Done}
 	}
-	c := Call{Verb: r.verb, Store: r.order[r.step], Without: r.without}
+	c := Call{Verb: r.verb, Store: r.order[r.step], Without: r.without, Through: r.bridge != [MaxStores]bool{}}
 	if r.verb >= Begin {
 		for _, p := range r.pledges {
 			c.Term = max(c.Term, p.Term+1)
@@ -159,7 +163,7 @@ func (r *Round) Call() Call {
 			c.Store = c.Best
 		}
 		own := r.pledges[c.Store]
-		c.Copy = c.Store != c.Best && (own.Incarnation != r.next || r.without != 0 && own.Log.Before(r.pledges[c.Best].Applied))
+		c.Copy = c.Store != c.Best && (own.Incarnation != r.next || own.Log == Position{} || r.without != 0 && own.Log.Before(r.pledges[c.Best].Applied))
 	}
 	c.Nonce = r.pledges[c.Store].Nonce
 	return c
@@ -253,10 +257,11 @@ func (r *Round) wasCutShort() bool {
 // the longest archive among the rest.
 func (r *Round) discount() Census {
 	var incarnations [MaxStores]Incarnation
+	var unused Set
 	for i, p := range r.pledges {
-		incarnations[i] = p.Incarnation
+		incarnations[i], unused = p.Incarnation, unused|Set(rank(p.Unused))<<i
 	}
-	census := TakeCensus(incarnations[:r.stores])
+	census := censusBeside(unused, incarnations[:r.stores])
 	for i := range r.stores {
 		if p := &r.pledges[i]; !census.Counts(p.Incarnation) {
 			p.Log, p.Hidden, p.Segments = Position{}, Position{}, 0
@@ -284,7 +289,7 @@ func (r *Round) choose() error {
 
 	stores := r.order[:r.count]
 	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j)) })
-	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), rank(r.bridge[j])-rank(r.bridge[i]), byRoom(i, j)) })
+	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), byRoom(i, j)) })
 	r.count = Majority(r.stores)
 	switch {
 	case lost(stores[0]) == 1:
@@ -294,6 +299,7 @@ func (r *Round) choose() error {
 	case r.Hider() >= 0:
 		return ErrHiddenLog
 	}
+	slices.SortStableFunc(stores[1:], func(i, j int) int { return rank(r.bridge[j]) - rank(r.bridge[i]) })
 	slices.Reverse(stores[:r.count])
 	return nil
 }

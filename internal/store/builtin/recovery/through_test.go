@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -9,7 +11,7 @@ func TestARoundThroughAStoreStillChoosesTheBestLog(t *testing.T) {
 	for _, c := range []struct {
 		indexes [3]uint64
 		want    []int
-	}{{[3]uint64{3, 2, 1}, []int{2, 0}}, {[3]uint64{1, 2, 3}, []int{1, 2}}, {[3]uint64{2, 3, 0}, []int{0, 1}}} {
+	}{{[3]uint64{3, 2, 1}, []int{2, 0}}, {[3]uint64{1, 2, 3}, []int{1, 2}}, {[3]uint64{2, 3, 0}, []int{2, 1}}} {
 		var started []int
 		round := NewRound(3, 1).Through(2)
 		for call := round.Call(); call.Verb != Done; call = round.Call() {
@@ -24,5 +26,22 @@ func TestARoundThroughAStoreStillChoosesTheBestLog(t *testing.T) {
 		if !slices.Equal(started, c.want) {
 			t.Errorf("with logs of %v it starts %v, not %v", c.indexes, started, c.want)
 		}
+	}
+}
+
+func TestARoundThroughAnEmptyStoreLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{3, 5} {
+		all, random := sortedSteps(n), rand.New(rand.NewPCG(2, uint64(n)))
+		for range 10_000 {
+			w := newWorld(n, budget{elections: 8, writes: 4, crashes: 4, losses: 4, backups: 3, joins: 5, rounds: 3}, sound)
+			w.bridged = true
+			w.wander(t, all, random)
+		}
+	}
+	w := newWorld(3, budget{elections: 2, writes: 2, losses: 2, rounds: 1}, sound)
+	w.bridged = true
+	if states, story := explore(w); story != nil {
+		t.Errorf("after %d states, a committed entry is lost when: %s", states, strings.Join(story, "; "))
 	}
 }

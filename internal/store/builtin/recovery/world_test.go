@@ -12,6 +12,8 @@ type world struct {
 	active [maxRounds]bool
 	left   budget
 	flaw   flaw
+	// bridged has every round go through the last store.
+	bridged bool
 
 	committed  log
 	commitTerm int8
@@ -337,6 +339,9 @@ func (w *world) call(r int) bool {
 			return false
 		}
 		w.active[r], *round = true, NewRound(w.n, uint64(firstValue+r))
+		if w.bridged {
+			*round = round.Through(w.n - 1)
+		}
 		if w.flaw == skipOne {
 			*round, _ = ForcedRound(w.n, []int{0}, Incarnation{})
 			round.forced = false

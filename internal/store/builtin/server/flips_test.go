@@ -237,7 +237,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 	d.flipEvery(leader, []byte("insurer-06"))
 	d.reconnect(follower)
 	eventually(t, "the follower has caught up", func() bool {
-		h := answer(w, follower, builtin.HealthCall, builtin.None{})
+		h := answer(w, follower, builtin.HealthCall, builtin.HealthQuery{})
 		return h != nil && h.CaughtUp
 	})
 	w.question()

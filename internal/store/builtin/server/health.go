@@ -24,11 +24,21 @@ import (
 
 // health proves what it reports: it reads through a quorum, waits a moment for the archive
 // to hold all that it read, and compares its state with the others'.
-func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHealth, error) {
+func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.StoreHealth, error) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
+	var none builtin.None
+	checking, checked := context.WithTimeout(ctx, time.Second) // which a disk that hangs can't prolong
+	defer checked()
+	go func() {
+		defer checked()
+		if q.SpotCheck && s.spotChecks.TryAcquire(1) {
+			defer s.spotChecks.Release(1)
+			s.archive.SpotCheck(checking)
+		}
+	}()
 	record, standing := s.peers.Standing()
-	h := store.StoreHealth{Name: s.name, Incarnation: record.Counter, Full: s.full(), Sound: s.syncer.Sound()}
+	h := store.StoreHealth{Name: s.name, Incarnation: record.Counter, Full: s.full(), Sound: true}
 	h.Phase, h.Detail = s.member.Phase()
 	if errors.Is(standing, recovery.ErrSplit) {
 		h.Detail = standing.Error()
@@ -50,10 +60,15 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 			}
 		}
 	}
+	<-checking.Done()
+	h.Unchecked = !s.archive.Checked()
+	h.Sound = h.Sound && s.syncer.Sound()
 	if fault := s.member.Disk.Fault(); fault != nil {
 		h.Sound, h.Detail = false, fault.Error()
 	} else if h.Quorum && !(h.Sound && h.CaughtUp) {
 		h.Detail = cmp.Or(h.Detail, s.syncer.Obstacle())
+	} else if h.Quorum && h.Unchecked {
+		h.Detail = cmp.Or(h.Detail, "since it started, it has yet to read all of its older files")
 	}
 	if stopped := s.stopped(); stopped != nil {
 		h.Phase, h.Quorum, h.Detail = store.Waiting, false, stopped.Error()
@@ -74,7 +89,7 @@ func unopened(name string, fault error) http.Handler {
 		fault = fmt.Errorf("%w: %w", kv.ErrDisk, fault)
 	}
 	mux := http.NewServeMux()
-	builtin.HealthCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*store.StoreHealth, error) {
+	builtin.HealthCall.Handle(mux, func(context.Context, pki.Identity, *builtin.HealthQuery) (*store.StoreHealth, error) {
 		return &store.StoreHealth{Name: name, Phase: store.Waiting, Detail: fault.Error()}, nil
 	})
 	member.ReleaseCall.Handle(mux, func(_ context.Context, _ pki.Identity, none *builtin.None) (*builtin.None, error) { return none, nil })

@@ -149,3 +149,19 @@ func TestAMoveLeavesOutNothingThatOldStoresHaveConfirmed(t *testing.T) {
 	confirmations["a switch"](d, "other")
 	d.refuses(d.checkLast(dir), "changed since the backup")
 }
+
+func TestStoresThatHaveNeverRunDoNotOutvoteABackup(t *testing.T) {
+	t.Parallel()
+	old := layOut(t, 1).begin()
+	old.decide("kept", "kept")
+	dir := old.newBackup()
+	for _, restored := range [][]int{{1}, {0, 2}} {
+		d := layOut(t, 3)
+		d.version = old.version
+		check(d.restore(dir, false, restored...))
+		d.start(d.all()...)
+		d.awaitRedundant()
+		d.expect("kept", "kept")
+		d.kill(d.all()...)
+	}
+}

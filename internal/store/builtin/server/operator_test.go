@@ -62,7 +62,7 @@ func TestReplacingAStore(t *testing.T) {
 	d.awaitRedundant()
 
 	oldConfig := must(cluster.LoadConfig(filepath.Join(old, "node.json")))
-	if _, err := builtin.HealthCall.Call(d.ctx, must(rpc.LoadCredentials(oldConfig)), oldConfig.Stores[0], &builtin.None{}); err == nil {
+	if _, err := builtin.HealthCall.Call(d.ctx, must(rpc.LoadCredentials(oldConfig)), oldConfig.Stores[0], &builtin.HealthQuery{}); err == nil {
 		t.Error("the old store's certificate still works")
 	}
 	d.kill(0) // the successor is needed for a quorum

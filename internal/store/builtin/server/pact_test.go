@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func (d *drill) awaitGuarantors(stores ...int) {
@@ -98,4 +99,16 @@ func TestACleanStopLeavesTheOthersFreeToGoOn(t *testing.T) {
 	d.reconnect(2)
 	d.decide("after", "another")
 	d.expect("before", "a result")
+}
+
+func TestAStoreThatWakesGoesOnWithTheLastOfAPact(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN17")
+	d := layOut(t, 3)
+	d.longSilence = "1s"
+	d.begin().pause(2)
+	d.awaitGuarantors(0, 1)
+	d.kill(1)
+	d.resume(2)
+	d.expectAcceptance("after", 15*time.Second)
 }

@@ -17,3 +17,22 @@ func TestOneCutLinkAndOneRestartStopNothing(t *testing.T) {
 	d.decide("after", "another")
 	d.expect("before", "a result")
 }
+
+func TestOneCutLinkAndOneEmptyDiskStopNothing(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	d.wipe(2)
+	d.decide("before", "a result")
+	d.acceptJob("night")
+	d.part(0, 1)
+	d.start(2)
+	d.expectAcceptance("during", patience)
+	if pieces := d.files(2, pieceFiles); len(pieces) != 2 {
+		t.Errorf("it votes with the pieces %v", pieces)
+	}
+	d.decide("after", "another")
+	d.network.parted.Clear()
+	d.awaitRedundant()
+	d.expect("before", "a result")
+	d.expect("after", "another")
+}

@@ -4,6 +4,7 @@ package server
 // an ID both in the clear and hashed, so either kind of index serves. After that, only one that has been made of the twins.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -38,11 +39,29 @@ func (s *server) putTwin(ctx context.Context, twin []byte) (none builtin.None, _
 	return none, s.archive.PutTwin(twin)
 }
 
-// purge says that the store is busy until its archive has nothing in the clear.
+// purgePatience is how long a store that is in trouble, and gets no further, holds up a migration.
+const purgePatience = 15 * time.Second
+
+// purge says that the store is busy until its archive has nothing in the clear. It fails if that is not on its way.
 func (s *server) purge(ctx context.Context, none builtin.None) (builtin.None, error) {
-	if h, _ := s.health(ctx, none); !h.CaughtUp || !archive.IsConverted(s.archive.Dir()) {
-		process.Sleep(ctx, 200*time.Millisecond)
-		return none, store.ErrBusy
+	had, _ := s.archive.Head()
+	for start := time.Now(); ; {
+		h, _ := s.health(ctx, builtin.HealthQuery{})
+		if h.CaughtUp && archive.IsConverted(s.archive.Dir()) {
+			break
+		}
+		trouble := s.syncer.Obstacle()
+		if h.Full {
+			trouble = cmp.Or(trouble, "its disk is full")
+		} else if !h.Quorum {
+			trouble = cmp.Or(trouble, h.Detail)
+		}
+		if !process.Sleep(ctx, 200*time.Millisecond) || trouble == "" || h.Segments > had.Number {
+			return none, store.ErrBusy
+		}
+		if time.Since(start) > purgePatience {
+			return none, errors.New(trouble)
+		}
 	}
 	dropped, err := query(ctx, s, (*state.View).DroppedBlobs)
 	for _, hash := range dropped {

@@ -16,9 +16,12 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
+// Founded is where the log of a new cluster ends.
+var Founded = recovery.Position{Term: 1, Index: 1}
+
 // Found writes the state that a new cluster begins with, as of a first entry that does nothing.
 func Found(db *pebble.DB) error {
-	meta := Meta{Version: version, Applied: recovery.Position{Term: 1, Index: 1}}
+	meta := Meta{Version: version, Applied: Founded}
 	return db.Set(metaTable.key(""), codec.Marshal(meta), pebble.NoSync)
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -168,6 +169,15 @@ func (d *Disk) WriteSnapshot(w io.Writer) error {
 		return nil
 	})
 	return errors.Join(err, writing)
+}
+
+// Promised verifies the files, and returns what the state will hold once all of the log has been applied.
+func (d *Disk) Promised() (p *store.Contents, _ error) {
+	err := d.inspect(func(c *contents) (err error) {
+		p, err = c.promised()
+		return err
+	})
+	return p, err
 }
 
 func (d *Disk) inspect(f func(*contents) error) error {

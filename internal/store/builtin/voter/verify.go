@@ -156,12 +156,16 @@ func Promised(data string) (p *store.Contents, _ error) {
 		return &store.Contents{}, nil
 	}
 	err := inspectStopped(stoppedFolder(data), func(c *contents) (err error) {
-		var next []state.Entry
-		for position, command := range c.log.Unapplied {
-			next = append(next, state.Entry{Position: position, Command: command})
-		}
-		p, err = c.view.ContentsAfter(next)
+		p, err = c.promised()
 		return err
 	})
 	return p, err
+}
+
+func (c *contents) promised() (*store.Contents, error) {
+	var next []state.Entry
+	for position, command := range c.log.Unapplied {
+		next = append(next, state.Entry{Position: position, Command: command})
+	}
+	return c.view.ContentsAfter(next)
 }
