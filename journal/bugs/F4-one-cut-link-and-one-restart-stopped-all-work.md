@@ -11,4 +11,5 @@ The report now says `Leaderless`, and the wait doubles with each round, since el
 
 **Test.** `TestOneCutLinkAndOneRestartStopNothing`.
 
-**What is left.** A store that restarts with an empty disk can't be chosen, so it still waits for the link.
+**With an empty disk.** An independent test showed that such a store could not be chosen, so all work still waited for the link. The round now chooses it too, if a majority have logs. It copies the archive and the best log's state first, as in a pact.
+That is safe for the same reason: any leader needs the best log's vote. `TestOneCutLinkAndOneEmptyDiskStopNothing` shows it on real stores, and `TestARoundThroughAnEmptyStoreLosesNothing` in the model. Work waits for that copy.
