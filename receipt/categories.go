@@ -3,7 +3,6 @@ package receipt
 // This file is what an input makes of a value that is none of its categories.
 
 import (
-	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -11,55 +10,58 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// MissingText is the string that stands for a missing value of a BYTES input. That is the empty one, unless the
-// model knows only "nan", which is how scikit-learn's encoders are exported if they were fitted with gaps.
-func (p Port) MissingText() string {
-	if !p.knows("") && p.knows("nan") {
-		return "nan"
-	}
-	return ""
-}
-
-func (p Port) knows(text string) bool {
-	_, found := slices.BinarySearch(p.Vocabulary, text)
-	return found
-}
-
 // noteUnknown lists an input's strings that the model has no category for. It compares none if it has no vocabulary.
 func (c *Card) noteUnknown(list *Saturations, port int, t *Tensor) {
 	p := c.Inputs[port]
 	for i, text := range t.Text {
-		if len(p.Vocabulary) > 0 && len(*list) < MaxSaturations && !p.knows(text) {
-			list.add(Saturation{Input: p.Name, Index: i, Column: p.column(i), Unknown: true, Near: c.nearMatches()[port][skeleton(text)]})
+		if len(p.Vocabulary) == 0 || len(*list) >= MaxSaturations {
+			return
+		}
+		if words := c.words(); !words.columns[port][i].knows(text) {
+			near := words.near[port][skeleton(text)]
+			if !words.columns[port][i].knows(near) {
+				near = ""
+			}
+			list.add(Saturation{Input: p.Name, Index: i, Column: p.column(i), Unknown: true, Near: near})
 		}
 	}
+}
+
+// MissingText is the string that stands for a missing value of a BYTES input, if all its columns have the same categories.
+//
+// See Card.Gaps for each column's own.
+func (p Port) MissingText() string {
+	text, _ := textColumn{vocabulary: p.Vocabulary}.gap().Fill(false)
+	return text
 }
 
 // listsCategories reports whether a stage looks values up among categories. One key is only a test, as for a missing value.
 func (s Stage) listsCategories() bool { return s.Op == "Find" && len(s.Values) > 1 }
 
-// A nearIndex has, for each input, its vocabulary by skeleton. It is made when a string is first unknown.
-type nearIndex struct {
+// A wordIndex is what a card knows of each input's strings. It is made when it is first needed.
+type wordIndex struct {
 	once    sync.Once
-	byInput []map[string]string
+	columns [][]textColumn
+	near    []map[string]string // the vocabulary by skeleton
 }
 
-func (c *Card) nearMatches() []map[string]string {
-	index := c.near
+func (c *Card) words() *wordIndex {
+	index := c.index
 	if index == nil {
-		index = new(nearIndex)
+		index = new(wordIndex)
 	}
 	index.once.Do(func() {
+		index.columns = textColumns(c.Inputs)
 		for _, p := range c.Inputs {
 			near := map[string]string{}
 			for _, text := range p.Vocabulary {
 				near[skeleton(text)] = text
 			}
 			delete(near, "")
-			index.byInput = append(index.byInput, near)
+			index.near = append(index.near, near)
 		}
 	})
-	return index.byInput
+	return index
 }
 
 // maxNear bounds the strings that have a near match or are one, and so the time and the room that listing them takes.

@@ -29,7 +29,7 @@ type inspection struct {
 	Parameters int              `json:"parameters"`
 	Slices     int              `json:"slices"`
 	Salted     bool             `json:"salted"`
-	Inputs     []receipt.Port   `json:"inputs"`
+	Inputs     []describedInput `json:"inputs"`
 	Outputs    []receipt.Port   `json:"outputs"`
 	Layers     []inspectedLayer `json:"layers"`
 	Costs      []proof.Estimate `json:"costs"`
@@ -56,7 +56,7 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	cuts := m.Cut(max(c.Slices, 2))
-	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Salted: len(m.Salt) > 0, Inputs: m.Inputs, Outputs: m.Outputs}
+	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Salted: len(m.Salt) > 0, Inputs: describeInputs(m.Inputs), Outputs: m.Outputs}
 	for i, cut := range cuts {
 		for _, op := range m.Ops[cut.First:cut.End] {
 			if kindOf(op) == "sum" { // which only rearranges, and costs nothing
@@ -89,14 +89,16 @@ func (r inspection) text() string {
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%d parameters in %d slices\n\n", r.Parameters, r.Slices)
+	var inputs []receipt.Port
 	for _, p := range r.Inputs {
-		fmt.Fprintf(w, "input\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
+		inputs = append(inputs, p.Port)
+		fmt.Fprintf(w, "input\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p.Port))
 	}
 	for _, p := range r.Outputs {
 		fmt.Fprintf(w, "output\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
 	}
 	fmt.Fprint(w, "\nThe card is in every receipt. It shows the names, shapes and scales above, and no weight, threshold or leaf.\n")
-	for _, p := range slices.Concat(r.Inputs, r.Outputs) {
+	for _, p := range slices.Concat(inputs, r.Outputs) {
 		for _, line := range publicConstants(p) {
 			fmt.Fprintf(w, "public\t%q\t%s\n", p.Name, line)
 		}

@@ -12,10 +12,11 @@ import (
 
 // Version goes up with every release that makes another model of some file. A card has it, so that whoever recomputes a
 // commitment knows which releases can. Cards of format 1 have none: they are all of version 1, which is release 0.1.0's.
+// Package trees gives 3 to the few files of which it makes another model than release 0.2.0 did, so the others keep their commitments.
 const Version = 2
 
 func describe(m *model.Model, g *onnx.Graph) error {
-	m.Importer = Version
+	m.Importer = max(m.Importer, Version)
 	if err := receipt.NameColumns(m.Inputs, g.Columns); err != nil {
 		return fmt.Errorf("the file's %s: %w", onnx.ColumnsKey, err)
 	}

@@ -73,8 +73,8 @@ func (im *importer) declareInput(v onnx.Value, nodes []*onnx.Node) error {
 }
 
 // textsIn returns the strings that the elements of a value of strings can be: the
-// numbers of those that the graph spells out, and the inputs that it passes on.
-func (im *importer) textsIn(x []*scalar) (numbers []float64, inputs []*input) {
+// numbers of those that the graph spells out, and the inputs' columns that it passes on.
+func (im *importer) textsIn(x []*scalar) (numbers []float64, columns []*scalar) {
 	seen := map[*scalar]bool{}
 	for pending := slices.Clone(x); len(pending) > 0; pending = pending[1:] {
 		s := pending[0]
@@ -84,18 +84,18 @@ func (im *importer) textsIn(x []*scalar) (numbers []float64, inputs []*input) {
 		case s.op == "Where":
 			pending = append(pending, s.args[1:]...)
 		case s.op == "Label" && s.args[0].op == columnOp && s.args[0].choice != nil:
-			inputs = append(inputs, im.inputOf(s.args[0].place))
+			columns = append(columns, s.args[0])
 		default:
 			numbers = append(numbers, s.values...)
 		}
 		seen[s] = true
 	}
 	slices.Sort(numbers)
-	return slices.Compact(numbers), inputs
+	return slices.Compact(numbers), columns
 }
 
-func (im *importer) inputOf(column int) *input {
-	inputs := im.inputs
+func (im *importer) inputOf(s *scalar) *input {
+	column, inputs := s.place, im.inputs
 	for column >= inputs[0].port.Width() {
 		column, inputs = column-inputs[0].port.Width(), inputs[1:]
 	}
@@ -107,12 +107,15 @@ func (im *importer) compare(x *value, numbers []float64) {
 	if x.typ != onnx.String {
 		return
 	}
-	_, inputs := im.textsIn(x.at)
-	for _, in := range slices.Compact(inputs) {
+	_, columns := im.textsIn(x.at)
+	for _, in := range slices.Compact(each(columns, im.inputOf)) {
 		im.spend(len(numbers))
 		for _, number := range numbers {
 			in.compared[im.texts[int(number)]] = true
 		}
+	}
+	for _, column := range columns {
+		im.lookups = append(im.lookups, lookup{column, numbers})
 	}
 }
 
@@ -176,6 +179,12 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 		features.readings = append(features.readings, im.readingOf(each(im.unknown, im.in(onnx.Float).negate)))
 		features.codes = append(features.codes, b.Input(len(im.unknown)))
 	}
+	categories := im.ownCategories()
+	if len(categories) > 0 { // It ignores these too.
+		reading := im.readingOf(categories)
+		reading.Key = 4
+		features.readings, features.codes = append(features.readings, reading), append(features.codes, b.Input(reading.Key*len(categories)))
+	}
 	m, err := b.Finish(features.codes, []model.TensorID{codes})
 	if err != nil {
 		return nil, err
@@ -187,5 +196,8 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 	}
 	ports[0].Joined, ports[0].Codes = false, b.Shape(codes).Len()
 	m.Inputs, m.Outputs, m.Parameters = inputs, ports, im.parameters
+	if len(categories) > 0 {
+		m.Importer = withCategories
+	}
 	return m, nil
 }

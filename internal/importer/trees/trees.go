@@ -57,6 +57,7 @@ type importer struct {
 	inputs    []*input
 	texts     []string           // by number
 	numbers   map[string]float64 // of the texts
+	lookups   []lookup
 	// unknown lists scalars that are 1 for a request that ONNX Runtime would refuse, or that we could not follow it on, and otherwise 0.
 	unknown    []*scalar
 	bounds     map[*scalar]*interval // of those after the trees, as far as they were needed

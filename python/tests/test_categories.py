@@ -1,0 +1,44 @@
+"""Columns of strings, before trees and in prepared files, against scikit-learn."""
+
+import warnings
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import onnx
+from skl2onnx import to_onnx
+from skl2onnx.common.data_types import StringTensorType
+from sklearn.ensemble import GradientBoostingClassifier
+from sklearn.linear_model import LogisticRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import OneHotEncoder
+
+import sliceproof
+import test_fidelity
+from cases import Array, random
+
+
+def one_hot() -> Any:
+    return OneHotEncoder(handle_unknown="ignore", sparse_output=False)
+
+
+class CategoriesTest(test_fidelity.FidelityTest):
+    def models(self, encoder: Any, *columns: list[Any]) -> Iterator[tuple[Any, Array]]:
+        """Writes each kind of file in turn, and yields its pipeline and its training rows. Every category has its own risk."""
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+        places = [random.integers(0, len(words), 400) for words in columns]
+        x = np.stack([np.array(words, object)[place] for words, place in zip(columns, places, strict=True)], 1)
+        y = np.int64(random.random(400) < np.mean(places, 0) / 3)
+        for last in (GradientBoostingClassifier(n_estimators=20), LogisticRegression()):
+            pipeline = make_pipeline(encoder, last).fit(x, y)
+            graph = to_onnx(pipeline, initial_types=[("X", StringTensorType([None, len(columns)]))], target_opset={"": 18, "ai.onnx.ml": 3})
+            if isinstance(last, LogisticRegression):
+                self.prepare(graph, {"X": x})
+            else:
+                onnx.save(graph, self.out)
+            yield pipeline, x
+
+    def test_a_category_of_another_column_is_marked(self) -> None:
+        rows = np.array([["1", "3 to 5"], ["3 to 5", "none"], ["none", "none"], ["1", "1"]], object)
+        for _ in self.models(one_hot(), ["none", "1", "2 to 4"], ["none", "1 to 2", "3 to 5"]):
+            self.assertEqual(sliceproof.run(self.out, {"X": rows}).marked, [1, 3])
