@@ -32,6 +32,8 @@ type modelFile struct {
 	// on to measure one cut. See journal/measurements.md.
 	Exact bool `help:"Only that cut, and no coarser ones."`
 	columnsFlag
+
+	mayBePublished bool // by an earlier release, so that an auditor needs its commitment whatever its card shows
 }
 
 func (f modelFile) cuts() []int {
@@ -54,6 +56,10 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
 	}
 	m, err := importer.Import(file)
+	if errors.Is(err, importer.ErrNotSecret) && f.mayBePublished {
+		con.note("warning: %s can't be published, since %v", f.File, err)
+		err = nil
+	}
 	if unsupported, ok := errors.AsType[*importer.UnsupportedError](err); ok && con.json {
 		con.result(map[string]any{"unsupported": unsupported.Nodes}, "")
 	}
@@ -106,6 +112,7 @@ type commitCmd struct {
 }
 
 func (c *commitCmd) Run(ctx context.Context, con *console) error {
+	c.mayBePublished = true
 	_, m, err := c.load(con)
 	if err != nil {
 		return err

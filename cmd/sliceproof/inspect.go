@@ -97,7 +97,7 @@ func (r inspection) text() string {
 	for _, p := range r.Outputs {
 		fmt.Fprintf(w, "output\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
 	}
-	fmt.Fprint(w, "\nThe card is in every receipt. It shows the names, shapes and scales above, and no weight, threshold or leaf.\n")
+	fmt.Fprintf(w, "\nThe %s.\n", describeCard(slices.Concat(inputs, r.Outputs)))
 	for _, p := range slices.Concat(inputs, r.Outputs) {
 		for _, line := range publicConstants(p) {
 			fmt.Fprintf(w, "public\t%q\t%s\n", p.Name, line)

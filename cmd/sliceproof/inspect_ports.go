@@ -5,8 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/receipt"
 )
+
+func describeCard(ports []receipt.Port) string {
+	const text = "card is in every receipt. It shows the ports' names, shapes, scales and categories, and the steps before and after the proof, with %d numbers that are not round"
+	return fmt.Sprintf(text, importer.PublicNumbers(ports))
+}
 
 // describePort says what becomes of a port's values, and above all where they clip.
 func describePort(p receipt.Port) string {

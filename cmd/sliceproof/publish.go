@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -48,6 +49,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	con.note("the %s; model inspect lists them", describeCard(slices.Concat(m.Inputs, m.Outputs)))
 	// Check that the cluster answers, and could take the file, before spending minutes on compiling.
 	if err := admin.CheckRoom(ctx, len(onnx)); err != nil {
 		return clientError(err)

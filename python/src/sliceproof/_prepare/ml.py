@@ -158,8 +158,8 @@ def _label_encoder(n: Node) -> Value:
     table = np.append(values, n.get("default_tensor", default))
     if values.dtype.kind in "iu" and (table != table.astype(np.float32)).any():
         raise Unsupported(g.INEXACT)
-    # A card's tables hold float32.
-    if values.dtype == object or not np.array_equal(table, table.astype(np.float32), equal_nan=True):
+    # A card's tables hold float32. They are public, so they may number the categories, but not weigh them as a target encoder does.
+    if values.dtype == object or not np.array_equal(table, np.rint(table).astype(np.float32), equal_nan=True):
         return g.gather(table, _mapped(n, keys, np.arange(len(keys)), len(keys)))
     return _mapped(n, keys, values, table[-1])
 

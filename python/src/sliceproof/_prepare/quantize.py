@@ -408,7 +408,7 @@ class Quantizer(Coder):
         """Writes a short output as a sum that is neither rounded nor clamped, and what the card makes of it, if it is one."""
         if t.raw or t.size > UNROUNDED:
             return None
-        if is_linear(t) and is_linear(algebra.affine(t)[0]):
+        if is_linear(t) and _follows_sum(t):
             linear = collect(t, self.readers)
             return None if linear.as_multiple() else self.sum(t, linear, public=True)
         by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
@@ -700,6 +700,12 @@ def _magnitude(terms: Sequence[tuple[Term, Codes]], bias: Array) -> float:
     """Bounds the magnitude of a sum, whatever the codes are."""
     spreads = (_spread(term, term.weights, replace(codes, lo=-codes.magnitude, hi=codes.magnitude)) for term, codes in terms)
     return sum(spreads) / 2 + float(np.abs(bias).max())
+
+
+def _follows_sum(t: Tensor) -> bool:
+    """Whether t only scales, shifts and rearranges a sum. Its gain and bias are then that layer's own, and are secret."""
+    leaf = algebra.affine(t)[0]
+    return is_linear(leaf) or leaf.op in ("Reshape", "Transpose") and _follows_sum(leaf.source)
 
 
 def _edges(t: Tensor) -> list[float] | None:

@@ -1,0 +1,17 @@
+# ZK1: A network before trees was in every receipt
+
+**Who found it.** An independent test of proofs and receipts.
+
+**How it showed.** A stack of a perceptron and gradient boosting was taken as it was exported. Each receipt had all 833 of the network's weights, while `model inspect` said that the card had none.
+
+**Cause.** Whatever comes before trees is computed by the card. `MatMul` was allowed there for PCA, and skl2onnx writes a perceptron with it.
+
+**Fix.** `internal/importer/public.go` is now the one rule for what a card may show, and every import ends with it. It refuses the weights of a product or a sum, a table's rows, and the points of a distance. `prepare` proves such a model in secret. `inspect` and `publish` count the card's numbers, and deny nothing.
+
+PCA stays, with its commitments. Its axes have length 1 and are orthogonal, which no trained layer's are. Asking such a file for a flag would have refused pipelines that work. Weights that are all multiples of 1/1,024 still pass for a formula's constants.
+
+`model commit` and `store migrate` only warn, since they deal with versions that are published already.
+
+**Test.** `test_secrecy.py` compares the exports, the hard cases and the frozen files with their cards, by a rule of its own. `test_a_learned_step_before_trees_is_refused_until_it_is_prepared` is this bug.
+
+**Cost.** A random projection or a discriminant analysis before trees now needs `prepare`. Receipts that were given out can't be taken back.
