@@ -43,10 +43,16 @@ func WeightsFile(hash Digest, serial uint64) string {
 
 // Drops reports whether a file of the model is one to be deleted. That stays so for good.
 func (l Life) Drops(file string) bool {
+	serial, ofWeights := SerialOf(file)
+	return ofWeights && serial < l.Floor
+}
+
+// SerialOf undoes WeightsFile.
+func SerialOf(file string) (serial uint64, ofWeights bool) {
 	piece, ofWeights := strings.CutPrefix(file, weightsPrefix)
 	_, digits, _ := strings.Cut(piece, "-")
-	serial, _ := strconv.ParseUint(digits, 10, 64)
-	return ofWeights && serial < l.Floor
+	serial, _ = strconv.ParseUint(digits, 10, 64)
+	return serial, ofWeights
 }
 
 // NextLife returns the life in which a model is retired under a name, or is so no longer.

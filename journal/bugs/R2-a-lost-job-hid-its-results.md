@@ -9,3 +9,5 @@
 **The checker.** Its fault waited only for lone requests to finish, and now waits for jobs too. Its judge excuses one answer more: a 410 to a job that is sent again, if that job was accepted in the stretch that the database lost.
 
 **Tests.** `TestALostJobKeepsItsDecidedLines`, and `TestARollbackExcusesOnlyTheRecordsOfItsOwnJobs` for the judge.
+
+**The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost.

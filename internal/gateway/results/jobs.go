@@ -100,8 +100,8 @@ func (r *Reader) lineIndex(ctx context.Context, job *store.JobStatus) (lineIndex
 
 func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineIndex, error) {
 	count := job.Lines
-	if job.Lost && len(job.Runs) > 0 {
-		count = job.Runs[len(job.Runs)-1].End() - 1
+	for _, run := range job.Runs { // since a lost job may not know how many lines it had
+		count = max(count, run.End()-1)
 	}
 	index, known := make(lineIndex, count), make([]bool, count)
 	for i := range index {

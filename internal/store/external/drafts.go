@@ -24,10 +24,10 @@ func (s *outcomes) writeDraft(ctx context.Context, hash store.Digest, body []byt
 // thinDraft takes one that has lost keys, and reports whether there was any.
 func (s *outcomes) thinDraft(ctx context.Context, hint store.Disposal) (busy bool, _ error) {
 	var hash []byte
-	var draft store.Segment
+	var period store.Period
 	_, err := s.snapshot(ctx, func(b batch) {
 		each(b, `SELECT body, period FROM drafts WHERE period < $1 OR erased < $2 LIMIT 1`,
-			[]any{hint.Before, len(hint.Erased)}, []any{&hash, &draft.Period.Time}, func() error { return nil })
+			[]any{hint.Before, len(hint.Erased)}, []any{&hash, &period.Time}, func() error { return nil })
 	})
 	if err != nil || hash == nil {
 		return false, nil // as in thinSome
@@ -36,19 +36,11 @@ func (s *outcomes) thinDraft(ctx context.Context, hint store.Disposal) (busy boo
 	if err != nil {
 		return false, err
 	}
-	name := blobs.BodyName(store.Digest(hash))
-	body, err := s.bucket.Get(ctx, name)
-	if err != nil && !blobs.IsLoss(err) {
+	if err := s.bucket.ThinBody(ctx, ring.Disposal, store.Digest(hash), period); err != nil {
 		return false, err
 	}
-	header, _ := draft.Header(store.Digest(hash))
-	if thinner, changed := ring.Disposal.Thin(append(header, body...)); changed {
-		if err := s.bucket.Put(ctx, name, thinner[len(header):]); err != nil {
-			return false, err
-		}
-	}
 	return true, s.transact(ctx, func(t *txn) {
-		if draft.Period.Time < ring.Disposal.Before {
+		if period.Time < ring.Disposal.Before {
 			t.Queue(dropDraft, hash)
 		} else {
 			t.Queue(`UPDATE drafts SET erased = $2 WHERE body = $1`, hash, len(ring.Disposal.Erased))

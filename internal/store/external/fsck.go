@@ -2,7 +2,9 @@ package external
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -36,8 +38,14 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 	err = examine(ctx, blobs.IncarnationName(counter), func() error { _, err := s.bucket.ReadIncarnation(ctx, counter); return err })
 	err = f.Note("the incarnation", err)
 	for pieces := store.PiecesOf(open); err == nil && len(pieces) > 0; pieces = pieces[1:] { // before their lines are decided
-		_, err = s.examinePiece(ctx, pieces[0])
-		err = f.Note(blobs.PieceName(pieces[0]), err)
+		err = f.Note(blobs.PieceName(pieces[0]), s.checkPiece(ctx, pieces[0]))
+	}
+	if err == nil && from.IsZero() {
+		err = f.Note("the usage", s.checkUsage(ctx))
+	}
+	var ring store.Keyring
+	if err == nil {
+		err = patiently(ctx, func(ctx context.Context) (err error) { ring, err = s.Keyring(ctx, store.Keyring{}); return err })
 	}
 	if err == nil {
 		searching, cancel := context.WithTimeout(ctx, stepTime)
@@ -45,7 +53,7 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 		err = f.SkipUntil(searching, s, from)
 	}
 	if err == nil {
-		err = f.CheckLog(ctx, markedLog{s, f}, head, func(segment *store.Segment, _ store.Head) error {
+		err = f.CheckLog(ctx, markedLog{s, f, ring.Disposal}, head, func(segment *store.Segment, _ store.Head) error {
 			progress(int(head.Number-segment.Number+1), int(head.Number))
 			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
 		})
@@ -65,10 +73,11 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 	return f, nil
 }
 
-// A markedLog is the bucket's segments. It checks each one's marker as it is read.
+// A markedLog is the bucket's segments. It checks each one's marker as it is read, and deletes the parts that should be gone.
 type markedLog struct {
 	*Store
 	findings *fsck.Findings
+	disposal store.Disposal
 }
 
 func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err error) {
@@ -84,6 +93,9 @@ func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err e
 	err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
 		data, err = l.bucket.ReadSegment(ctx, want)
 		l.outcomes.lost.reportLoss(ctx, blobs.SegmentName(want), err)
+		if h, _, _ := store.CutHeader(data); l.disposal.FormOf(data).TooFull {
+			return l.bucket.ThinBody(ctx, l.disposal, h.Body, h.Period)
+		}
 		return err
 	})
 	return data, err
@@ -108,7 +120,11 @@ func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
 	if err != nil {
 		return err
 	}
-	if expired, err := s.Expired(ctx); err != nil || segment.Number <= expired.Segment {
+	var now state
+	var tallied int
+	condition, args := ofSegment(segment)
+	err = s.look(ctx, func(t *txn) { now = t.state }, readValue(&tallied, `SELECT coalesce(sum(done + failed), 0) FROM tallies WHERE `+condition, args...))
+	if err != nil || segment.Number <= now.Expired.Segment {
 		return err
 	}
 	for i, key := range keys {
@@ -116,5 +132,35 @@ func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
 			return fmt.Errorf("the database has another outcome for a request of %s, or none", key.Tenant)
 		}
 	}
+	if now.isCounted() && tallied < len(segment.Outcomes) {
+		return errors.New("the database leaves its outcomes out of the listings: run sliceproof store go-on")
+	}
 	return nil
+}
+
+func (s *Store) checkUsage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, scanTime)
+	defer cancel()
+	var short bool
+	switch now, err := s.snapshot(ctx, readUsageIsShort(&short)); {
+	case err != nil:
+		return store.Unavailable(err)
+	case short && now.isCounted() && !now.NothingToCount:
+		return errors.New("the database has counted too few outcomes: run sliceproof store go-on")
+	}
+	return nil
+}
+
+// checkPiece passes one that was deleted because its lines have been decided.
+func (s *Store) checkPiece(ctx context.Context, hash store.Digest) error {
+	_, damage := s.examinePiece(ctx, hash)
+	if damage == nil {
+		return nil
+	}
+	var open []store.JobStatus
+	err := patiently(ctx, func(ctx context.Context) error { return s.look(ctx, onlyRead, readOpenJobs(&open)) })
+	if err != nil || !slices.Contains(store.PiecesOf(open), hash) {
+		return err
+	}
+	return damage
 }

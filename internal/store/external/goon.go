@@ -51,7 +51,7 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 		if t.Old == loading && begun <= t.Incarnation.Counter {
 			return errors.New(loading)
 		}
-		t.Had = max(t.Had, t.Head.Number)
+		t.Had, r.origin = max(t.Had, t.Head.Number), t.Incarnation.Counter
 		return nil
 	})
 	if err != nil {
@@ -65,6 +65,12 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 	}
 	if err == nil {
 		err = r.checkIndexed(ctx)
+	}
+	if err == nil {
+		err = r.loadKeyring(ctx, datedKeyring{})
+	}
+	if err == nil {
+		err = r.rederive(ctx)
 	}
 	if err != nil {
 		return done, err
@@ -125,11 +131,7 @@ func (r *repair) backToLastSegment(ctx context.Context) error {
 	if err := r.checkEnd(ctx, last.Number+1); err != nil {
 		return err
 	}
-	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		t.Queue(`DELETE FROM outcomes WHERE segment > $1`, last.Number)
-		t.backTo(last)
-		return nil
-	})
+	return r.backTo(ctx, last)
 }
 
 // committed returns the database's head of some number. The bucket may have a rival of it, and no marker.
@@ -146,12 +148,18 @@ func (r *repair) committed(ctx context.Context, number uint64) (store.Head, erro
 	return head, nil
 }
 
-// backTo makes an earlier segment the head. The caller deletes the later ones' outcomes.
-func (t *txn) backTo(head store.Head) {
-	t.Queue(`DELETE FROM segments WHERE number > $1`, head.Number)
-	t.Queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
-	t.uncount(head.Number)
-	t.Head, t.Expired.Segment, t.Thinned = head, min(t.Expired.Segment, head.Number), min(t.Thinned, head.Number)
+// backTo makes an earlier segment the head. It gives up the jobs that had outcomes in the later ones.
+func (r *repair) backTo(ctx context.Context, head store.Head) error {
+	var jobs []store.JobStatus
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		t.Queue(`DELETE FROM outcomes WHERE segment > $1`, head.Number)
+		t.Queue(`DELETE FROM segments WHERE number > $1`, head.Number)
+		t.Queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
+		t.uncount(head.Number)
+		t.Head, t.Expired.Segment, t.Thinned = head, min(t.Expired.Segment, head.Number), min(t.Thinned, head.Number)
+		t.lose(jobs, nil)
+		return nil
+	}, readAllJobs(&jobs))
 }
 
 // markOrRewind undoes the last segment if another has its marker. Such a segment was never shown. Its
@@ -165,11 +173,7 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.step(ctx, func(t *txn) error {
-		t.unindex(segment)
-		t.backTo(store.Head{Number: segment.Number - 1, Hash: segment.Parent})
-		return nil
-	})
+	return r.backTo(ctx, store.Head{Number: segment.Number - 1, Hash: segment.Parent})
 }
 
 // catchUp indexes the segments after the database's head. It returns how many rivals it stopped at, if any.
@@ -257,7 +261,7 @@ func (r *repair) numbered(ctx context.Context, number uint64) (map[store.Head]st
 			return nil, err
 		}
 		header, err := r.bucket.Get(ctx, name)
-		if err == nil {
+		if err == nil && len(header) > 0 { // or else Purge has emptied it
 			segments[store.Head{Number: number, Hash: store.HeaderHash(header)}], _, err = store.CutHeader(header)
 		}
 		if err != nil {

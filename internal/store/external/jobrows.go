@@ -97,8 +97,20 @@ func jobsOf(outcomes []store.Outcome) *lineJobs {
 // decideLines is part of appending a segment. After a restore, the database may not know their jobs.
 func (t *txn) decideLines(segment *store.Segment, jobs *lineJobs) {
 	for _, d := range store.Decisions(segment.Outcomes) {
-		t.putJob(d.Apply(segment.Number, jobs.known[d.Job]))
+		j := d.Apply(segment.Number, jobs.known[d.Job])
+		j.Lost, jobs.known[d.Job] = j.Lost && !isWhole(j), j
+		t.putJob(j)
 	}
+}
+
+// begunIn returns those whose first outcomes are in a segment that is yet to be appended.
+func (l *lineJobs) begunIn(segment *store.Segment) (begun []store.JobStatus) {
+	for _, key := range store.JobKeys(segment.Outcomes) {
+		if j := l.known[key]; len(j.Runs) == 0 {
+			begun = append(begun, *j)
+		}
+	}
+	return begun
 }
 
 // readJobNews reads what has changed since the state's Jobs had some value.
@@ -143,7 +155,7 @@ func (r *repair) loadJobs(ctx context.Context, c *store.Contents, from store.Blo
 // loseJobs gives up those that had outcomes after the head, or whose pieces the bucket lacks.
 func (r *repair) loseJobs(ctx context.Context) error {
 	var jobs []store.JobStatus
-	if err := r.stepWithin(ctx, scanTime, func(*txn) error { return nil }, readAllJobs(&jobs)); err != nil {
+	if err := r.scan(ctx, readAllJobs(&jobs)); err != nil {
 		return err
 	}
 	var lost []store.Digest
@@ -154,14 +166,15 @@ func (r *repair) loseJobs(ctx context.Context) error {
 			lost = append(lost, hash)
 		}
 	}
-	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		for _, j := range jobs {
-			if j.Lose(t.Head.Number, lost) {
-				t.putJob(&j)
-			}
+	return r.stepWithin(ctx, scanTime, func(t *txn) error { t.lose(jobs, lost); return nil })
+}
+
+func (t *txn) lose(jobs []store.JobStatus, lostPieces []store.Digest) {
+	for _, j := range jobs {
+		if j.Lose(t.Head.Number, lostPieces) {
+			t.putJob(&j)
 		}
-		return nil
-	})
+	}
 }
 
 func (s *ledger) examinePiece(ctx context.Context, hash store.Digest) (data []byte, _ error) {

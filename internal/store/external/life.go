@@ -3,8 +3,10 @@ package external
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 )
@@ -26,7 +28,9 @@ func (s *models) ChangeLife(ctx context.Context, model store.Digest, next store.
 	if err := cmp.Or(err, verdict); err != nil {
 		return err
 	}
-	return retry(ctx, func() error { return s.deleteDropped(ctx, model, next) })
+	return retry(ctx, func() error {
+		return s.deleteDropped(ctx, blobs.FileName(model, ""), map[store.Digest]store.Life{model: next})
+	})
 }
 
 // readMentioning reads the open requests' headers that have a model's digest among their bytes.
@@ -49,9 +53,26 @@ func (t *txn) setLife(model store.Digest, l store.Life) {
 	t.fill("lives")
 }
 
-func (s *ledger) deleteDropped(ctx context.Context, model store.Digest, l store.Life) error {
-	for object, err := range s.bucket.List(ctx, blobs.FileName(model, ""), "") {
-		if err == nil && l.Drops(blobs.FileOf(object).Name) {
+// sweepWeights deletes those that a retirement has missed, until ctx ends. Its deletion may have failed, or a publication's write been late.
+func (s *ledger) sweepWeights(ctx context.Context) {
+	for pause := time.Second; process.Sleep(ctx, pause); pause = 30 * time.Second {
+		err := patiently(ctx, func(ctx context.Context) error {
+			var catalog store.Catalog
+			var seen state
+			if s.look(ctx, func(t *txn) { seen = t.state }, readLives(&catalog)) != nil || len(catalog.Lives) == 0 || s.markChanges(ctx, seen) != nil {
+				return nil // an outage is logged elsewhere
+			}
+			return s.deleteDropped(ctx, blobs.ModelFolder, catalog.Lives)
+		})
+		if err != nil && ctx.Err() == nil {
+			s.objects.log.Warn("can't delete the weights of retired versions", "error", err)
+		}
+	}
+}
+
+func (s *ledger) deleteDropped(ctx context.Context, folder string, lives map[store.Digest]store.Life) error {
+	for object, err := range s.bucket.List(ctx, folder, "") {
+		if file := blobs.FileOf(object); err == nil && lives[file.Model].Drops(file.Name) {
 			err = s.bucket.Delete(ctx, object)
 		}
 		if err != nil {

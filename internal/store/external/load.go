@@ -1,6 +1,7 @@
 package external
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,33 +44,43 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
-	if err := r.loadKeyring(ctx, c.Keyring); err != nil {
+	if err := r.loadKeyring(ctx, datedKeyring{c.Keyring, c.Incarnation.Counter}); err != nil {
+		return err
+	}
+	if err := r.rederive(ctx); err != nil {
 		return err
 	}
 	if err := r.loadFiles(ctx, c, from); err != nil { // first, since a segment's leaf needs its model's card
 		return err
 	}
-	for {
+	begun := map[uint64][]store.JobStatus{} // by their first segments
+	for _, j := range c.Jobs {
+		if len(j.Runs) > 0 && !j.Lost {
+			first := slices.MinFunc(j.Runs, func(a, b store.Run) int { return cmp.Compare(a.Segment, b.Segment) }).Segment
+			begun[first] = append(begun[first], j)
+		}
+	}
+	for r.origin = c.Incarnation.Counter; ; {
 		if l.Progress != nil {
 			l.Progress(int(r.now.Head.Number), int(c.Head.Number))
 		}
 		if r.now.Head.Number >= c.Head.Number {
 			break
 		}
-		if err := r.loadSegment(ctx, from, r.now.Head.Number+1); err != nil {
+		if err := r.loadSegment(ctx, from, r.now.Head.Number+1, begun[r.now.Head.Number+1]); err != nil {
 			return err
 		}
 	}
 	if err := r.loadCatalog(ctx, c); err != nil {
 		return err
 	}
-	if err := r.loadOpen(ctx, c.Open); err != nil {
+	if err := r.loadOpen(ctx, c); err != nil {
 		return err
 	}
 	if err := r.loadJobs(ctx, c, from); err != nil {
 		return err
 	}
-	if acceptLoss {
+	if r.open = nil; acceptLoss {
 		if _, err := r.catchUp(ctx); err != nil {
 			return err
 		}
@@ -108,7 +119,7 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 	var keyrings []store.Keyring
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		held.Head = t.Head
-		if !fitsKeyring(c, only(keyrings)) || !fitsKeyring(c, copied) {
+		if !fitsKeyring(c, only(keyrings)) || !fitsKeyring(c, copied.Keyring) {
 			return errUsed
 		}
 		if t.Old == loading && acceptLoss && bucketGoesOn && t.Head.Number > c.Head.Number { // an earlier Load had begun to catch up
@@ -136,23 +147,6 @@ func fitsKeyring(c *store.Contents, own store.Keyring) bool {
 		return own.Serial == 0 || own.PlainIDs || c.Head.Number == 0 && len(c.Open) == 0
 	}
 	return own.Serial == 0 || own.ID == c.Keyring.ID
-}
-
-// loadKeyring keeps the latest of the backup's, the database's and the bucket's.
-func (r *repair) loadKeyring(ctx context.Context, backedUp store.Keyring) error {
-	latest, err := r.copiedKeyring(ctx)
-	if err != nil {
-		return err
-	}
-	var saved []store.Keyring
-	err = r.step(ctx, func(t *txn) error {
-		latest = t.offerKeyring(t.offerKeyring(only(saved), latest), backedUp)
-		return nil
-	}, readKeyring(&saved))
-	if err != nil || latest.Serial == 0 {
-		return err
-	}
-	return r.bucket.Put(ctx, keyringObject, codec.Marshal(latest))
 }
 
 // readHeaders reads the open requests without their inputs.
@@ -189,17 +183,24 @@ func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head
 	return last, change, err
 }
 
-func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64) error {
+// loadSegment undoes nothing that the keyring says has been done to the bucket's copy: its encryption, an erasure or an expiry.
+func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64, begun []store.JobStatus) error {
 	data, err := from.Get(ctx, store.Blob{Number: number})
 	if err != nil {
 		return err
+	}
+	head := store.BlobOf(number, data)
+	if r.ring.Disposal.Stale(data) {
+		if data, err = r.bucket.ReadSegment(ctx, head); err != nil {
+			return fmt.Errorf("the backup's segment %d is from before store migrate, and the bucket's can't be read: %w", number, err)
+		}
 	}
 	segment, err := store.ParseSegment(data)
 	if err != nil {
 		return fmt.Errorf("segment %d: %w", number, err)
 	}
-	head := store.BlobOf(number, data)
-	if err := r.bucket.WriteSegment(ctx, head, data); err != nil {
+	data, _ = r.ring.Disposal.Thin(data)
+	if err := cmp.Or(r.bucket.WriteSegment(ctx, head, data), r.bucket.WriteJobs(ctx, head, segment.Period, begun)); err != nil {
 		return err
 	}
 	return r.extend(ctx, segment, head)
@@ -240,7 +241,7 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 		if err := r.step(ctx, func(t *txn) error { t.setLife(model, life); return nil }); err != nil {
 			return err
 		}
-		if err := r.deleteDropped(ctx, model, life); err != nil {
+		if err := r.deleteDropped(ctx, blobs.FileName(model, ""), c.Catalog.Lives); err != nil {
 			return err
 		}
 	}
@@ -261,9 +262,12 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	}, readTokens(&saved), readActive(&before))
 }
 
-// loadOpen records the requests that the database does not know yet.
-func (r *repair) loadOpen(ctx context.Context, open []store.Request) error {
-	for requests := range slices.Chunk(open, coalesce.MaxGroup) {
+// loadOpen records the requests that the database does not know yet. If an earlier Load has gone on to later segments, it had done this first.
+func (r *repair) loadOpen(ctx context.Context, c *store.Contents) error {
+	if r.now.Head != c.Head {
+		return nil
+	}
+	for requests := range slices.Chunk(c.Open, coalesce.MaxGroup) {
 		var keys []store.Key
 		for _, request := range requests {
 			keys = append(keys, request.Header.Key)

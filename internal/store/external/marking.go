@@ -56,8 +56,11 @@ func (s *ledger) ensureMarker(ctx context.Context, head store.Head) error {
 	return nil
 }
 
-// markAgain makes a lost marker from the database's summary. It returns store.ErrNotFound if there is none.
-func (s *ledger) markAgain(ctx context.Context, number uint64) (store.Head, error) {
+// marked reads a marker, and makes a lost one again from the database's summary. It returns store.ErrNotFound if there is neither.
+func (s *ledger) marked(ctx context.Context, number uint64) (store.Head, error) {
+	if head, err := s.bucket.ReadMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
+		return head, err
+	}
 	summaries, err := s.Summaries(ctx, number, number)
 	summary, ok := summaries[number]
 	if !ok {

@@ -31,17 +31,29 @@ func readFilled(into *[]string) read {
 		UNION ALL SELECT 'tokens' WHERE EXISTS (SELECT FROM tokens))`)
 }
 
+const (
+	expiredSegment = `(SELECT coalesce((record->'Expired'->>'Segment')::bigint, 0) FROM state)`
+	// These two hold only of a log that isCounted. The tables can't be in Filled, where release 0.2.0 would take them for empty.
+	lacksTallies = `NOT EXISTS (SELECT FROM tallies) AND (EXISTS (SELECT FROM outcomes WHERE tenant <> '' AND segment > ` + expiredSegment + `)
+		OR EXISTS (SELECT FROM jobs WHERE ended > ` + expiredSegment + `))`
+	lacksUsage = `NOT EXISTS (SELECT FROM usage) AND (EXISTS (SELECT FROM tallies) OR ` + expiredSegment + ` > 0)`
+)
+
 // checkTables returns an error if a table is empty that should not be. The rest may yet come, so that is not recorded.
 func (s *ledger) checkTables(ctx context.Context) error {
-	var indexed, open bool
+	var indexed, open, noTallies, noUsage bool
 	var filled []string
 	now, err := s.snapshot(ctx, readValue(&indexed, `SELECT EXISTS (SELECT FROM outcomes)`),
-		readValue(&open, `SELECT EXISTS (SELECT FROM open_requests)`), readFilled(&filled))
+		readValue(&open, `SELECT EXISTS (SELECT FROM open_requests)`), readFilled(&filled),
+		readValue(&noTallies, `SELECT `+lacksTallies), readValue(&noUsage, `SELECT `+lacksUsage))
 	if err != nil {
 		return err
 	}
 	if !indexed && now.Head.Number > 0 {
 		return errPartial
+	}
+	if (noTallies || noUsage) && now.isCounted() && !now.NothingToCount {
+		return errors.New("the database lacks the rows of the table tallies or usage, as when it was only partly restored: run sliceproof store go-on")
 	}
 	empty := slices.DeleteFunc(now.Filled, func(table string) bool { return slices.Contains(filled, table) })
 	if !open && now.Open > 0 {

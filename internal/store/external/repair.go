@@ -22,6 +22,11 @@ type repair struct {
 	unfinished string                                                     // what the state says meanwhile
 	now        state                                                      // after the last step
 	completes  func(head store.Head, leaf store.Digest) map[string][]byte // may be nil
+
+	ring     store.Keyring // the new incarnation's
+	origin   uint64        // the incarnation that the database's jobs are from
+	open     *openWork     // nil until the log is extended
+	hadPlain bool          // whether it has deleted rows of release 0.1.0
 }
 
 // givenUp is the state's Old in a database that a move by release 0.1.0 has left for another.
@@ -77,14 +82,30 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 	if segment.Parent != r.now.Head.Hash {
 		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
 	}
+	err := r.checkConverted(segment)
+	if err == nil && r.open == nil {
+		r.open, err = r.readOpenWork(ctx)
+	}
+	var begun []store.JobStatus
+	jobs := jobsOf(segment.Outcomes)
+	if err == nil && len(jobs.reads) > 0 {
+		begun, err = r.bucket.ReadJobs(ctx, head)
+	}
+	if err != nil {
+		return err
+	}
 	leaf := r.leafOf(ctx, segment)
 	var hashes map[string][]byte
 	if r.completes != nil && len(leaf) > 0 {
 		hashes = r.completes(head, store.Digest(leaf))
 	}
-	jobs := jobsOf(segment.Outcomes)
-	err := r.step(ctx, func(t *txn) error {
+	err = r.step(ctx, func(t *txn) error {
+		r.dropUnnamed(t, segment)
+		r.matchJobs(t, segment, jobs.known, begun)
 		t.append(segment, head, leaf, jobs)
+		for _, j := range jobs.known {
+			r.open.numbers[j.Number] = true
+		}
 		for name, hash := range hashes {
 			t.putCached(store.ModelKey{Name: name}, hash)
 		}
@@ -99,11 +120,10 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 // The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	if err := r.dropExpired(ctx); err != nil {
-		return err
-	}
-	if err := r.loseJobs(ctx); err != nil {
-		return err
+	for _, step := range []func(context.Context) error{r.dropExpired, r.loseJobs, r.raiseLives, r.dropStale} {
+		if err := step(ctx); err != nil {
+			return err
+		}
 	}
 	counter, err := r.bucket.LastIncarnation(ctx)
 	if err != nil {
@@ -127,9 +147,10 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	process.Sleep(ctx, store.LeaseEnd) // by when a database that is left behind answers no more
 	var open int
 	var filled []string
+	var empty bool
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
-		t.Had, t.Filled = 0, filled
+		t.Had, t.Filled, t.NothingToCount = 0, filled, empty && t.isCounted()
 		return nil
-	}, readValue(&open, `SELECT count(*) FROM open_requests`), readFilled(&filled))
+	}, readValue(&open, `SELECT count(*) FROM open_requests`), readFilled(&filled), readValue(&empty, `SELECT `+lacksTallies+` OR `+lacksUsage))
 }

@@ -27,12 +27,37 @@ func (t *txn) countNext(segment *store.Segment) {
 
 func (t *txn) recountIfBehind() {
 	if t.Counted != t.Head.Number {
-		t.uncount(0)
-		t.Uncounted, t.Counted = t.Head.Number, t.Head.Number
+		t.recount()
 	}
 }
 
+// recount leaves the whole log to countOld.
+func (t *txn) recount() {
+	t.Queue(`DELETE FROM tallies`)
+	t.Queue(`DELETE FROM usage`)
+	t.Uncounted, t.Counted = t.Head.Number, t.Head.Number
+}
+
+// isCounted reports whether the tallies should have every segment that has not expired.
+func (s state) isCounted() bool { return s.Uncounted == 0 && s.Counted == s.Head.Number }
+
+// readUsageIsShort reads whether the usage lacks outcomes that the tallies have, or all that have expired.
+func readUsageIsShort(into *bool) read {
+	return readValue(into, `SELECT EXISTS (
+			SELECT FROM (SELECT day, tenant, model, class, sum(done + failed) AS outcomes FROM tallies GROUP BY 1, 2, 3, 4) AS sums
+			LEFT JOIN usage USING (day, tenant, model, class) WHERE coalesce(done + failed, 0) < outcomes)
+		OR `+lacksUsage)
+}
+
+const insertTallies = `INSERT INTO tallies SELECT $1::bigint, $2::bigint, $3::integer, *
+	FROM unnest($4::integer[], $5::integer[], $6::smallint[], $7::bytea[], $8::bytea[])`
+
 func (t *txn) count(segment *store.Segment) {
+	t.Queue(`WITH changed AS (`+insertTallies+` RETURNING *, 1 AS sign)`+addUsage, talliesOf(segment)...)
+}
+
+// talliesOf returns the arguments of insertTallies.
+func talliesOf(segment *store.Segment) []any {
 	var done, failed []int64
 	var classes []int
 	var tenants, models [][]byte
@@ -41,19 +66,23 @@ func (t *txn) count(segment *store.Segment) {
 		tenants, models = append(tenants, []byte(u.Tenant)), append(models, []byte(u.ModelName))
 	}
 	at := store.PositionAt(segment.Time, segment.Number)
-	t.Queue(`WITH changed AS (INSERT INTO tallies SELECT $1::bigint, $2::bigint, $3::integer, *
-		FROM unnest($4::integer[], $5::integer[], $6::smallint[], $7::bytea[], $8::bytea[]) RETURNING *, 1 AS sign)`+addUsage,
-		at.Time, at.Segment, int(store.DayOf(segment.Time)), done, failed, classes, tenants, models)
+	return []any{at.Time, at.Segment, int(store.DayOf(segment.Time)), done, failed, classes, tenants, models}
 }
 
-// dropPositions deletes the tallies of a segment that has expired. Their sums stay.
-func (t *txn) dropPositions(segment *store.Segment) {
+// ofSegment selects a segment's tallies by their index.
+func ofSegment(segment *store.Segment) (condition string, args []any) {
 	var tenants [][]byte
 	for _, u := range segment.Usage() {
 		tenants = append(tenants, []byte(u.Tenant))
 	}
 	at := store.PositionAt(segment.Time, segment.Number)
-	t.Queue(`DELETE FROM tallies WHERE tenant = ANY ($1) AND time = $2 AND segment = $3`, tenants, at.Time, at.Segment)
+	return `tenant = ANY ($1) AND time = $2 AND segment = $3`, []any{tenants, at.Time, at.Segment}
+}
+
+// dropPositions deletes the tallies of a segment that has expired. Their sums stay.
+func (t *txn) dropPositions(segment *store.Segment) {
+	condition, args := ofSegment(segment)
+	t.Queue(`DELETE FROM tallies WHERE `+condition, args...)
 }
 
 // uncount undoes count for the segments after one, unless they have expired.
@@ -65,10 +94,9 @@ func (t *txn) uncount(last uint64) {
 
 // countOld counts the segments that the tallies lack. It returns once there are none, or ctx has ended.
 func (s *outcomes) countOld(ctx context.Context) {
-	const atOnce = 16
 	var last uint64
 	for s.transact(ctx, func(t *txn) { t.recountIfBehind(); last = t.Uncounted }) == nil && last > 0 {
-		segments := make([]*store.Segment, min(atOnce, last))
+		segments := make([]*store.Segment, min(readAtOnce, last))
 		var reading errgroup.Group
 		for i := range segments {
 			reading.Go(func() (err error) { segments[i], err = s.Segment(ctx, last-uint64(i)); return err })
@@ -95,7 +123,7 @@ func (s *outcomes) lookAtTallies(ctx context.Context, r read) error {
 		if err := s.look(ctx, func(t *txn) { seen = t.state }, r); err != nil {
 			return err
 		}
-		if seen.Uncounted > 0 || seen.Counted != seen.Head.Number {
+		if !seen.isCounted() {
 			return errors.New("old segments have yet to be counted")
 		}
 		return s.ensureMarker(ctx, seen.Head)

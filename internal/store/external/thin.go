@@ -5,11 +5,12 @@ package external
 import (
 	"cmp"
 	"context"
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -19,10 +20,17 @@ import (
 // thinnedAtOnce is how many segments one step takes.
 const thinnedAtOnce = 8
 
+// A lap goes slowly round the log for good, since a replica, an operator or a late write may put an object back as it was.
+type lap struct {
+	next uint64 // counted from 0
+	pace *rate.Limiter
+}
+
 func (s *outcomes) keepThin(ctx context.Context) {
+	again := lap{next: rand.Uint64(), pace: rate.NewLimiter(rate.Every(5*time.Second), 1)}
 	for pause := time.Second; process.Sleep(ctx, pause); {
 		var busy bool
-		err := patiently(ctx, func(ctx context.Context) (err error) { busy, err = s.thinSome(ctx); return err })
+		err := patiently(ctx, func(ctx context.Context) (err error) { busy, err = s.thinSome(ctx, &again); return err })
 		switch pause = 2 * time.Second; {
 		case err != nil && ctx.Err() == nil:
 			s.objects.log.Warn("can't delete what has expired or been erased", "error", err)
@@ -34,22 +42,25 @@ func (s *outcomes) keepThin(ctx context.Context) {
 }
 
 // thinSome takes one step, and reports whether there was anything to do.
-func (s *outcomes) thinSome(ctx context.Context) (busy bool, _ error) {
+func (s *outcomes) thinSome(ctx context.Context, again *lap) (busy bool, _ error) {
 	var saved []store.Keyring
 	now, err := s.snapshot(ctx, readKeyring(&saved)) // which is only a hint, and may not even find its tables
 	hint := only(saved).Disposal
 	if err != nil || hint.Before == 0 && len(hint.Erased) == 0 {
 		return false, nil
 	}
-	if busy, err := s.thinDraft(ctx, hint); busy || err != nil || now.Thinned >= now.Expired.Segment && now.Erased >= len(hint.Erased) {
+	if busy, err := s.thinDraft(ctx, hint); busy || err != nil {
 		return busy, err
 	}
 	expired, err := s.thin(ctx, now.Thinned+1, now.Expired.Segment)
 	if err == nil && expired > now.Thinned {
 		return true, s.transact(ctx, func(t *txn) { t.Thinned = min(max(t.Thinned, expired), t.Expired.Segment) })
 	}
-	if err != nil || now.Erased >= len(hint.Erased) {
+	if err != nil {
 		return false, err
+	}
+	if now.Erased >= len(hint.Erased) {
+		return false, s.thinAgain(ctx, again, now)
 	}
 	done := max(now.Erasing, now.Thinned)
 	if _, err := s.thin(ctx, done+1, now.Head.Number); err != nil {
@@ -63,6 +74,21 @@ func (s *outcomes) thinSome(ctx context.Context) (busy bool, _ error) {
 			t.Erased, t.Erasing = t.Erased+1, 0
 		}
 	})
+}
+
+// thinAgain takes a step of the lap, over the segments that have been thinned.
+func (s *outcomes) thinAgain(ctx context.Context, l *lap, now state) error {
+	last := now.Thinned
+	if now.Erased > 0 {
+		last = now.Head.Number
+	}
+	if last == 0 || !l.pace.Allow() {
+		return nil
+	}
+	first := l.next % last / thinnedAtOnce * thinnedAtOnce
+	l.next = first + thinnedAtOnce
+	_, err := s.thin(ctx, first+1, last)
+	return err
 }
 
 // thin takes some segments from first on, and none after last. It returns the one up to which they have no keys left.
@@ -79,16 +105,13 @@ func (s *outcomes) thin(ctx context.Context, first, last uint64) (expired uint64
 	for number := first; number <= last; number++ {
 		group.Go(func() (err error) { gone[number-first], err = s.thinOne(ctx, ring.Disposal, number); return err })
 	}
-	err = group.Wait()
+	err = cmp.Or(s.bucket.ThinJobs(ctx, ring.Disposal, first, last), group.Wait())
 	return first + uint64(slices.Index(gone, false)) - 1, err
 }
 
 // thinOne reports whether nothing is left to delete of a segment. One that the bucket has lost must not hold up the others.
 func (s *outcomes) thinOne(ctx context.Context, d store.Disposal, number uint64) (gone bool, _ error) {
-	head, err := s.bucket.ReadMarker(ctx, number)
-	if errors.Is(err, store.ErrNotFound) {
-		head, err = s.markAgain(ctx, number)
-	}
+	head, err := s.marked(ctx, number)
 	if err != nil {
 		return false, err
 	}
@@ -98,8 +121,7 @@ func (s *outcomes) thinOne(ctx context.Context, d store.Disposal, number uint64)
 		return true, nil
 	}
 	segment, err := parsed(data, err)
-	thinner, changed := d.Thin(data)
-	header, body, badHeader := store.CutHeader(thinner)
+	header, _, badHeader := store.CutHeader(data)
 	if err = cmp.Or(err, badHeader); err == nil && d.Expires(header) {
 		err = s.transact(ctx, func(t *txn) {
 			if number <= t.Expired.Segment {
@@ -108,8 +130,8 @@ func (s *outcomes) thinOne(ctx context.Context, d store.Disposal, number uint64)
 			}
 		})
 	}
-	if err == nil && changed {
-		err = s.bucket.Put(ctx, blobs.BodyName(header.Body), body)
+	if err == nil && d.FormOf(data).TooFull {
+		err = s.bucket.ThinBody(ctx, d, header.Body, header.Period)
 	}
 	return d.Expires(header), err
 }
@@ -120,30 +142,4 @@ func (t *txn) unindex(segment *store.Segment) {
 	t.Queue(`DELETE FROM outcomes WHERE segment = $1 AND ctid = ANY (ARRAY(
 		SELECT (SELECT ctid FROM outcomes WHERE tenant = k.tenant AND id = k.id)
 		FROM unnest($2::bytea[], $3::bytea[]) AS k(tenant, id)))`, segment.Number, tenants, ids)
-}
-
-// dropExpired forgets the open requests and jobs whose inputs have no keys. A database that is older than the retention has some: their
-// outcomes have expired, so the segments no longer say whose they were.
-func (r *repair) dropExpired(ctx context.Context) error {
-	ring, err := r.copiedKeyring(ctx)
-	first := ring.Disposal.Inputs
-	if err != nil || first == 0 {
-		return err
-	}
-	var requests []store.Request
-	var jobs []store.JobStatus
-	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		for _, request := range requests {
-			if key := request.Header.Key; request.Period.Time < first {
-				t.Queue(`DELETE FROM open_requests WHERE tenant = $1 AND id = $2`, []byte(key.Tenant), []byte(key.ID))
-			}
-		}
-		for _, j := range jobs {
-			if j.Period.Time < first {
-				j.Lost, j.Pieces = true, nil
-				t.putJob(&j)
-			}
-		}
-		return nil
-	}, readOpenJobs(&jobs), readRecords(&requests, `SELECT record FROM open_requests WHERE accepted < $1`, first+int64(time.Second)))
 }

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,4 +113,64 @@ func TestWhatHasExpiredStaysSoThroughEveryRepair(t *testing.T) {
 	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
 	check(before.Restore(ctx, config.Cluster, external.Loader{Store: open(t, config)}, true))
 	expect("after an earlier backup's restore beside the bucket", config)
+}
+
+// twoTenants makes a segment with rows of each, and returns the name of its body.
+func twoTenants(t *testing.T, s store.Store) string {
+	v := storetest.Activate(t.Context(), s, "v1")
+	first, second := storetest.Request(1, v), storetest.Request(2, v)
+	second.Header.Key.Tenant = "insurer-02"
+	must(s.Accept(t.Context(), first, v))
+	must(s.Accept(t.Context(), second, v))
+	f := storetest.Results("proof", first, second)
+	f.Sections = [][]byte{[]byte("first rows"), []byte("second rows")}
+	must(s.Finish(t.Context(), f))
+	return blobs.BodyName(store.BodyHash(must(f.Body())))
+}
+
+func erase(t *testing.T, s store.Store, tenants ...string) {
+	must(s.Keyring(t.Context(), store.Keyring{ID: 1, Serial: uint64(len(tenants)), Disposal: store.Disposal{Erased: tenants}}))
+}
+
+func TestALateWriteBringsNoErasedRowsBack(t *testing.T) {
+	t.Parallel()
+	config, late := found(t, shared.Primary), make(chan *http.Request, 1)
+	var held atomic.Bool
+	s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || !strings.Contains(r.URL.Path, "bodies/") || held.Swap(true) {
+			return false
+		}
+		again := must(http.NewRequest(r.Method, "http://"+r.Host+r.RequestURI, bytes.NewReader(must(io.ReadAll(r.Body)))))
+		again.Header = r.Header.Clone()
+		late <- again
+		w.WriteHeader(http.StatusGatewayTimeout)
+		return true
+	}))
+	twoTenants(t, open(t, config))
+	erase(t, s, "insurer-01")
+	maintainUntil(t, s, func() bool { return len(late) > 0 })
+	erase(t, s, "insurer-01", "insurer-02")
+	gone := func() bool { return objectsWith(t, config, "bodies/", " rows") == nil }
+	maintainUntil(t, s, gone)
+	if must(http.DefaultClient.Do(<-late)).Body.Close(); !gone() {
+		t.Error("the second tenant's rows are back")
+	}
+}
+
+// An operator mends a lost object from a copy that is older than the erasure.
+func TestAnObjectThatIsPutBackIsThinnedAgain(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s, objects := open(t, config), bucketOf(config)
+	name := twoTenants(t, s)
+	whole := must(objects.Get(ctx, name))
+	erase(t, s, "insurer-01")
+	gone := func() bool { return objectsWith(t, config, "bodies/", "first rows") == nil }
+	maintainUntil(t, s, func() bool { return countRows(t, config, `state WHERE record->>'Erased' = '1'`) == 1 })
+	check(objects.Put(ctx, name, whole))
+	if must(s.Fsck(ctx, func(int, int) {})); !gone() {
+		t.Fatal("fsck has left the erased rows")
+	}
+	check(objects.Put(ctx, name, whole))
+	maintainUntil(t, s, gone)
 }

@@ -38,9 +38,13 @@ type state struct {
 	Filled   []string // tables that must have rows; see partial.go
 	// The tallies have the segments after Uncounted, up to Counted; see tallies.go.
 	Uncounted, Counted uint64
+	// NothingToCount says that the last repair left those or the usage empty, since the bucket had lost all that they lacked.
+	NothingToCount bool
 	// The segments up to Thinned have lost what has expired. All have lost the first Erased tenants, and those up to Erasing the next too; see thin.go.
 	Thinned, Erasing uint64
 	Erased           int
+	// Rekeyed is the incarnation in which the keyring was made. Its table's file has no row before serial number Rewritten; see keyring.go.
+	Rekeyed, Rewritten uint64
 
 	Losses []string // the objects that were found missing or damaged; see losses.go
 	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.

@@ -95,3 +95,12 @@ func (b *Bucket) WriteSegment(ctx context.Context, head store.Head, data []byte)
 	}
 	return b.Put(ctx, SegmentName(head), data[:len(data)-len(body)])
 }
+
+// ThinBody deletes the parts that have no key from a body of some period, unless it is lost.
+func (b *Bucket) ThinBody(ctx context.Context, d store.Disposal, hash store.Digest, p store.Period) error {
+	header, _ := (&store.Segment{Period: p}).Header(hash)
+	return b.Rewrite(ctx, BodyName(hash), func(body []byte) ([]byte, bool) {
+		thinner, changed := d.Thin(append(header, body...))
+		return thinner[len(header):], changed
+	})
+}

@@ -114,20 +114,49 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *Bucket) read(ctx context.Context, name string) ([]byte, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	data, _, err := b.readTagged(ctx, name)
+	return data, err
+}
+
+func (b *Bucket) readTagged(ctx context.Context, name string) (_ []byte, etag string, _ error) {
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
 	if err != nil {
-		return nil, b.explain(err)
+		return nil, "", b.explain(err)
 	}
 	defer body.Close()
 	object, err := io.ReadAll(body)
 	if err != nil {
-		return nil, b.explain(err)
+		return nil, "", b.explain(err)
 	}
 	data := object[:max(0, len(object)-sha256.Size)]
 	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], object[len(data):]) {
-		return nil, b.explain(b.whyDamaged(ctx, name, len(object)))
+		return nil, info.ETag, b.explain(b.whyDamaged(ctx, name, len(object)))
 	}
-	return data, b.explain(nil)
+	return data, info.ETag, b.explain(nil)
+}
+
+// Rewrite replaces an object with what f makes of it, if that is a change. f is given nil for one that is missing or damaged.
+// The write names the version that it replaces, so one that arrives late undoes no later write, if the bucket honours If-Match.
+func (b *Bucket) Rewrite(ctx context.Context, name string, f func([]byte) (next []byte, changed bool)) error {
+	for refused := ""; ; {
+		data, etag, err := b.readTagged(ctx, name)
+		if errors.Is(err, ErrNoAnswer) {
+			return err
+		}
+		next, changed := f(data)
+		if !changed {
+			return nil
+		}
+		if etag == "" || etag == refused { // in which case the bucket does not understand the condition
+			return b.Put(ctx, name, next)
+		}
+		var options minio.PutObjectOptions
+		options.SetMatchETag(etag)
+		if err := b.put(ctx, name, next, options); !errors.Is(err, ErrExists) && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		refused = etag
+	}
 }
 
 // GetRange returns up to length bytes of an object, or store.ErrNotFound. Nothing vouches for them, so the caller needs a hash of its own.
@@ -234,7 +263,9 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 func (b *Bucket) writeAmongRivals(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	for pause := 100 * time.Millisecond; ; pause *= 2 {
 		err := b.write(ctx, name, data, options)
-		if status := minio.ToErrorResponse(err).StatusCode; status != http.StatusConflict && status != http.StatusTooManyRequests {
+		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotImplemented && options.Header().Get("If-Match") != "" {
+			return ErrExists // see Rewrite
+		} else if status != http.StatusConflict && status != http.StatusTooManyRequests {
 			return err
 		}
 		switch there, failure := b.read(ctx, name); {
