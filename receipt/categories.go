@@ -3,6 +3,7 @@ package receipt
 // This file is what an input makes of a value that is none of its categories.
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -35,8 +36,12 @@ func (p Port) MissingText() string {
 	return text
 }
 
-// listsCategories reports whether a stage looks values up among categories. One key is only a test, as for a missing value.
-func (s Stage) listsCategories() bool { return s.Op == "Find" && len(s.Values) > 1 }
+// listsCategories reports whether the first of some stages looks values up among categories. One key that
+// becomes 1, while all else becomes 0, is only a test, as for a missing value.
+func listsCategories(stages []Stage) bool {
+	isTest := len(stages) > 1 && stages[1].Op == "Label" && slices.Equal(stages[1].Values, []float64{1, 0})
+	return stages[0].Op == "Find" && (len(stages[0].Values) > 1 || !isTest)
+}
 
 // A wordIndex is what a card knows of each input's strings. It is made when it is first needed.
 type wordIndex struct {

@@ -32,7 +32,7 @@ func TestANumberThatIsNoneOfItsColumnsCategoriesIsListed(t *testing.T) {
 	}
 	port := Port{Name: "x", Datatype: "INT64", Shape: []int{3}, Columns: []string{"deductible", "age", "days"}, Readings: []Reading{
 		{Columns: []int{2, 0}, Stages: find(300, 400, 500), Key: 4},
-		{Stages: find(-999), Key: 4}, // which only tests for one value
+		{Stages: append(find(-999), Stage{Op: "Label", Values: []float64{1, 0}}), Key: 4}, // which only tests for one value
 	}}
 	for deductible, want := range map[float64]string{300: "", 500: "", 450: `"x"[0] ("deductible", unknown)`} {
 		request := &Request{Inputs: []Tensor{{Name: "x", Datatype: port.Datatype, Shape: port.Shape, Data: []float64{deductible, 30, 7}}}}

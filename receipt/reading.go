@@ -118,7 +118,7 @@ func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) (
 	}
 	vectors := runStages(r.Stages, x)
 	for k, s := range r.Stages {
-		if !s.listsCategories() {
+		if !listsCategories(r.Stages[k:]) {
 			continue
 		}
 		for i, place := range vectors[k+1] {

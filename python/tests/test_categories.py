@@ -42,3 +42,9 @@ class CategoriesTest(test_fidelity.FidelityTest):
         rows = np.array([["1", "3 to 5"], ["3 to 5", "none"], ["none", "none"], ["1", "1"]], object)
         for _ in self.models(one_hot(), ["none", "1", "2 to 4"], ["none", "1 to 2", "3 to 5"]):
             self.assertEqual(sliceproof.run(self.out, {"X": rows}).marked, [1, 3])
+
+    def test_a_number_is_unknown_though_its_column_knows_only_one(self) -> None:
+        x = np.c_[np.full(40, 276), np.arange(40) % 2]
+        self.prepare(to_onnx(make_pipeline(one_hot(), LogisticRegression()).fit(x, x[:, 1]), x[:1]), {"X": x})
+        with self.assertWarns(UserWarning):
+            self.assertEqual(sliceproof.run(self.out, {"X": np.array([[276, 0], [250, 0]])}).marked, [1])

@@ -137,3 +137,26 @@ class MisreadingsTest(test_fidelity.FidelityTest):
             graph = model(TWO % "k = Mul(a, b) y = ai.onnx.ml.LabelEncoder<keys_floats = [6.0, nan], values_floats = [0.25, 0.75], default_float = 0.5>(k)")
             graph.opset_import[1].version = version
             self.faithful(graph, {"a": column(2, 1, 2), "b": column(3, 1, np.nan)})
+
+    def test_a_gap_may_be_a_category_of_an_input(self) -> None:
+        graph = model(ONE % "y = ai.onnx.ml.LabelEncoder<keys_floats = [6.0, nan, 7.0], values_floats = [0.3, 0.7, 0.1], default_float = 0.5>(x)")
+        for bits in (None, 16):
+            self.prepare(graph, rows := {"x": column(6, 7, np.nan, 6, 7, np.nan)}, bits=bits)
+            self.agrees(rows, atol=1e-4)
+
+    def test_a_nan_that_was_rounded_is_still_one(self) -> None:
+        for op in ("Round", "Floor", "Ceil", "Sign"):
+            graph = model(f"(float[N, 3] x) => (int64[N, 1] y) {{ r = {op}(x) y = ArgMin<axis = 1>(r) }}")
+            self.assertEqual(self.marks(graph, x=f32([[1, 2, -3], [3, -2, 1], [-9, np.nan, 5]])), [2])
+
+    def test_the_batch_is_the_axis_that_keeps_samples_apart(self) -> None:
+        x, constants = normal(9, 6, 3), {"w": normal(1, 2, 3), "r": normal(1, 2, 2), "second": [1]}
+        steps = "all = RNN<hidden_size = 2>(%s, w, r) y = Squeeze(all, second)"
+        first = model(f"(float[s77, s27, 3] x) => (float[s77, s27, 2] y) {{ {steps % 'x'} }}", **constants)
+        second = model(f"(float[s77, s27, 3] x) => (float[s27, s77, 2] y) {{ t = Transpose<perm = [1, 0, 2]>(x) {steps % 't'} }}", **constants)
+        (expected,) = test_fidelity.session(first).run(None, {"x": x.swapaxes(0, 1)})
+        for graph in (first, second):
+            self.prepare(graph, {"x": x})
+            np.testing.assert_allclose(sliceproof.run(self.out, {"x": x})["y"].reshape(9, 6, 2), expected.swapaxes(0, 1), atol=1e-5)
+        with self.assertRaisesRegex(sliceproof.Refused, "none keeps two samples apart"):
+            self.prepare(model("(float[A, B, 3] x) => (float[A, B, 3] y) { m = ReduceMean(x) y = Sub(x, m) }"), {"x": x + f32(range(9))[:, None, None]})

@@ -105,7 +105,7 @@ def _limits(t: Tensor) -> list[Tensor]:
     match t.op:
         case "Quotient":
             return guard(lambda: less(0, t.args[1]), "divides an integer by 0")
-        case "ArgMax" if not t.source.integer:
+        case "ArgMax" if g.may_be_nan(t.source):
             return guard(lambda: sub(1, is_nan(g.reduce("ReduceMax", t.source, [-1]))), "is given a NaN")
         case "Dropped":
             return guard(lambda: less(-np.inf, g.reduce("ReduceMax", t, [-1])), "has too few finite values to choose from")

@@ -124,16 +124,19 @@ def _one_hot_encoder(n: Node) -> Value:
     return g.gather(table, g.lookup(x, keys, np.arange(len(keys)), len(keys)))
 
 
-def _mapped(n: Node, keys: Array, values: Array, default: float) -> Value:
+def _mapped(x: Any, dtype: np.dtype[Any], keys: Array, values: Array, default: float) -> Value:
     """A card's tables have keys of float32, so a double that may have more digits is compared with each key in turn."""
     if len(np.unique(keys)) < len(keys):
         raise Unsupported("it lists a key twice")
-    if n.types[0] != np.float64:
-        return g.lookup(n.x, keys, values, default)
-    if n.x.op == "Widened" and (possible := np.isnan(keys) | (keys == keys.astype(np.float32))).any():
-        y: Value = g.noted(lambda: g.lookup(n.x, keys[possible].astype(np.float32), values[possible], default), False, "")
+    if keys.dtype.kind == "f" and (is_gap := np.isnan(keys)).any():  # A card has no NaN. It looks up a known key in its place.
+        missing, known = apply("IsNaN", x), keys[~is_gap]
+        return g.where(missing, values[is_gap], _mapped(g.where(missing, known[0], x), dtype, known, values[~is_gap], default) if known.size else default)
+    if dtype != np.float64:
+        return g.lookup(x, keys, values, default)
+    if x.op == "Widened" and (possible := keys == keys.astype(np.float32)).any():
+        y: Value = g.noted(lambda: g.lookup(x, keys[possible].astype(np.float32), values[possible], default), False, "")
         return y
-    return g.lookup(g.find(n.x, keys), np.arange(len(keys)), values, default)
+    return g.lookup(g.find(x, keys), np.arange(len(keys)), values, default)
 
 
 def _table(n: Node) -> tuple[Array, Array]:
@@ -160,8 +163,8 @@ def _label_encoder(n: Node) -> Value:
         raise Unsupported(g.INEXACT)
     # A card's tables hold float32. They are public, so they may number the categories, but not weigh them as a target encoder does.
     if values.dtype == object or not np.array_equal(table, np.rint(table).astype(np.float32), equal_nan=True):
-        return g.gather(table, _mapped(n, keys, np.arange(len(keys)), len(keys)))
-    return _mapped(n, keys, values, table[-1])
+        return g.gather(table, _mapped(n.x, n.types[0], keys, np.arange(len(keys)), len(keys)))
+    return _mapped(n.x, n.types[0], keys, values, table[-1])
 
 
 def result_type(n: Node, output: int) -> np.dtype[Any]:

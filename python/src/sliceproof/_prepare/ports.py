@@ -60,7 +60,8 @@ class Input:
         return _value_info(self.value, self.tensor.shape, self.batch_axis)
 
 
-def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> Input:
+def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> list[Input]:
+    """Returns each way in which the samples fit an input, the likeliest first."""
     if value.name not in samples:
         raise ValueError(f"samples lacks the model's input {value.name!r}: give it as {{{value.name!r}: rows}}, or as a column of that name")
     kind, rows = value.type.tensor_type.elem_type, np.asarray(samples[value.name])
@@ -74,14 +75,16 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
     if rows.dtype == object and kind in (TensorProto.FLOAT, TensorProto.DOUBLE):  # as a frame with pandas' missing values gives
         rows = _frames.convert(f"the samples of {value.name!r}", rows, {"datatype": "FP64"})
     rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
-    shape, axis, fixed_batch = _request_shape(value, rows.shape)
-    t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
-    t.strings, t.double, t.integer = kind == TensorProto.STRING, g.needs_double(rows.dtype), rows.dtype.kind in "iub"
-    return Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch)
+    ways = []
+    for shape, axis, fixed_batch in _request_shapes(value, rows.shape):
+        t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
+        t.strings, t.double, t.integer = kind == TensorProto.STRING, g.needs_double(rows.dtype), rows.dtype.kind in "iub"
+        ways.append(Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch))
+    return ways
 
 
-def _request_shape(value: onnx.ValueInfoProto, given: Shape) -> tuple[Shape, int | None, int]:
-    """Matches the samples' shape to the declared one. Returns a request's shape, its batch axis, and the fixed batch."""
+def _request_shapes(value: onnx.ValueInfoProto, given: Shape) -> list[tuple[Shape, int | None, int]]:
+    """Matches the samples' shape to the declared one. Each match is a request's shape, its batch axis, and the fixed batch."""
     dims, row = _declared(value), given[1:]
     dims = [None] * len(given) if dims is None else dims
 
@@ -91,11 +94,12 @@ def _request_shape(value: onnx.ValueInfoProto, given: Shape) -> tuple[Shape, int
     # A row is a request's tensor, perhaps without its batch axis. A column of single values may lack its last axis too.
     choices = [(row[:axis] + (1,) + row[axis:], axis) for axis in range(len(row) + 1)] + [(row, 0), ((1, 1) + row, 0)]
     named = [axis for axis, d in enumerate(value.type.tensor_type.shape.dim) if "batch" in d.dim_param.lower()]
-    for shape, axis in sorted(choices, key=lambda choice: choice[1] not in named):
-        if fits(shape):
-            return shape, axis if dims and dims[axis] is None and shape[axis] == 1 else None, 1
+    fitting = [(shape, axis) for shape, axis in choices if fits(shape)]
+    if fitting := [choice for choice in fitting if choice[1] in named] or fitting:
+        first_axes = {shape: min(axis for other, axis in fitting if other == shape) for shape, _ in fitting}
+        return [(shape, axis if dims and dims[axis] is None and shape[axis] == 1 else None, 1) for shape, axis in first_axes.items()]
     if dims and dims[0] and fits((dims[0], *row)):
-        return (1, *row), 0, dims[0]
+        return [((1, *row), 0, dims[0])]
     raise ValueError(f"the samples of {value.name!r} have the shape {given}, but the model takes {dims}")
 
 
@@ -256,7 +260,7 @@ def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor])
             outputs = session.run(
                 None, {x.value.name: np.concatenate([x.samples[0]] * 2, x.batch_axis) for x in inputs}
             )
-            axes = [_doubled(as_array(y).shape, t.shape) for y, t in zip(outputs, results)]
+            axes = [doubled(as_array(y).shape, t.shape) for y, t in zip(outputs, results)]
         except Exception:  # the batch dimension is declared open, but the model can't take another size
             axes = [None]
     if None in axes or any(x.batch_axis is None for x in inputs):
@@ -266,5 +270,5 @@ def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor])
     return axes
 
 
-def _doubled(two: Shape, one: Shape) -> int | None:
+def doubled(two: Shape, one: Shape) -> int | None:
     return next((axis for axis, d in enumerate(one) if d == 1 and two == one[:axis] + (2,) + one[axis + 1 :]), None)

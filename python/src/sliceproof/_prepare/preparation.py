@@ -16,7 +16,7 @@ from onnx import helper, inliner
 from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
 from .. import _program, _tensors
-from . import batch, ports
+from . import batch, layout, ports
 from .convert import Plain, convert
 from .graph import Array, Tensor, Unsupported
 from .report import Accuracy, compare
@@ -41,7 +41,8 @@ class Preparation:
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, ArrayLike], lower: Lowering, labels: ArrayLike | None = None) -> None:
         model = inliner.inline_local_functions(model) if model.functions else model
         values = ports.declared_inputs(model)
-        self.inputs = [ports.read_input(value, samples) for value in values]
+        choices = [ports.read_input(value, samples) for value in values]
+        self.inputs = [ways[0] for ways in choices]
         if not self.inputs:
             raise Unsupported("it has no input")
         self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
@@ -50,13 +51,15 @@ class Preparation:
         self._labels = None if labels is None else np.asarray(labels).reshape(-1)
         if self._labels is not None and len(self._labels) != self.rows:
             raise ValueError(f"there are {len(self._labels)} labels for {self.rows} samples")
+        self.original = _loaded(model)
+        self.inputs = layout.choose(self.original, choices)
         size = self.inputs[0].fixed_batch
         if any(x.fixed_batch != size for x in self.inputs):
             raise ValueError("the model's inputs don't agree on the size of a batch")
         wholes = [x.tensor if size == 1 else _batch_of(x.tensor, size) for x in self.inputs]
         plain = convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes, strict=True)})
         ports.check_sizes(self.outputs, [t.size // size for t in plain.results])
-        self.original, self.operators = _loaded(model), {node.op for node in plain.nodes}
+        self.operators = {node.op for node in plain.nodes}
         results, guards = lower(plain, {t: x.samples for x, t in zip(self.inputs, wholes, strict=True)})
         if size == 1:
             self.results, self.guards = results, guards
