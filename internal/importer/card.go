@@ -6,14 +6,18 @@ import (
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // Version goes up with every release that makes another model of some file. A card has it, so that whoever recomputes a
 // commitment knows which releases can. Cards of format 1 have none: they are all of version 1, which is release 0.1.0's.
-// Package trees gives 3 to the few files of which it makes another model than release 0.2.0 did, so the others keep their commitments.
 const Version = 2
+
+// laterVersion is in the cards of the few files that release 0.2.0 made another model of, so that all others keep their commitments.
+// They have a long inner softmax, or trees after columns of strings that differ in their categories.
+const laterVersion = trees.WithCategories
 
 func describe(m *model.Model, g *onnx.Graph) error {
 	m.Importer = max(m.Importer, Version)

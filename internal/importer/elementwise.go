@@ -116,6 +116,7 @@ func isTest(operator string) bool {
 func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) {
 	f := functions[name].make(n)
 	f.name = name
+	im.watchArguments(n, &f)
 	operandType := typeOf(in[0])
 	if name == "Where" {
 		operandType = typeOf(in[1])

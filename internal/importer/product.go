@@ -4,7 +4,7 @@ package importer
 //
 //   - An int32 bias is bias[c] as it stands, if it is QGemm's or if its scale is u to within 2^-21.
 //   - A float bias b becomes bias[c] = rne(fl(b / u)), as in ONNX Runtime, if nothing but Relu and Clip come between it and the
-//     quantization, and if that is at most 2^30 in size.
+//     quantization, and if that is at most 2^30 in size. The file is refused if an int32 of those units is over a code from b.
 //   - With any other bias or function before the quantization, the product is the float fl(fl(acc) · u).
 //
 // A convolution is a product, and its padding is the real number 0. ReduceSum is a product whose weights are 1, and an average of
@@ -135,39 +135,44 @@ func (x *activation) biasIsInDoubt(v value) bool {
 
 // withFloatBias returns the product that e is, once a float bias is rounded to its accumulators' units as ONNX Runtime
 // would, or nil if e is anything more.
-func withFloatBias(e *expr) *expr {
+func withFloatBias(e *expr, q quantization) (*expr, error) {
 	if e.kind == accumulated {
-		return e
+		return e, nil
 	}
 	if e.kind != call || e.function.name != "Add" {
-		return nil
+		return nil, nil
 	}
 	x, bias := e.args[0], e.args[1]
 	if x.kind == literal {
 		x, bias = bias, x
 	}
 	if x.kind != accumulated || x.product.biased || bias.kind != literal || bias.onGrid {
-		return nil
+		return nil, nil
 	}
-	small := true
+	small, moved := true, 0.0
 	sum := x.plus(func(i int) int64 {
 		units := math.RoundToEven(float64(bias.parameter(i) / x.parameter(i)))
 		small = small && math.Abs(units) < 1<<30
-		return int64(saturate(units, onnx.Int32))
+		units = saturate(units, onnx.Int32)
+		moved = max(moved, math.Abs(float64(units*float64(x.parameter(i)))-float64(bias.parameter(i))))
+		return int64(units)
 	})
-	if !small {
-		return nil
+	switch {
+	case sum != nil && moved > q.slack():
+		return nil, errBiasRounded
+	case !small:
+		return nil, nil
 	}
-	return sum
+	return sum, nil
 }
 
 // requantize emits ONNX Runtime's requantization of a product, if e is no more than one with a bias and clamps.
 // Otherwise it returns nil.
 func (im *importer) requantize(e *expr, dims []int, q quantization) (*expr, error) {
 	inner, codes := splitClamps(e, q)
-	x := withFloatBias(inner)
+	x, err := withFloatBias(inner, q)
 	if x == nil {
-		return nil, nil
+		return nil, err
 	}
 	multipliers := mapped(x.scales, func(scale float32) float32 { return scale / q.scale })
 	if x.product.multiplier != nil {

@@ -14,6 +14,9 @@ import (
 func qLinear(name string, arity int) func(*importer, *onnx.Node, []value) (value, error) {
 	return func(im *importer, n *onnx.Node, in []value) (value, error) {
 		args, err := im.dequantizeEach(in[:3*arity])
+		if err == nil && arity == 2 {
+			err = checkInt32(n, in)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -82,6 +85,9 @@ func (im *importer) qLinearAdd(n *onnx.Node, in []value) (value, error) {
 			return nil, err
 		}
 		scale[i], zero[i] = q.scale, float32(q.zero)
+	}
+	if err := checkInt32(n, in); err != nil {
+		return nil, err
 	}
 	ra, rb := scale[0]/scale[2], scale[1]/scale[2]
 	offset := zero[2] - fma32(ra, zero[0], float32(rb*zero[1]))

@@ -165,6 +165,15 @@ func (im *importer) quantizeLinear(n *onnx.Node, in []value) (value, error) {
 	case typ == 0:
 		typ = onnx.Uint8
 	}
+	if x, ok := in[0].(*activation); ok && in[2] != nil { // The optimizer merges only pairs that have zero points.
+		q, err := perTensor(in[1], in[2], typeOf(in[2]))
+		if err == nil {
+			err = im.checkRoundedTwice(n, x, q)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	return im.quantizeTo(in[0], in[1], in[2], typ, onnx.Attribute(n, "axis", 1))
 }
 

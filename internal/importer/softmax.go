@@ -3,7 +3,7 @@ package importer
 // A Softmax or an ArgMax that ends a model is left to the verifier, as stages. Any other is proved.
 //
 // Given the same inputs, a proved softmax of n values is within one code of ONNX Runtime's with its fusions off, plus 2^-11 +
-// n²/2^29 of its value.
+// n²/2^29 of its value. That last term is n²/2^40 in a long row, so it is always under 1%.
 
 import (
 	"errors"
@@ -116,6 +116,9 @@ const (
 	stepsPerNat = 1 << 12
 	// maxScoreScale is a step of a score that changes a probability sevenfold. Only a mask stretches a scale so far.
 	maxScoreScale = 2
+	// In a longer row, the powers that are rounded to 0 could add up to 1% of the sum, so they get twelve more bits.
+	longestPlainRow = 1 << 11
+	longestRow      = 1 << 16
 )
 
 // provedSoftmax needs no division. With the scale s, A = ⌈4096·s⌉, u = s/A, and E a power of two:
@@ -135,8 +138,11 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 		return nil, fmt.Errorf("its input has the scale %v, which is too small", c.scale)
 	}
 	d := r.belowMax()
-	e := monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-float64(u)*a*float64(d))) })
-	l := monotone(b, b.Sum(r.shape(), r.total(1, e)), func(sum int64) int64 {
+	sum, err := im.sumOfPowers(r, d, float64(u)*a, one)
+	if err != nil {
+		return nil, err
+	}
+	l := monotone(b, sum, func(sum int64) int64 {
 		steps := math.RoundToEven(stepsPerNat * portable.Log(max(float64(sum), one)/one))
 		return int64(math.RoundToEven(steps / (stepsPerNat * float64(u))))
 	})
@@ -145,6 +151,26 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 	f.name = "Softmax"
 	f.distribution = &distribution{r.axis, 1 + float64(r.n)/(2*one)}
 	return newCall(&f, im.hold(z, c.dims, r.axes, u).expr)
+}
+
+// sumOfPowers returns provedSoftmax's Σe, where s is u·A.
+func (im *importer) sumOfPowers(r rows, d model.TensorID, s, one float64) (model.TensorID, error) {
+	b := r.b
+	if r.n <= longestPlainRow {
+		return b.Sum(r.shape(), r.total(1, monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-s*float64(d))) }))), nil
+	}
+	// fineSum has a table of d, and its powers are 0 from 21 nats on.
+	const mostRows = 1 << 17
+	farthest := int64(min(21/s, model.MaxSpread)) + 1
+	if r.n > longestRow || min(b.Range(d).Hi, farthest) > mostRows {
+		return 0, fmt.Errorf("it is not last, and has too many values in a row to be accurate: %s, with no bits=", prepareAdvice)
+	}
+	if b.Range(d).Hi > mostRows {
+		d = monotone(b, d, func(d int64) int64 { return min(d, farthest) })
+	}
+	sum, _ := fineSum(r, d, s)
+	im.version = laterVersion
+	return sum, nil
 }
 
 // A distribution is a tensor of values that are not negative, and whose sum along an axis is at most total.

@@ -250,6 +250,8 @@ def proved_softmax(x, axis=-1, opset=None):
     u, one = f32(x.scale.item()) / f32(a), 2.0 ** (28 - (x.integers.shape[axis] - 1).bit_length())
     d = x.integers.max(axis, keepdims=True) - x.integers
     sums = round12(one * np.exp(-f64(u) * a * d)).sum(axis, keepdims=True)
+    if d.shape[axis] > 2048:
+        sums = ((4096 * one * np.exp(-f64(u) * a * d)).astype(np.int64).sum(axis, keepdims=True) + 2048) // 4096
     log = np.rint(np.rint(4096 * np.log(sums / one)) / (4096 * f64(u))).astype(np.int64)
     return np.exp(-((a * d + log).astype(f32) * u).astype(f64)).astype(f32)
 

@@ -197,7 +197,7 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 	ports[0].Joined, ports[0].Codes = false, b.Shape(codes).Len()
 	m.Inputs, m.Outputs, m.Parameters = inputs, ports, im.parameters
 	if len(categories) > 0 {
-		m.Importer = withCategories
+		m.Importer = WithCategories
 	}
 	return m, nil
 }
