@@ -110,7 +110,7 @@ func (s *lossWatch) findLosses() (found losses, _ error) {
 		})
 	}
 	for _, model := range catalog.Active.Models() {
-		if complete, err := s.bucket.HasFiles(ctx, model); err != nil && !blobs.IsLoss(err) {
+		if complete, err := s.bucket.HasFiles(ctx, model, catalog.Lives[model]); err != nil && !blobs.IsLoss(err) {
 			return found, err
 		} else if !complete {
 			found.models = append(found.models, catalog.Active.Names(model)...)
@@ -143,7 +143,7 @@ func (s *lossWatch) isMended(ctx context.Context, object string, head store.Head
 	if !needed {
 		return true
 	}
-	complete, _ := s.bucket.HasFiles(ctx, model)
+	complete, _ := s.bucket.HasFiles(ctx, model, catalog.Lives[model])
 	return complete
 }
 

@@ -3,6 +3,9 @@
 //
 // It promises that a reader sees the whole of one upload, even if another is interrupted or runs at the
 // same time: a piece is named by a hash, and the list of the pieces is written last.
+//
+// An upload that a retirement has overtaken may still replace that list, with one whose pieces are deleted. So an upload after a
+// retirement also keeps its list under the life's Floor, where no earlier upload writes.
 package modelfile
 
 import (
@@ -48,6 +51,38 @@ func (l *List) pieces() []store.Digest { return slices.Concat(l.Pieces, l.Compil
 
 func (f *File) pieceName(hash store.Digest) string { return store.WeightsFile(hash, f.Serial) }
 
+// listAt names the list of the weights that were stored under a Floor. It is deleted with them.
+func listAt(floor uint64) string { return store.WeightsFile(store.Digest{}, floor) }
+
+// readList returns the list of the weights that a life keeps.
+func readList(life store.Life, read func(name string) ([]byte, error)) (*List, error) {
+	for _, name := range []string{store.ONNXFile, listAt(life.Floor)} {
+		data, err := read(name)
+		if err != nil {
+			return nil, err
+		}
+		var list List
+		whole := func(f *File) bool { return f.Size >= 0 && len(f.Pieces) == (f.Size+pieceSize-1)/pieceSize }
+		if codec.Unmarshal(data, &list) != nil || !whole(&list.File) || !whole(&list.Compiled) {
+			break
+		}
+		if list.Serial >= life.Floor {
+			return &list, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the list of the file's pieces is malformed", store.ErrNotFound)
+}
+
+func lifeOf(ctx context.Context, stores store.Models, model store.Digest) (store.Life, error) {
+	ctx, cancel := context.WithTimeout(ctx, putTime)
+	defer cancel()
+	catalog, err := stores.Catalog(ctx)
+	if err != nil {
+		return store.Life{}, err
+	}
+	return catalog.Lives[model], nil
+}
+
 // Put stores a version's files, and replaces any that it had. encode writes the compiled model.
 // It bounds the time for each piece, since a small ONNX file may compile to large tables.
 func Put(ctx context.Context, stores store.Models, model store.Digest, onnx []byte, encode func(io.Writer) error) error {
@@ -62,13 +97,11 @@ func PutFrom(ctx context.Context, stores store.Models, model store.Digest, onnx 
 	}
 	stores = impatient{stores, putTime}
 	source, compiled := &writer{ctx: ctx, stores: stores, name: name}, &writer{ctx: ctx, stores: stores, name: name}
-	asking, cancel := context.WithTimeout(ctx, putTime)
-	defer cancel()
-	catalog, err := stores.Catalog(asking)
+	life, err := lifeOf(ctx, stores, model)
 	if err != nil {
 		return err
 	}
-	source.file = File{Model: model, Serial: catalog.Lives[model].Serial}
+	source.file = File{Model: model, Serial: life.Serial}
 	compiled.file = source.file
 	if _, err := io.Copy(source, onnx); err != nil {
 		return err
@@ -81,7 +114,13 @@ func PutFrom(ctx context.Context, stores store.Models, model store.Digest, onnx 
 			return err
 		}
 	}
-	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(List{source.file, compiled.file}))
+	list := codec.Marshal(List{source.file, compiled.file})
+	if life.Floor > 0 {
+		if err := stores.PutFile(ctx, model, listAt(life.Floor), list); err != nil {
+			return err
+		}
+	}
+	return stores.PutFile(ctx, model, store.ONNXFile, list)
 }
 
 // A Namer is stores that encrypt the pieces. A plain hash in the list would confirm a guess at their weights.
@@ -147,14 +186,13 @@ func Unreadable(ctx context.Context, stores store.Models, model store.Digest, pa
 }
 
 // Complete reports whether a version has all its files. It reads only the list of the pieces, which must be there if has says so.
-func Complete(has func(name string) bool, read func(name string) ([]byte, error)) (bool, error) {
+func Complete(life store.Life, has func(name string) bool, read func(name string) ([]byte, error)) (bool, error) {
 	if !has(store.CardFile) || !has(store.ManifestFile) || !has(store.ONNXFile) {
 		return false, nil
 	}
-	var list List
-	data, err := read(store.ONNXFile)
-	if err == nil {
-		err = codec.Unmarshal(data, &list)
+	list, err := readList(life, read)
+	if life.Floor > 0 && errors.Is(err, store.ErrNotFound) && !has(listAt(life.Floor)) {
+		return false, nil
 	}
 	return err == nil && !slices.ContainsFunc(list.pieces(), func(hash store.Digest) bool { return !has(list.pieceName(hash)) }), err
 }
@@ -190,16 +228,11 @@ func NewReader(stores store.Models) *Reader {
 
 // Open returns the list that Put stored, or store.ErrNotFound.
 func (r *Reader) Open(ctx context.Context, model store.Digest) (*List, error) {
-	data, err := r.stores.File(ctx, model, store.ONNXFile)
+	life, err := lifeOf(ctx, r.stores, model)
 	if err != nil {
 		return nil, err
 	}
-	var list List
-	whole := func(f *File) bool { return f.Size >= 0 && len(f.Pieces) == (f.Size+pieceSize-1)/pieceSize }
-	if codec.Unmarshal(data, &list) != nil || !whole(&list.File) || !whole(&list.Compiled) {
-		return nil, fmt.Errorf("%w: the list of the file's pieces is malformed", store.ErrNotFound)
-	}
-	return &list, nil
+	return readList(life, func(name string) ([]byte, error) { return r.stores.File(ctx, model, name) })
 }
 
 // From returns the bytes from offset to the end of its piece, or none if offset is outside the file.

@@ -101,7 +101,7 @@ func TestAVersionThatLacksAPieceOfItsCompiledModelIsNotComplete(t *testing.T) {
 	stores := &files{byName: map[string][]byte{store.CardFile: {}, store.ManifestFile: {}}, puts: 100}
 	Put(t.Context(), stores, store.Digest{}, []byte("onnx"), inDribs([]byte("compiled")))
 	for _, want := range []bool{true, false} {
-		complete, _ := Complete(func(name string) bool { return stores.byName[name] != nil }, func(name string) ([]byte, error) { return stores.byName[name], nil })
+		complete, _ := Complete(store.Life{}, func(name string) bool { return stores.byName[name] != nil }, func(name string) ([]byte, error) { return stores.byName[name], nil })
 		if lost := Unreadable(t.Context(), stores, store.Digest{}, time.Minute); complete != want || (len(lost) == 0) != want {
 			t.Errorf("complete is %v, and %v is unreadable", complete, lost)
 		}

@@ -32,6 +32,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"a canary binds only its tenants":       aCanaryBindsOnlyItsTenants,
 		"only an unused version is retired":     onlyAnUnusedVersionIsRetired,
 		"a retirement takes no later copy":      aRetirementTakesNoLaterCopy,
+		"a late upload spoils no later copy":    anOvertakenUploadSpoilsNoLaterCopy,
 		"an erased tenant keeps no version":     anErasedTenantKeepsNoVersionInUse,
 		"a late switch undoes nothing":          aLateSwitchUndoesNothing,
 		"an abandoned switch undoes nothing":    anAbandonedSwitchUndoesNothing,

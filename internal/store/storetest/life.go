@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // Retire retires a model under a name, or with false brings it back.
@@ -89,5 +92,29 @@ func aRetirementTakesNoLaterCopy(ctx context.Context, t *testing.T, connect Conn
 	must(c.File(ctx, model, second))
 	if life := must(c.Catalog(ctx)).Lives[model]; !slices.Equal(life.Retired, []string{"a", "b"}) {
 		t.Errorf("after it was published again: %+v", life)
+	}
+}
+
+func anOvertakenUploadSpoilsNoLaterCopy(ctx context.Context, t *testing.T, connect Connect) {
+	c, model := connect(), store.Digest{1}
+	publish := func() {
+		check(modelfile.Put(ctx, c, model, []byte("weights"), func(io.Writer) error { return nil }))
+		check(errors.Join(c.PutFile(ctx, model, store.CardFile, []byte("card")), c.PutFile(ctx, model, store.ManifestFile, []byte("manifest"))))
+		check(c.Publish(ctx, "fraud", model))
+	}
+	for range 2 { // the second upload begins after a retirement too
+		check(modelfile.Put(ctx, c, model, []byte("weights"), func(io.Writer) error {
+			publish()
+			check(Retire(ctx, c, "fraud", model, true))
+			publish()
+			return Retire(ctx, c, "fraud", model, false)
+		}))
+		if lost := modelfile.Unreadable(ctx, connect(), model, time.Minute); len(lost) > 0 {
+			t.Fatal(lost)
+		}
+	}
+	check(Switch(ctx, c, model))
+	if stores := c.Health(ctx).Stores; slices.ContainsFunc(stores, func(s store.StoreHealth) bool { return s.LostModel }) {
+		t.Errorf("the health is %+v", stores)
 	}
 }

@@ -104,7 +104,7 @@ func (s *server) lostModels(ctx context.Context) []string {
 		return voter.Read(v, func(view *state.View) (lost []string, _ error) {
 			catalog, err := view.Catalog()
 			for _, model := range catalog.Active.Models() {
-				if complete, err := s.hasFiles(view, model); !complete && err == nil {
+				if complete, err := s.hasFiles(view, model, catalog.Lives[model]); !complete && err == nil {
 					lost = append(lost, catalog.Active.Names(model)...)
 				}
 			}
@@ -115,12 +115,12 @@ func (s *server) lostModels(ctx context.Context) []string {
 	return lost
 }
 
-func (s *server) hasFiles(view *state.View, model store.Digest) (bool, error) {
+func (s *server) hasFiles(view *state.View, model store.Digest, life store.Life) (bool, error) {
 	has := func(name string) bool {
 		_, err := view.File(store.ModelKey{Model: model, Name: name})
 		return !errors.Is(err, store.ErrNotFound)
 	}
-	return modelfile.Complete(has, func(name string) (data []byte, _ error) {
+	return modelfile.Complete(life, has, func(name string) (data []byte, _ error) {
 		blobs, err := view.File(store.ModelKey{Model: model, Name: name})
 		for i := 0; err == nil && i < len(blobs); i++ {
 			var blob []byte

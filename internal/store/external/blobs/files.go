@@ -29,7 +29,7 @@ func FileOf(object string) (file store.ModelKey) {
 }
 
 // HasFiles reports whether a version has all its files.
-func (b *Bucket) HasFiles(ctx context.Context, model store.Digest) (bool, error) {
+func (b *Bucket) HasFiles(ctx context.Context, model store.Digest, life store.Life) (bool, error) {
 	listed := map[string]bool{}
 	for object, err := range b.List(ctx, FileName(model, ""), "") {
 		if err != nil {
@@ -37,7 +37,7 @@ func (b *Bucket) HasFiles(ctx context.Context, model store.Digest) (bool, error)
 		}
 		listed[object] = true
 	}
-	return modelfile.Complete(
+	return modelfile.Complete(life,
 		func(name string) bool { return listed[FileName(model, name)] },
 		func(name string) ([]byte, error) { return b.Get(ctx, FileName(model, name)) })
 }
