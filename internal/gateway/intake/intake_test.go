@@ -26,14 +26,19 @@ func (s oneCard) File(context.Context, store.Digest, string) ([]byte, error) {
 	return s.card.Bytes(), nil
 }
 
+func cardOfOneValue(t *testing.T) *receipt.Card {
+	port := []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 1}, Scale: 1}}
+	card, err := receipt.NewCard(receipt.Card{Inputs: port, Outputs: port, Classes: []receipt.Class{{Rows: 16}}, Levels: []receipt.Level{receipt.RootLevel()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return card
+}
+
 // Otherwise a large call at a busy gateway would be told, at every attempt, that the stores can't be reached.
 func TestQuantizingRowsDoesNotUseUpTheStoresTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		port := []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 1}, Scale: 1}}
-		card, err := receipt.NewCard(receipt.Card{Inputs: port, Outputs: port, Classes: []receipt.Class{{Rows: 16}}, Levels: []receipt.Level{receipt.RootLevel()}})
-		if err != nil {
-			t.Fatal(err)
-		}
+		card := cardOfOneValue(t)
 		in := &Intake{Catalog: catalog.New(oneCard{card: card}), Limits: func(string) tokens.Limits { return tokens.Limits{} }}
 		var rows []*Submission
 		for i := range 20 {
@@ -47,7 +52,7 @@ func TestQuantizingRowsDoesNotUseUpTheStoresTime(t *testing.T) {
 		rows[len(rows)-1].Check = func(*receipt.Card) *problem.Problem {
 			return problem.New(problem.Unprovable, "the last row was reached")
 		}
-		err = in.record(t.Context(), store.Version{Model: card.Commitment(), Since: 1}, rows...)
+		err := in.record(t.Context(), store.Version{Model: card.Commitment(), Since: 1}, rows...)
 		if p, ok := errors.AsType[*problem.Problem](err); !ok || p.Kind != problem.Unprovable {
 			t.Error(err)
 		}

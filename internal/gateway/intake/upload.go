@@ -3,9 +3,9 @@ package intake
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"hash"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,15 +13,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
-	// A piece is stored once it has so many lines or bytes, or is so old. The scheduler loads whole pieces, and the stores drop an
-	// upload that gets none for long.
-	pieceLines, pieceBytes, pieceTime = 4096, 2 << 20, store.UploadPatience / 6
+	// A piece is stored once it has so many lines or bytes. The scheduler loads whole pieces.
+	pieceLines, pieceBytes = 4096, 2 << 20
 	// piecesAtOnce are on their way to the stores, each in pieceCopies: as it is, encrypted, and encoded for a call.
 	piecesAtOnce, pieceCopies = 2, 3
 	// lineBytes is what a line takes besides its codes, and idBytes what its ID takes besides its text.
@@ -43,7 +43,6 @@ type upload struct {
 	stored   store.Upload
 	piece    []byte     // that is being filled
 	span     store.Span // of that
-	begun    time.Time
 	sending  []*sending // oldest first
 	pieces   []store.Piece
 	accepted bool
@@ -59,8 +58,18 @@ func (u *upload) begin(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	u.stored, err = u.in.Stores.BeginUpload(ctx, u.Key.Tenant)
-	u.piece, u.span, u.begun = store.NewPiece(), store.Span{First: 1}, time.Now()
+	u.piece, u.span = store.NewPiece(), store.Span{First: 1}
 	return err
+}
+
+// keepAlive stores a piece with no lines now and then, until ctx ends. The stores drop an upload that gets no piece for long, and
+// on a slow link even one line may take longer. The job does not name these pieces, so they are swept away.
+func (u *upload) keepAlive(ctx context.Context) {
+	for process.Sleep(ctx, store.UploadPatience/6) {
+		soon, cancel := context.WithTimeout(ctx, 2*limit.StoreTime)
+		u.in.Stores.PutPiece(soon, u.stored, []byte(rand.Text())) // if the upload is gone, its next real piece finds out
+		cancel()
+	}
 }
 
 // close drops the upload, unless it has become a job. If that fails, the stores drop it later.
@@ -84,6 +93,9 @@ func (u *upload) read(ctx context.Context) error {
 	}
 	if u.card != nil {
 		file.LineBytes += receipt.Width(u.card.Inputs)
+		reading, stop := context.WithCancel(ctx)
+		defer stop()
+		go u.keepAlive(reading)
 	}
 	if err := file.Read(ctx, u.Body); err != nil {
 		return err
@@ -158,7 +170,7 @@ func (u *upload) take(ctx context.Context, line jobfile.Line, r *store.Request) 
 			return err
 		}
 	}
-	if u.card == nil || u.span.Count < pieceLines && len(u.piece) < pieceBytes && time.Since(u.begun) < pieceTime {
+	if u.card == nil || u.span.Count < pieceLines && len(u.piece) < pieceBytes {
 		return nil
 	}
 	err := u.awaitPieces(piecesAtOnce - 1)
@@ -178,7 +190,7 @@ func (u *upload) send(ctx context.Context) {
 		return err
 	})
 	u.sending = append(u.sending, s)
-	u.piece, u.span, u.begun = store.NewPiece(), store.Span{First: u.span.End()}, time.Now()
+	u.piece, u.span = store.NewPiece(), store.Span{First: u.span.End()}
 }
 
 // awaitPieces waits until only so many are on their way.
