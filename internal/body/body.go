@@ -30,6 +30,7 @@ type Body struct {
 
 	tenants map[string]func() (*tenantRows, error)
 	batches []*lazyTree
+	rows    int // of all those
 	leaves  func() store.Leaves
 }
 
@@ -79,6 +80,7 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 	for _, batch := range p.Batches {
 		build := func(card *receipt.Card) (*receipt.Tree, error) { return batch.Tree(card, p.Seal) }
 		b.batches = append(b.batches, &lazyTree{model: batch.Model, build: build})
+		b.rows += min(max(batch.Rows, 0), receipt.MaxRows)
 	}
 	listed, at := s.Listed(), span{}
 	for at.end < len(listed) {
@@ -103,6 +105,18 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 		})
 	}
 	return b, nil
+}
+
+// Size is about how much memory the body and its segment take, once every row has been read and every batch hashed.
+func (b *Body) Size() int {
+	// An outcome is held as it is stored and as it is decrypted, and has its key in an index and its digest in a tree.
+	// A batch's tree has two digests and an index for each row, even of padding.
+	const perOutcome, perRow = 900, 68
+	size := 2*len(b.Payload) + perOutcome*(1+len(b.Outcomes)+len(b.Overtaken)) + perRow*b.rows
+	for _, section := range b.Sections {
+		size += len(section) * 9 / 4 // as stored and as decrypted, and the allocator may round each output up by a quarter
+	}
+	return size
 }
 
 func (b *Body) addTenant(tenant string, read func() ([]Row, error)) {

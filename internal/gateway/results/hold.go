@@ -40,7 +40,7 @@ func (r *Reader) Hold(ctx context.Context, tenant string, number uint64) Hold {
 	return Hold{r, s}
 }
 
-func (s *segment) weight() int64 { return int64(min(s.size(), limit.HeldSegmentBytes)) }
+func (s *segment) weight() int64 { return int64(min(s.Size(), limit.HeldSegmentBytes)) }
 
 // Release must be called once.
 func (h Hold) Release() {

@@ -74,14 +74,7 @@ func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int,
 	r.keepNew()
 	s := &segment{Body: b, outline: r.outlines.of(number, b.Tenants)}
 	s.proofHash = sync.OnceValue(func() receipt.Digest { return sha256.Sum256(b.Proof) })
-	return s, s.size(), nil
-}
-
-// size is what the segment takes once all of it has been used.
-func (s *segment) size() int {
-	// An outcome is held as it is stored and as it is decrypted, and has its key in an index and its digests in two trees.
-	const perOutcome = 900
-	return 2*len(s.Payload) + perOutcome*(1+len(s.Outcomes)+len(s.Overtaken))
+	return s, s.Size(), nil
 }
 
 // newSegments is how many segments at the log's end are kept for the waits.
