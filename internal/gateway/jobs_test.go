@@ -387,6 +387,8 @@ func TestListingAndUsage(t *testing.T) {
 	list(alice, "limit=1&to="+at, all[:1]...)
 	list(alice, "to="+items[4].Time.Format(time.DateOnly), all...)
 	list(bob, "")
+	g.call(alice, "GET /v1/requests?to="+at, "").is(200, `"closed":true`)
+	g.call(alice, "GET /v1/requests?to="+items[4].Time.Add(time.Millisecond).Format(time.RFC3339Nano), "").is(200, `"closed":false`)
 	g.call(alice, "GET /v1/requests?after=abc", "").is(400)
 	next := g.begin("GET /v1/requests?wait=600&after="+after, "")
 	h.finish(card, nil, "night")

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ type Finish struct {
 	JobsAccepted []time.Time `cbor:",omitempty"`
 	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
 	Time time.Time
+	// By, unless it is zero, is when Time is too stale to be stored, by this process's clock. See ErrStale.
+	By time.Time `cbor:"-"`
 	// These are copied to the segment.
 	Incarnation Incarnation
 	Seal, Seed  Digest
@@ -31,6 +34,13 @@ type Finish struct {
 
 // ErrPeriod is the ErrSwitched of a Finish whose segment would be dated after its Period. Retention would destroy its keys early.
 var ErrPeriod = fmt.Errorf("%w: the log's time has passed the period of the segment's keys", ErrSwitched)
+
+// ErrStale means that a Finish was held up past its By, as by an outage, and that the storage answers again. It may have taken effect.
+// Otherwise its outcomes would now enter a period that tenants and auditors have read as over.
+var ErrStale = errors.New("the segment must be dated again")
+
+// Stale reports whether By has passed.
+func (f *Finish) Stale() bool { return !f.By.IsZero() && time.Now().After(f.By) }
 
 // unplaced returns a segment with the fields that don't depend on its place in the log.
 func (f *Finish) unplaced() *Segment {

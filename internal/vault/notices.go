@@ -29,22 +29,12 @@ func (v *Vault) announce(ctx context.Context, notices ...logproof.Notice) error 
 		now, err = v.Clock.Now(ctx)
 	}
 	if err != nil {
-		now, err = v.logTime(ctx)
+		now, err = store.LogTime(ctx, v)
 	}
 	if err == nil {
 		_, err = v.Decide(ctx, d, nil, now)
 	}
 	return err
-}
-
-// logTime returns the time of the last segment, if there is one.
-func (v *Vault) logTime(ctx context.Context) (time.Time, error) {
-	head, err := v.Head(ctx)
-	if err != nil || head == 0 {
-		return time.Unix(0, 0), err
-	}
-	last, err := store.HeadingOf(ctx, v, head)
-	return last.Time, err
 }
 
 // ErrPlain means that what release 0.1.0 stored has not been encrypted yet, so that destroying keys would not delete it.

@@ -155,14 +155,18 @@ func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now 
 	if err != nil {
 		return 0, err
 	}
-	for latest, slack := now, body.Slack; ; slack *= 2 {
+	for latest, slack, dated := now, body.Slack, time.Now(); ; slack *= 2 {
 		f, err := d.EncodeUntil(ring, now, latest.Add(slack))
 		if err != nil {
 			return 0, err
 		}
 		f.Batches, f.Incarnation = batches, incarnation
-		if _, err = v.Finish(ctx, f); errors.Is(err, store.ErrSwitched) { // see store.ErrPeriod
-			if latest, err = v.logTime(ctx); err == nil {
+		if err = v.finishFresh(ctx, f); errors.Is(err, store.ErrStale) {
+			now, dated = now.Add(time.Since(dated)), time.Now()
+			latest = now
+			continue
+		} else if errors.Is(err, store.ErrSwitched) { // see store.ErrPeriod
+			if latest, err = store.LogTime(ctx, v); err == nil {
 				continue
 			}
 		}
@@ -174,6 +178,20 @@ func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now 
 		}
 		return stored + len(f.Payload) + len(f.Outcomes)*(hashedIDSize+len(store.Digest{})), nil
 	}
+}
+
+// datesLast is how long after its date a segment of outcomes may be stored, unless the storage is slow.
+const datesLast = 5 * time.Second
+
+// finishFresh allows three times what the last call took, so that slow storage is not asked again and again.
+func (v *Vault) finishFresh(ctx context.Context, f store.Finish) error {
+	began := time.Now()
+	if len(f.Notices) == 0 { // which would be logged twice
+		f.By = began.Add(max(datesLast, 3*time.Duration(v.lastFinish.Load())))
+	}
+	_, err := v.Finish(ctx, f)
+	v.lastFinish.Store(int64(time.Since(began)))
+	return err
 }
 
 // Finish takes what body.Draft.Encode has made with the WritingRing.

@@ -27,6 +27,8 @@ type Vault struct {
 	expired  atomic.Pointer[store.Position] // the latest that is known
 	started  atomic.Int64                   // the latest time at which the Clock has had the process start
 	unhashed sync.Map                       // the store.Keys of the open requests of release 0.1.0 that Follow has met
+
+	lastFinish atomic.Int64 // how long it took
 }
 
 // A Clock is a wallclock.Clock.

@@ -256,3 +256,23 @@ func TestNoSwitchIsLeftOutOfTheLog(t *testing.T) {
 		t.Errorf("the log has %q", logged)
 	}
 }
+
+func TestAnOutcomeIsDatedAfterTheOutageThatHeldItUp(t *testing.T) {
+	t.Parallel()
+	ctx, stores := t.Context(), storetest.Start(t, deploy.Plan{})
+	v := New(stores.Client(), NoMaster)
+	version := storetest.Activate(ctx, v.Store, "v1")
+	r := storetest.Request(0, version)
+	must(v.Accept(ctx, r, version))
+	stores.StopStore("store-1")
+	var deciding sync.WaitGroup
+	deciding.Go(func() { fail(ctx, v, r) })
+	time.Sleep(datesLast)
+	during := time.Now()
+	time.Sleep(datesLast)
+	stores.StartStore("store-1")
+	deciding.Wait()
+	if dated := must(store.LogTime(ctx, v)); dated.Before(during) {
+		t.Errorf("it is dated %v before the outage's middle", during.Sub(dated))
+	}
+}

@@ -56,6 +56,10 @@ func (h *Handler) Requests(c *call.Call) error {
 	if err != nil {
 		return err
 	}
+	closed, err := h.isClosed(c, p.until) // before the page is read, so that it has all of a period that is
+	if err != nil {
+		return err
+	}
 	var positions []store.Position
 	err = h.Results.AwaitTenant(c.Context(), c.Tenant, time.Now().Add(c.Wait), func(ctx context.Context) (_ bool, err error) {
 		positions, err = h.Stores.Positions(ctx, c.Tenant, p.at.Position, p.most+1)
@@ -82,8 +86,19 @@ func (h *Handler) Requests(c *call.Call) error {
 			break
 		}
 	}
-	p.Unsent = fmt.Appendf(p.Unsent, `],"after":%q,"has_more":%t}`+"\n", p.at, p.more)
+	p.Unsent = fmt.Appendf(p.Unsent, `],"after":%q,"closed":%t,"has_more":%t}`+"\n", p.at, closed, p.more)
 	return p.End(nil)
+}
+
+// isClosed reports whether a period can gain no outcome. The log's times never go back, so that is so once it has reached the period's end.
+func (h *Handler) isClosed(c *call.Call, end time.Time) (bool, error) {
+	if end.IsZero() {
+		return false, nil
+	}
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	reached, err := store.LogTime(ctx, h.Stores)
+	return !reached.Before(end), err
 }
 
 func (h *Handler) newPage(c *call.Call) (*page, error) {

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"context"
+	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -9,7 +10,18 @@ import (
 // This file is the calls about the log of outcomes.
 
 func (c *Client) Finish(ctx context.Context, f store.Finish) (uint64, error) {
-	return value(ask(ctx, c, FinishCall, &f, bulky))
+	if f.By.IsZero() {
+		return value(ask(ctx, c, FinishCall, &f, bulky))
+	}
+	fresh, cancel := context.WithDeadline(ctx, f.By)
+	defer cancel()
+	number, err := value(ask(fresh, c, FinishCall, &f, bulky))
+	if errors.Is(err, store.ErrUnavailable) && fresh.Err() != nil {
+		if _, err = c.Head(ctx); err == nil {
+			err = store.ErrStale
+		}
+	}
+	return number, err
 }
 
 func (c *Client) Head(ctx context.Context) (uint64, error) {
