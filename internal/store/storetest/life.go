@@ -109,6 +109,7 @@ func anOvertakenUploadSpoilsNoLaterCopy(ctx context.Context, t *testing.T, conne
 			publish()
 			return Retire(ctx, c, "fraud", model, false)
 		}))
+		check(c.ChangeLife(ctx, model, must(c.Catalog(ctx)).Lives[model])) // so that the late pieces are deleted now
 		if lost := modelfile.Unreadable(ctx, connect(), model, time.Minute); len(lost) > 0 {
 			t.Fatal(lost)
 		}
