@@ -13,6 +13,13 @@ store() {
 
 grep -q "\"$release-scheduler-1\\." "$1/scheduler-1/node.json" ||
 	{ echo "$1 has no scheduler in the chart's pods: give init, or store migrate, --scheduler-hosts and --sealer-hosts" >&2; exit 1; }
+# The Secrets may have the only copy of the master key. So none is changed if any has seen a step that the folder lacks.
+for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]*; do
+	held=$(kubectl get secret "$release-${folder##*/}" --namespace "$namespace" --ignore-not-found --output 'jsonpath={.data.keys\.json}')
+	step=$(printf '%s' "$held" | base64 -d | tr -d ' \t\n' | sed -n 's/.*"steps":\[[^]]*"\([A-Z0-9]*\)"\].*/\1/p')
+	[ -z "$step" ] || grep -q "\"$step\"" "$folder/keys.json" ||
+		{ echo "$1 is an old copy: $release-${folder##*/} has later keys, so no Secret was changed. See docs/guides/keys.md" >&2; exit 1; }
+done
 for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]* "$1"/sealer-[0-9]*; do
 	store "${folder##*/}" "$folder"
 done

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -46,22 +47,30 @@ type Place struct {
 }
 
 // Add lays out one more node of any role but a store's. Its name is one that the folder has not used, and that is not taken.
-func Add(ctx context.Context, dir string, role cluster.Role, at Place, taken func(name string) bool) (n Node, _ error) {
+func Add(ctx context.Context, dir string, role cluster.Role, at Place, taken func(name string) bool) (Node, error) {
+	return AddIf(ctx, dir, role, at, taken, func(cluster.Member) bool { return true })
+}
+
+// ErrNameTaken means that another copy of the folder has just given the name out, and that nothing was added.
+var ErrNameTaken = errors.New("the node's name has just been taken")
+
+// AddIf is Add for a node that keeps its name only if claim says so. It has its folder by then, so that it could be revoked.
+func AddIf(ctx context.Context, dir string, role cluster.Role, at Place, taken func(name string) bool, claim func(cluster.Member) bool) (n Node, _ error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return n, err
 	}
-	admin, err := LoadAdmin(dir)
-	if err != nil {
-		return n, err
-	}
 	host := cmp.Or(at.Host, "127.0.0.1")
-	if local := isLoopback(hostOf(admin.Gateways[0].Addr)); local && !isLoopback(host) {
-		return n, errors.New("this cluster is on loopback, where another host can't reach it")
-	} else if !local && isLoopback(host) {
-		return n, fmt.Errorf("this cluster is on several hosts, so the %s's host must be given", role)
-	}
 	err = Edit(dir, func(l *Layout) error {
+		admin, err := LoadAdmin(dir) // under the lock, since each addition changes it
+		if err != nil {
+			return err
+		}
+		if local := isLoopback(hostOf(admin.Gateways[0].Addr)); local && !isLoopback(host) {
+			return errors.New("this cluster is on loopback, where another host can't reach it")
+		} else if !local && isLoopback(host) {
+			return fmt.Errorf("this cluster is on several hosts, so the %s's host must be given", role)
+		}
 		keys, err := loadKeyring(dir, l)
 		if err != nil {
 			return err
@@ -84,6 +93,9 @@ func Add(ctx context.Context, dir string, role cluster.Role, at Place, taken fun
 		n = l.add(c, host, cmp.Or(at.Port, l.nextPort(admin, host)))
 		if err := keys.writeNode(c, filepath.Dir(n.Config)); err != nil {
 			return err
+		}
+		if !claim(memberOf(c)) {
+			return cmp.Or(os.RemoveAll(filepath.Dir(n.Config)), ErrNameTaken)
 		}
 		return l.relist(cluster.Roster{Members: []cluster.Member{memberOf(c)}})
 	})

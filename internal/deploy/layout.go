@@ -7,6 +7,7 @@ package deploy
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -86,12 +87,19 @@ type Layout struct {
 	// Unconfirmed has, by tenant, each new token that the stores may or may not have recorded.
 	Unconfirmed map[string]string `json:"unconfirmed_tenants,omitempty"`
 
-	// Revoked has each entry that a command in this folder has added to store.Tokens.Revoked. A restore and a go-on
+	// Revoked and Limits are those of store.Tokens that a command in this folder has made or seen. A restore and a go-on
 	// give them to the stores again.
 	Revoked map[string]bool `json:"revoked,omitempty"`
+	Limits  json.RawMessage `json:"limits,omitempty"`
 
 	// Erased lists the tenants whose keys a restore must not bring back.
 	Erased []string `json:"erased_tenants,omitempty"`
+
+	// RetiredMasterKeys has the fingerprint of each, and MasterKeySince the time at which the last was retired.
+	RetiredMasterKeys []string  `json:"retired_master_keys,omitempty"`
+	MasterKeySince    time.Time `json:"master_key_since,omitzero"`
+	// Keyrings has some backups' keyrings under the present master key, for the stores' hosts, which have none.
+	Keyrings map[string][]byte `json:"keyrings,omitempty"`
 
 	// From is the folder of Plan.From, if there was one.
 	From string `json:"from,omitempty"`
@@ -157,6 +165,8 @@ func (p Plan) Check() error {
 		return errors.New("a cluster has 1, 3 or 5 stores")
 	case p.PublicURL != "" && !strings.HasPrefix(p.PublicURL, "https://"):
 		return errors.New("the public URL must begin with https://")
+	case p.From != nil && slices.ContainsFunc(p.MasterKeys, p.From.hasRetired):
+		return errRetiredMasterKey
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
 	case min(p.Schedulers, p.Sealers, p.Provers, p.Tenants, p.MaxReplicas) < 0:
@@ -226,8 +236,8 @@ func Init(dir string, p Plan) (*Layout, error) {
 	}
 	marker := cluster.FoundingMarker
 	if p.From != nil {
-		marker = cluster.AwaitingMarker
-		l.From, l.Erased, l.RetiredLogKeys = p.From.Dir, p.From.Erased, strings.Split(p.From.LogKeys(), ",")
+		marker, l.RetiredMasterKeys = cluster.AwaitingMarker, p.From.RetiredMasterKeys
+		l.From, l.Erased, l.Limits, l.RetiredLogKeys = p.From.Dir, p.From.Erased, p.From.Limits, strings.Split(p.From.LogKeys(), ",")
 	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l, p.MasterKeys)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -15,9 +16,19 @@ import (
 // holdsMasterKey is false for the stores, whose disks the key protects.
 func holdsMasterKey(role cluster.Role) bool { return role.UsesStores() && role != cluster.Store }
 
+var errRetiredMasterKey = errors.New("that master key has been retired, and must read nothing later: choose another. " +
+	"To read a backup that was taken under it, give it to `restore --master-key`")
+
+func (l *Layout) hasRetired(key pki.MasterKey) bool {
+	return slices.Contains(l.RetiredMasterKeys, key.Fingerprint())
+}
+
 // AddMasterKey is ReplaceKey for a master key of the operator's choice. It may be the cluster's first.
 func AddMasterKey(ctx context.Context, dir string, key pki.MasterKey) (untold Untold, err error) {
 	err = editKeys(dir, MasterKey, nil, func(k *keyring, holders []*cluster.Config) (err error) {
+		if k.layout.hasRetired(key) {
+			return errRetiredMasterKey
+		}
 		if err := k.survey(ctx).forKeys(); err != nil {
 			return err
 		}
@@ -43,6 +54,13 @@ func RetireMasterKeys(ctx context.Context, dir string, force bool, rewrap func(p
 			return errors.New("the cluster has no master key: 'keys replace master-key' gives it one")
 		}
 		if err := rewrap(all[len(all)-1]); err != nil {
+			return err
+		}
+		for _, old := range all[:len(all)-1] {
+			k.layout.RetiredMasterKeys = append(k.layout.RetiredMasterKeys, old.Fingerprint())
+			k.layout.MasterKeySince, k.layout.Keyrings = time.Now().UTC(), nil
+		}
+		if err := k.layout.save(k.dir); err != nil {
 			return err
 		}
 		k.secrets.MasterKeys = all[len(all)-1:]

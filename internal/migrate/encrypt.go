@@ -31,6 +31,9 @@ func giveMasterKey(ctx context.Context, m *migration) error {
 	if err != nil || m.MasterKeys == nil || slices.Equal(held, m.MasterKeys) {
 		return err
 	}
+	if slices.ContainsFunc(held, func(key pki.MasterKey) bool { return key != pki.MasterKey{} && key != m.MasterKeys[0] }) {
+		return errors.New("the cluster already has another master key: leave out --master-key, and change it only with `keys replace master-key`")
+	}
 	if _, err := deploy.AddMasterKey(ctx, m.dir, m.MasterKeys[0]); err != nil {
 		return err
 	}

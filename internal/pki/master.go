@@ -19,3 +19,6 @@ func (k *MasterKey) UnmarshalText(text []byte) error {
 	*k = MasterKey(key)
 	return nil
 }
+
+// Fingerprint names a key without giving it away.
+func (k MasterKey) Fingerprint() string { return fingerprint(append([]byte("master key "), k[:]...)) }

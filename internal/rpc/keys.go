@@ -108,6 +108,7 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.config.Keys, err)
 	}
+	c.keepMasterKeys(keys)
 
 	c.changing.Lock()
 	defer c.changing.Unlock()

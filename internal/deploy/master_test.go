@@ -1,0 +1,77 @@
+package deploy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// replacedMasterKey returns a folder whose master key has been replaced by {2}, and a copy from before that has since taken a step of its own.
+func replacedMasterKey(t *testing.T) (newest, old string) {
+	newest, old = t.TempDir(), t.TempDir()
+	_, err := Init(newest, Plan{Stores: 1, Gateways: 1, Deadline: time.Minute, MasterKeys: []pki.MasterKey{{1}}})
+	err = errors.Join(err, os.CopyFS(old, os.DirFS(newest)))
+	_, adding := AddMasterKey(t.Context(), newest, pki.MasterKey{2})
+	_, retiring := RetireMasterKeys(t.Context(), newest, true, func(pki.MasterKey) error { return nil })
+	_, renewing := ReplaceKey(t.Context(), old, Certificates, nil)
+	if err := errors.Join(err, adding, retiring, renewing); err != nil {
+		t.Fatal(err)
+	}
+	return newest, old
+}
+
+func TestAnOldFoldersKeysDoNotTakeANodesMasterKey(t *testing.T) {
+	t.Parallel()
+	newest, old := replacedMasterKey(t)
+	held := func(from string) []pki.MasterKey {
+		config, badConfig := cluster.LoadConfig(filepath.Join(newest, "gateway-1", cluster.ConfigFile))
+		file, err := os.ReadFile(filepath.Join(from, "gateway-1", cluster.KeysFile))
+		err = errors.Join(badConfig, err, os.WriteFile(config.Keys, file, 0o600))
+		node, loading := rpc.LoadCredentials(config)
+		if err := errors.Join(err, loading); err != nil {
+			t.Fatal(err)
+		}
+		defer node.Close()
+		return node.Keys().MasterKeys
+	}
+	held(newest)
+	if !slices.Contains(held(old), pki.MasterKey{2}) {
+		t.Error("the node has lost the present key")
+	}
+	_, adding := AddMasterKey(t.Context(), old, pki.MasterKey{2})
+	held(old)
+	_, replacing := AddMasterKey(t.Context(), old, pki.MasterKey{3})
+	_, retiring := RetireMasterKeys(t.Context(), old, true, func(pki.MasterKey) error { return nil })
+	if err := errors.Join(adding, replacing, retiring); err != nil || len(held(old)) != 1 {
+		t.Errorf("the copy has been given that key, and can't retire it: %v", err)
+	}
+}
+
+func TestAnOldFolderChangesNoSecretOfKubernetes(t *testing.T) {
+	t.Parallel()
+	newest, old := replacedMasterKey(t)
+	bin := t.TempDir()
+	kubectl := fmt.Sprintf("#!/bin/sh\ncase $1 in get) base64 <'%s/gateway-1/keys.json' ;; apply) cat; echo applied ;; esac\n", newest)
+	// A shell writes it, since a file that this process has open for writing while it forks could not be run.
+	if err := exec.Command("sh", "-c", `printf %s "$0" >"$1" && chmod +x "$1"`, kubectl, filepath.Join(bin, "kubectl")).Run(); err != nil {
+		t.Fatal(err)
+	}
+	for dir, want := range map[string]bool{newest: true, old: false} {
+		os.WriteFile(filepath.Join(dir, "scheduler-1", cluster.ConfigFile), []byte(`"release-scheduler-1.space"`), 0o600)
+		script := exec.Command("sh", "../../deploy/secrets.sh", dir, "release", "space")
+		script.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+		if said, err := script.CombinedOutput(); (err == nil) != want || bytes.Contains(said, []byte("applied")) != want {
+			t.Errorf("from the newest folder: %t; it ended with %v, and said %s", want, err, said)
+		}
+	}
+}
