@@ -37,5 +37,5 @@ func (c *Client) RemoveWitness(ctx context.Context, address string) (Witness, er
 
 func (c *Client) changeWitness(ctx context.Context, change call) (Witness, error) {
 	change.extraTime = changeTime
-	return callJSON(ctx, c, change, func(w Witness) bool { return w.URL != "" })
+	return makeChange(ctx, c, "account", "", change, func(w Witness) bool { return w.URL != "" })
 }

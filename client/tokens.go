@@ -3,6 +3,7 @@ package client
 // This file is the admin's calls about tokens and tenants.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -85,5 +86,9 @@ func (c *Client) callNamed(ctx context.Context, method, path, name string, body 
 			return api.AddedTenant{}, err
 		}
 	}
-	return callJSON(ctx, c, change, func(a api.AddedTenant) bool { return a.Name == name })
+	account := name
+	if t, ok := body.(api.NewToken); ok {
+		account = cmp.Or(t.Tenant, name)
+	}
+	return makeChange(ctx, c, "account", account, change, func(a api.AddedTenant) bool { return a.Name == name })
 }

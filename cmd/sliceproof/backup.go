@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -48,6 +49,9 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	}
 	if err != nil {
 		return err
+	}
+	if err := access.Remember(ctx, c.Dir); err != nil {
+		con.note("the backup is whole, but cluster.json lacks the latest revocations, which a restore of an earlier one would need: %v", err)
 	}
 	con.result(describeBackup(m), "%s holds %d segments, and all else that was acknowledged before %s.",
 		c.Out, m.Inventory.Head.Number, m.Time.Format(time.RFC3339))

@@ -63,8 +63,8 @@ func addMasterKey(ctx context.Context, con *console, dir, path string) (deploy.U
 }
 
 // fitKeyring returns a backup's keyring as the operator's cluster can open it, or says why it can't be.
-// backups has the backup's own master key, if that was given. The keys of the erased tenants are left out.
-func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.MasterKey, erased []string) (store.Keyring, error) {
+// backups has the backup's own master key, if that was given.
+func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.MasterKey) (store.Keyring, error) {
 	held, err := deploy.MasterKeys(operator)
 	if err != nil || record.Serial == 0 {
 		return record, err
@@ -77,14 +77,8 @@ func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.Ma
 	case err != nil:
 		return record, fmt.Errorf("%w; name the key that the cluster had when the backup was taken, with --master-key", err)
 	}
-	fitted := ring
-	for _, tenant := range erased {
-		if _, err := fitted.Tenant(tenant); err == nil {
-			fitted = fitted.WithoutTenant(tenant)
-		}
-	}
-	if fitted == ring && slices.Contains(own, master) {
+	if slices.Contains(own, master) {
 		return record, nil
 	}
-	return fitted.Renewed().Wrap(own[0]), nil // so that the backup's master key reads nothing later
+	return ring.Renewed().Wrap(own[0]), nil // so that the backup's master key reads nothing later
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -30,6 +33,7 @@ type restoreCmd struct {
 	Stores    []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 	Without   []string `placeholder:"NODE" help:"The other stores that the command asks you to name. Make sure that they are switched off."`
 	MasterKey string   `type:"path" placeholder:"FILE" help:"The master key that the backup was taken under, if the cluster now has another."`
+	ForHosts  bool     `help:"Restore nothing, but note in cluster.json what the stores' hosts need for a backup from before the present master key."`
 	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
 	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
 	// and journal/bugs/S2-a-refused-restore-undid-results.md.
@@ -49,7 +53,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
 	var stores []*cluster.Config
 	var err error
-	if operator == nil || operator.External == nil {
+	if c.ForHosts {
+		return c.prepareHosts(con)
+	} else if operator == nil || operator.External == nil {
 		if stores, err = deploy.Stores(c.Dir, c.Stores); err != nil {
 			return usageError(err)
 		}
@@ -76,20 +82,27 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err != nil && !c.AcceptLoss {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}
-	if err := c.fitKeys(con, m, operator, stores); err != nil {
+	if err := c.fitKeys(con, m, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
 	result, next := describeBackup(m), "Start the gateways and the provers."
+	var tokens *store.Tokens
 	if stores == nil {
 		err = withExternal(operator, func(s *external.Store) error {
 			bar := con.bar("loaded")
 			defer bar.Close()
 			// Other storage may have been loaded from this backup too, and must be seen to be behind.
-			return m.Restore(ctx, identity, external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}, c.AcceptLoss, revoked)
+			if err := m.Restore(ctx, identity, external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}, c.AcceptLoss, revoked); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+			defer cancel()
+			tokens, _ = s.Tokens(ctx, store.Tokens{}) // only to list them
+			return nil
 		})
 	} else {
 		next = "Restore the stores on any other hosts, and then start every node."
-		err = c.toStores(ctx, con, m, operator, stores, revoked, result)
+		tokens, err = c.toStores(ctx, con, m, operator, stores, revoked, result)
 	}
 	if err != nil {
 		return err
@@ -99,12 +112,17 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	}
 	if when := m.Time.Format(time.RFC3339); isOwn {
 		con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free. "+
-			"Revocations stay, if this folder or the old data had them.", when)
+			"Revocations, erasures and limits stay, if this folder, the old data or a gateway's disk has them.", when)
+		if tokens != nil {
+			working := access.Working(c.Dir, tokens)
+			result["tokens"] = working
+			con.note("These tokens work again, so revoke any that should not: %s.", cmp.Or(strings.Join(working, ", "), "none"))
+		}
 	} else {
 		con.note("The cluster goes on from another's backup of %s, and takes none of its tokens or certificates. Switch that one off for good. "+
 			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
 	}
-	warnOfUndoneDeletions(con, c.Dir)
+	warnOfUndoneDeletions(con)
 	if last := m.Beyond(); last > 0 {
 		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
 			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)
@@ -114,35 +132,54 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 }
 
 // warnOfUndoneDeletions ends a command that may have taken the cluster back to before an erasure or an expiry.
-func warnOfUndoneDeletions(con *console, dir string) {
-	erased := "any tenant that was erased"
-	if layout, err := deploy.Load(dir); err == nil {
-		erased = strings.Join(append(layout.Erased, "any tenant that was erased with --gateway"), " and ")
-	}
-	con.note("This may have undone an erasure. Once the cluster runs, run `tenant erase` again for %s.", erased)
+func warnOfUndoneDeletions(con *console) {
+	con.note("The cluster erases again each tenant whose erasure is still recorded anywhere. If every such record was lost, run `tenant erase` again.")
 	con.note("Any outcomes that had expired may be back too. They are deleted again only if this cluster has a retention.")
 }
 
-// fitKeys makes sure that the cluster will be able to read the backup. A store's own host has no master key, and can't tell.
-func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, operator *cluster.Config, stores []*cluster.Config) error {
+// fitKeys makes sure that the cluster will be able to read the backup, and gives no node the backup's master key. Stores that
+// are not restored together must all get one keyring, so cluster.json carries that to their hosts.
+func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, operator *cluster.Config, together bool) error {
+	record := m.Inventory.Keyring
 	given, err := readMasterKey(c.MasterKey)
-	if err != nil || operator == nil && given == nil {
+	if err != nil || record.Serial == 0 {
 		return err
 	}
-	if operator != nil {
-		var erased []string
-		all := len(stores) == len(operator.Stores)
-		if layout, err := deploy.Load(c.Dir); err == nil && all {
-			erased = layout.Erased
-		}
-		fitted, err := fitKeyring(m.Inventory.Keyring, operator, given, erased)
-		if err != nil || all || fitted.Serial == m.Inventory.Keyring.Serial {
-			m.Inventory.Keyring = fitted
-			return err
-		}
+	layout, _ := deploy.Load(c.Dir) // a store's host need not have it
+	layout, name := cmp.Or(layout, new(deploy.Layout)), fmt.Sprintf("%x", sha256.Sum256(record.Wrapped))
+	switch {
+	case layout.Keyrings[name] != nil:
+		return codec.Unmarshal(layout.Keyrings[name], &m.Inventory.Keyring)
+	case operator == nil && (given != nil || m.Time.Before(layout.MasterKeySince)):
+		return errors.New("the backup is from before the present master key, which this host lacks. In the operator's folder, first run `restore --for-hosts`, " +
+			"with --master-key if the backup had one. Then copy its cluster.json here, and run this again without --master-key")
+	case operator == nil:
+		return nil
 	}
-	return errors.New("stores that are restored apart must all get the backup as it is. First give the cluster the backup's key, " +
-		"with `keys replace master-key --master-key FILE --keep-old`, or lay it out with none if the backup has none")
+	m.Inventory.Keyring, err = fitKeyring(record, operator, given)
+	if err != nil || !c.ForHosts && (together || m.Inventory.Keyring.Serial == record.Serial) {
+		return err
+	}
+	con.note("Copy cluster.json to each store's host before you restore there, since it now has the backup's keyring.")
+	return deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Keyrings = map[string][]byte{name: codec.Marshal(m.Inventory.Keyring)}
+		return nil
+	})
+}
+
+func (c *restoreCmd) prepareHosts(con *console) error {
+	operator, err := loadAdmin(c.Dir)
+	if err != nil {
+		return err
+	}
+	m, err := history.Open(c.Backup)
+	if err == nil {
+		err = c.fitKeys(con, m, operator, false)
+	}
+	if err == nil {
+		con.result(describeBackup(m), "Nothing has been restored yet.")
+	}
+	return err
 }
 
 // checkNothingIsLeftOut asks the cluster that was named to `init --from`, if there is one.
@@ -175,13 +212,13 @@ func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *history.Manif
 
 func (c *restoreCmd) toStores(
 	ctx context.Context, con *console, m *history.Manifest, operator *cluster.Config, stores []*cluster.Config, revoked store.Tokens, result map[string]any,
-) error {
+) (*store.Tokens, error) {
 	done, err := admin.NewStopped(operator, stores, c.Without...)
-	if err != nil {
-		return err
+	if err == nil {
+		err = m.Restore(ctx, stores[0].Cluster, done, c.AcceptLoss, revoked)
 	}
-	if err := m.Restore(ctx, stores[0].Cluster, done, c.AcceptLoss, revoked); err != nil {
-		return err
+	if err != nil {
+		return nil, err
 	}
 	var names []string
 	for _, s := range stores {
@@ -196,5 +233,5 @@ func (c *restoreCmd) toStores(
 		con.note("warning: `up` may refuse this folder as an old copy: %v", err)
 	}
 	result["stores"], result["old_data"] = names, done.Aside
-	return nil
+	return &done.Tokens, nil
 }

@@ -83,7 +83,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 	}
 	defer func() {
 		if failure == nil {
-			warnOfUndoneDeletions(con, c.Dir)
+			warnOfUndoneDeletions(con)
 		}
 	}()
 	if operator.External != nil {

@@ -11,8 +11,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/grant"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -34,7 +33,7 @@ const patience = 15 * time.Second
 const briefPatience = 4 * time.Second
 
 // AddTenant gives a tenant a token and limits, in the cluster whose folder is dir. A tenant that has a token
-// already keeps it. serial is the serial number of the new limits, or zero if there are none. If it fails halfway,
+// already keeps it, and token is empty unless cluster.json has that. serial is the serial number of the new limits, or zero if there are none. If it fails halfway,
 // it may be run again.
 func AddTenant(ctx context.Context, dir, tenant string, change api.LimitsChange) (token string, serial uint64, err error) {
 	if err := checkNotErased(ctx, dir, tenant); err != nil {
@@ -47,89 +46,104 @@ func addTenant(
 	ctx context.Context, dir, tenant string, change api.LimitsChange, tell func(context.Context, string, store.Tokens) (*store.Tokens, error),
 ) (token string, serial uint64, err error) {
 	err = deploy.EditInSteps(dir, func(l *deploy.Layout, save func() error) error {
-		known, err := knownTokens(ctx, dir)
+		known, err := knownTokens(ctx, l)
 		if err != nil {
 			return err
 		}
-		changes, live := grant.ChangeLimits(known, tenant, change), liveTokens(known, tenant)
-		serial = changes.Limits[tenant].Serial
-		isRival := func(g grant.Grant) bool { return g.Name == tenant && g.Tenant != tenant && !known.Revoked[g.Hash] }
-		if slices.ContainsFunc(grant.All(nil, known), isRival) {
-			return fmt.Errorf("somebody else's token is named %s: revoke it first", tenant)
+		if err := checkFolder(l, known, tenant); err != nil {
+			return err
 		}
-		token = l.Tenants[tenant]
-		has := live[cluster.HashToken(token)]
-		if !has {
-			if token != "" && !known.Revoked[cluster.HashToken(token)] {
-				return fmt.Errorf("the stores lack the token that cluster.json has for %s, as after a restore. "+
-					"A gateway that remembers it gives it back; otherwise revoke the tenant first", tenant)
-			}
-			if token = l.Unconfirmed[tenant]; token == "" || known.Revoked[cluster.HashToken(token)] {
-				token = rand.Text()
-			}
-			changes.Issued = map[string]string{cluster.HashToken(token): tenant}
+		drawn := l.Unconfirmed[tenant]
+		if drawn == "" || known.Revoked[cluster.HashToken(drawn)] {
+			drawn = rand.Text()
 		}
-		delete(live, cluster.HashToken(token))
-		switch {
-		case len(live) > 0:
-			return fmt.Errorf("%s has a token that cluster.json lacks. Either this folder is an old copy, or someone else issued it: "+
-				"to end it, revoke the tenant first", tenant)
-		case has && serial == 0:
-			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first, or give it another with `token add`", tenant)
-		case !has:
+		changes, first, err := known.AddTenant(tenant, change, cluster.HashToken(drawn))
+		if err != nil {
+			return err
+		}
+		if serial = changes.Limits[tenant].Serial; !first.Empty() {
+			changes.Issued, changes.Revoked = map[string]string{cluster.HashToken(drawn): tenant}, first.Revoked
 			// The token is saved before the stores can have it, or a second run would take it for someone else's.
 			if l.Unconfirmed == nil {
 				l.Unconfirmed = map[string]string{}
 			}
-			l.Unconfirmed[tenant] = token
+			l.Unconfirmed[tenant] = drawn
 			if err := save(); err != nil {
 				return err
 			}
 		}
-		if known, err = tell(ctx, dir, changes); err != nil {
+		after, err := tell(ctx, dir, changes)
+		if err != nil {
 			return err
 		}
-		if !grant.Kept(known, changes) {
+		if !grant.Kept(after, changes) {
 			return fmt.Errorf("the stores have kept other limits for %s, which were set from elsewhere: run this again", tenant)
 		}
-		l.Tenants[tenant] = token
-		delete(l.Unconfirmed, tenant)
-		return nil
+		if !first.Empty() {
+			l.Tenants[tenant] = drawn
+			delete(l.Unconfirmed, tenant)
+		}
+		if after.Revoked[cluster.HashToken(l.Tenants[tenant])] { // through a gateway
+			delete(l.Tenants, tenant)
+		}
+		token = l.Tenants[tenant]
+		return remember(l, after.Restrictions())
 	})
+	if err == nil && serial > 0 {
+		err = waitOut(ctx, store.LeaseEnd)
+	}
 	return token, serial, err
+}
+
+// checkFolder refuses a folder that disagrees with the stores about a tenant's token. One that a folder has issued is recorded
+// by the tenant's name alone.
+func checkFolder(l *deploy.Layout, known *grant.Ledger, tenant string) error {
+	own, unconfirmed := cluster.HashToken(l.Tenants[tenant]), cluster.HashToken(l.Unconfirmed[tenant])
+	if l.Tenants[tenant] != "" && known.Issued[own] == "" && !known.Revoked[own] {
+		return fmt.Errorf("the stores lack the token that cluster.json has for %s, as after a restore. "+
+			"A gateway that remembers it gives it back; otherwise revoke the tenant first", tenant)
+	}
+	for hash, record := range known.Issued {
+		if record == tenant && !known.Revoked[hash] && hash != own && hash != unconfirmed {
+			return fmt.Errorf("%s has a token that cluster.json lacks. Either this folder is an old copy, or someone else issued it: "+
+				"to end it, revoke the tenant first", tenant)
+		}
+	}
+	return nil
 }
 
 // RevokeTenant revokes every token of a tenant, and returns nil once that is final: no gateway takes one again, whatever
 // it is cut off from, and whichever minority of the stores come back with old disks. After an error it may be run again.
 func RevokeTenant(ctx context.Context, dir, tenant string) error {
-	return revokeTokens(ctx, dir, func(g grant.Grant) bool { return g.Role == api.Tenant && g.Tenant == tenant }, fmt.Errorf("%s %w", tenant, errNoToken))
+	return revokeTokens(ctx, dir, grant.OfTenant(tenant), fmt.Errorf("%s %w", tenant, errNoToken))
 }
 
 // RevokeToken is RevokeTenant for the one with a name.
 func RevokeToken(ctx context.Context, dir, name string) error {
-	return revokeTokens(ctx, dir, func(g grant.Grant) bool { return g.Name == name }, fmt.Errorf("there is no token named %q", name))
+	return revokeTokens(ctx, dir, grant.OfToken(name), fmt.Errorf("there is no token named %q", name))
 }
 
-func revokeTokens(ctx context.Context, dir string, chosen func(grant.Grant) bool, errNone error) error {
+func revokeTokens(ctx context.Context, dir string, s grant.Subject, errNone error) error {
 	var verdict error
 	err := deploy.Edit(dir, func(l *deploy.Layout) error {
-		known, err := knownTokens(ctx, dir)
+		known, err := knownTokens(ctx, l)
 		if err != nil {
 			return err
 		}
-		hashes := grant.Hashes(grant.All(nil, known), chosen) // revoked or not, since an earlier run may not have finished
 		for _, kept := range []map[string]string{l.Tenants, l.Unconfirmed} {
-			for tenant, token := range kept {
-				if chosen(grant.Grant{Token: grant.First(tenant)}) {
-					hashes[cluster.HashToken(token)] = true
-					delete(kept, tenant)
-				}
+			if token, has := kept[s.Name]; has { // which the stores may lack
+				known.All = append(known.All, grant.Grant{Token: grant.First(s.Name), Hash: cluster.HashToken(token)})
+				delete(kept, s.Name)
 			}
 		}
-		if len(hashes) == 0 {
+		entries := known.Revocation(s, rand.Text())
+		if entries == nil {
 			return errNone
 		}
-		verdict = revokeFrom(ctx, l, hashes)
+		if err := remember(l, known.Restrictions()); err != nil {
+			return err
+		}
+		verdict = revokeFrom(ctx, l, entries)
 		return unlessInForce(verdict)
 	})
 	if err != nil || verdict != nil {
@@ -145,33 +159,10 @@ func revoke(ctx context.Context, dir string, entries map[string]bool) error {
 
 // revokeFrom is revoke for entries that the layout is to remember, in case the stores lose them.
 func revokeFrom(ctx context.Context, l *deploy.Layout, entries map[string]bool) error {
-	remembered := store.Tokens{Revoked: l.Revoked}
-	remembered.Merge(store.Tokens{Revoked: entries})
-	l.Revoked = remembered.Revoked
+	if err := remember(l, store.Tokens{Revoked: entries}); err != nil {
+		return err
+	}
 	return revoke(ctx, l.Dir, entries)
-}
-
-// Remembered returns the revocations that were made from a cluster's folder. A store's host, which has no cluster.json, has none.
-func Remembered(dir string) (store.Tokens, error) {
-	l, err := deploy.Load(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return store.Tokens{}, nil
-	} else if err != nil {
-		return store.Tokens{}, fmt.Errorf("%w: put it back", err)
-	}
-	return store.Tokens{Revoked: l.Revoked}, nil
-}
-
-// RevokeAgain gives stores that have gone back the Remembered revocations, and returns once those are in force.
-func RevokeAgain(ctx context.Context, dir string) error {
-	revoked, err := Remembered(dir)
-	if err != nil || revoked.Empty() {
-		return err
-	}
-	if _, err := tellStores(ctx, dir, revoked); err != nil {
-		return err
-	}
-	return waitOut(ctx, store.LeaseEnd)
 }
 
 // unlessInForce returns nil if a majority have the revocation, since cluster.json must then say so too.
@@ -208,13 +199,13 @@ func Strays(ctx context.Context, dir string) ([]string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefPatience)
 	defer cancel()
-	known, err := knownTokens(ctx, dir)
+	known, err := knownTokens(ctx, l)
 	if err != nil {
 		return nil, err
 	}
 	strays := []string{}
-	for _, g := range grant.All(nil, known) {
-		if !known.Revoked[g.Hash] && g.Role == api.Tenant && g.Hash != cluster.HashToken(l.Tenants[g.Tenant]) {
+	for _, g := range known.All {
+		if !g.IsRevoked(known.Tokens) && g.Role == api.Tenant && g.Hash != cluster.HashToken(l.Tenants[g.Tenant]) {
 			strays = append(strays, g.Tenant)
 		}
 	}
@@ -224,47 +215,52 @@ func Strays(ctx context.Context, dir string) ([]string, error) {
 
 // knownTokens returns what the stores know, with the tokens that the cluster was laid out with. cluster.json is not
 // enough, since a token may have been deleted from it, or issued from another copy of the folder.
-func knownTokens(ctx context.Context, dir string) (*store.Tokens, error) {
-	known, err := tellStores(ctx, dir, store.Tokens{})
+func knownTokens(ctx context.Context, l *deploy.Layout) (*grant.Ledger, error) {
+	known, err := tellStores(ctx, l.Dir, store.Tokens{})
 	if err != nil {
 		return nil, err
 	}
-	gateway, err := cluster.LoadConfig(filepath.Join(dir, "gateway-1", cluster.ConfigFile))
-	if err != nil {
-		return nil, err
+	return ledger(l, known)
+}
+
+// ledger reads some changes as the folder's gateways would. Any one of their folders will do.
+func ledger(l *deploy.Layout, changes *store.Tokens) (*grant.Ledger, error) {
+	failure := errors.New("no gateway's folder says which tokens the cluster was laid out with")
+	for _, n := range l.Nodes {
+		if n.Role != cluster.Gateway {
+			continue
+		}
+		var keys pki.Secrets
+		gateway, err := cluster.LoadConfig(n.Config)
+		if err == nil {
+			err = cluster.ReadJSON(gateway.Keys, &keys)
+		}
+		if failure = errors.Join(failure, err); err != nil {
+			continue
+		}
+		all := &store.Tokens{Issued: map[string]string{}}
+		for tenant, hash := range gateway.Tenants {
+			all.Issued[hash] = tenant
+		}
+		all.Merge(*changes)
+		return grant.Read(nil, all, keys.AdminTokens, time.Now()), nil
 	}
-	all := &store.Tokens{Issued: map[string]string{}, Revoked: map[string]bool{}}
-	for tenant, hash := range gateway.Tenants {
-		all.Issued[hash] = tenant
-	}
-	all.Merge(*known)
-	return all, nil
+	return nil, failure
 }
 
 // Tenants lists those that have a token. cluster.json has only their first tokens, and misses what was done through a gateway.
 func Tenants(ctx context.Context, l *deploy.Layout) (names []string, _ error) {
-	known, err := knownTokens(ctx, l.Dir)
+	known, err := knownTokens(ctx, l)
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range grant.All(nil, known) {
-		if g.Role == api.Tenant && !known.Revoked[g.Hash] && !l.Revoked[g.Hash] {
+	for _, g := range known.All {
+		if g.Role == api.Tenant && !g.IsRevoked(known.Tokens) && !l.Revoked[g.Hash] {
 			names = append(names, g.Tenant)
 		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
-}
-
-// liveTokens returns the hashes of the tenant's tokens that the gateways accept.
-func liveTokens(known *store.Tokens, tenant string) map[string]bool {
-	hashes := map[string]bool{}
-	for hash, owner := range known.Issued {
-		if owner == tenant && !known.Revoked[hash] {
-			hashes[hash] = true
-		}
-	}
-	return hashes
 }
 
 // tellStores is store.Store.Tokens, with the operator's certificate.

@@ -8,11 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -175,4 +178,50 @@ func TestAnOldCopyGivesNoProverAnothersName(t *testing.T) {
 			must(0, RevokeNode(t.Context(), dir, cluster.Prover, n.Name))
 		}
 	}
+}
+
+func TestAChangeOfLimitsIssuesNoToken(t *testing.T) {
+	c := start(t)
+	for _, token := range []api.Token{
+		{Name: "rotated", Role: api.Tenant, Tenant: "insurer-01"},
+		{Name: "expired", Role: api.Tenant, Tenant: "lapsed", Expires: time.Now().Add(-time.Hour)},
+		grant.First("added-at-a-gateway"),
+	} {
+		change := grant.Issue(token, cluster.HashToken(token.Name), "")
+		change.Revoked = map[string]bool{cluster.HashToken(c.Tenants["insurer-01"]): true}
+		before := must(tellStores(t.Context(), c.Dir, change))
+		printed := must(add(t, c.Dir, token.Tenant, api.LimitsChange{Rate: new(50)}))
+		if after := must(tellStores(t.Context(), c.Dir, store.Tokens{})); printed != "" || len(after.Issued) > len(before.Issued) || after.Limits[token.Tenant].Rate != 50 {
+			t.Errorf("beside the token %s it printed %q, and left %v", token.Name, printed, after)
+		}
+	}
+}
+
+func TestAnyGatewaysFolderWillDo(t *testing.T) {
+	c := start(t)
+	must(deploy.Add(t.Context(), c.Dir, cluster.Gateway, deploy.Place{}, func(string) bool { return false }))
+	must(0, os.RemoveAll(filepath.Join(c.Dir, "gateway-1")))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error { clear(l.Tenants); return nil }))
+	if err := RevokeTenant(t.Context(), c.Dir, "insurer-01"); !must(tellStores(t.Context(), c.Dir, store.Tokens{})).Revoked[cluster.HashToken(c.Tenants["insurer-01"])] {
+		t.Errorf("the first token was not revoked: %v", err)
+	}
+}
+
+func TestNodesThatAreAddedAtOnceShareNoNameOrPort(t *testing.T) {
+	c := start(t)
+	var adding sync.WaitGroup
+	var used sync.Map
+	for _, dir := range slices.Repeat([]string{c.Dir, copyOf(t, c.Dir)}, 4) {
+		adding.Go(func() {
+			n, unchecked, err := AddNode(t.Context(), dir, cluster.Gateway, deploy.Place{})
+			must(0, errors.Join(unchecked, err))
+			config := must(cluster.LoadConfig(n.Config))
+			for _, own := range []string{n.Name, dir + " " + config.Listen, dir + " " + config.PublicListen} {
+				if _, twice := used.LoadOrStore(own, true); twice {
+					t.Errorf("two nodes have %s", own)
+				}
+			}
+		})
+	}
+	adding.Wait()
 }

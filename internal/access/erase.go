@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
@@ -28,11 +30,10 @@ func EraseTenant(ctx context.Context, dir, tenant string) error {
 	if err := destroyKey(ctx, dir, tenant); err != nil {
 		return err
 	}
-	// Until now a gateway would have given it a new token.
-	if err := RevokeTenant(ctx, dir, tenant); !errors.Is(err, errNoToken) {
+	if err := revoke(ctx, dir, store.Erasing(tenant)); err != nil { // which also ends any token that it has been given meanwhile
 		return err
 	}
-	return nil
+	return waitOut(ctx, store.LeaseEnd)
 }
 
 // destroyKey holds the folder's lock, which keeps the tenant from being given a new token there.
@@ -67,13 +68,10 @@ func destroyKey(ctx context.Context, dir, tenant string) error {
 // checkNotErased refuses a name whose key is gone.
 func checkNotErased(ctx context.Context, dir, tenant string) error {
 	return withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
-		ring, err := stores.StoredRing(ctx)
-		if ring == nil {
-			return err
+		erased, err := stores.IsErased(ctx, tenant)
+		if erased {
+			return grant.Erased(tenant)
 		}
-		if _, err := ring.Tenant(tenant); err != nil {
-			return fmt.Errorf("%s has been erased, and its name can't be used again", tenant)
-		}
-		return nil
+		return err
 	})
 }

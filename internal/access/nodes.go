@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -16,17 +17,21 @@ func AddNode(ctx context.Context, dir string, role cluster.Role, at deploy.Place
 	brief, cancel := context.WithTimeout(ctx, briefPatience)
 	defer cancel()
 	known, unchecked := tellStores(brief, dir, store.Tokens{})
-	n, err = deploy.Add(ctx, dir, role, at, func(name string) bool {
-		return unchecked == nil && (known.Issued[store.NodeEntry(name)] != "" || known.Revoked[store.NodeEntry(name)])
-	})
-	if err != nil || unchecked != nil {
-		return n, unchecked, err
+	taken := func(name string) bool {
+		return known != nil && (known.Issued[store.NodeEntry(name)] != "" || known.Revoked[store.NodeEntry(name)])
 	}
-	member, err := n.Member()
-	if err == nil {
-		_, unchecked = tellStores(ctx, dir, store.Adding(member))
+	claim := func(m cluster.Member) bool {
+		change, entry := store.Adding(m), store.NodeEntry(m.Name)
+		if unchecked == nil {
+			known, unchecked = tellStores(ctx, dir, change)
+		}
+		return unchecked != nil || known.Issued[entry] == change.Issued[entry]
 	}
-	return n, unchecked, err
+	for {
+		if n, err = deploy.AddIf(ctx, dir, role, at, taken, claim); !errors.Is(err, deploy.ErrNameTaken) {
+			return n, unchecked, err
+		}
+	}
 }
 
 // RevokeNode revokes every certificate that a node has had, and takes it out of the layout. It returns as RevokeTenant does.

@@ -119,7 +119,8 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	for _, rt := range (handlers{}).routes() {
 		body := ""
 		rt.path += map[string]string{
-			"/v1/consistency": "?from=1&to=1", "/v1/admin/room": "?bytes=1", "/v1/usage": "?from=2020-01-01&to=2200-01-01",
+			"/v1/admin/revisions/model": "?name=fraud",
+			"/v1/consistency":           "?from=1&to=1", "/v1/admin/room": "?bytes=1", "/v1/usage": "?from=2020-01-01&to=2200-01-01",
 		}[rt.path]
 		if strings.HasSuffix(rt.path, "/active") {
 			body = h.switchTo(version, "")

@@ -37,11 +37,11 @@ var mayCall = map[string][]string{
 	},
 	"owner admin": {
 		"GET /v1/admin/room", "POST /v1/admin/models/{name}/versions", "PUT /v1/admin/models/{name}/active",
-		"DELETE /v1/admin/models/{name}/versions/{commitment}",
+		"DELETE /v1/admin/models/{name}/versions/{commitment}", "GET /v1/admin/revisions/model",
 	},
 	"admin": {
 		"GET /v1/admin/status", "GET /v1/admin/overview", "PUT /v1/admin/witnesses", "DELETE /v1/admin/witnesses",
-		"GET /v1/admin/tokens", "PUT /v1/admin/tokens/{name}",
+		"GET /v1/admin/tokens", "PUT /v1/admin/tokens/{name}", "GET /v1/admin/revisions/account",
 		"DELETE /v1/admin/tokens/{name}", "PUT /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}/tokens",
 	},
 	"nobody tenant owner auditor admin": {

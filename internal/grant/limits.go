@@ -2,6 +2,7 @@ package grant
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,15 @@ const modelKey = "model/"
 // MakePrivate returns the change that keeps a model's name to some tenants. With none it is open to all.
 func MakePrivate(known *store.Tokens, name string, tenants []string) store.Tokens {
 	return replacing(modelKey+name, store.Limits{Serial: known.Limits[modelKey+name].Serial, Tenants: tenants})
+}
+
+// ModelState differs after any change of a name's tenants, and after one of its versions is retired or brought back.
+func ModelState(known *store.Tokens, catalog *store.Catalog, name string) string {
+	var lives uint64
+	for _, version := range catalog.Published[name] {
+		lives += catalog.Lives[version].Serial
+	}
+	return fmt.Sprint(known.Limits[modelKey+name].Serial, lives)
 }
 
 // Private returns the tenants of each private name, in order.

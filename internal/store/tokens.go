@@ -1,17 +1,19 @@
 package store
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 )
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
 // token is known by its cluster.HashToken. Revoked also has the NodeEntry
-// of each revoked node, and the RetiredKey of each retired key.
+// of each revoked node, the RetiredKey of each retired key, the ErasedEntry of each erased tenant, and package grant's notes.
 //
 // Both sets only grow, and revoking wins. So changes can be merged in any order,
 // and a call that arrives late can't bring a revoked token back.
@@ -50,9 +52,9 @@ func NodeEntry(name string) string { return "prover " + name }
 // noTenant begins what Tokens.Issued has for a node. No tenant's name has a space.
 const noTenant = "no tenant"
 
-// Adding returns the change that announces a new node, and keeps its name from being given out twice.
+// Adding returns the change that announces a new node, and keeps its name from being given out twice. No two are alike.
 func Adding(m cluster.Member) Tokens {
-	return Tokens{Issued: map[string]string{NodeEntry(m.Name): fmt.Sprintf(noTenant+" %q %q", m.Addr, m.Zone)}}
+	return Tokens{Issued: map[string]string{NodeEntry(m.Name): fmt.Sprintf(noTenant+" %q %q %.10s", m.Addr, m.Zone, rand.Text())}}
 }
 
 // Roster returns the nodes that have been added and revoked.
@@ -78,22 +80,79 @@ func (t *Tokens) Roster() cluster.Roster {
 func RetiredKey(notice string) string { return "key " + notice }
 
 // Retiring returns the entries of Tokens.Revoked for some notices.
-func Retiring(notices []string) map[string]bool {
+func Retiring(notices []string) map[string]bool { return entriesOf(RetiredKey, notices) }
+
+// RetiredKeys returns the notices that are in t.Revoked.
+func (t *Tokens) RetiredKeys() []string { return t.revokedAs(RetiredKey) }
+
+// ErasedEntry stands for an erased tenant in Tokens.Revoked.
+func ErasedEntry(tenant string) string { return "erased " + tenant }
+
+// Erasing returns the entries of Tokens.Revoked for some erased tenants.
+func Erasing(tenants ...string) map[string]bool { return entriesOf(ErasedEntry, tenants) }
+
+// Erased returns the tenants that are in t.Revoked.
+func (t *Tokens) Erased() []string { return t.revokedAs(ErasedEntry) }
+
+func entriesOf(entry func(string) string, subjects []string) map[string]bool {
 	entries := map[string]bool{}
-	for _, notice := range notices {
-		entries[RetiredKey(notice)] = true
+	for _, subject := range subjects {
+		entries[entry(subject)] = true
 	}
 	return entries
 }
 
-// RetiredKeys returns the notices that are in t.Revoked.
-func (t *Tokens) RetiredKeys() (notices []string) {
-	for entry := range t.Revoked {
-		if notice, ok := strings.CutPrefix(entry, RetiredKey("")); ok {
-			notices = append(notices, notice)
+func (t *Tokens) revokedAs(entry func(string) string) (subjects []string) {
+	for revoked := range t.Revoked {
+		if subject, ok := strings.CutPrefix(revoked, entry("")); ok {
+			subjects = append(subjects, subject)
 		}
 	}
-	return notices
+	return subjects
+}
+
+// Restrictions returns the part of t that may take access away. No restore or go-on undoes that, while a copy of it is left.
+func (t *Tokens) Restrictions() Tokens { return Tokens{Revoked: t.Revoked, Limits: t.Limits} }
+
+// entryBytes is more than an encoding adds to any entry.
+const entryBytes = 8
+
+// Size is at least the length of t's encoding.
+func (t *Tokens) Size() int {
+	size := len(codec.Marshal(t.Limits))
+	for hash, record := range t.Issued {
+		size += len(hash) + len(record) + entryBytes
+	}
+	for entry := range t.Revoked {
+		size += len(entry) + entryBytes
+	}
+	return size
+}
+
+// Parts divides t into changes that each fit in a call to a store. The restrictions come first, so that no token works without them.
+func (t *Tokens) Parts() []Tokens {
+	const most = 256 << 10
+	if t.Size() <= most {
+		return []Tokens{*t}
+	}
+	parts, size := []Tokens{{}}, 0
+	add := func(one Tokens) {
+		if size += one.Size(); size > most {
+			parts, size = append(parts, Tokens{}), one.Size()
+		}
+		parts[len(parts)-1].Merge(one)
+		parts[len(parts)-1].After = t.After
+	}
+	for entry := range t.Revoked {
+		add(Tokens{Revoked: map[string]bool{entry: true}})
+	}
+	for key, limits := range t.Limits {
+		add(Tokens{Limits: map[string]Limits{key: limits}})
+	}
+	for hash, record := range t.Issued {
+		add(Tokens{Issued: map[string]string{hash: record}})
+	}
+	return parts
 }
 
 // Fits reports whether a tenant's limits in t may take the place of those with a serial number.

@@ -297,7 +297,7 @@ func (e encrypted) restoreElsewhere(t *testing.T) {
 	// The backup is from before the erasure, and has a request and a job of that tenant open.
 	next.answer(t, "insurer-02", 200, "PUT", "requests/claim-1?wait=60", e.body(1))
 	next.Refused(t, "has been erased", "tenant add insurer-01 --dir new")
-	next.Refused(t, "records no erasure", "audit --dir new --model", e.model)
+	next.awaitErasure(t, "new")
 	next.Run(t, 0, nil, "tenant erase insurer-01 --dir new --accept-loss")
 	next.Run(t, 0, nil, "audit --dir new --model", e.model)
 }

@@ -10,7 +10,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -33,16 +32,8 @@ type Handler struct {
 	Vault *vault.Vault
 }
 
-// A ledger is the tokens as a quorum had them, during one call.
-type ledger struct {
-	*store.Tokens
-	all   []grant.Grant
-	roots []string
-	now   time.Time
-}
-
 // change makes some changes, or none, if the caller's token is still valid.
-func (h *Handler) change(c *call.Call, changes store.Tokens) (*ledger, error) {
+func (h *Handler) change(c *call.Call, changes store.Tokens) (*grant.Ledger, error) {
 	if err := c.CheckToken(); err != nil {
 		return nil, err
 	}
@@ -54,17 +45,34 @@ func (h *Handler) change(c *call.Call, changes store.Tokens) (*ledger, error) {
 	if err != nil {
 		now = time.Time{} // so none counts as expired, and a wrong clock holds up no revocation
 	}
-	return &ledger{known, grant.All(h.Lease.Node.Tenants, known), h.Lease.Credentials.Keys().AdminTokens, now}, nil
+	return grant.Read(h.Lease.Node.Tenants, known, h.Lease.Credentials.Keys().AdminTokens, now), nil
 }
 
-// working returns one of the chosen tokens that has neither ended nor been revoked.
-func (l *ledger) working(chosen func(grant.Grant) bool) (grant.Grant, bool) {
-	for _, g := range l.all {
-		if chosen(g) && !l.Revoked[g.Hash] && g.Ended(l.roots, l.now) == "" {
-			return g, true
-		}
+// read returns the ledger, unless the call has been overtaken by a change of what it names.
+func (h *Handler) read(c *call.Call, name string) (*grant.Ledger, error) {
+	l, err := h.change(c, store.Tokens{})
+	if err != nil {
+		return nil, err
 	}
-	return grant.Grant{}, false
+	return l, c.CheckRevision(l.State(name))
+}
+
+// refusal is the problem for a change that package grant has refused.
+func refusal(err error) error {
+	if _, ok := errors.AsType[grant.Conflict](err); ok {
+		return problem.New(problem.Conflict, "%v", err)
+	}
+	return problem.Malformed(err)
+}
+
+// Revision sends that of a tenant, a token or the witnesses.
+func (h *Handler) Revision(c *call.Call) error {
+	l, err := h.change(c, store.Tokens{})
+	if err != nil {
+		return err
+	}
+	name, _ := c.Query().Text("name")
+	return c.SendRevision(l.State(name))
 }
 
 // List sends the tokens that have not been revoked, without their secrets or hashes.
@@ -74,9 +82,9 @@ func (h *Handler) List(c *call.Call) error {
 		return err
 	}
 	listed := []api.ListedToken{}
-	for _, g := range l.all {
-		if !l.Revoked[g.Hash] {
-			listed = append(listed, api.ListedToken{Token: g.Token, Ended: g.Ended(l.roots, l.now)})
+	for _, g := range l.All {
+		if !g.IsRevoked(l.Tokens) {
+			listed = append(listed, api.ListedToken{Token: g.Token, Ended: g.Ended(l.Roots, l.Now)})
 		}
 	}
 	return c.SendJSON(http.StatusOK, map[string]any{"tokens": listed})
@@ -96,7 +104,10 @@ func (h *Handler) Add(c *call.Call) error {
 	if err := cmp.Or(grant.Check(t), err); err != nil {
 		return problem.Malformed(err)
 	}
-	l, err := h.change(c, store.Tokens{})
+	l, err := h.read(c, cmp.Or(t.Tenant, name))
+	if err == nil && t.Role == api.Tenant {
+		err = h.checkNotErased(c, t.Tenant)
+	}
 	if err != nil {
 		return err
 	}
@@ -122,45 +133,30 @@ func draw(given string) (secret, hash string, _ error) {
 	return "", digest.String(), nil
 }
 
-// issue adds a token, unless an earlier attempt has. It revokes any that has ended, and whose name or claims it takes.
-func (h *Handler) issue(c *call.Call, l *ledger, t api.Token, hash string) error {
+// issue adds a token, unless an earlier attempt has.
+func (h *Handler) issue(c *call.Call, l *grant.Ledger, t api.Token, hash string) error {
 	root := h.Lease.Tokens.Root(c.Credential)
 	if root == "" {
 		return caller.ErrNoToken
 	}
-	change := grant.Issue(t, hash, root)
-	isRival := func(g grant.Grant) bool {
-		return g.Hash != hash && (g.Name == t.Name || t.Issuer != "" && g.Issuer == t.Issuer && g.Subject == t.Subject && g.Audience == t.Audience)
+	change, err := l.Add(t, hash, root)
+	if err != nil {
+		return refusal(err)
 	}
-	rival, taken := l.working(isRival)
-	switch {
-	case l.Issued[hash] == change.Issued[hash] && !l.Revoked[hash]:
-	case taken:
-		return errTaken(rival)
-	case l.Revoked[hash] || slices.Contains(l.roots, hash) || slices.ContainsFunc(l.all, func(g grant.Grant) bool { return g.Hash == hash }):
-		return problem.New(problem.Conflict, "sha256: that secret has been used before")
-	case !t.Expires.IsZero() && t.Expires.Before(l.now.Add(-time.Minute)): // a short life may end on the way here
-		return problem.New(problem.Invalid, "expires: it has passed")
-	default:
-		err := h.checkTenant(c, l, t)
-		if err != nil {
-			return err
-		}
-		change.Revoked = grant.Hashes(l.all, isRival)
-		if l, err = h.change(c, change); err != nil {
-			return err
-		}
-		rival, taken = l.working(isRival)
+	after, err := h.change(c, change)
+	if err != nil {
+		return err
 	}
-	if taken { // Of two that race, at least the later sees the other.
-		_, err := h.change(c, store.Tokens{Revoked: map[string]bool{hash: true}})
-		return cmp.Or(err, errTaken(rival))
+	// Of two changes that race, at least the later sees the other.
+	lost := after.CheckRivals(t, hash)
+	if grant.Missed([]grant.Grant{{Token: t, Hash: hash}}, after.Beyond(*l.Tokens).Revoked)[hash] {
+		lost = grant.Conflict("that token or its tenant was revoked meanwhile")
 	}
-	return nil
-}
-
-func errTaken(by grant.Grant) error {
-	return problem.New(problem.Conflict, "the token %q has that name, or that issuer, subject and audience; revoke it first, or choose another", by.Name)
+	if lost == nil {
+		return nil
+	}
+	_, err = h.change(c, store.Tokens{Revoked: map[string]bool{hash: true}})
+	return cmp.Or(err, refusal(lost))
 }
 
 // confirm answers a change once the other gateways have it.
@@ -173,7 +169,7 @@ func (h *Handler) confirm(c *call.Call, answer any) error {
 
 // Revoke revokes the tokens with a name.
 func (h *Handler) Revoke(c *call.Call) error {
-	return answer(c, h.revoke(c, "token", func(g grant.Grant) string { return g.Name }))
+	return answer(c, h.revoke(c, grant.OfToken(c.R.PathValue("name"))))
 }
 
 // answer repeats the name in the call's path, unless the change failed.
@@ -184,20 +180,30 @@ func answer(c *call.Call, err error) error {
 	return c.SendJSON(http.StatusOK, map[string]string{"name": c.R.PathValue("name")})
 }
 
-// revoke includes the tokens that are revoked already, since an earlier call may not have made that final.
-func (h *Handler) revoke(c *call.Call, kind string, nameOf func(grant.Grant) string) error {
+func (h *Handler) revoke(c *call.Call, s grant.Subject) error {
 	l, err := h.change(c, store.Tokens{})
 	if err != nil {
 		return err
 	}
-	name := c.R.PathValue("name")
-	hashes := grant.Hashes(l.all, func(g grant.Grant) bool { return nameOf(g) == name })
-	if len(hashes) == 0 {
-		return problem.New(problem.NotFound, "there is no %s named %.130q", kind, name)
+	id := c.ChangeID()
+	entries := l.Revocation(s, id)
+	if entries == nil {
+		return problem.New(problem.NotFound, "there is no %s named %.130q", s.Kind, s.Name)
 	}
+	// An attempt that adds nothing only makes an earlier one final.
+	if news := (&store.Tokens{Revoked: entries}).Beyond(*l.Tokens); !news.Empty() {
+		if err := c.CheckRevision(l.State(s.Name)); err != nil {
+			return err
+		}
+	}
+	return h.makeFinal(c, entries)
+}
+
+// makeFinal returns once no gateway can answer without some entries of store.Tokens.Revoked.
+func (h *Handler) makeFinal(c *call.Call, entries map[string]bool) error {
 	ctx, cancel := context.WithTimeout(c.Context(), 2*limit.StoreTime)
 	defer cancel()
-	err = h.Lease.Stores.Revoke(ctx, hashes)
+	err := h.Lease.Stores.Revoke(ctx, entries)
 	if _, inForce := errors.AsType[*store.NotFinal](err); inForce {
 		return problem.New(problem.Unavailable, "%v; start or replace each such store, and send it again", err).WithCode("not_final")
 	} else if err != nil || !process.Sleep(c.Context(), store.LeaseEnd) {

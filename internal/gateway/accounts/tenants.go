@@ -3,7 +3,6 @@ package accounts
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
@@ -25,26 +24,24 @@ func (h *Handler) AddTenant(c *call.Call) error {
 	if err := cmp.Or(grant.Check(t), grant.CheckLimits(asked.LimitsChange), err); err != nil {
 		return problem.Malformed(err)
 	}
-	l, err := h.change(c, store.Tokens{})
+	l, err := h.read(c, name)
+	if err == nil {
+		err = h.checkNotErased(c, name)
+	}
 	if err != nil {
 		return err
 	}
-	limits := grant.ChangeLimits(l.Tokens, name, asked.LimitsChange)
-	_, has := l.working(func(g grant.Grant) bool { return g.Tenant == name && g.Hash != hash })
-	if rival, taken := l.working(func(g grant.Grant) bool { return g.Name == name && g.Tenant != name }); taken && !has {
-		return errTaken(rival)
-	} else if has && limits.Empty() {
-		return problem.New(problem.Conflict, "%s has a token; to give it another, add one by name", name)
-	} else if err := h.checkTenant(c, l, t); err != nil {
-		return err
+	limits, token, err := l.AddTenant(name, asked.LimitsChange, hash)
+	if err != nil {
+		return refusal(err)
 	}
 	// The limits come first, so that the token never works without them.
-	if l, err = h.change(c, limits); err != nil {
+	if after, err := h.change(c, limits); err != nil {
 		return err
-	} else if !grant.Kept(l.Tokens, limits) {
+	} else if !grant.Kept(after.Tokens, limits) {
 		return problem.New(problem.Unavailable, "another change of the limits of %s came first; send it again", name)
 	}
-	if has {
+	if token.Empty() {
 		return h.confirm(c, api.AddedTenant{Name: name})
 	}
 	if !limits.Empty() {
@@ -58,33 +55,20 @@ func (h *Handler) AddTenant(c *call.Call) error {
 	return h.confirm(c, api.AddedTenant{Name: name, Issued: true, Secret: secret})
 }
 
-// checkTenant refuses a token of a tenant that has been erased, or whose name may be misspelt. A tenant's first token has its name.
-func (h *Handler) checkTenant(c *call.Call, l *ledger, t api.Token) error {
-	if t.Role != api.Tenant {
-		return nil
-	}
-	if t.Name != t.Tenant && !slices.ContainsFunc(l.all, func(g grant.Grant) bool { return g.Tenant == t.Tenant }) {
-		return problem.New(problem.Invalid, "tenant: there is none named %q; add it first", t.Tenant)
-	}
+// checkNotErased asks the keyring, since the tokens lack an erasure that was interrupted, or made by release 0.2.0.
+func (h *Handler) checkNotErased(c *call.Call, tenant string) error {
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	ring, err := h.Vault.StoredRing(ctx)
-	if ring == nil || err != nil {
-		return err
+	erased, err := h.Vault.IsErased(ctx, tenant)
+	if erased {
+		return refusal(grant.Erased(tenant))
 	}
-	if _, err := ring.Tenant(t.Tenant); err != nil {
-		return problem.New(problem.Conflict, "%s has been erased, and its name can't be used again", t.Tenant)
-	}
-	return nil
+	return err
 }
 
 // RevokeTenant revokes all of a tenant's tokens.
 func (h *Handler) RevokeTenant(c *call.Call) error {
-	return answer(c, h.revokeTenant(c))
-}
-
-func (h *Handler) revokeTenant(c *call.Call) error {
-	return h.revoke(c, "tenant", func(g grant.Grant) string { return g.Tenant })
+	return answer(c, h.revoke(c, grant.OfTenant(c.R.PathValue("name"))))
 }
 
 // EraseTenant revokes a tenant, cancels its jobs and, once all that it had open has an outcome, destroys its key.
@@ -93,7 +77,7 @@ func (h *Handler) EraseTenant(c *call.Call) error {
 	if c.R.URL.Query().Get("accept_loss") != "true" {
 		return problem.New(problem.Invalid, "accept_loss: must be true, to confirm that nobody will be able to read the tenant's results again")
 	}
-	if err := h.revokeTenant(c); err != nil {
+	if err := h.revoke(c, grant.OfTenant(name)); err != nil {
 		return err
 	}
 	ctx, cancel := c.StoreContext()
@@ -109,5 +93,5 @@ func (h *Handler) EraseTenant(c *call.Call) error {
 	if err := h.Vault.Erase(ctx, name); err != nil {
 		return err
 	}
-	return answer(c, h.revokeTenant(c)) // until now it could have been given a new token
+	return answer(c, h.makeFinal(c, store.Erasing(name))) // which also ends any token that it has been given meanwhile
 }

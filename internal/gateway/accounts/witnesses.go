@@ -38,11 +38,11 @@ func (h *Handler) ChangeWitness(c *call.Call) error {
 		}
 		change = grant.AddWitness(w.URL, w.Key, root)
 	}
-	l, err := h.change(c, store.Tokens{})
+	l, err := h.read(c, "")
 	if err != nil {
 		return err
 	}
-	known := grant.Witnesses(l.Tokens, l.roots)
+	known := grant.Witnesses(l.Tokens, l.Roots)
 	change.Revoked = map[string]bool{}
 	for _, other := range known {
 		if other.URL == w.URL {

@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -47,6 +48,8 @@ type Holder struct {
 
 	taking sync.Mutex // held while a lease's tokens are put into force
 	heard  bool       // whether any has been
+	// lost are the tokens that the node remembered, and that the stores lacked when it first heard from them.
+	lost []grant.Grant
 
 	mu   sync.Mutex
 	mark store.Mark   // the latest state that has been seen, by this process or before it
@@ -140,6 +143,7 @@ func (h *Holder) Renew(ctx context.Context) error {
 func (h *Holder) take(committed, pending store.Tokens) {
 	h.taking.Lock()
 	defer h.taking.Unlock()
+	h.revokeLost(committed)
 	if !h.Tokens.Merge(committed, pending) && h.heard {
 		return
 	}

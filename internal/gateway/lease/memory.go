@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -72,6 +73,18 @@ func (h *Holder) keepGivingBack(ctx context.Context) {
 		if lacking := h.Tokens.All().Beyond(held); !lacking.Empty() && answering {
 			h.Change(ctx, lacking) // or else the next round does
 		}
+	}
+}
+
+// revokeLost applies the revocations that were made while the stores lacked a token. One that came before the token is in the
+// node's file too, so any that is new to the node came after. It needs h.taking.
+func (h *Holder) revokeLost(committed store.Tokens) {
+	known := h.Tokens.Committed()
+	if !h.heard {
+		h.lost = grant.All(nil, new(known.Beyond(committed)))
+	}
+	if len(h.lost) > 0 {
+		h.Tokens.Merge(store.Tokens{Revoked: grant.Missed(h.lost, committed.Beyond(*known).Revoked)}, store.Tokens{})
 	}
 }
 

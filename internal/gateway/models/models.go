@@ -136,11 +136,13 @@ func (h *Handler) mayRead(ctx context.Context, commitment receipt.Digest, limits
 	return published, err
 }
 
+var errBadName = problem.New(problem.Invalid, "name: must be "+receipt.IDRule)
+
 // modelName is the name in the path. Names follow the rule for IDs.
 func modelName(c *call.Call) (string, error) {
 	name := c.R.PathValue("name")
 	if receipt.CheckID(name) != nil {
-		return "", problem.New(problem.Invalid, "name: must be "+receipt.IDRule)
+		return "", errBadName
 	}
 	return name, nil
 }

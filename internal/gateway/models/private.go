@@ -42,15 +42,10 @@ func (h *Handler) checkTenants(tenants []string) ([]string, error) {
 }
 
 // makePrivate returns once every gateway keeps a name to some tenants. Only then may the catalog list it.
-func (h *Handler) makePrivate(ctx context.Context, name string, tenants []string) error {
-	known, err := h.Lease.Change(ctx, store.Tokens{})
-	if err != nil {
+func (h *Handler) makePrivate(ctx context.Context, seen *store.Tokens, name string, tenants []string) error {
+	if known, err := h.Lease.Change(ctx, grant.MakePrivate(seen, name, tenants)); err != nil {
 		return err
-	}
-	change := grant.MakePrivate(known, name, tenants)
-	if known, err = h.Lease.Change(ctx, change); err != nil {
-		return err
-	} else if !grant.Kept(known, change) {
+	} else if !slices.Equal(grant.Private(known)[name], tenants) {
 		return problem.New(problem.Unavailable, "another change of the tenants of %q came first; send it again", name)
 	}
 	return h.Lease.Spread(ctx)

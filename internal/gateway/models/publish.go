@@ -33,8 +33,12 @@ func (h *Handler) Publish(c *call.Call) error {
 	if err != nil {
 		return err
 	}
+	seen, err := h.begin(c, name)
+	if err != nil {
+		return err
+	}
 	http.NewResponseController(c.W).SetReadDeadline(time.Now().Add(limit.UploadTime))
-	stored, err := h.storeVersion(c, sealer)
+	stored, err := h.storeVersion(c, sealer, seen.catalog)
 	if err != nil {
 		return err
 	}
@@ -48,7 +52,7 @@ func (h *Handler) Publish(c *call.Call) error {
 		return err
 	}
 	if tenants != nil {
-		if err := h.makePrivate(c.Context(), name, tenants); err != nil {
+		if err := h.makePrivate(c.Context(), seen.tokens, name, tenants); err != nil {
 			return err
 		}
 	}
@@ -60,7 +64,7 @@ func (h *Handler) Publish(c *call.Call) error {
 	if err := h.Stores.Publish(ctx, name, commitment); err != nil {
 		return err
 	}
-	if err := h.revive(ctx, name, commitment, stored.life); err != nil {
+	if err := h.revive(ctx, name, commitment, seen.catalog.Lives[commitment]); err != nil {
 		return err
 	}
 	h.Log.Info("published", "model", name, "commitment", commitment)
@@ -81,13 +85,12 @@ func (h *Handler) Room(c *call.Call) error {
 
 type storedVersion struct {
 	commitment receipt.Digest
-	provable   bool       // whether its stored manifest is known to be
-	life       store.Life // from before its files were read or written
+	provable   bool // whether its stored manifest is known to be
 }
 
 // storeVersion makes an upload durable. Of a version that has been published before it stores only the files that
 // can't be read, as after a go-on that lost some.
-func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer) (v storedVersion, _ error) {
+func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, seen *store.Catalog) (v storedVersion, _ error) {
 	select {
 	case h.publishing <- struct{}{}:
 		defer func() { <-h.publishing }()
@@ -113,6 +116,9 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer) (v storedVersi
 		return v, err
 	}
 	life := fresh.Lives[commitment]
+	if life.Floor != seen.Lives[commitment].Floor {
+		return v, errOvertaken
+	}
 	published := len(fresh.NamesOf(commitment)) > 0 && !life.Gone()
 	var lost map[string]error
 	if published {
@@ -135,7 +141,7 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer) (v storedVersi
 			return v, err
 		}
 	}
-	return storedVersion{commitment, has(store.ManifestFile), life}, nil
+	return storedVersion{commitment, has(store.ManifestFile)}, nil
 }
 
 // proverPatience is how long a trial goes on with no prover alive.

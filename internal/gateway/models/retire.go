@@ -25,12 +25,13 @@ func (h *Handler) Retire(c *call.Call) error {
 	if err != nil {
 		return problem.New(problem.Invalid, "commitment: %v", err)
 	}
-	ctx, cancel := c.StoreContext()
-	defer cancel()
-	fresh, err := h.Catalog.Fresh(ctx)
+	seen, err := h.begin(c, name)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	fresh := seen.catalog
 	if !slices.Contains(fresh.NamesOf(commitment), name) {
 		return problem.New(problem.NotFound, "%v is not a published version of %q", commitment, name)
 	}
@@ -60,13 +61,13 @@ func (h *Handler) changeLife(ctx context.Context, model store.Digest, next store
 	return err
 }
 
-// revive ends a publication, by undoing any retirement. stored is the model's life as it was before its weights were found or stored.
-func (h *Handler) revive(ctx context.Context, name string, model store.Digest, stored store.Life) error {
+// revive ends a publication, by undoing any retirement from before it. seen is the model's life as it was then.
+func (h *Handler) revive(ctx context.Context, name string, model store.Digest, seen store.Life) error {
 	fresh, err := h.Catalog.Fresh(ctx)
 	switch {
 	case err != nil:
 		return err
-	case fresh.Lives[model].Floor != stored.Floor:
+	case fresh.Lives[model].Floor != seen.Floor, fresh.Lives[model].IsRetired(name) && fresh.Lives[model].Serial != seen.Serial:
 		return errOvertaken
 	case fresh.Lives[model].IsRetired(name):
 		return h.changeLife(ctx, model, fresh.NextLife(model, name, false))

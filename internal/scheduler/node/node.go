@@ -45,6 +45,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		keeper := retention.Keeper{Vault: stores, Stopwatch: retention.GatewaysStopwatch(n.Credentials), Roster: n.Config.Roster()}
 		n.Go(func(context.Context) { keeper.Run(n.Life, log) })
 		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
+		n.Go(func(ctx context.Context) { stores.KeepErased(ctx, held.Tokens.Committed, log) })
 		candidate.Run(ctx, n.Life)
 		return nil
 	})

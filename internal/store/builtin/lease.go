@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -81,6 +81,27 @@ func (c *Client) confirmAt(ctx context.Context, peer cluster.Peer) (*Confirmatio
 	return reply, nil
 }
 
+// Tokens implements store.Store. A lease has only the limits that a store has applied, since the state may refuse them. So
+// a change of those is done only once a majority have applied it.
+func (c *Client) Tokens(ctx context.Context, changes store.Tokens) (all *store.Tokens, err error) {
+	for _, part := range changes.Parts() {
+		if all, err = ask(ctx, c, TokensCall, &part, quick); err != nil {
+			return nil, err
+		}
+	}
+	if len(changes.Limits) == 0 {
+		return all, nil
+	}
+	limits, minority := store.Tokens{Limits: all.Limits}, (len(c.credentials.Stores())-1)/2
+	if missing := c.awaitApplied(ctx, limits, minority); len(missing) > minority {
+		return nil, store.Unavailable(fmt.Errorf("%s have yet to apply the limits", strings.Join(missing, " and ")))
+	}
+	return all, nil
+}
+
+// RestrictionsFile has, in a store's data, the store.Tokens.Restrictions that it was restored with, until a quorum has them.
+const RestrictionsFile = "restrictions.json"
+
 // revokePatience is how long Revoke waits for the stores that a commit did not need.
 const revokePatience = 5 * time.Second
 
@@ -92,33 +113,36 @@ func (c *Client) Revoke(ctx context.Context, entries map[string]bool) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
-	stores := c.credentials.Stores()
-	missing := make([]string, len(stores))
-	var wg sync.WaitGroup
-	for i, peer := range stores {
-		wg.Go(func() {
-			for !c.hasApplied(ctx, peer, entries) {
-				if !process.Sleep(ctx, 50*time.Millisecond) {
-					missing[i] = peer.Name
-					return
-				}
-			}
-		})
-	}
-	wg.Wait()
-	if missing = slices.DeleteFunc(missing, func(name string) bool { return name == "" }); len(missing) > 0 {
+	if missing := c.awaitApplied(ctx, store.Tokens{Revoked: entries}, 0); len(missing) > 0 {
 		return &store.NotFinal{Missing: missing}
 	}
 	return nil
 }
 
-// hasApplied reports whether a store has applied some revocations, which it does only once its own disk has them.
-func (c *Client) hasApplied(ctx context.Context, peer cluster.Peer, entries map[string]bool) bool {
-	confirmation, err := c.confirmAt(ctx, peer)
-	for entry := range entries {
-		if err != nil || !confirmation.Tokens.Revoked[entry] {
-			return false
+// awaitApplied waits until all but so many stores have applied some changes, or ctx ends, and returns those that have not. A store
+// applies a change only once its own disk has it.
+func (c *Client) awaitApplied(ctx context.Context, changes store.Tokens, spare int) (missing []string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stores := c.credentials.Stores()
+	applied := make(chan string, len(stores))
+	for _, peer := range stores {
+		missing = append(missing, peer.Name)
+		go func() {
+			for ok := true; ok; ok = process.Sleep(ctx, 50*time.Millisecond) {
+				if confirmation, err := c.confirmAt(ctx, peer); err == nil && new(changes.Beyond(confirmation.Tokens)).Empty() {
+					applied <- peer.Name
+					return
+				}
+			}
+		}()
+	}
+	for len(missing) > spare && ctx.Err() == nil {
+		select {
+		case name := <-applied:
+			missing = slices.DeleteFunc(missing, func(other string) bool { return other == name })
+		case <-ctx.Done():
 		}
 	}
-	return true
+	return missing
 }

@@ -125,6 +125,9 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 			return err
 		}
 	}
+	if err := r.recoverRestrictions(ctx); err != nil {
+		return err
+	}
 	counter, err := r.bucket.LastIncarnation(ctx)
 	if err != nil {
 		return err

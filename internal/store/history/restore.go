@@ -11,7 +11,7 @@ import (
 )
 
 // Restore checks the backup, and loads it into the storage of a cluster. If that is another than the backup's own, it gets
-// none of the tokens and revocations, so that nothing of the old cluster fits it. The tenants' limits stay.
+// none of the tokens and revocations, so that nothing of the old cluster fits it. The limits and the erasures stay.
 // The backup's own cluster also gets the changes that are known to have been made since.
 func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target, acceptLoss bool, since ...store.Tokens) error {
 	findings, err := m.Check(ctx)
@@ -30,7 +30,7 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 		c.Tokens.Merge(changes)
 	}
 	if c.Cluster != cluster {
-		c.Tokens = store.Tokens{Limits: c.Tokens.Limits}
+		c.Tokens = store.Tokens{Revoked: store.Erasing(c.Tokens.Erased()...), Limits: c.Tokens.Limits}
 	}
 	return to.Load(ctx, c, m, acceptLoss)
 }

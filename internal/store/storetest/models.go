@@ -121,7 +121,8 @@ func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	want := store.Tokens{Issued: map[string]string{"a": "acme"}, Revoked: map[string]bool{"a": true}}
 	must(c.Tokens(ctx, store.Tokens{Revoked: want.Revoked}))
-	late := must(c.Tokens(ctx, store.Tokens{Issued: want.Issued}))
+	must(c.Tokens(ctx, store.Tokens{Issued: want.Issued}))
+	late := must(c.Tokens(ctx, store.Tokens{Issued: map[string]string{"a": "a rival"}}))
 	if read := must(connect().Tokens(ctx, store.Tokens{})); !reflect.DeepEqual(*late, want) || !reflect.DeepEqual(*read, want) {
 		t.Errorf("the tokens are %v, and then %v", *late, *read)
 	}

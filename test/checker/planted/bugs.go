@@ -204,7 +204,7 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{"internal/gateway/models/models.go", "\tswitch err := h.Stores.Activate(ctx, to); {",
 			"go func(late store.Switch) { for range 3 {" + pause(3000) + "late.Nonce = rand.Text()\n" +
-				"late.After, _ = h.follows(context.Background(), name, api.Version{})\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
+				"if now, err := h.Catalog.Fresh(context.Background()); err == nil { late.After = now.Active.Last(name) }\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
 				"switch err := h.Stores.Activate(ctx, to); {"},
 		importTime("internal/gateway/models/models.go"),
 	},

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -34,13 +36,15 @@ type Stopped struct {
 	Counter uint64
 	// Aside names, after Load, the folder to which each store's data was moved, if it had any.
 	Aside map[string]string
+	// Tokens are, after Load, those that the stores have been given.
+	Tokens store.Tokens
 
 	// admin may be nil. So may announce, which is called once all is checked, and returns another counter to exceed.
 	admin    *cluster.Config
 	announce func(context.Context) (uint64, error)
 }
 
-// Load changes nothing until it has checked every store. It keeps the revocations of any whose data can be read.
+// Load changes nothing until it has checked every store. It keeps the restrictions and erasures of any whose data can be read.
 func (s *Stopped) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {
 	s.Counter = max(s.Counter, c.Incarnation.Counter)
 	var revoked store.Tokens
@@ -55,11 +59,10 @@ func (s *Stopped) Load(ctx context.Context, c *store.Contents, blobs store.Blobs
 		if err := checkMayLoad(ctx, config, old, c, blobs, acceptLoss); err != nil {
 			return err
 		}
-		if promised, err := voter.Promised(config.Data); err == nil && old.Cluster == config.Cluster {
-			revoked.Merge(store.Tokens{Revoked: promised.Tokens.Revoked})
-		}
+		revoked.Merge(restrictionsIn(config, c.Cluster == config.Cluster))
 	}
 	c.Tokens.Merge(revoked)
+	s.Tokens = c.Tokens
 	if s.announce != nil {
 		counter, err := s.announce(ctx)
 		if err != nil {
@@ -72,6 +75,9 @@ func (s *Stopped) Load(ctx context.Context, c *store.Contents, blobs store.Blobs
 		record := incarnation.Record{Cluster: config.Cluster, Start: c.Head}
 		record.Counter, record.MayUndo = s.Counter, acceptLoss
 		aside, err := moveAside(config.Data)
+		if err == nil && len(s.Stores) < len(config.Stores) {
+			err = cluster.WriteJSON(filepath.Join(config.Data, builtin.RestrictionsFile), c.Tokens.Restrictions())
+		}
 		if err == nil {
 			err = fill(ctx, config, c, blobs, record)
 		}
@@ -83,6 +89,22 @@ func (s *Stopped) Load(ctx context.Context, c *store.Contents, blobs store.Blobs
 		}
 	}
 	return saveCounter(s.admin, s.Counter+1)
+}
+
+// restrictionsIn returns those of a store's data, and of any that has been moved aside, as by a restore that was interrupted.
+// It passes over data that has never run, which may be of a wrong backup, unless the cluster's own backup is to replace that.
+func restrictionsIn(config *cluster.Config, own bool) (all store.Tokens) {
+	for _, data := range append(durable.Glob(config.Data, asidePrefix+"*"), config.Data) {
+		old, _ := incarnation.Load(data)
+		if cmp.Or(old.Cluster, config.Cluster) != config.Cluster || !old.Begun() && !(own && data == config.Data) {
+			continue
+		}
+		if promised, err := voter.Promised(data); err == nil {
+			all.Merge(promised.Tokens.Restrictions())
+			all.Merge(store.Tokens{Revoked: store.Erasing(promised.Keyring.Disposal.Erased...)})
+		}
+	}
+	return all
 }
 
 func checkMayLoad(ctx context.Context, config *cluster.Config, old incarnation.Record, c *store.Contents, blobs store.Blobs, acceptLoss bool) error {

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// holding returns an admin's client whose proxy keeps a copy of each change, and a function that delivers those again.
+// With passing false, the proxy also refuses them, and so the client gives up.
+func (f *front) holding(passing bool) (_ *client.Client, deliver func()) {
+	held := make(chan func(), 100)
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.addr})
+	forward.Transport = httpClient.Transport
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		send := func(w http.ResponseWriter) {
+			again := r.Clone(f.h.t.Context())
+			again.Body = io.NopCloser(bytes.NewReader(body))
+			forward.ServeHTTP(w, again)
+		}
+		if r.Method != http.MethodGet {
+			held <- func() { send(httptest.NewRecorder()) }
+		}
+		if r.Method == http.MethodGet || passing {
+			send(w)
+		} else {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusBadRequest)
+			json.NewEncoder(w).Encode(api.Problem{Status: http.StatusBadRequest, Detail: "held"})
+		}
+	}))
+	proxy.Config.Protocols = new(http.Protocols)
+	proxy.Config.Protocols.SetUnencryptedHTTP2(true)
+	proxy.Start()
+	f.h.t.Cleanup(proxy.Close)
+	admin, err := client.New(client.Config{Gateways: []string{proxy.URL}, Token: f.h.AdminToken})
+	f.h.must(err)
+	f.h.t.Cleanup(admin.Close)
+	return admin, func() {
+		for len(held) > 0 {
+			(<-held)()
+		}
+	}
+}
+
+func TestACallThatWasHeldUpUndoesNoLaterChange(t *testing.T) {
+	for name, passing := range map[string]bool{"repeated": true, "abandoned": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			g, ctx := h.start(), t.Context()
+			version := g.publishAgain()
+			onnx, manifest := h.tinyVersion()
+			_, key, _ := note.GenerateKey(rand.Reader, "witness.invalid")
+			early, deliver := g.holding(passing)
+			early.Publish(ctx, "fraud", manifest.Bytes(), onnx, client.PrivateTo(alice, bob))
+			early.AddTenant(ctx, alice, client.LimitsChange{Models: &[]string{"fraud"}})
+			early.AddTenant(ctx, bob, client.LimitsChange{Rate: new(5)})
+			early.AddToken(ctx, client.Token{Name: "second", Role: api.Tenant, Tenant: bob})
+			early.AddWitness(ctx, "https://witness.invalid", key)
+			g.addToken("reused", `{"role": "auditor"}`)
+			early.RevokeToken(ctx, "reused")
+
+			admin, _ := g.holding(true)
+			done := func(_ any, err error) { t.Helper(); h.must(err) }
+			done(admin.Publish(ctx, "fraud", manifest.Bytes(), onnx, client.PrivateTo(alice)))
+			done(admin.Retire(ctx, "fraud", version))
+			done(admin.AddTenant(ctx, alice, client.LimitsChange{Models: &[]string{"pricing"}}))
+			done(admin.AddWitness(ctx, "https://witness.invalid", key))
+			done(admin.RemoveWitness(ctx, "https://witness.invalid"))
+			h.must(errors.Join(admin.RevokeTenant(ctx, bob), admin.RevokeToken(ctx, "reused")))
+			g.addToken("reused", `{"role": "auditor"}`)
+
+			state := func() string {
+				g.change(store.Tokens{})
+				return fmt.Sprint(*g.tokens.Committed(), g.call(tokens.Admin, "GET /v1/models", "").is(200).body)
+			}
+			before := state()
+			if deliver(); state() != before {
+				t.Errorf("the late calls have changed\n%s\ninto\n%s", before, state())
+			}
+		})
+	}
+}
+
+func TestTokensAreRefusedBeforeTheyCouldStopTheCluster(t *testing.T) {
+	h := newHarness(t)
+	many := store.Tokens{Issued: map[string]string{}}
+	for i := range 130 { // which is more than release 0.2.0 could carry, in one call or in a lease
+		many.Issued[fmt.Sprint(i)] = strings.Repeat(" ", 128<<10)
+	}
+	h.change(many)
+	g := h.start()
+	g.await(alice, "GET /v1/models", 200)
+	g.await(tokens.Admin, "DELETE /v1/admin/tokens/"+alice, 200)
+	until(func() bool {
+		return g.call(tokens.Admin, "PUT /v1/admin/tokens/more", `{"role": "auditor"}`).code != 503
+	})
+	if more := g.tokens.All().Beyond(many).Issued; len(more) > 0 {
+		t.Error("it has added", more)
+	}
+}

@@ -1,0 +1,57 @@
+package vault
+
+// A restore or a go-on may bring an erased tenant's key back. The tokens outlast both, so each erasure has an entry there.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// IsErased reports whether the stored ring has lost a tenant's key.
+func (k *Keys) IsErased(ctx context.Context, tenant string) (bool, error) {
+	ring, err := k.StoredRing(ctx)
+	if ring == nil || err != nil {
+		return false, err
+	}
+	_, gone := ring.Tenant(tenant)
+	return gone != nil, nil
+}
+
+// KeepErased erases again each tenant that the tokens list as erased, if the log lacks that, until ctx ends.
+func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log *slog.Logger) {
+	var done *store.Tokens
+	for pause := time.Duration(0); process.Sleep(ctx, pause); {
+		known := tokens()
+		if pause = 100 * time.Millisecond; known == done {
+			continue
+		}
+		done = known
+		for _, tenant := range known.Erased() {
+			if err := v.eraseAgain(ctx, tenant); err != nil {
+				if done, pause = nil, 2*time.Second; !errors.Is(err, ErrOpen) && !errors.Is(err, store.ErrUnavailable) {
+					log.Warn("a tenant whose erasure was undone has yet to be erased again", "tenant", tenant, "error", err)
+				}
+			}
+		}
+	}
+}
+
+func (v *Vault) eraseAgain(ctx context.Context, tenant string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if ring := v.known(); ring != nil && ring.Record().Notices[tenant] > 0 {
+		return nil
+	}
+	if ring, err := v.StoredRing(ctx); err != nil || ring != nil && ring.Record().Notices[tenant] > 0 {
+		return err
+	}
+	if err := v.Drain(ctx, tenant); err != nil {
+		return err
+	}
+	return v.Erase(ctx, tenant)
+}
