@@ -151,13 +151,26 @@ func (k *Keeper) destroyKeys(ctx context.Context, expired store.Position) error 
 	for _, j := range cmp.Or(open.Jobs, &store.JobNews{}).Changed {
 		needs(j.Key.Tenant, j.Period)
 	}
-	if before := store.PositionAt(outcomes, 0).Time; before > ring.Record().Disposal.Before || inputs > ring.FirstInputs() {
+	lost, err := k.isLost(ctx, ring.Record().Notices[store.OfExpiry], head.Number)
+	if err != nil {
+		return err
+	}
+	if before := store.PositionAt(outcomes, 0).Time; lost || before > ring.Record().Disposal.Before || inputs > ring.FirstInputs() {
 		err = k.Vault.DestroyPeriods(ctx, before, inputs)
 	}
 	if err == nil {
 		k.keyless = expired.Segment
 	}
 	return err
+}
+
+// isLost reports whether a go-on has given up the notice of expiry that the ring names.
+func (k *Keeper) isLost(ctx context.Context, notice, head uint64) (bool, error) {
+	if notice == 0 || notice > head {
+		return notice > head, nil
+	}
+	s, err := k.Vault.Segment(ctx, notice)
+	return err == nil && s.Expiry.Segment == 0, err
 }
 
 // head returns the zero value for an empty log.

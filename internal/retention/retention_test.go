@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/vault"
@@ -292,5 +293,22 @@ func TestANodeWithNoRetentionLearnsWhatHasExpired(t *testing.T) {
 	must(0, declare(w.ctx, w.gateway, "gateway-1"))
 	if err := w.gateway.CheckKept(w.ctx, old); !errors.Is(err, store.ErrExpired) || w.gateway.Young(w.ctx, old.Time) {
 		t.Error("it would serve what it has cached:", err)
+	}
+}
+
+func TestTheRingForgetsANoticeThatAGoOnHasLost(t *testing.T) {
+	w := newWorld(t)
+	w.decide(w.accept(0, 1))
+	w.run(110)
+	ring := must(w.below.Keyring(w.ctx, store.Keyring{}))
+	opened, master, _ := keyring.Open(ring, keyring.NoMaster)
+	ring = opened.Wrap(master)
+	ring.Notices = map[string]uint64{store.OfExpiry: 8, "rival": 9}
+	must(w.below.Keyring(w.ctx, ring))
+	w.restart()
+	w.run(0)
+	must(0, w.gateway.Erase(w.ctx, "rival"))
+	if notices := must(w.below.Keyring(w.ctx, store.Keyring{})).Notices; notices[store.OfExpiry] != 2 || notices["rival"] != 3 {
+		t.Error("the ring names the segments", notices)
 	}
 }

@@ -102,8 +102,13 @@ func (v *Vault) DestroyPeriods(ctx context.Context, outcomes, inputs int64) erro
 	return v.destroy(ctx, store.OfExpiry, func(ring *keyring.Ring) *keyring.Ring { return ring.WithoutPeriods(outcomes, inputs) })
 }
 
-// destroy takes keys from the ring, and notes there where the log last announced that.
+// destroy takes keys from the ring, and notes there where the log last announced that. The ring may name a later
+// segment, which a go-on has given up. So only a number that another process has noted meanwhile can stay.
 func (v *Vault) destroy(ctx context.Context, subject string, without func(*keyring.Ring) *keyring.Ring) error {
+	before, err := v.Keyring(ctx, store.Keyring{})
+	if err != nil {
+		return err
+	}
 	notice, err := v.lastNotice(ctx, subject)
 	if err != nil {
 		return err
@@ -111,7 +116,9 @@ func (v *Vault) destroy(ctx context.Context, subject string, without func(*keyri
 	return v.change(ctx, func(ring *keyring.Ring, master keyring.Key) store.Keyring {
 		next, notices := without(ring).Wrap(master), map[string]uint64{}
 		maps.Copy(notices, next.Notices)
-		notices[subject], next.Notices = max(notice, notices[subject]), notices
+		if next.Notices = notices; notices[subject] == before.Notices[subject] || notices[subject] < notice {
+			notices[subject] = notice
+		}
 		return next
 	})
 }
