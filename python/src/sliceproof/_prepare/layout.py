@@ -21,8 +21,6 @@ _ALONE = 1e9  # stands for the change in a model that takes only one request at 
 def choose(session: Any, choices: Sequence[Sequence[Input]]) -> list[Input]:
     """Takes the ways in which each input's samples fit it, the likeliest first, and returns one for each."""
     layouts = list(itertools.islice(itertools.product(*choices), _MAX_TRIED))
-    if len(layouts) == 1 or not session:
-        return list(layouts[0])
     changes = []
     for inputs in layouts:
         changes.append(_change(session, inputs))

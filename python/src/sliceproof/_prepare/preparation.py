@@ -1,6 +1,7 @@
 """A model and its samples: reading both, and running the original and the prepared file."""
 
 import copy
+import functools
 import json
 import os
 import tempfile
@@ -51,15 +52,16 @@ class Preparation:
         self._labels = None if labels is None else np.asarray(labels).reshape(-1)
         if self._labels is not None and len(self._labels) != self.rows:
             raise ValueError(f"there are {len(self._labels)} labels for {self.rows} samples")
-        self.original = _loaded(model)
-        self.inputs = layout.choose(self.original, choices)
+        load = functools.cache(lambda: _loaded(model))  # That is slow for a large model, which may be refused first.
+        if any(len(ways) > 1 for ways in choices) and load():
+            self.inputs = layout.choose(load(), choices)
         size = self.inputs[0].fixed_batch
         if any(x.fixed_batch != size for x in self.inputs):
             raise ValueError("the model's inputs don't agree on the size of a batch")
         wholes = [x.tensor if size == 1 else _batch_of(x.tensor, size) for x in self.inputs]
         plain = convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes, strict=True)})
         ports.check_sizes(self.outputs, [t.size // size for t in plain.results])
-        self.operators = {node.op for node in plain.nodes}
+        self.original, self.operators = load(), {node.op for node in plain.nodes}
         results, guards = lower(plain, {t: x.samples for x, t in zip(self.inputs, wholes, strict=True)})
         if size == 1:
             self.results, self.guards = results, guards
