@@ -21,6 +21,22 @@ type layout struct {
 	header []string
 	id     int   // or -1
 	values []int // the column of each value of each input
+	// names are those columns', folded.
+	names map[string]bool
+}
+
+func (l *layout) isName(cell string) bool { return l.names[fold(cell)] }
+
+// isHeader reports whether a row has the header's names, in any order.
+func (l *layout) isHeader(cells []string) bool {
+	seen := map[string]bool{}
+	for _, column := range l.values {
+		if !strings.ContainsFunc(cells[column], unicode.IsLetter) || !l.isName(cells[column]) {
+			return slices.Equal(cells, l.header)
+		}
+		seen[fold(cells[column])] = true
+	}
+	return len(seen) == len(l.values) && len(seen) > 1 || slices.Equal(cells, l.header)
 }
 
 // fold drops what people don't mean by a name: its case, and how its spaces and accents are written.
@@ -73,7 +89,7 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 		return nil, found, fmt.Errorf("the model takes %d values, and the table has %d columns of them; the columns are %s",
 			found+nameless, found+len(rest), brief(header))
 	}
-	l := &layout{header: header, id: id}
+	l := &layout{header: header, id: id, names: map[string]bool{"id": true}}
 	for _, p := range inputs {
 		from := &named
 		if p.Names() == nil {
@@ -83,6 +99,9 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 			}
 		}
 		l.values, *from = append(l.values, (*from)[:p.Width()]...), (*from)[p.Width():]
+	}
+	for _, column := range l.values {
+		l.names[fold(header[column])] = true
 	}
 	if found == 0 && id < 0 && l.mayBeAClaim(inputs) {
 		return nil, 0, errNoHeader

@@ -13,7 +13,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -65,9 +64,8 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 		if err != nil {
 			return err
 		}
-		request, err := t.request(row)
+		request, err := t.take(row)
 		if err == nil {
-			t.sums.add(request, card.Inputs)
 			err = yield(row.line, request)
 		}
 		if err != nil {
@@ -79,24 +77,22 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 // A table is a file whose header has been matched to a model.
 type table struct {
 	*layout
-	card    *receipt.Card
-	reader  reader
-	numbers numbers
-	sums    sums
-	nulls   []bool // of the row at hand, if the file tells a null from an empty string
+	card     *receipt.Card
+	reader   reader
+	numbers  numbers
+	sums     sums
+	grouping grouping
+	nulls    []bool // of the row at hand, if the file tells a null from an empty string
 
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
 	doubt    error  // about the first number whose decimal mark may group thousands
 }
 
-// passHeading reads up to the first row. It refuses a claim above the header, as in a file that was sorted.
+// passHeading reads up to the first row.
 func (t *table) passHeading(h *heading) error {
-	for _, title := range h.titles {
-		trial := *t
-		if _, err := trial.request(title); err == nil && filled(title.cells) >= min(2, len(t.header)) {
-			return fmt.Errorf("line %d stands above the header, on line %d, and may be a claim: remove it, or move it down", title.line, h.header.line)
-		}
+	if err := t.checkTitles(h); err != nil {
+		return err
 	}
 	for t.last.line < h.header.line {
 		cells, err := t.reader.Read()
@@ -142,6 +138,21 @@ func (t *table) next() (record, error) {
 	}
 }
 
+// take returns the request of a text's next row.
+func (t *table) take(row record) (*receipt.Request, error) {
+	request, err := t.request(row)
+	if err := cmp.Or(t.checkQuotes(row), err); err != nil {
+		return nil, err
+	}
+	if !t.numbers.sure {
+		t.grouping.look(row.cells, t.values)
+	}
+	if t.id < 0 {
+		err = t.checkIsClaim(row, request)
+	}
+	return request, err
+}
+
 func (t *table) refuseEmptyRow() error {
 	return fmt.Errorf(`line %d has only empty cells: remove it, or add a column "id" if it is a claim whose values are all missing`, t.emptyRow)
 }
@@ -155,30 +166,20 @@ func (t *table) finish() error {
 			}
 		}
 	}
-	label := t.last.cells[max(0, slices.IndexFunc(t.last.cells, func(cell string) bool { return !isBlank(cell) }))]
-	isCategory := slices.ContainsFunc(t.card.Inputs, func(p receipt.Port) bool { return slices.Contains(p.Vocabulary, label) })
-	if totals.MatchString(label) && !isCategory && !slices.Equal(t.last.cells, t.header) {
-		return fmt.Errorf("line %d: %w", t.last.line, errTotals)
+	if err := t.checkEnds(); err != nil {
+		return err
 	}
-	if t.sums.isTotal && t.id < 0 {
-		return fmt.Errorf(`line %d has the sums of the rows above it: remove it, or add a column "id" if it is a claim`, t.last.line)
-	}
-	if t.numbers.sure || t.numbers.mark == '.' && t.reader.Comma == ',' {
+	if t.numbers.sure || t.numbers.mark == '.' && t.reader.Comma == ',' && !t.grouping.seen {
 		return nil
 	}
 	return t.doubt
 }
 
-var (
-	totals    = regexp.MustCompile(`(?i)^\s*((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal)\s*:?\s*$`)
-	errTotals = errors.New("it looks like a row of totals, and not a claim: remove it")
-)
-
 func (t *table) request(row record) (*receipt.Request, error) {
 	if len(row.cells) != len(t.header) {
 		return nil, fmt.Errorf("line %d has %d cells, and the header has %d", row.line, len(row.cells), len(t.header))
 	}
-	if slices.Equal(row.cells, t.header) {
+	if t.isHeader(row.cells) {
 		return nil, fmt.Errorf("line %d repeats the header: remove it", row.line)
 	}
 	refuse := func(column int, reason error) error {

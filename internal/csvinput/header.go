@@ -29,7 +29,7 @@ type record struct {
 // A heading is the start of a table, as it reads with one separator.
 type heading struct {
 	separator rune
-	titles    []record
+	start     string // of the text, up to the header at least
 	header    record // or the line that is most like one
 	layout    *layout
 	found     int   // of the model's names
@@ -46,6 +46,7 @@ func findHeader(text io.Reader, inputs []receipt.Port) (*heading, io.Reader, err
 			return nil, nil, err
 		}
 		if h.layout != nil {
+			h.start = seen.String()
 			return h, io.MultiReader(&seen, text), nil
 		}
 		headings = append(headings, h)
@@ -65,10 +66,9 @@ func (h *heading) compare(other *heading) int {
 // readHeading returns an error only if the file can't be read, or a row is past the limits.
 func readHeading(text io.Reader, separator rune, inputs []receipt.Port) (*heading, error) {
 	reader, best := newReader(text, separator, inputs), &heading{}
-	var titles []record
-	for len(titles) <= maxTitles {
+	for titles := 0; titles <= maxTitles; {
 		cells, err := reader.Read()
-		h := &heading{separator: separator, titles: titles}
+		h := &heading{separator: separator}
 		switch malformed, ok := errors.AsType[*csv.ParseError](err); {
 		case err == io.EOF:
 			return best, nil
@@ -96,7 +96,7 @@ func readHeading(text io.Reader, separator rune, inputs []receipt.Port) (*headin
 		if final {
 			break
 		}
-		titles = append(titles, h.header)
+		titles++
 	}
 	return best, nil
 }

@@ -88,3 +88,28 @@ func parseInteger(text string) (float64, error) {
 	n, err := strconv.ParseInt(text, 10, exactBits)
 	return float64(n), err
 }
+
+// grouping looks for a sign that a table's points group thousands. Between commas they are otherwise taken for decimal marks.
+type grouping struct {
+	seen bool
+	// pointed and bare say which columns have had a number like 9.500, and which one like 980. Three fixed places never give both.
+	pointed, bare []bool
+}
+
+var continental = regexp.MustCompile(`^[+-]?([0-9.]+,([0-9]{1,2}|[0-9]{4,})|0,[0-9]+|[0-9]{1,3}(\.[0-9]{3}){2,})$`)
+
+func (g *grouping) look(cells []string, values []int) {
+	if g.pointed == nil {
+		g.pointed, g.bare = make([]bool, len(cells)), make([]bool, len(cells))
+	}
+	for _, column := range values {
+		cell := strings.Trim(cells[column], " +-")
+		if strings.Contains(cell, ".") && mayBeThousand.MatchString(cell) {
+			g.pointed[column] = true
+		} else if cell != "" && len(cell) <= 3 && strings.Trim(cell, "0123456789") == "" {
+			g.bare[column] = true
+		}
+		g.seen = g.seen || g.pointed[column] && g.bare[column]
+	}
+	g.seen = g.seen || slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsAny(cell, ".,") && continental.MatchString(cell) })
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"os"
 	"slices"
@@ -24,9 +25,17 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 	}
 	var rows *parquet.GenericReader[any]
 	var count int64
+	var index rangeIndex
+	var arrowTypes map[string]string
 	if err := unlessDamaged(func() error {
 		opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-		if err == nil {
+		if err != nil {
+			return err
+		}
+		if index, err = readRangeIndex(opened); err != nil {
+			return err
+		}
+		if arrowTypes, err = readArrowTypes(opened); err == nil {
 			rows, count = parquet.NewGenericReader[any](opened), opened.NumRows()
 		}
 		return err
@@ -35,8 +44,13 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 	}
 	defer rows.Close()
 	t := &table{card: card, numbers: numbers{'.', true}}
-	leaves, err := t.matchSchema(rows.Schema())
+	leaves, err := t.matchSchema(rows.Schema(), index.Name, arrowTypes)
 	if err != nil {
+		return err
+	}
+	indexAt := len(rows.Schema().Fields())
+	needsIndex := t.id == indexAt || slices.Contains(t.values, indexAt)
+	if err := index.check(count); err != nil && needsIndex {
 		return err
 	}
 	page, row := make([]parquet.Row, 64), record{cells: make([]string, len(t.header))}
@@ -46,10 +60,16 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 			return err
 		}
 		for _, values := range page[:n] {
+			if needsIndex {
+				row.cells[indexAt] = strconv.FormatInt(index.at(int64(row.line)), 10)
+			}
 			for _, v := range values {
 				if l := leaves[v.Column()]; l.spell != nil {
 					if row.cells[l.column], t.nulls[l.column] = "", v.IsNull(); !v.IsNull() {
 						row.cells[l.column] = l.spell(v)
+					}
+					if l.column == t.id && mayBeRounded(v) {
+						return fmt.Errorf("line %d, column %.80q: it is too long for a float to keep its digits: save the IDs as strings or integers", row.line+1, t.header[t.id])
 					}
 				}
 			}
@@ -69,6 +89,10 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 		return errRows
 	}
 	return nil
+}
+
+func mayBeRounded(v parquet.Value) bool {
+	return v.Kind() == parquet.Float && math.Abs(float64(v.Float())) >= 1<<24 || v.Kind() == parquet.Double && math.Abs(v.Double()) >= 1<<53
 }
 
 var errRows = errors.New("the Parquet file is damaged: it does not have as many rows as it says")
@@ -92,18 +116,25 @@ type leaf struct {
 	spell  func(parquet.Value) string
 }
 
-func (t *table) matchSchema(schema *parquet.Schema) (leaves []leaf, err error) {
+// matchSchema puts an index last in the header, unless a column has its name.
+func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map[string]string) (leaves []leaf, err error) {
 	var header []string
 	for _, field := range schema.Fields() {
 		header = append(header, field.Name())
+	}
+	if index != "" && !slices.Contains(header, index) {
+		header = append(header, index)
 	}
 	if t.layout, _, err = match(header, t.card.Inputs); err != nil {
 		return nil, err
 	}
 	leaves = make([]leaf, len(schema.Columns()))
 	for _, column := range append(slices.Clone(t.values), t.id) {
-		if column < 0 {
+		if column < 0 || column == len(schema.Fields()) {
 			continue
+		}
+		if meaning, ok := arrowTypes[header[column]]; ok {
+			return nil, fmt.Errorf("the column %.80q is a %.80s: convert it to numbers or strings, as for training", header[column], meaning)
 		}
 		l, flat := schema.Lookup(header[column])
 		if !flat || l.MaxRepetitionLevel > 0 {

@@ -1,0 +1,103 @@
+package csvinput
+
+// This file reads what pandas and Arrow say of a Parquet file, where its columns alone would mislead.
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+
+	flatbuffers "github.com/google/flatbuffers/go"
+	"github.com/parquet-go/parquet-go"
+)
+
+// A rangeIndex is a column of evenly spaced integers, of which pandas stores only this.
+type rangeIndex struct {
+	Kind, Name        string
+	Start, Stop, Step int64
+}
+
+func (r rangeIndex) at(row int64) int64 { return r.Start + row*r.Step }
+
+// check refuses an index that a program has copied from a table with other rows.
+func (r rangeIndex) check(rows int64) error {
+	has := func(row int64) bool { return r.Step > 0 && r.at(row) < r.Stop || r.Step < 0 && r.at(row) > r.Stop }
+	if rows > 0 && (!has(rows-1) || has(rows)) {
+		return fmt.Errorf("the index %.80q does not fit the file's %d rows: save it as a column, as to_parquet(index=True) does", r.Name, rows)
+	}
+	return nil
+}
+
+// readRangeIndex returns one with no Name if the file has none.
+func readRangeIndex(file *parquet.File) (index rangeIndex, _ error) {
+	text, ok := file.Lookup("pandas")
+	if !ok {
+		return index, nil
+	}
+	var pandas struct {
+		Indexes []json.RawMessage `json:"index_columns"` // one that is stored as a column is given by its name
+	}
+	if err := json.Unmarshal([]byte(text), &pandas); err != nil {
+		return index, fmt.Errorf("its metadata for pandas: %w", err)
+	}
+	if len(pandas.Indexes) != 1 || json.Unmarshal(pandas.Indexes[0], &index) != nil || index.Kind != "range" {
+		return rangeIndex{}, nil
+	}
+	return index, nil
+}
+
+// readArrowTypes names the types that Arrow stores as plain integers, by column. It panics if the schema is damaged.
+func readArrowTypes(file *parquet.File) (map[string]string, error) {
+	// These are the fields' numbers in Arrow's Message.fbs and Schema.fbs.
+	const messageHeader, schemaFields, fieldName, fieldType, fieldMetadata, key, value = 2, 1, 0, 2, 6, 0, 1
+	const duration, continuation = 18, 0xffffffff
+	text, ok := file.Lookup("ARROW:schema")
+	message, err := base64.StdEncoding.DecodeString(text)
+	if !ok || err != nil {
+		return nil, err
+	}
+	if flatbuffers.GetUint32(message) == continuation {
+		message = message[4:]
+	}
+	message = message[4:] // its length
+	root := flatTable{flatbuffers.Table{Bytes: message}}.at(0)
+	types := map[string]string{}
+	for field := range root.at(root.Pos + root.offset(messageHeader)).each(schemaFields) {
+		if field.GetByteSlot(slot(fieldType), 0) == duration {
+			types[field.text(fieldName)] = "duration"
+		}
+		for pair := range field.each(fieldMetadata) {
+			if pair.text(key) == "ARROW:extension:name" && pair.text(value) != "arrow.bool8" {
+				types[field.text(fieldName)] = pair.text(value)
+			}
+		}
+	}
+	return types, nil
+}
+
+type flatTable struct{ flatbuffers.Table }
+
+func slot(field int) flatbuffers.VOffsetT { return flatbuffers.VOffsetT(4 + 2*field) }
+
+func (t flatTable) offset(field int) flatbuffers.UOffsetT {
+	return flatbuffers.UOffsetT(t.Offset(slot(field)))
+}
+
+func (t flatTable) at(pointer flatbuffers.UOffsetT) flatTable {
+	return flatTable{flatbuffers.Table{Bytes: t.Bytes, Pos: t.Indirect(pointer)}}
+}
+
+func (t flatTable) text(field int) string {
+	if t.offset(field) == 0 {
+		return ""
+	}
+	return t.String(t.Pos + t.offset(field))
+}
+
+func (t flatTable) each(field int) func(yield func(flatTable) bool) {
+	return func(yield func(flatTable) bool) {
+		for i, at := 0, t.offset(field); at != 0 && i < t.VectorLen(at) && yield(t.at(t.Vector(at)+flatbuffers.UOffsetT(4*i))); {
+			i++
+		}
+	}
+}

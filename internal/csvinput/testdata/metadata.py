@@ -1,0 +1,14 @@
+"""Writes the Parquet files whose columns alone would mislead. It needs pandas, pyarrow, fastparquet and polars."""
+
+import numpy as np
+import pandas as pd
+import polars
+import pyarrow.parquet as pq
+
+frame = pd.DataFrame({"amount": [10, 20, 30], "days": pd.to_timedelta([2, 7, 45], "D")}, index=pd.RangeIndex(1, 6, 2, name="id"))
+frame.assign(month=pd.period_range("2027-01", periods=3, freq="M")).to_parquet("range.parquet")
+frame.to_parquet("range-fastparquet.parquet", engine="fastparquet")
+pq.write_table(pq.read_table("range.parquet").slice(1), "range-cut.parquet")
+polars.from_pandas(frame).write_parquet("duration-polars.parquet")
+polars.DataFrame({"id": [2.0**53 - 1, 2.0**53], "amount": [10, 20]}).write_parquet("double-ids.parquet")
+polars.DataFrame({"id": np.float32([2**24 - 1, 2**24]), "amount": [10, 20]}).write_parquet("float-ids.parquet")
