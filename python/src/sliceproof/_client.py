@@ -4,6 +4,7 @@ import json
 import os
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -11,6 +12,7 @@ from functools import cache
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
+from ._labels import frame_ids
 from ._program import Error, Refused, run
 from ._scores import Scores, open_folder
 from ._tensors import Arrays, Inputs, Shapes, check_id, check_inputs, with_shapes, write_pages, write_requests
@@ -81,7 +83,7 @@ class Client:
         """Scores each row of the inputs, and verifies each receipt.
 
         It waits while the network is busy, and fails over between gateways. After an
-        interruption, make the same call again. Nothing is scored twice: without ``ids``
+        interruption, make the same call again. Nothing is scored twice: without ``ids``, or a data frame's ``id``,
         they are derived from the inputs, the model and the commitments, and without
         ``salts`` those are derived from the salt key. ``receipts`` is a folder in which
         to keep the receipts, and calls may share one. ``service_class`` is
@@ -139,6 +141,7 @@ class Client:
     ) -> T:
         described = cache(self._describe)
         arrays, count = check_inputs(inputs, self.doubles, lambda: described()["inputs"], columns_in_order)
+        ids = frame_ids(inputs, ids, lambda: described()["inputs"])
         # Inputs that were read by a card may go only to the versions that are known to read them alike.
         only = described()["versions"] if described.cache_info().currsize else []
         flags = [*self._flags(), *self._key_flags(), f"--service-class={service_class or ''}", *(f"--only={version}" for version in only)]
@@ -218,6 +221,8 @@ class Job:
             if self.receipts is None:
                 folder.jobs.write_text(self._sent, encoding="utf-8")
             answer = self.client._call(["fetch", f"--job={self.name}", *self.client._flags(), *folder.flags], progress)
+            if answer.get("untied"):
+                warnings.warn(f"the job {self.name} was not sent from this folder, so only the operator says that these are all of its rows", stacklevel=2)
             marked = answer.setdefault("saturated", {})
             for id, values in self._saturated.items():
                 marked[id] = values + marked.get(id, [])

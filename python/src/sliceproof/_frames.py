@@ -51,6 +51,12 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
     return arrays
 
 
+def find_id(labels: list[Any], ports: Sequence[Port]) -> Any:
+    """Returns the label that gives the IDs, or None. A column that the model takes does not."""
+    taken = set(_find(labels, [name for port in ports for name in _names(port)]).values())
+    return _find([label for label in labels if label not in taken], ["id"]).get("id")
+
+
 def _width(port: Port) -> int:
     return int(math.prod(port["shape"]))
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _program
+from ._labels import frame_ids
 from ._program import Refused
 from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, warn_if_saturated, with_shapes, write_requests
 
@@ -144,7 +145,7 @@ def prove(
     """Proves each row of the inputs on this machine, and writes a receipt for each into the folder ``out``.
 
     Give it all the rows at once: they share one proof, so a thousand cost little more than one.
-    Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
+    Without ``ids``, or a data frame's ``id``, a row's ID is its number. ``doubles`` is as for a Client.
     """
 
     @cache
@@ -159,6 +160,7 @@ def prove(
             return _answer_for_rows(args, model, requests.name, progress)
 
     arrays, count = check_inputs(inputs, doubles, ports, columns_in_order)
+    ids = frame_ids(inputs, ids, ports)
     salts = [secrets.token_bytes(16) for _ in range(count)]
     answer = with_shapes(attempt, arrays, ports)
     marked = _marked([answer.get("saturated", {}).get(str(name), []) for name in (range(count) if ids is None else ids)])

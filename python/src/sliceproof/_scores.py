@@ -43,6 +43,9 @@ class Incomplete(Refused):
         self.errors = errors
         self.scores = scores
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.errors, self.scores), self.__dict__
+
 
 @dataclass(frozen=True)
 class Folder:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._frames import DTYPES, Port, convert, from_frame
+from ._labels import check_aligned, own_frame
 from ._program import Refused
 
 Arrays = dict[str, NDArray[Any]]
@@ -97,10 +98,11 @@ def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_o
         inputs, doubles = from_frame(inputs, ports(), in_order), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
+    check_aligned(list(inputs.values()))
     arrays: Arrays = {}
     for name, values in inputs.items():
-        if len(getattr(values, "columns", [])) > 1:  # one input's own data frame
-            array = _typed(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
+        if (frame := own_frame(values)) is not None:
+            array = _typed(name, from_frame(frame, [_port(name, ports())], in_order)[name], True, ports)
         else:
             array = _typed(name, values, doubles, ports)
         if array.ndim == 0 or len(array) == 0:

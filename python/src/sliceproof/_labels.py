@@ -1,0 +1,77 @@
+"""What the labels of a caller's rows say. NumPy would drop them, and leave only positions."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ._frames import Port, find_id
+
+
+def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], Sequence[Port]]) -> Sequence[str | int] | None:
+    """Returns the IDs that were given, or else those of the data frames' column or index named id."""
+    if ids is not None:
+        check_aligned([ids, *(inputs.values() if isinstance(inputs, Mapping) else [inputs])])
+        return ids
+    frames = [own_frame(values) for values in inputs.values()] if isinstance(inputs, Mapping) else [inputs]
+    found = [own for frame in frames if frame is not None and (own := _ids_of(frame, ports())) is not None]
+    if any(own != found[0] for own in found):
+        raise ValueError("the inputs' data frames have different IDs: give them the same rows, in the same order")
+    return found[0] if found else None
+
+
+def _ids_of(frame: Any, ports: Sequence[Port]) -> list[str | int] | None:
+    if (label := find_id(list(frame.columns), ports)) is not None:
+        values = frame[label]
+    elif (label := find_id(list(getattr(getattr(frame, "index", None), "names", [])), [])) is not None:
+        values = frame.index.get_level_values(label)
+    else:
+        return None
+    # A list is not given to NumPy, which would make floats of the integers beside a float.
+    return [_whole(value) for value in (values if isinstance(values, list) else np.asarray(values))]
+
+
+def _whole(value: Any) -> Any:
+    """pandas makes floats of the integers in a column that has had a gap."""
+    if not isinstance(value, (float, np.floating)) or not value.is_integer():
+        return value
+    if np.spacing(np.abs(value)) > 1:
+        raise ValueError(f"the ID {value} is too long for a float to keep its digits: give the IDs as strings or integers")
+    return int(value)
+
+
+def check_aligned(parts: Sequence[Any]) -> None:
+    """Raises ValueError if two objects of pandas have the same rows in different orders."""
+    indexes = [part.index for part in parts if hasattr(getattr(part, "index", None), "equals")]
+    for other in indexes[1:]:
+        if not other.equals(indexes[0]) and len(other) == len(indexes[0]) and set(other) == set(indexes[0]):
+            raise ValueError("the inputs or ids have the same index in different orders: sort them alike, or give arrays if their positions count")
+
+
+@dataclass(frozen=True)
+class _Rows:
+    """Rows with labelled values, as a data frame."""
+
+    columns: list[str]
+    rows: list[Any]
+
+    def __getitem__(self, label: str) -> list[Any]:
+        return [row[label] for row in self.rows]
+
+
+def own_frame(values: Any) -> Any:
+    """Returns one input's values as a data frame, or None if they have no names for several columns."""
+    if hasattr(values, "columns"):
+        return values if len(values.columns) > 1 else None
+    if not isinstance(values, (list, tuple)):
+        return None
+    rows = [row._asdict() if hasattr(row, "_asdict") else row for row in values]
+    labels = [list(row.keys()) if hasattr(row, "keys") else list(getattr(row, "columns", [])) for row in rows]
+    if not any(len(own) > 1 and any(isinstance(label, str) for label in own) for own in labels):
+        return None
+    if all(hasattr(row, "columns") and len(row) > 1 for row in rows) and all(own == labels[0] for own in labels):
+        return None  # each claim is a matrix, whose labels don't name single values
+    if any(set(own) != set(labels[0]) or len(own) != len(labels[0]) for own in labels):
+        raise ValueError("the rows have different labels: give a data frame")
+    return _Rows(labels[0], rows)

@@ -1,0 +1,60 @@
+"""Tests that no label of a caller's rows or values is dropped."""
+
+import pickle
+import tempfile
+import unittest
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pandas as pd
+from skl2onnx import to_onnx
+from sklearn import tree
+
+import sliceproof
+from sliceproof._labels import frame_ids
+from test_frames import port, read
+
+PORTS = [port("x", width=2, columns=["amount", "days"])]
+FRAME = pd.DataFrame({"id": [1, 2, 3], "days": [7.0, 8.0, 9.0], "amount": [10.0, 20.0, 30.0]})
+
+
+class TestLabels(unittest.TestCase):
+    def test_a_receipt_has_the_id_of_its_row(self) -> None:
+        values = FRAME[["amount", "days"]].to_numpy(np.float32)
+        with tempfile.TemporaryDirectory() as folder:
+            model = Path(folder, "m.onnx")
+            onnx.save(to_onnx(tree.DecisionTreeRegressor().fit(values, FRAME["id"]), values), model)
+            proofs = sliceproof.prove(model, FRAME, Path(folder, "out"), columns=["amount", "days"], slices=1)
+            results = [sliceproof.verify(receipt, proofs.commitment) for receipt in proofs.receipts]
+        self.assertEqual({result.id: round(result.outputs["variable"].item()) for result in results}, {"1": 1, "2": 2, "3": 3})
+
+    def test_ids_come_from_a_column_or_an_index(self) -> None:
+        for inputs in FRAME, FRAME.set_index("id"), FRAME.rename(columns=str.upper).astype(float), {"x": FRAME}, {"x": FRAME.to_dict("records")}:
+            self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
+        self.assertEqual(frame_ids(FRAME, ["a", "b", "c"], lambda: PORTS), ["a", "b", "c"])
+        self.assertIsNone(frame_ids(FRAME, None, lambda: [port("id")]))
+        self.assertIsNone(frame_ids(FRAME.drop(columns="id"), None, lambda: PORTS))
+        with self.assertRaisesRegex(ValueError, "too long for a float"):
+            frame_ids(FRAME.assign(id=FRAME["id"] + 2.0**53), None, lambda: PORTS)
+        with self.assertRaisesRegex(ValueError, "different IDs"):
+            frame_ids({"x": FRAME, "y": FRAME.assign(id=[3, 2, 1])}, None, lambda: PORTS)
+
+    def test_labelled_rows_go_by_name(self) -> None:
+        frame = FRAME.drop(columns="id")
+        for rows in [row for _, row in frame.iterrows()], list(frame.itertuples(index=False)), [frame[i : i + 1] for i in range(3)]:
+            self.assertEqual(read(PORTS, {"x": rows}), {"x": [10, 7, 20, 8, 30, 9]})
+        with self.assertRaisesRegex(ValueError, "different labels"):
+            read(PORTS, {"x": [frame.iloc[0], [1, 2]]})
+
+    def test_rows_in_different_orders_are_refused(self) -> None:
+        with self.assertRaisesRegex(ValueError, "different orders"):
+            read([port("amount"), port("days")], {"amount": FRAME["amount"], "days": FRAME["days"][::-1]})
+        with self.assertRaisesRegex(ValueError, "different orders"):
+            frame_ids(FRAME[::-1], FRAME["id"], lambda: PORTS)
+
+    def test_an_incomplete_call_passes_between_processes(self) -> None:
+        error = sliceproof.Incomplete({1: "refused"}, sliceproof.Scores({}, ["a"], ["version"], {}))
+        error.acceptances = "signed"
+        copy = pickle.loads(pickle.dumps(error))
+        self.assertEqual((str(copy), copy.errors, copy.scores, copy.acceptances), (str(error), error.errors, error.scores, "signed"))
