@@ -47,6 +47,10 @@ func (f columnsFlag) nameColumns(inputs []receipt.Port) error {
 	byInput := map[string][]string{}
 	for _, p := range inputs {
 		byInput[p.Name], names = names[:p.Width()], names[p.Width():]
+		own := byInput[p.Name][0]
+		if p.Width() == 1 && !strings.EqualFold(own, p.Name) && slices.ContainsFunc(inputs, func(other receipt.Port) bool { return strings.EqualFold(other.Name, own) }) {
+			return fmt.Errorf("the input %q would get the column %q, which is another input's name: give the names in the model's order", p.Name, own)
+		}
 	}
 	return receipt.NameColumns(inputs, byInput)
 }

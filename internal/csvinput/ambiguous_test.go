@@ -71,13 +71,15 @@ func TestCommasBetweenCellsDoNotSettleTheDecimalMark(t *testing.T) {
 func TestAParquetFileMeansWhatItsMetadataSays(t *testing.T) {
 	for _, c := range []struct{ file, column, want string }{
 		{"range", "amount", "\n1[10]\n3[20]\n5[30]"},
-		{"range", "id", "\n[1]\n[3]\n[5]"},
+		{"range", "id", "\n1[1]\n3[3]\n5[5]"},
 		{"range-fastparquet", "amount", "\n1[10]\n3[20]\n5[30]"},
 		{"range-cut", "amount", `the index "id" does not fit`},
 		{"range", "days", "is a duration"},
 		{"range", "month", "is a pandas.period"},
 		{"duration-polars", "days", "is a duration"},
 		{"duration-polars", "amount", "\n[10]\n[20]\n[30]"},
+		{"sheet", "text", `"9.500" may be in thousands`},
+		{"totals", "amount", "line 4 has the sums"},
 		{"double-ids", "amount", `line 2, column "id": it is too long for a float`},
 		{"float-ids", "amount", `line 2, column "id": it is too long for a float`},
 	} {
@@ -86,4 +88,12 @@ func TestAParquetFileMeansWhatItsMetadataSays(t *testing.T) {
 			t.Errorf("%s, %s: got %q, %v", c.file, c.column, got, err)
 		}
 	}
+}
+
+func TestNoIDIsDroppedAndNoIndexIsAValue(t *testing.T) {
+	try(t, Options{InOrder: true}, map[string]trial{
+		"the model takes it too": {append(pair, one("id", "INT64")), "id,amount,age\n1,5,2\n", "1[5 2][1]"},
+		"from NumPy":             {pair, "# id,amount,age\n1,5,2\n", "1[5 2]"},
+		"an index of pandas":     {[]receipt.Port{wide("x", "FP32")}, "a,__index_level_0__\n1,7\n", "refused: takes 2 values, and the table has 1"},
+	})
 }

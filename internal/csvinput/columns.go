@@ -81,7 +81,7 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 	}
 	var rest []int
 	for column, name := range header {
-		if !taken[column] && !isBlank(name) {
+		if !taken[column] && !isBlank(name) && !unnamedIndex.MatchString(name) {
 			rest = append(rest, column)
 		}
 	}
@@ -130,7 +130,7 @@ func checkOrder(header []string, columns []int, p receipt.Port, vectors map[stri
 }
 
 // find returns the column of each name, or -1. A column that is spelled exactly as a name goes to that name, and the
-// others are compared when folded. The last name is optional, and so gets no column that another name could take.
+// others are compared when folded. The last name is optional. It shares a column with another only if it has none of its own.
 func find(header, names []string) (columns []int, err error) {
 	columns = slices.Repeat([]int{-1}, len(names))
 	taken := make([]bool, len(header))
@@ -158,7 +158,10 @@ func find(header, names []string) (columns []int, err error) {
 	pass(0, last, exactly)
 	pass(0, last, fold)
 	pass(last, len(names), exactly)
-	pass(last, len(names), fold)
+	pass(last, len(names), func(name string) string { return strings.TrimPrefix(fold(name), "# ") }) // as NumPy writes a header
+	if same := slices.IndexFunc(names, func(name string) bool { return fold(name) == names[last] }); columns[last] < 0 {
+		columns[last] = columns[same]
+	}
 	return columns, err
 }
 
@@ -198,7 +201,8 @@ func (l *layout) mayBeAClaim(inputs []receipt.Port) bool {
 }
 
 var (
-	numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)
-	numbering  = regexp.MustCompile(`[ ._]?[0-9]+$`)
-	noName     = regexp.MustCompile(`^(#?n/?a|<na>|\\n|nan|null|none|nil|[+-]?inf(inity)?)$`)
+	numberedAs   = regexp.MustCompile(`^[ ._]?[0-9]+$`)
+	unnamedIndex = regexp.MustCompile(`^(__index_level_[0-9]+__|Unnamed: [0-9]+)$`) // of pandas
+	numbering    = regexp.MustCompile(`[ ._]?[0-9]+$`)
+	noName       = regexp.MustCompile(`^(#?n/?a|<na>|\\n|nan|null|none|nil|[+-]?inf(inity)?)$`)
 )

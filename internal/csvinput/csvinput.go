@@ -43,7 +43,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 			"if the table has them in the model's order, add --columns-in-order; or compile the model with --columns", card.Inputs[nameless].Name)
 	}
 	if f, ok := file.(*os.File); ok && strings.EqualFold(filepath.Ext(f.Name()), ".parquet") {
-		return readParquet(f, card, yield)
+		return readParquet(f, card, options, yield)
 	}
 	h, text, err := findHeader(transform.NewReader(Text(file), new(lineEnds)), card.Inputs)
 	if err == io.EOF {
@@ -83,6 +83,7 @@ type table struct {
 	sums     sums
 	grouping grouping
 	nulls    []bool // of the row at hand, if the file tells a null from an empty string
+	typed    []bool // the columns that such a file stores as numbers, whose decimal mark is ours
 
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
@@ -209,7 +210,7 @@ func (t *table) request(row record) (*receipt.Request, error) {
 		}
 		for _, column := range columns[:p.Width()] {
 			cell := row.cells[column]
-			if err := t.appendValue(&tensor, p, cell, t.nulls == nil || t.nulls[column]); err != nil {
+			if err := t.appendValue(&tensor, p, cell, column); err != nil {
 				return nil, refuse(column, err)
 			}
 			if t.doubt == nil && t.numbers.mark != 0 && !t.numbers.sure {
@@ -222,16 +223,20 @@ func (t *table) request(row record) (*receipt.Request, error) {
 }
 
 // appendValue adds a cell to a tensor. A string is taken as it is, and an empty cell is a missing value.
-func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string, mayBeMissing bool) error {
+func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string, column int) error {
 	if p.Datatype != "BYTES" {
-		value, err := t.numbers.parse(p.Datatype, cell)
+		reading := &t.numbers
+		if t.typed != nil && t.typed[column] {
+			reading = &numbers{'.', true}
+		}
+		value, err := reading.parse(p.Datatype, cell)
 		tensor.Data = append(tensor.Data, value)
 		return err
 	}
 	if !isText(cell) {
 		return errEncoding
 	}
-	if cell == "" && mayBeMissing && t.card.Format != 1 { // those cards' receipts are for the empty string
+	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 { // those cards' receipts are for the empty string
 		cell = p.MissingText()
 	}
 	tensor.Text = append(tensor.Text, cell)

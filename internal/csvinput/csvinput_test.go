@@ -70,7 +70,7 @@ func TestColumnsGoByName(t *testing.T) {
 	try(t, Options{}, map[string]trial{
 		"another order":     {pair, "age,id,amount\n1,c-1,5\n", "c-1[5 1]"},
 		"a spare column":    {typed, "age,label,urban,make\n7,1,True,VW\n", `["VW"][7][1]`},
-		"an input id":       {[]receipt.Port{one("id", "INT64")}, "ID\n4\n", "[4]"},
+		"an input id":       {[]receipt.Port{one("id", "INT64")}, "ID\n4\n", "4[4]"},
 		"names by case":     {cased, "A,a\n1,2\n", "[2 1]"},
 		"either name":       {[]receipt.Port{wide("x", "FP32", "ab", "AB")}, "Ab,c\n1,2\n", `refused: "Ab" could be either`},
 		"a missing column":  {pair, "id,amount,Alter\nc,1,2\n", `refused: line 1: no column is named "age"; the columns are "id" "amount" "Alter"`},

@@ -1,6 +1,7 @@
 package csvinput
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,8 @@ import (
 )
 
 // readParquet is Read for a Parquet file. Its columns are matched, and its cells read, as those of a text are.
-// But it has no titles or totals, and only a null is missing among its strings.
-func readParquet(file *os.File, card *receipt.Card, yield func(line int, request *receipt.Request) error) error {
+// But it has no titles or notes, and only a null is missing among its strings.
+func readParquet(file *os.File, card *receipt.Card, options Options, yield func(line int, request *receipt.Request) error) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -43,7 +44,7 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, numbers: numbers{'.', true}}
+	t := &table{card: card, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, arrowTypes)
 	if err != nil {
 		return err
@@ -77,6 +78,9 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 				return errRows
 			}
 			request, err := t.request(row)
+			if t.last = row; err == nil && t.id < 0 {
+				err = t.checkIsClaim(row, request)
+			}
 			if err == nil {
 				err = yield(row.line, request)
 			}
@@ -88,7 +92,10 @@ func readParquet(file *os.File, card *receipt.Card, yield func(line int, request
 	if int64(row.line) != count {
 		return errRows
 	}
-	return nil
+	if count > 0 && t.id < 0 {
+		return cmp.Or(t.checkEnds(), t.doubt)
+	}
+	return t.doubt
 }
 
 func mayBeRounded(v parquet.Value) bool {
@@ -128,7 +135,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map
 	if t.layout, _, err = match(header, t.card.Inputs); err != nil {
 		return nil, err
 	}
-	leaves = make([]leaf, len(schema.Columns()))
+	leaves, t.typed = make([]leaf, len(schema.Columns())), make([]bool, len(header))
 	for _, column := range append(slices.Clone(t.values), t.id) {
 		if column < 0 || column == len(schema.Fields()) {
 			continue
@@ -143,18 +150,23 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map
 		if leaves[l.ColumnIndex] = (leaf{column, speller(l.Node.Type())}); leaves[l.ColumnIndex].spell == nil {
 			return nil, fmt.Errorf("the column %.80q is of type %v: convert it to numbers or strings, as for training", header[column], l.Node.Type())
 		}
+		_, isDecimal := meaningOf(l.Node.Type()).(*format.DecimalType)
+		t.typed[column] = isDecimal || l.Node.Type().Kind() != parquet.ByteArray
 	}
 	return leaves, nil
 }
 
+func meaningOf(t parquet.Type) format.LogicalTypeValue {
+	if logical := t.LogicalType(); logical != nil {
+		return logical.Value
+	}
+	return nil
+}
+
 // speller returns nil for a type, such as a date, whose stored number is not what it means.
 func speller(t parquet.Type) func(parquet.Value) string {
-	var meaning format.LogicalTypeValue
-	if logical := t.LogicalType(); logical != nil {
-		meaning = logical.Value
-	}
 	kind := t.Kind()
-	switch meaning := meaning.(type) {
+	switch meaning := meaningOf(t).(type) {
 	case nil, *format.StringType, *format.EnumType, *format.NullType:
 	case *format.IntType:
 		if !meaning.IsSigned && kind == parquet.Int32 {

@@ -35,7 +35,7 @@ func (t *table) checkIsClaim(row record, request *receipt.Request) error {
 	case s.terms > 0 && slices.ContainsFunc(row.cells, func(cell string) bool { return mentionsTotal.MatchString(cell) && !t.isCategory(cell) }),
 		!s.hasText && s.telling >= tellingTerms:
 		return errSums(row.line, "above")
-	case filled(row.cells) > 0 && !slices.ContainsFunc(t.values, func(column int) bool { return !isBlank(row.cells[column]) }):
+	case t.nulls == nil && filled(row.cells) > 0 && !slices.ContainsFunc(t.values, func(column int) bool { return !isBlank(row.cells[column]) }):
 		return fmt.Errorf("line %d has no value for the model, and may be a note: remove it"+orAddIDs, row.line)
 	}
 	return nil

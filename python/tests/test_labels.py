@@ -33,7 +33,7 @@ class TestLabels(unittest.TestCase):
         for inputs in FRAME, FRAME.set_index("id"), FRAME.rename(columns=str.upper).astype(float), {"x": FRAME}, {"x": FRAME.to_dict("records")}:
             self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
         self.assertEqual(frame_ids(FRAME, ["a", "b", "c"], lambda: PORTS), ["a", "b", "c"])
-        self.assertIsNone(frame_ids(FRAME, None, lambda: [port("id")]))
+        self.assertEqual(frame_ids(FRAME, None, lambda: [port("id")]), [1, 2, 3])
         self.assertIsNone(frame_ids(FRAME.drop(columns="id"), None, lambda: PORTS))
         with self.assertRaisesRegex(ValueError, "too long for a float"):
             frame_ids(FRAME.assign(id=FRAME["id"] + 2.0**53), None, lambda: PORTS)

@@ -52,9 +52,9 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
 
 
 def find_id(labels: list[Any], ports: Sequence[Port]) -> Any:
-    """Returns the label that gives the IDs, or None. A column that the model takes does not."""
+    """Returns the label that gives the IDs, or None. A column that the model takes does so only if there is no other."""
     taken = set(_find(labels, [name for port in ports for name in _names(port)]).values())
-    return _find([label for label in labels if label not in taken], ["id"]).get("id")
+    return _find([label for label in labels if label not in taken], ["id"]).get("id") or _find(labels, ["id"]).get("id")
 
 
 def _width(port: Port) -> int:
