@@ -14,7 +14,7 @@ import (
 // On a full link of 100 kbit/s, TCP's back-off can starve one connection for seconds, and then it gets its bytes at once.
 func TestAnAnswerMayComeInBurstsSevenSecondsApart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "O84")
+	knownbug.ByChance(t, "O84")
 	address, link := strings.TrimPrefix(new(gateway).start(t), "http://"), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer link.Close()
 	go func() {

@@ -15,7 +15,7 @@ func TestATenantsFloodOfBothGatewaysRefusesNoLightTenant(t *testing.T) {
 
 func TestAllOfATenantsFloodIsToldBusy(t *testing.T) {
 	if *floodTime > 0 {
-		knownbug.Expect(t, "P2")
+		knownbug.ByChance(t, "P2")
 	}
 	play(t, "test/promises/refusals.py", "--answers")
 }

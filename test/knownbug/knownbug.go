@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// docs/known-issues.md lists each such bug. Only tests may import it.
+// The README lists each such bug. Only tests may import it.
 package knownbug
 
 import (
@@ -31,8 +31,19 @@ const patience = 10 * time.Minute
 // with a report of what happened. It must come before anything that the test starts. Whatever that process leaves in its
 // process group or its temporary folder is removed.
 //
-// A test that passes is reported too, and is not failed, because some bugs show only by chance.
+// If the test passes there, it fails here, so that no mark outlasts its bug.
 func Expect(t *testing.T, bug string) {
+	t.Helper()
+	mark(t, bug, t.Fatalf)
+}
+
+// ByChance is Expect for a bug that shows only in some runs, or on some machines. A test that passes is skipped too.
+func ByChance(t *testing.T, bug string) {
+	t.Helper()
+	mark(t, bug, t.Skipf)
+}
+
+func mark(t *testing.T, bug string, ifAbsent func(format string, args ...any)) {
 	t.Helper()
 	if value := os.Getenv(unmarked); value != "" {
 		if value == apart && syscall.Getpgrp() == os.Getpid() {
@@ -47,7 +58,7 @@ func Expect(t *testing.T, bug string) {
 	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n") || strings.Contains(output, "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the known bug %s was not tried (%v):%s", bug, err, quoted)
 	case err == nil:
-		t.Skipf("the known bug %s did not show. If it is fixed, remove the mark and its line in docs/known-issues.md", bug)
+		ifAbsent("the known bug %s did not show. If it is fixed, remove the mark and its line in the README", bug)
 	}
 	t.Skipf("the known bug %s shows, as expected:%s", bug, quoted)
 }

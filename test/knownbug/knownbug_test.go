@@ -19,7 +19,11 @@ func TestMarked(t *testing.T) {
 	if *ending == "" {
 		t.Skip("the other tests run it")
 	}
-	knownbug.Expect(t, "X0")
+	if *ending == "luck" {
+		knownbug.ByChance(t, "X0")
+	} else {
+		knownbug.Expect(t, "X0")
+	}
 	os.WriteFile(filepath.Join(os.TempDir(), "litter"), nil, 0o600)
 	if err := exec.Command("sh", "-c", `exec sleep 600 >"$STRAY"`).Start(); err != nil {
 		t.Fatal(err)
@@ -75,17 +79,17 @@ func expectEnded(t *testing.T, stray *os.File) {
 	}
 }
 
-func TestAMarkedTestFailsNothingAndLeavesNothing(t *testing.T) {
+func TestAMarkedTestFailsOnlyOnceItsBugIsGoneAndLeavesNothing(t *testing.T) {
 	for ending, c := range map[string]struct{ limit, want string }{
 		"fail": {"10m", "the wrong answer"}, "panic": {"10m", "the crash"}, "pass": {"10m", "did not show"},
-		"skip": {"10m", "was not tried"}, "hang": {"1m", "timed out"},
+		"luck": {"10m", "did not show"}, "skip": {"10m", "was not tried"}, "hang": {"1m", "timed out"},
 	} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
 			var output strings.Builder
 			temp := t.TempDir()
 			cmd, stray := start(t, temp, &output, "-ending="+ending, "-test.timeout="+c.limit)
-			if err := cmd.Wait(); err != nil || !strings.Contains(output.String(), c.want) {
+			if err := cmd.Wait(); (err != nil) != (ending == "pass") || !strings.Contains(output.String(), c.want) {
 				t.Errorf("%v: %.300s", err, &output)
 			}
 			if left, _ := os.ReadDir(temp); len(left) > 0 {

@@ -218,6 +218,7 @@ func (s *submitter) fullDisk(t *testing.T) {
 	s.Run(t, 0, nil, args)
 	s.complete(t, "full")
 
+	input += input / 4 // submit's private copy is larger than the file
 	list := len(s.Read("full/" + receiptdir.ListFile))
 	if list < input+2048 {
 		t.Fatalf("no limit admits the input, of %d bytes, and cuts the list, of %d", input, list)

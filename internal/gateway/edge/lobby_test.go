@@ -170,7 +170,7 @@ func TestATenantPaysForOpeningItsConnections(t *testing.T) {
 
 // The lobby is full of a flood that has as many connections as it likes, and never goes away.
 func TestANewcomerBehindMoreThanTheLobbyHoldsIsServed(t *testing.T) {
-	knownbug.Expect(t, "G13")
+	knownbug.ByChance(t, "G13")
 	const files = 256
 	withPort(t, files, func(p *port) {
 		p.call(p.dial(1), "", 100) // which uses up the round

@@ -290,7 +290,7 @@ func TestShortAnswersAreCharged(t *testing.T) {
 }
 
 func TestATenantIsNotHeldUpBehindAFloodOnOneConnectionOfHTTP2(t *testing.T) {
-	knownbug.Expect(t, "G19")
+	knownbug.ByChance(t, "G19")
 	withPort(t, 20000, func(p *port) {
 		proxy := p.dial(1)
 		go func() {

@@ -52,7 +52,7 @@ func TestASlowDatabaseIsBusyAndNotLost(t *testing.T) {
 // A gateway may answer busy only once it has read that the ID is new.
 func TestAVerySlowDatabaseAnswersAReadInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "T3")
+	knownbug.ByChance(t, "T3")
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
 	must(s.Head(ctx))

@@ -337,7 +337,7 @@ func TestRandomFaults(t *testing.T) {
 
 // One store is lost for good, and another restarts. That one can't tell its crash from an old disk.
 func TestAnAcceptedRequestEndsThoughOneStoreIsLostAndAnotherRestarts(t *testing.T) {
-	knownbug.Expect(t, "S4")
+	knownbug.ByChance(t, "S4")
 	d := layOut(t, 3).begin()
 	r := request(1, d.version)
 	must(d.client.Accept(d.ctx, r, d.version))
