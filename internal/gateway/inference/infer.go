@@ -81,7 +81,9 @@ func commonVersion(rows []*core.Request) string {
 	return receipt.Digest(first).String()
 }
 
-// joinOutputs concatenates the rows' outputs along their first dimension.
+func batchIsFirst(shape []int) bool { return len(shape) > 0 && shape[0] == 1 }
+
+// joinOutputs concatenates the rows' outputs along their first dimension, or along a new one if that is not the batch.
 func joinOutputs(rows []*core.Request) ([]receipt.Tensor, error) {
 	first := rows[0].Outcome.Outputs
 	if len(rows) == 1 {
@@ -90,9 +92,10 @@ func joinOutputs(rows []*core.Request) ([]receipt.Tensor, error) {
 	joined := make([]receipt.Tensor, len(first))
 	for i, t := range first {
 		joined[i] = receipt.Tensor{Name: t.Name, Datatype: t.Datatype, Shape: []int{len(rows)}}
-		if len(t.Shape) > 0 {
-			joined[i].Shape = append([]int{len(rows) * t.Shape[0]}, t.Shape[1:]...)
+		if batchIsFirst(t.Shape) {
+			t.Shape = t.Shape[1:]
 		}
+		joined[i].Shape = append(joined[i].Shape, t.Shape...)
 	}
 	for _, r := range rows {
 		if !slices.EqualFunc(first, r.Outcome.Outputs, sameKind) {

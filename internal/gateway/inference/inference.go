@@ -82,7 +82,7 @@ func (h *Handler) ModelMetadata(c *call.Call) error {
 // describePorts writes a dimension that may vary as -1, as the protocol does.
 func describePorts(card *receipt.Card, ports []receipt.Port) (tensors []wireTensor) {
 	for _, p := range ports {
-		if core.TakesRows(card) && len(p.Shape) > 0 {
+		if core.TakesRows(card) && batchIsFirst(p.Shape) {
 			p.Shape = append([]int{-1}, p.Shape[1:]...)
 		}
 		tensors = append(tensors, wireTensor{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape})

@@ -25,7 +25,7 @@ func parseMessage(body []byte) (p parsed, err error) {
 	if n := len(m.RawInputContents); n > 0 && n != len(m.Inputs) {
 		return p, fmt.Errorf("raw_input_contents: has %d items for %d inputs", n, len(m.Inputs))
 	}
-	var inputs, outputs []map[string]any
+	inputs, outputs := []map[string]any{}, []map[string]any{} // and not null
 	var tail []byte
 	for i, t := range m.Inputs {
 		before := len(tail)
