@@ -46,6 +46,7 @@ func TestUsers(t *testing.T) {
 	t.Run("AuditTheArchive", u.auditArchive)
 	t.Run("TransparencyLog", u.transparencyLog)
 	t.Run("VerifierPage", u.verifierPage)
+	t.Run("VerifierPageSaysWhatIsSo", u.verifierPageSaysWhatIsSo)
 	t.Run("VerifierPageAndFormat1", u.verifierPageAndFormat1)
 	t.Run("NpmPackage", u.npmPackage)
 	t.Run("ColumnsByName", u.columnsByName)

@@ -46,7 +46,8 @@ const panels = {
 
   load: ({ load }) => loadChart(load),
   latency: ({ status, scheduler }) => latencyChart(scheduler?.latencies ?? [], status.target_latency_seconds, status.deadline_seconds),
-  waiting: ({ status }) => table(["Requests", "Waiting for"], status.waiting.map((w) => [count(w.requests), w.for]), "None."),
+  waiting: ({ status }) => table(["Requests", "Waiting for"], status.waiting.map((w) => [count(w.requests), w.for]),
+    status.scheduler ? "None." : "Unknown, since no scheduler answers."),
 
   batches({ scheduler }) {
     if (!scheduler?.batches.length) return quiet(scheduler ? "None." : "No scheduler answers.");
@@ -61,7 +62,11 @@ const panels = {
         quiet(`${kind} ${index} is straggling on ${first}${others.length ? `, with a second copy on ${others.join(" and ")}` : ""}`))));
   },
 
-  nodes({ status, gateways, provers }) {
+  nodes({ status, gateways, scheduler: snapshot }) {
+    const down = status.nodes.filter((n) => !n.up && n.role !== "store" && n.role !== "gateway").map((n) =>
+      n.role !== "prover" ? [dot("bad", n.name), "unreachable"]
+        : snapshot ? [dot("bad", n.name), "not heard from"] : [dot("warn", n.name), "unknown, since no scheduler answers"]);
+    const provers = snapshot?.provers ?? [];
     const store = (s) => [
       dot(s.phase === "unreachable" || s.full ? "bad" : s.quorum && s.caught_up ? "good" : "warn", s.name),
       s.phase === "unreachable" ? html("span", { title: s.detail }, s.phase)
@@ -75,14 +80,13 @@ const panels = {
     const scheduler = status.scheduler ? [dot("good", status.scheduler), "the scheduler"] : [dot("bad", "scheduler"), "none is elected"];
     const sealers = [dot(status.sealers ? "good" : "bad", "sealers"), `${status.sealers} live`];
     const prover = (p) =>
-      p.gone ? [dot("bad", p.name), "not heard from"]
-        : p.banned_seconds ? [dot("bad", p.name), `banned for wrong answers, for another ${seconds(p.banned_seconds)}`]
-          : p.resting_seconds ? [dot("warn", p.name), `rested for not delivering, for another ${seconds(p.resting_seconds)}`]
-            : [dot("good", p.name), `${p.tasks} of ${p.slots} slots busy`];
+      p.banned_seconds ? [dot("bad", p.name), `banned for wrong answers, for another ${seconds(p.banned_seconds)}`]
+        : p.resting_seconds ? [dot("warn", p.name), `rested for not delivering, for another ${seconds(p.resting_seconds)}`]
+          : [dot("good", p.name), `${p.tasks} of ${p.slots} slots busy`];
     // Among a thousand provers, those in trouble must come first.
-    const fine = (p) => !(p.gone || p.banned_seconds || p.resting_seconds);
+    const fine = (p) => !(p.banned_seconds || p.resting_seconds);
     provers.sort((a, b) => fine(a) - fine(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-    return table(["Node", "State"], [...status.stores.map(store), ...gateways.map(gateway), scheduler, sealers, ...provers.map(prover)]);
+    return table(["Node", "State"], [...down, ...status.stores.map(store), ...gateways.map(gateway), scheduler, sealers, ...provers.map(prover)]);
   },
 
   zones({ status: { nodes } }) {
@@ -112,23 +116,19 @@ const panels = {
       return [m.name, html("code", {}, version), queue?.refused ? dot("bad", `refused: ${queue.refused}`) : state,
         queue ? count(queue.queued) : "", queue ? count(queue.capacity_per_second) : ""];
     })),
-    "No model has been published."),
+    status.ready || status.stores.some((s) => s.quorum) ? "No model has been published." : "Unknown, since the stores do not answer."),
 };
 
-// The scheduler lists only live provers. The page remembers those that it has seen.
-const seenProvers = new Set();
-
 function render(overview) {
-  const live = overview.scheduler?.provers ?? [], names = new Set(live.map((p) => p.name));
-  const gone = overview.scheduler ? [...seenProvers].filter((name) => !names.has(name)) : [];
-  names.forEach((name) => seenProvers.add(name));
-  overview.provers = [...live, ...gone.map((name) => ({ name, gone: true }))];
-  for (const [id, panel] of Object.entries(panels)) {
-    // Redrawing would take away a tooltip, or the selection of one who is copying a commitment.
-    const fresh = fill($(id).cloneNode(), {}, [panel(overview)]), selection = getSelection();
-    const selected = !selection.isCollapsed && $(id).contains(selection.anchorNode);
-    if (!selected && !fresh.isEqualNode($(id))) $(id).replaceChildren(...fresh.childNodes);
-  }
+  for (const [id, panel] of Object.entries(panels)) patch($(id), fill($(id).cloneNode(), {}, [panel(overview)]));
+}
+
+// patch replaces only what has changed. Redrawing the rest would take away a tooltip, or the selection of one who is copying a commitment.
+function patch(old, fresh) {
+  if (!old.cloneNode().isEqualNode(fresh.cloneNode())) return old.replaceWith(fresh);
+  const [olds, freshes] = [[...old.childNodes], [...fresh.childNodes]];
+  if (olds.length !== freshes.length) return old.replaceChildren(...freshes);
+  olds.forEach((child, i) => patch(child, freshes[i]));
 }
 
 function askForToken(reason) {

@@ -43,7 +43,9 @@ function check(receipt, expected) {
 const bytes = (file) => (typeof file === "string" ? new TextEncoder().encode(file) : file ?? null);
 
 export async function verify(receipt, options) {
-  const expected = { ...options }; // the caller may change its own while the verifier loads
+  const expected = {}; // the caller may change its own while the verifier loads
+  for (const name in options) expected[name] = options[name]; // inherited ones, which may be misspelt too
+  for (const name of [...texts, ...files]) if (name in Object(options)) expected[name] = options[name]; // and a class's getters
   check(receipt, expected);
   const verifier = await (loading ??= load());
   const { kind, detail, result, logged } = JSON.parse(

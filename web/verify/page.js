@@ -20,12 +20,15 @@ const verdicts = {
     "The receipt does not come from the model whose commitment you entered. It may be from another version."],
   "other-request": ["bad", "Rejected: it is for another claim",
     "The proof holds, but not for the request file that you added. Add the right one, or remove it."],
+  "no-salt": ["warn", "Not verified: the request file has no salt",
+    "It does not match the receipt. A claim that was sent with submit has a salt, and the command sliceproof salt adds it to the file."],
+  "other-tenant": ["bad", "Rejected: it is for another insurer", "The proof holds, but the receipt does not have the name that you entered."],
   "not-logged": ["bad", "Rejected: the log is not shown to hold it",
     "The score is right for the model, but the inclusion file is not for this receipt, or was not signed by this log's key."],
   "bad-log-key": ["warn", "Not yet verified: whose log should it be in?", "To check the inclusion file, enter the log's key above."],
   "malformed": ["bad", "Rejected: this is not a whole receipt", "The file is something else, or was damaged on its way."],
   "bad-commitment": ["warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."],
-  "bad-request": ["warn", "The request file can't be read", "It should be the JSON file that was submitted."],
+  "bad-request": ["warn", "The request file can't be read", "It should be one request in JSON, with its salt. The command sliceproof salt makes that from a table, or a file of many."],
   "too-many": ["warn", "One receipt at a time", "To check a folder of them, use the command sliceproof audit."],
   "broken": ["warn", "The check could not be run", "That says nothing about the receipt. Reload, or try a newer browser."],
 };
@@ -37,7 +40,7 @@ const bytesOf = async (file) => new Uint8Array(await file.slice(0, maxBytes).arr
 let receipt = null, request = null, inclusion = null, latest = 0;
 
 function choose(files) {
-  const isRequest = (file) => /\.jsonl?$/i.test(file.name);
+  const isRequest = (file) => /\.(jsonl?|csv|tsv|parquet)$/i.test(file.name);
   const isInclusion = (file) => /\.(tlog-proof|inclusion)$/i.test(file.name);
   const requests = files.filter(isRequest), inclusions = files.filter(isInclusion);
   const receipts = files.filter((file) => !isRequest(file) && !isInclusion(file));
@@ -68,6 +71,9 @@ async function check() {
       [verifier, bytesOf(receipt), request && bytesOf(request), inclusion && bytesOf(inclusion)]);
     if (turn !== latest) return;
     verdict = JSON.parse(verify(file, $("model").value.trim().toLowerCase(), claim, proof, $("log-key").value));
+    const tenant = $("tenant").value;
+    if (tenant && verdict.result && verdict.result.tenant !== tenant) verdict = { kind: "other-tenant", detail: `it is for ${ascii(verdict.result.tenant)}` };
+    if (verdict.kind === "other-request" && verdict.unsalted) verdict.kind = "no-salt";
   } catch (error) {
     verdict = { kind: "broken", detail: String(error) };
   }
@@ -110,7 +116,7 @@ function show({ kind, detail, result, logged }, milliseconds) {
 function facts(result, logged) {
   const row = (name, ...value) => [html("dt", {}, name), html("dd", {}, value)];
   return html("dl", {},
-    result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(t.datatype === "FP32" ? shortest : (v) => ascii(String(v ?? NaN))).join(", ")))),
+    result.outputs.map((t) => row(legible(t.name), html("strong", { class: "score" }, t.data.map(t.datatype === "FP32" ? shortest : (v) => legible(String(v ?? NaN))).join(", ")))),
     row("Insurer", ascii(result.tenant)),
     row("Request", result.id),
     row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
@@ -123,8 +129,13 @@ function facts(result, logged) {
       : "Add the inclusion file to see whether the network gave this receipt. Anyone with the model can make one.")));
 }
 
-// ascii keeps a letter of another alphabet from passing for one of ours.
-const ascii = (text) => text.replace(/[^ -~]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
+const escaped = (character) => character.split("").map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`).join("");
+
+// legible quotes any text but a plain word, and spells out what can't be seen.
+const legible = (text) => (/^[\p{L}\p{N}_.:+-]+$/u.test(text) ? text : JSON.stringify(text)).replace(/(?! )[\p{C}\p{Z}\p{DI}]/gu, escaped);
+
+// ascii also keeps a letter of another alphabet from passing for one of ours.
+const ascii = (text) => legible(text).replace(/[^ -~]/g, escaped);
 
 // shortest spells a float32 as the command line does: in the fewest digits that name it.
 function shortest(value) {
@@ -137,6 +148,7 @@ function shortest(value) {
 }
 
 $("model").addEventListener("input", check);
+$("tenant").addEventListener("input", check);
 $("log-key").addEventListener("input", check);
 $("remove-inclusion").addEventListener("click", () => {
   inclusion = null;

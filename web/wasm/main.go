@@ -6,7 +6,8 @@
 //	sliceproofVerify(receipt: Uint8Array, model: string, request: Uint8Array | null,
 //		inclusion: Uint8Array | null, logKey: string, id?: string): string
 //
-// which returns a verdict as JSON. The page only puts that into words. A job's line matches its receipt only with the id, JOB/ID.
+// which returns a verdict as JSON. The page only puts that into words. A job's line matches its receipt only with the id, JOB/ID,
+// or if that argument is left out.
 package main
 
 import (
@@ -24,6 +25,8 @@ type verdict struct {
 	Kind   string          `json:"kind"`
 	Detail string          `json:"detail,omitempty"`
 	Result *receipt.Result `json:"result,omitempty"`
+	// Unsalted says that a request which does not match has no salt.
+	Unsalted bool `json:"unsalted,omitempty"`
 	// Logged is set if an inclusion file was given, and holds.
 	Logged *logproof.Logged `json:"logged,omitempty"`
 }
@@ -34,6 +37,8 @@ func main() {
 		var id string
 		if len(args) > 5 {
 			id = args[5].String()
+		} else if r, err := receipt.ParseUnverified(file); err == nil { // the page shows the whole ID
+			id = r.Entry.ID
 		}
 		v := verify(file, args[1].String(), id, request)
 		if v.Kind == "verified" && inclusion != nil {
@@ -69,10 +74,6 @@ func verify(file []byte, model, id string, request []byte) verdict {
 		if expect.Request, err = receipt.ParseScoredRequest(request); err != nil {
 			return verdict{Kind: "bad-request", Detail: err.Error()}
 		}
-		// A job's line doesn't name its job. The page shows the whole ID.
-		if r, err := receipt.ParseUnverified(file); err == nil {
-			expect.ID = r.Entry.ID
-		}
 	}
 	result, err := receipt.Verify(file, expect)
 	switch {
@@ -83,7 +84,7 @@ func verify(file []byte, model, id string, request []byte) verdict {
 	case errors.Is(err, receipt.ErrMismatch) && expect.Model != named:
 		return verdict{Kind: "other-model", Detail: err.Error()}
 	case errors.Is(err, receipt.ErrMismatch):
-		return verdict{Kind: "other-request", Detail: err.Error()}
+		return verdict{Kind: "other-request", Detail: err.Error(), Unsalted: request != nil && len(expect.Request.Salt) == 0}
 	case errors.Is(err, receipt.ErrProof):
 		return verdict{Kind: "false", Detail: err.Error()}
 	}

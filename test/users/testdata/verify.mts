@@ -20,6 +20,9 @@ const refusals: [Rejected["kind"] | "TypeError", Uint8Array, Expected][] = [
   ["other-request", receipt, { model, id: "" }],
   ["other-request", receipt, { model, inputCommitment: model }],
   ["other-request", receipt, { model, request: given.otherRequest }],
+  ["other-request", receipt, Object.assign(Object.create({ tenant: "insurer-02" }), { model })],
+  ["other-request", receipt, new (class { model = model; get tenant() { return "insurer-02"; } })()],
+  ["other-request", decode(given.line), { model: given.otherModel, request: given.lineRequest }],
   ["bad-request", receipt, { model, request: "" }],
   ["not-logged", receipt, { model, inclusion: "", logKey }],
   ["bad-log-key", receipt, { model, inclusion, logKey: "" }],
@@ -42,3 +45,4 @@ const { logged, ...result } = await verify(receipt, { model, tenant: "insurer-01
 equal(result, given.result);
 equal(logged?.checkpoint.origin.startsWith(logKey.split("+")[0]), true);
 equal((await verify(decode(given.oldReceipt), { model: given.oldModel })).model_commitment, given.oldModel);
+await verify(decode(given.line), { model: given.otherModel, request: given.lineRequest, id: "npm.0/claim-0" });

@@ -1,0 +1,73 @@
+package users
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+func (b tab) evaluate(script string) {
+	b.t.Helper()
+	_, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("{"+script+"}; true"))
+	e2e.Check(b.t, err)
+}
+
+func (u *users) verifierPageSaysWhatIsSo(t *testing.T) {
+	url := u.Layout.Gateways[0] + "/verify"
+	page := openTab(t, url, url, 900)
+	_, path := u.claim(t, 0)
+	page.enter("#model", u.v1.String())
+	page.enter("#tenant", "insurer-02")
+	page.drop(u.Path(path))
+	page.await("#verdict", "Rejected: it is for another insurer")
+	page.enter("#tenant", "insurer-01")
+	page.await("#verdict", "Verified")
+
+	page.drop(u.Path("unsalted.json"))
+	page.await("#verdict", "has no salt", "sliceproof salt")
+	page.drop(u.write(t, "page.csv", []byte("a,b\n1,2\n")))
+	page.await("#verdict", "can't be read", "sliceproof salt")
+
+	page.evaluate(`const parse = JSON.parse;
+		JSON.parse = () => (JSON.parse = parse, {kind: "verified", result: {tenant: "\\u0430  \u0430", id: "a", input_commitment: "", model_commitment: "",
+		outputs: [{name: "a\u202eb", datatype: "BYTES", data: ["Prüfen", "不正", "low, review", ""]}]}})`)
+	page.do(chromedp.Click("#remove"))
+	page.await("#verdict", "Verified")
+	for _, want := range []string{`"\\u0430  \u0430"`, `"a\u202eb"`, `Prüfen, 不正, "low, review", ""`} {
+		if shown := page.text("#verdict"); !strings.Contains(shown, want) {
+			t.Errorf("%s is not in %s", want, shown)
+		}
+	}
+}
+
+func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetwork(t)
+	killAll := func(role cluster.Role, from int) {
+		for _, node := range n.Nodes(role)[from:] {
+			e2e.Check(t, n.Kill(node.Name))
+		}
+	}
+	killAll(cluster.Prover, 2)
+	killAll(cluster.Sealer, 1)
+	page := openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", n.Layout.AdminToken)
+	page.do(chromedp.Click("#login button"))
+	page.await("#nodes", "prover-3\tnot heard from", "sealer-2\tunreachable")
+
+	page.await("#summary .good", "ready")
+	page.evaluate(`getSelection().selectAllChildren(document.querySelector("#summary .dot"))`)
+	killAll(cluster.Scheduler, 0)
+	page.await("#summary", "not ready")
+	page.await("#waiting", "Unknown")
+
+	killAll(cluster.Store, 0)
+	e2e.Check(t, n.Kill("gateway-1"))
+	e2e.Check(t, n.Start("gateway-1"))
+	page.await("#versions", "Unknown")
+}
