@@ -248,6 +248,10 @@ func (c *auditCmd) describe(r *audit.Report) string {
 		fmt.Fprintf(&text, "and %d more\n", more)
 	}
 	fmt.Fprintf(&text, "Results verified: %d. Problems: %d.", r.Verified, r.ProblemCount)
+	if r.Saturated > 0 {
+		first := r.SaturatedResults[0]
+		fmt.Fprintf(&text, "\nResults that are marked, and whose outputs may mean nothing: %d, such as %s of %q.", r.Saturated, first.ID, first.Tenant)
+	}
 	if r.Repeats > 0 {
 		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -32,6 +33,9 @@ type Report struct {
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problem_count"`
 
+	// Saturated counts the verified results whose receipts are marked, so that their outputs may mean nothing. SaturatedResults lists the first hundred.
+	Saturated        int              `json:"saturated,omitempty"`
+	SaturatedResults []receiptdir.Key `json:"saturated_results,omitempty"`
 	// Repeats counts a folder's receipts for a result that was already counted.
 	Repeats int `json:"repeats,omitempty"`
 	// Acceptances counts those given that have their outcome.
@@ -97,6 +101,12 @@ func newReport() *Report { return &Report{Versions: []*Version{}, Problems: []st
 func (r *Report) problem(format string, args ...any) {
 	if r.ProblemCount++; r.ProblemCount <= maxProblems {
 		r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *Report) saturated(key receiptdir.Key) {
+	if r.Saturated++; r.Saturated <= maxProblems {
+		r.SaturatedResults = append(r.SaturatedResults, key)
 	}
 }
 

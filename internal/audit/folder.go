@@ -172,6 +172,9 @@ func Files(ctx context.Context, holders []Holder, o Options) (*Report, error) {
 			case !repeated:
 				seen[key] = this
 				report.verified(r.Model, r.Tenant, 1)
+				if len(r.Saturated) > 0 {
+					report.saturated(key)
+				}
 			case first == this:
 				report.Repeats++
 			default:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/twice"
 	"github.com/sliceproof/sliceproof/internal/translog"
@@ -32,6 +33,7 @@ type findings struct {
 	requests    []twice.Hash
 	outcomes    []store.Outcome // those for which an acceptance was given
 	verified    map[usage]int
+	saturated   []receiptdir.Key
 	erased      int
 	keyless     []string // the tenants whose outcomes can't be read
 	expired     bool     // whether none can, for its age
@@ -67,6 +69,9 @@ func (r *Report) count(f findings) {
 	for of, n := range f.verified {
 		r.verified(of.model, of.tenant, n)
 		r.version(of.model).decidedAt(f.time)
+	}
+	for _, key := range f.saturated {
+		r.saturated(key)
 	}
 	for model, n := range f.failed {
 		v := r.version(model)
@@ -235,10 +240,13 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 	}
 	var problems []error
 	for _, results := range byBatch(rows) {
-		err := r.checkBatch(ctx, b, results, seals)
+		card, err := r.checkBatch(ctx, b, results, seals)
 		if problems = append(problems, err); err == nil && f.inPeriod {
 			for _, row := range results {
 				f.verified[usage{row.Header.Model, row.Header.Key.Tenant}]++
+				if card.Saturated(row.Output) != nil {
+					f.saturated = append(f.saturated, receiptdir.Key{Tenant: row.Header.Key.Tenant, ID: row.Header.Key.ID})
+				}
 			}
 		}
 	}

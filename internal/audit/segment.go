@@ -111,45 +111,45 @@ func byBatch(rows []*body.Row) (batches [][]*body.Row) {
 
 // checkBatch requires each result to have its own row of the batch, and its leaf. Unless seals is nil it also verifies the seal,
 // which is then all that verifying each result's receipt would do. seals has the verdicts so far on the segment's.
-func (r reader) checkBatch(ctx context.Context, b *body.Body, results []*body.Row, seals map[receipt.Statement]error) error {
+func (r reader) checkBatch(ctx context.Context, b *body.Body, results []*body.Row, seals map[receipt.Statement]error) (*receipt.Card, error) {
 	model := results[0].Header.Model
 	if seals != nil {
 		if err := r.approve(model); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	card, err := r.card(ctx, model)
 	if err != nil {
-		return fmt.Errorf("the card of %v: %w", receipt.Digest(model), err)
+		return nil, fmt.Errorf("the card of %v: %w", receipt.Digest(model), err)
 	}
 	if b.Twin() && card.Format > 1 { // or a new cluster could keep a log whose leaves name no owners
-		return errors.New("it is said to be of release 0.1.0, and has results of a later one")
+		return nil, errors.New("it is said to be of release 0.1.0, and has results of a later one")
 	}
 	tree, err := b.Tree(results[0], card)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, row := range results {
 		key := row.Header.Key
 		if !row.In(tree) {
-			return fmt.Errorf("row %d is not request %q of %q", row.Row, key.ID, key.Tenant)
+			return nil, fmt.Errorf("row %d is not request %q of %q", row.Row, key.ID, key.Tenant)
 		}
 		if len(row.Output) != receipt.Width(card.Outputs) {
-			return errors.New("an output does not fit its model")
+			return nil, errors.New("an output does not fit its model")
 		}
 		if err := checkLeaf(b, row, tree); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if seals == nil {
-		return nil
+		return card, nil
 	}
 	statement, err := tree.Statement()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, done := seals[statement]; !done {
 		seals[statement] = statement.Verify(b.Proof)
 	}
-	return seals[statement]
+	return card, seals[statement]
 }
