@@ -156,6 +156,13 @@ func TestARefusalStandsBesideAGatewayThatIsAlwaysBusy(t *testing.T) {
 	}
 }
 
+func TestOnlyAGatewayCanSayThatAnIDIsFree(t *testing.T) {
+	_, err := connect((&gateway{before: page(429)}).start(t)).TrySubmit(t.Context(), proved().requests[1])
+	if errors.Is(err, client.ErrBusy) || !errors.Is(err, client.ErrTryLater) {
+		t.Error(err)
+	}
+}
+
 func TestThePageOfAProxyThatPassesOtherCallsOnIsAboutTheCall(t *testing.T) {
 	c, ctx := impatient(t, pins(), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		return listsModels(w, r) || r.Method == http.MethodPut && page(413)(w, r) || page(404)(w, r)

@@ -49,7 +49,8 @@ func (c *Client) CheckJob(s *JobSubmission) *JobChecker { return &JobChecker{cli
 // Done reports whether every line has passed. Only then are they known to be the lines that were accepted.
 func (k *JobChecker) Done() bool { return k.next == k.job.Lines }
 
-var errOtherLines = errors.New("the job's outcomes are not those of the lines that were accepted")
+// ErrOtherLines shows only at a job's last line. Another call of Outcomes then begins again, at the next gateway.
+var ErrOtherLines = errors.New("the job's outcomes are not those of the lines that were accepted")
 
 // Check verifies the next lines, on all cores.
 func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
@@ -57,7 +58,7 @@ func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
 		return nil, err
 	}
 	if k.next+len(page) > k.job.Lines {
-		return nil, errOtherLines
+		return nil, ErrOtherLines
 	}
 	outcomes, errs := make([]Outcome, len(page)), make([]error, len(page))
 	parallel.For(len(page), func(i int) { outcomes[i], errs[i] = k.verify(k.next+i, &page[i]) })
@@ -68,7 +69,7 @@ func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
 		k.digest.Add(o.ID[len(k.job.ID)+1:], o.input)
 	}
 	if k.next+len(page) == k.job.Lines && k.digest.Sum() != k.job.Digest {
-		return nil, errOtherLines
+		return nil, ErrOtherLines
 	}
 	k.next += len(page)
 	return outcomes, nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
 	"strings"
@@ -53,6 +54,8 @@ type JobSubmission struct {
 	Saturated map[string]receipt.Saturations `json:"-"`
 
 	lines []sentLine // nil unless SubmitJob has returned it
+	// misreadings counts the times that Outcomes has ended with ErrOtherLines.
+	misreadings int
 }
 
 type sentLine struct {
@@ -179,8 +182,26 @@ func (c *Client) confirmJob(ctx context.Context, job Job, a *answer) (*JobSubmis
 	if err != nil {
 		return nil, denied(err)
 	}
+	return s.tie(job, v.card)
+}
+
+// MatchJob is SubmitJob for a job whose submission has been kept, and makes no call. The card is that of its version.
+// It returns ErrConflict unless that submission is of these very requests.
+func (c *Client) MatchJob(job Job, kept JobSubmission, card *receipt.Card) (*JobSubmission, error) {
+	job, err := c.completeJob(job)
+	if err != nil {
+		return nil, err
+	}
+	if s, err := kept.tie(job, card); err == nil && s.ID == job.ID && s.ModelName == job.Model && s.Model == card.Commitment() {
+		return s, nil
+	}
+	return nil, ErrConflict
+}
+
+// tie gives a submission its lines, if its digest is of them.
+func (s *JobSubmission) tie(job Job, card *receipt.Card) (*JobSubmission, error) {
 	claims := make([]receipt.Claim, len(job.Requests))
-	if eachLine(len(claims), func(i int) (err error) { claims[i], err = v.card.Quantize(job.Requests[i]); return err }) != nil {
+	if eachLine(len(claims), func(i int) (err error) { claims[i], err = card.Quantize(job.Requests[i]); return err }) != nil {
 		return nil, errOtherInputs
 	}
 	s.lines, s.Saturated = make([]sentLine, len(claims)), map[string]receipt.Saturations{}
@@ -238,6 +259,29 @@ func (c *Client) FindJob(ctx context.Context, id string) (s *JobSubmission, _ er
 // JobStatus asks how far a job has come.
 func (c *Client) JobStatus(ctx context.Context, id string) (JobStatus, error) {
 	return c.callJob(ctx, http.MethodGet, id, "")
+}
+
+// ListJobs yields the tenant's jobs that have not expired, oldest first. An error ends them.
+func (c *Client) ListJobs(ctx context.Context) iter.Seq2[JobStatus, error] {
+	return func(yield func(JobStatus, error) bool) {
+		for after, more := "", true; more; {
+			next := call{method: http.MethodGet, path: "/v1/jobs", owed: true}
+			if after != "" {
+				next.path += "?after=" + url.QueryEscape(after)
+			}
+			page, err := callJSON(ctx, c, next, func(p api.Page[JobStatus]) bool { return p.Data != nil && (!p.HasMore || p.After != after) })
+			if err != nil {
+				yield(JobStatus{}, err)
+				return
+			}
+			for _, job := range page.Data {
+				if !yield(job, nil) {
+					return
+				}
+			}
+			after, more = page.After, page.HasMore
+		}
+	}
 }
 
 // CancelJob fails the lines of a job that have not started.

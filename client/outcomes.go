@@ -72,7 +72,7 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		path := fmt.Sprintf("%s/results?from=%d&receipts=true&card=omit&proofs=true&inclusion=%t", jobPath(f.job.ID), from, f.log != nil)
 		// An answer that has brought some lines counts as good, however it ends, since the next call must ask for the others.
 		_, err := f.call(ctx, call{
-			method: http.MethodGet, owed: true, turn: turn, extraTime: streamTime,
+			method: http.MethodGet, owed: true, turn: turn, first: f.job.misreadings, extraTime: streamTime,
 			path: fmt.Sprintf("%s&wait=%.0f", path, streamTime.Seconds()), unheld: path + "&wait=0",
 			stream: func(body io.Reader) (broken error) {
 				var failures int
@@ -97,7 +97,8 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		switch {
 		case fault == errEnough:
 			return nil
-		case err == errOtherLines:
+		case err == ErrOtherLines:
+			f.job.misreadings++
 			return fmt.Errorf("%w: %w", ErrUnverified, err)
 		case err == errSaidFailed:
 			f.agreed = from + slices.Min(runs)

@@ -325,7 +325,7 @@ func (v *version) own(head []byte) ([]byte, error) {
 
 // Card returns the card whose hash is commitment.
 func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
-	v, err := c.version(ctx, commitment)
+	v, err := c.loadVersion(ctx, commitment, ErrNotFound)
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +333,16 @@ func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.
 }
 
 func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
-	return load(ctx, c.cards, commitment, asker{c.token, "", c.nested}, func(ctx context.Context) (*version, int, error) {
+	return c.loadVersion(ctx, commitment, nil)
+}
+
+// loadVersion does not wait for the gateways that are down if the others give the expected refusal, which may be nil.
+func (c *Client) loadVersion(ctx context.Context, commitment receipt.Digest, expected *Error) (*version, error) {
+	by := asker{token: c.token, nested: c.nested}
+	if expected != nil {
+		by.id = expected.Detail // so that a caller to whom the card is owed does not share the refusal
+	}
+	return load(ctx, c.cards, commitment, by, func(ctx context.Context) (*version, int, error) {
 		var card *receipt.Card
 		check := func(a *answer) (err error) {
 			if card, err = receipt.ParseCard(a.body); err != nil || card.Commitment() != commitment {
@@ -341,7 +350,7 @@ func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*versi
 			}
 			return nil
 		}
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, few: true, check: check})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, expected: expected, few: true, check: check})
 		if err != nil {
 			return nil, 0, err
 		}

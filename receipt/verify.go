@@ -140,6 +140,9 @@ func (e Expect) checkEntry(got Entry) error {
 func (r *Receipt) checkRequest(request *Request, expectedID string) (Saturations, error) {
 	_, line, _ := strings.Cut(expectedID, "/")
 	if request.ID != "" && request.ID != r.Entry.ID && request.ID != line {
+		if strings.HasSuffix(r.Entry.ID, "/"+request.ID) {
+			return nil, fmt.Errorf("it is for a line of a job: if you expect the ID %q, say so, as with --id", r.Entry.ID)
+		}
 		return nil, fmt.Errorf("its ID is %q, and the request's is %q", r.Entry.ID, request.ID)
 	}
 	claim, err := r.Card.Quantize(request)

@@ -1,13 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
-	"github.com/sliceproof/sliceproof/internal/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -18,7 +17,7 @@ func init() {
 }
 
 type extractCmd struct {
-	Folder string `arg:"" help:"A folder of receipts."`
+	Folder string `arg:"" help:"A folder of receipts, or one job's list in it."`
 	ID     string `arg:"" help:"The request's ID."`
 	Tenant string `help:"Its tenant, if the folder has that ID for several."`
 	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
@@ -27,26 +26,11 @@ type extractCmd struct {
 }
 
 func (c *extractCmd) Run(ctx context.Context, con *console) error {
-	folder, err := receiptdir.Read(c.Folder)
-	if err != nil {
+	folder, found, err := submit.FindReceipt(c.Folder, c.Tenant, c.ID)
+	if errors.Is(err, submit.ErrWhichTenant) {
+		return usageError(err)
+	} else if err != nil {
 		return err
-	}
-	var found *receiptdir.Entry
-	var unread error
-	for e, err := range folder.All() {
-		if unread = cmp.Or(unread, err); err != nil {
-			continue
-		}
-		if e.ID != c.ID || e.Tenant != cmp.Or(c.Tenant, e.Tenant) {
-			continue
-		}
-		if found != nil && found.Tenant != e.Tenant {
-			return usageError(fmt.Errorf("both %q and %q have that ID: choose with --tenant", found.Tenant, e.Tenant))
-		}
-		found = e
-	}
-	if found == nil {
-		return errors.Join(fmt.Errorf("%s holds no receipt for %q", c.Folder, c.ID), unread)
 	}
 	file, err := folder.Receipt(ctx, found)
 	if err != nil {

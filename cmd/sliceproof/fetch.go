@@ -94,6 +94,8 @@ func runJob(ctx context.Context, con *console, job submit.Job) (submit.Summary, 
 		return summary, fmt.Errorf("%w\nKeep both checkpoints, and ask the operator. To go on all the same, add --accept-new-log", err)
 	case errors.Is(err, submit.ErrEvidence):
 		return summary, fmt.Errorf("%w\nKeep the folder, and ask the operator. To go on all the same, add --accept-new-log", err)
+	case errors.Is(err, submit.ErrGaveUp):
+		return summary, unreachableError(err)
 	case err != nil:
 		return summary, clientError(err)
 	case job.Config.LogKey == "" && !job.Detach:

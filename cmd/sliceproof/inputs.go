@@ -3,10 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -37,13 +37,10 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-// otherCardTime bounds the wait for the card of a version that was pinned beside the first, and may not be published yet.
-const otherCardTime = 10 * time.Second
-
 // tableVersions are the pinned versions to which a table may be sent. A request has its values in the order of one
 // card's columns, so a version that has them in another order would give it a wrong score.
 type tableVersions struct {
-	card   *receipt.Card    // the first version's
+	card   *receipt.Card    // that of the first version that has been published
 	alike  []receipt.Digest // those that are known to take the same inputs, by the same names
 	unlike error            // set if some version is known not to
 }
@@ -54,22 +51,23 @@ func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.D
 		return v, err
 	}
 	defer network.Close()
-	if v.card, err = network.Card(ctx, pinned[0]); err != nil {
-		return v, clientError(err)
-	}
-	v.alike = []receipt.Digest{pinned[0]}
 	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
-	for _, version := range pinned[1:] {
-		soon, cancel := context.WithTimeout(ctx, otherCardTime)
-		other, err := network.Card(soon, version)
-		cancel()
+	var unpublished error
+	for _, version := range pinned {
+		card, err := network.Card(ctx, version)
 		switch {
+		case errors.Is(err, client.ErrNotFound):
+			unpublished = err
 		case err != nil:
-		case slices.Equal(sorted(v.card), sorted(other)):
-			v.alike = append(v.alike, version)
+			return v, clientError(err)
+		case v.card == nil || slices.Equal(sorted(v.card), sorted(card)):
+			v.card, v.alike = cmp.Or(v.card, card), append(v.alike, version)
 		default:
-			v.unlike = fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", pinned[0], version)
+			v.unlike = fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", v.alike[0], version)
 		}
+	}
+	if v.card == nil {
+		return v, unpublished
 	}
 	return v, nil
 }

@@ -57,7 +57,7 @@ func (f jobFlags) callEach(ctx context.Context, con *console, call func(*client.
 		return err
 	}
 	defer network.Close()
-	jobs, err := submit.EachJob(string(f.Name), func(id string) (client.JobStatus, error) { return call(network, ctx, id) })
+	jobs, err := submit.EachJob(ctx, network, string(f.Name), func(id string) (client.JobStatus, error) { return call(network, ctx, id) })
 	if err != nil {
 		return clientError(err)
 	}

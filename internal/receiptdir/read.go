@@ -12,6 +12,7 @@
 //   - checkpoint is the largest checkpoint that a run has accepted. checkpoint-before-* is one that was damaged, or
 //     that --accept-new-log set aside.
 //   - salted-* is an empty file for each tenant. Its name tells one salt key from another, and shows nothing of it.
+//   - begun-* is an empty file for each name under which jobs were about to be sent.
 //   - set-aside.txt has any lines of receipts.jsonl that were found damaged.
 //   - results.jsonl is a convenience, which audit does not read.
 //

@@ -1,12 +1,16 @@
 package submit
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 )
+
+// ErrGaveUp means that the network was busy for longer than the BusyLimit.
+var ErrGaveUp = errors.New("gave up")
 
 // A busyWatch tells the user when the network takes no request at all, and in the end gives up. While the network
 // accepts some requests, a busy answer is only backpressure.
@@ -36,7 +40,7 @@ func (w *busyWatch) refused(refusal *client.Error) error {
 	story := fmt.Sprintf("no gateway has had room for %v (%s)", busyFor.Round(time.Second), refusal.Detail)
 	story += w.advice
 	if w.limit > 0 && busyFor >= w.limit {
-		return fmt.Errorf("%s; run it again to resume", story)
+		return fmt.Errorf("%w: %s; run it again to resume", ErrGaveUp, story)
 	}
 	if w.note != nil && busyFor >= quietFor && time.Since(w.noted) >= noteEvery {
 		w.noted = time.Now()

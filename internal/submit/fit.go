@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/parallel"
@@ -20,24 +19,25 @@ type fitter struct {
 	bytes int
 }
 
-// newFitter leaves it all to the network unless that sends the cards soon. A lone request is refused by itself, so it needs no check.
-func newFitter(ctx context.Context, job Job) *fitter {
+// newFitter checks nothing for lone requests, each of which is refused by itself.
+func newFitter(ctx context.Context, job Job) (*fitter, error) {
+	f := new(fitter)
+	if job.Name == "" {
+		return f, nil
+	}
 	c, err := client.New(job.Config)
-	if err != nil || job.Name == "" {
-		return new(fitter)
+	if err != nil {
+		return nil, err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	f := new(fitter)
 	for _, version := range job.Config.Pinned[job.Model] {
 		if card, err := c.Card(ctx, version); err == nil {
 			f.cards = append(f.cards, card)
 		} else if !errors.Is(err, client.ErrNotFound) {
-			return new(fitter)
+			return nil, err
 		}
 	}
-	return f
+	return f, nil
 }
 
 // add may return the error of an earlier row.

@@ -47,11 +47,15 @@ type row struct {
 
 // readInput checks every request, so that a bad one is found before any is sent.
 func readInput(ctx context.Context, job Job) (_ *input, err error) {
+	fit, err := newFitter(ctx, job)
+	if err != nil {
+		return nil, err
+	}
 	in := &input{job: job, ids: map[string]bool{}}
 	if in.copy, err = scratchFile(""); err != nil {
 		return nil, err
 	}
-	if err := in.read(newFitter(ctx, job)); err != nil {
+	if err := in.read(fit); err != nil {
 		in.close()
 		return nil, err
 	}

@@ -2,6 +2,8 @@ package submit
 
 // This file sends the input as the network's jobs NAME.0, NAME.1 and so on. They are sent in order, so the network
 // never has one without those before it.
+//
+// In one folder a job's name stands for the same claims for ever, even once a retention or a restore has freed it.
 
 import (
 	"context"
@@ -9,6 +11,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -17,6 +21,15 @@ import (
 )
 
 func jobID(name string, number int) string { return fmt.Sprintf("%s.%d", name, number) }
+
+// splitJobID is the inverse of jobID. Any other ID has the number -1.
+func splitJobID(id string) (name string, number int) {
+	name = id[:max(0, strings.LastIndexByte(id, '.'))]
+	if number, err := strconv.Atoi(strings.TrimPrefix(id, name+".")); err == nil && number >= 0 && id == jobID(name, number) {
+		return name, number
+	}
+	return id, -1
+}
 
 // maxJobSize bounds the sizes of a job's requests, and so this program's memory. A run can resume only
 // if it cuts the input where the last one did, so neither this nor size may change.
@@ -37,10 +50,13 @@ func size(request *receipt.Request) int {
 // sendJobs passes each job to accepted, once the folder has it.
 func (r *run) sendJobs(ctx context.Context, in *input, accepted func(sentJob)) error {
 	job := client.Job{Model: r.Model, ServiceClass: r.ServiceClass, Deadline: r.Deadline}
+	if err := r.sentJobs.begin(r.Name); err != nil {
+		return err
+	}
 	number, bytes := 0, 0
 	send := func(more bool) error {
 		job.ID = jobID(r.Name, number)
-		s, err := r.client.SubmitJob(ctx, job)
+		s, err := r.sendJob(ctx, job)
 		if errors.Is(err, client.ErrConflict) {
 			return fmt.Errorf("the job %s has been sent before with other claims, another model or another salt key: give the same ones, or another name", job.ID)
 		}
@@ -74,6 +90,54 @@ func (r *run) sendJobs(ctx context.Context, in *input, accepted func(sentJob)) e
 	return send(false)
 }
 
+// sendJob holds a job to the folder's record of it, if there is one. It sends none whose results the folder has.
+func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmission, error) {
+	old, known := r.sentJobs.latest[job.ID]
+	if !known {
+		return r.client.SubmitJob(ctx, job)
+	}
+	card, whole := r.keptList(ctx, &old.JobSubmission)
+	var err error
+	if card == nil {
+		card, err = r.client.Card(ctx, old.Model)
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, fmt.Errorf("%s has it for the version %v, which the network lacks: use another folder", r.Out, old.Model)
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := r.client.MatchJob(job, old.JobSubmission, card)
+	switch {
+	case errors.Is(err, client.ErrConflict):
+		return nil, fmt.Errorf("it has been sent before with other claims or another model, from %s: give the same ones, or another name or folder", r.Out)
+	case err != nil:
+		return nil, err
+	case whole && !r.AcceptNewLog: // after a restore the network may have lost it
+		return s, r.Config.Pinned.Check(s.ModelName, s.Model)
+	}
+	return r.client.SubmitJob(ctx, job)
+}
+
+// keptList returns the card of the folder's receipts of a job, or nil, and whether each line has one. They are verified when they are collected.
+func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *receipt.Card, whole bool) {
+	folder, lines := r.folder.Reader(), 0
+	for e, err := range folder.Packed(listName(job)) {
+		if err != nil {
+			return card, false
+		}
+		if lines++; lines > 1 {
+			continue
+		}
+		file, _ := folder.Receipt(ctx, e)
+		first, err := receipt.ParseUnverified(file)
+		if err != nil || first.Card.Commitment() != job.Model {
+			return nil, false
+		}
+		card = first.Card
+	}
+	return card, lines == job.Lines
+}
+
 // keepJob adds a job to JobsFile, and returns it as it is there. That leaves out its lines, which would fill the memory.
 func (r *run) keepJob(s *client.JobSubmission, more bool) (sentJob, error) {
 	r.noteJob(s)
@@ -102,6 +166,9 @@ func (r *run) noteJob(s *client.JobSubmission) {
 func (r *run) findJobs(ctx context.Context) (found []sentJob, _ error) {
 	kept := r.sentJobs.latest
 	if _, ok := kept[jobID(r.Name, 0)]; !ok {
+		if r.sentJobs.begun(r.Name) {
+			return nil, fmt.Errorf("%s was being sent from %s, and that was refused or interrupted: submit it again, to resume", r.Name, r.Out)
+		}
 		r.summary.Untied = true
 		return r.askForJobs(ctx)
 	}
@@ -122,7 +189,11 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 	}
 	defer c.Close()
 	var last time.Time
-	return EachJob(r.Name, func(id string) (sentJob, error) {
+	next := 0
+	return EachJob(ctx, c, r.Name, func(id string) (sentJob, error) {
+		if id != r.Name && id != jobID(r.Name, next) {
+			return sentJob{}, fmt.Errorf("%s has expired, so only a part is left: fetch each of the others by its own name, such as %s", jobID(r.Name, next), id)
+		}
 		s, err := c.FindJob(ctx, id)
 		if err != nil {
 			return sentJob{}, err
@@ -131,7 +202,7 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 		if accepted.Time.Before(last.Add(-clockSkew)) {
 			err = fmt.Errorf("%s is older than the job before it, so it may be left from an earlier input: fetch into the folder that they were sent from", id)
 		}
-		last = accepted.Time
+		last, next = accepted.Time, next+1
 		return sentJob{JobSubmission: *s}, err
 	})
 }
@@ -139,23 +210,33 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 // clockSkew is more than two gateways' clocks can differ by.
 const clockSkew = 10 * time.Second
 
-// EachJob calls NAME.0, NAME.1 and so on until one is not found. If there is none it calls NAME, as a job that was sent over HTTP may be named.
-func EachJob[T any](name string, call func(id string) (T, error)) (answers []T, _ error) {
-	for {
-		answer, err := call(jobID(name, len(answers)))
-		switch missing := errors.Is(err, client.ErrNotFound); {
-		case missing && answers != nil:
-			return answers, nil
-		case missing:
-			if answer, err = call(name); err == nil {
-				return []T{answer}, nil
+// EachJob calls NAME.0, NAME.1 and so on until one is not found. If there is none it calls NAME, as a job that was sent
+// over HTTP may be named. Failing that the first may have expired, and it calls those that are still listed.
+func EachJob[T any](ctx context.Context, c *client.Client, name string, call func(id string) (T, error)) (answers []T, err error) {
+	add := func(id string) (added bool) {
+		answer, failure := call(id)
+		if failure == nil {
+			answers = append(answers, answer)
+		}
+		err = failure
+		return err == nil
+	}
+	for add(jobID(name, len(answers))) {
+	}
+	if answers == nil && errors.Is(err, client.ErrNotFound) && !add(name) && errors.Is(err, client.ErrNotFound) {
+		for job, unlisted := range c.ListJobs(ctx) {
+			if unlisted != nil {
+				return nil, unlisted
+			}
+			if of, _ := splitJobID(job.ID); of == name && !add(job.ID) && !errors.Is(err, client.ErrNotFound) {
+				break
 			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("the job %s: %w", name, err)
-		}
-		answers = append(answers, answer)
 	}
+	if err != nil && (answers == nil || !errors.Is(err, client.ErrNotFound)) {
+		return nil, fmt.Errorf("the job %s: %w", name, err)
+	}
+	return answers, nil
 }
 
 // pinJobs gives the versions that were pinned with no name to the model that the jobs are for.

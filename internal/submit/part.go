@@ -6,13 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/parallel"
@@ -44,12 +42,6 @@ func (p *part) explain(err error) error {
 	return fmt.Errorf("the job %s: %w", p.job.ID, err)
 }
 
-// listName differs for any other lines or version, so that no job's receipts take the place of another's.
-func (p *part) listName() string {
-	sum := sha256.Sum256(fmt.Appendln(nil, p.job.Tenant, p.job.ID, p.job.Model, p.job.Digest))
-	return fmt.Sprintf("%.40s-%x", strings.ReplaceAll(p.job.ID, ":", "_"), sum[:12])
-}
-
 func (p *part) collect(ctx context.Context) (err error) {
 	r := p.run
 	if err := cmp.Or(r.Config.Pinned.Check(p.job.ModelName, p.job.Model), p.begin()); err != nil {
@@ -57,13 +49,9 @@ func (p *part) collect(ctx context.Context) (err error) {
 	}
 	if p.reread(ctx) != nil {
 		kept := p.summary.Verified
-		fetch := func(keep func([]receiptdir.Item) error) error { return p.fetch(ctx, kept, keep) }
-		switch err = p.begin(); {
-		case err != nil:
-		case r.NoReceipts:
-			err = fetch(func([]receiptdir.Item) error { return nil })
-		default:
-			err = r.folder.Pack(ctx, p.listName(), fetch)
+		err = p.download(ctx, kept)
+		for again := 0; again < len(r.Config.Gateways) && errors.Is(err, client.ErrOtherLines); again++ {
+			err = p.download(ctx, kept)
 		}
 	}
 	if err == nil {
@@ -72,9 +60,20 @@ func (p *part) collect(ctx context.Context) (err error) {
 	return err
 }
 
+func (p *part) download(ctx context.Context, kept int) error {
+	if err := p.begin(); err != nil {
+		return err
+	}
+	fetch := func(keep func([]receiptdir.Item) error) error { return p.fetch(ctx, kept, keep) }
+	if p.run.NoReceipts {
+		return fetch(func([]receiptdir.Item) error { return nil })
+	}
+	return p.run.folder.Pack(ctx, listName(p.job), fetch)
+}
+
 // begin takes back all that has been reported.
 func (p *part) begin() (err error) {
-	p.advance(-p.summary.Verified)
+	p.advance(-p.summary.Verified - len(p.summary.Refusals))
 	p.discard()
 	p.summary.Saturated = map[string]receipt.Saturations{}
 	p.lines, err = scratchFile(p.run.Out)
@@ -98,7 +97,7 @@ func (p *part) reread(ctx context.Context) error {
 		page = page[:0]
 		return cmp.Or(err, p.report(outcomes, true))
 	}
-	for e, err := range folder.Packed(p.listName()) {
+	for e, err := range folder.Packed(listName(p.job)) {
 		if err != nil {
 			return err
 		}

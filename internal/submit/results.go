@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,6 +32,8 @@ type Line struct {
 	Tenant  string           `json:"tenant,omitempty"`
 	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
+	// Saturated is the receipt's own mark that the outputs may mean nothing. An input that was clamped does not set it.
+	Saturated bool `json:"saturated,omitzero"`
 	// ModelName and Fingerprint are the request's, so that a later run can tell whether it has been changed.
 	ModelName   string          `json:"model_name,omitempty"`
 	Fingerprint *receipt.Digest `json:"fingerprint,omitempty"`
@@ -89,6 +92,7 @@ func (s *Summary) count(line Line, result *receipt.Result, resumed bool, err err
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
 		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
+		line.Saturated = slices.Contains(result.Saturated, receipt.Activation)
 		s.Verified++
 		if len(result.Saturated) > 0 {
 			s.Saturated[line.ID] = result.Saturated

@@ -41,9 +41,11 @@ func (r *run) checkOldScores() error {
 // writeScores writes the file of results again, as a table.
 func (r *run) writeScores() error {
 	var names []string
+	columns := header(nil)
 	found := errors.New("the first result names the columns")
 	err := r.eachResult(func(line Line) error {
 		if names, _ = cells(line.Outputs); names != nil {
+			columns = header(line.Outputs)
 			return found
 		}
 		return nil
@@ -53,7 +55,7 @@ func (r *run) writeScores() error {
 	}
 	return durable.Replace(r.Scores, func(file io.Writer) error {
 		table := csv.NewWriter(file)
-		table.Write(slices.Concat(strings.Split(scoresStart, ",")[:2], names, strings.Split(scoresEnd, ",")[1:]))
+		table.Write(columns)
 		err := r.eachResult(func(line Line) error {
 			own, values := cells(line.Outputs)
 			end := []string{"", "", line.Error}
@@ -106,6 +108,22 @@ func cells(outputs []receipt.Tensor) (names, values []string) {
 		}
 	}
 	return names, values
+}
+
+// header gives each column a name of its own. If the usual names clash, as x_1 does with the second value of x, the outputs' are like x[1].
+func header(outputs []receipt.Tensor) []string {
+	start, end := strings.Split(scoresStart, ",")[:2], strings.Split(scoresEnd, ",")[1:]
+	names, _ := cells(outputs)
+	all := slices.Concat([]string{"index", "id"}, names, end)
+	if slices.Sort(all); len(slices.Compact(all)) < len(all) {
+		names = nil
+		for _, t := range outputs {
+			for i := range t.Len() {
+				names = append(names, asText(fmt.Sprintf("%s[%d]", t.Name, i)))
+			}
+		}
+	}
+	return slices.Concat(start, names, end)
 }
 
 func cell(t receipt.Tensor, i int) string {

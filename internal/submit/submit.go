@@ -140,6 +140,9 @@ func (j Job) Run(ctx context.Context) (Summary, error) {
 	if err == nil && r.Scores != "" && !r.Detach {
 		err = r.writeScores()
 	}
+	if r.folder != nil { // only now, since the next run clears away unfinished files
+		r.folder.Close()
+	}
 	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
 	return r.summary, err
 }
@@ -156,7 +159,6 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.openFolder(ctx, input); err != nil {
 		return err
 	}
-	defer r.folder.Close()
 	r.busy.limit, r.busy.note, r.Config.OnBusy = r.BusyLimit, r.Busy, r.busy.refused
 	if r.Name != "" && r.ServiceClass != "bulk" {
 		r.busy.advice = "; a job that is too large for the deadline needs --service-class bulk"

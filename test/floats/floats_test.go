@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -141,5 +142,20 @@ func submit(t *testing.T, n *e2e.Network) {
 		write(t, n, "request.json", request(i))
 		n.Run(t, 0, &result, "verify receipt --request request.json --model", model.Commitment)
 		check(t, i, result)
+	}
+
+	write(t, n, "claims.jsonl", request(2)+"\n"+request(3))
+	for _, how := range []string{"--out lone --no-salt", "--out job --job night"} {
+		n.Run(t, 0, nil, "submit claims.jsonl --dir cluster --tenant insurer-01 --name m --model", model.Commitment, how)
+		lines := strings.Split(string(n.Read(strings.Fields(how)[1]+"/results.jsonl")), "\n")
+		if strings.Contains(lines[0], "saturated") || !strings.Contains(lines[1], `"saturated":true`) {
+			t.Errorf("the results are %q", lines)
+		}
+	}
+	for what, want := range map[string]int{"job": 1, "--dir cluster": 3} {
+		var report struct{ Saturated int }
+		if n.Run(t, 0, &report, "audit", what, "--model", model.Commitment); report.Saturated != want {
+			t.Errorf("audit %s counts %d marked results", what, report.Saturated)
+		}
 	}
 }

@@ -232,7 +232,7 @@ func (s *story) noProvers(t *testing.T) {
 		s.Request(t, gateway, 200, "PUT", "first", s.claim)
 	}
 	var refusal struct{ Error string }
-	s.Run(t, 1, &refusal, "submit claims.jsonl --name fraud --dir cluster --tenant insurer-02 --out busy --busy-limit 1s --model", s.v1)
+	s.Run(t, 3, &refusal, "submit claims.jsonl --name fraud --dir cluster --tenant insurer-02 --out busy --busy-limit 1s --model", s.v1)
 	if !strings.Contains(refusal.Error, "no gateway has had room") {
 		t.Errorf("submit said %q", refusal.Error)
 	}

@@ -84,7 +84,8 @@ func submitJobs(t *testing.T, n *e2e.Network) {
 
 	// Nothing but the same claims, with the same salts, can have the name.
 	e2e.Check(t, os.WriteFile(n.Path("other.csv"), []byte("id,b,a\nc0,1,1\n"), 0o600))
-	n.Refused(t, "sent before with other claims", "submit other.csv --name fraud --out other", as)
+	n.Refused(t, "sent before with other claims", "submit other.csv --name fraud --out refused", as)
+	n.Refused(t, "refused or interrupted", "fetch --out refused", as)
 	n.Refused(t, "there is no salt key", send, "--out other --salt-key lost.key")
 	n.Refused(t, "is not pinned", "fetch --job night --out other --model", receipt.Digest{1}, tenant)
 	if n.Run(t, 0, &summary, "fetch --job night.1 --out other --no-receipts --model", published.Commitment, tenant); summary.Verified != 3 || !summary.Untied {

@@ -1,0 +1,183 @@
+package submit
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+// A nightly is a tenant that sends small tables as jobs.
+type nightly struct {
+	*e2e.Network
+	version receipt.Digest
+}
+
+func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
+	t.Parallel()
+	n := nightly{Network: e2e.StartNetwork(t)}
+	var published struct{ Commitment receipt.Digest }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 2 --requests lines.jsonl --count 2")
+	n.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 1 --columns a,b --activate --dir cluster")
+	n.version = published.Commitment
+	e2e.Check(t, os.WriteFile(n.Path("monday.csv"), []byte("id,a,b\nx,1,1\ny,1,0\n"), 0o600))
+	e2e.Check(t, os.WriteFile(n.Path("tuesday.csv"), []byte("id,a,b\nx,0,1\n"), 0o600))
+	t.Run("ANameThatHasExpired", n.expiredName)
+	t.Run("AnAcceptanceThatNeverCame", n.lostAcceptance)
+	t.Run("TheFirstJobHasExpired", n.firstExpired)
+	t.Run("AGatewaySwapsTwoLines", n.swappedLines)
+	t.Run("AFolderThatHasHadTwoInputs", n.twoInputs)
+	t.Run("ThePinnedVersionsCards", n.cards)
+	t.Run("RunsShareAFolder", n.sharedFolder)
+}
+
+// through returns the flags for the first gateway, behind a proxy for each handler. One that returns false passes the call on.
+func (n nightly) through(t *testing.T, handlers ...func(http.ResponseWriter, *http.Request, http.Handler) bool) string {
+	flags := "--tenant insurer-01 --token " + n.Layout.Tenants["insurer-01"]
+	if handlers == nil {
+		return flags + " --gateway " + n.Layout.Gateways[0]
+	}
+	for _, handle := range handlers {
+		gateway := httputil.NewSingleHostReverseProxy(e2e.Must(url.Parse(n.Layout.Gateways[0])))
+		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !handle(w, r, gateway) {
+				gateway.ServeHTTP(w, r)
+			}
+		}))
+		proxy.Config.Protocols = new(http.Protocols)
+		proxy.Config.Protocols.SetUnencryptedHTTP2(true)
+		proxy.Start()
+		t.Cleanup(proxy.Close)
+		flags += " --gateway " + proxy.URL
+	}
+	return flags
+}
+
+func (n nightly) job(name string) string {
+	return fmt.Sprintf("--job %s --out %[1]s --name fraud --model %v", name, n.version)
+}
+
+func (n nightly) expiredName(t *testing.T) {
+	n.Run(t, 0, nil, "submit monday.csv", n.job("expired"), n.through(t))
+	expired := n.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if !strings.HasPrefix(r.URL.Path, "/v1/jobs/") {
+			return false
+		}
+		if r.Method == http.MethodPut {
+			t.Error("the job was sent again")
+		}
+		http.Error(w, `{"detail": "you have no job of that name"}`, http.StatusNotFound)
+		return true
+	})
+	n.Run(t, 0, nil, "submit monday.csv", n.job("expired"), expired)
+	n.Refused(t, "sent before with other claims", "submit tuesday.csv", n.job("expired"), expired)
+}
+
+func (n nightly) lostAcceptance(t *testing.T) {
+	n.Run(t, 1, nil, "submit monday.csv", n.job("lost"), n.through(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) bool {
+		if r.Method == http.MethodPut {
+			gateway.ServeHTTP(httptest.NewRecorder(), r)
+			http.Error(w, `{"detail": "it stops here"}`, http.StatusBadRequest)
+		}
+		return r.Method == http.MethodPut
+	}))
+	n.Refused(t, "submit it again", "fetch", n.job("lost"), n.through(t))
+	n.Run(t, 0, nil, "submit monday.csv --detach", n.job("lost"), n.through(t))
+	n.Run(t, 0, nil, "fetch", n.job("lost"), n.through(t))
+}
+
+func (n nightly) firstExpired(t *testing.T) {
+	e2e.Eventually(t, func() bool {
+		code, _ := n.Call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/jobs/rest.2?model=fraud", string(n.Read("lines.jsonl")))
+		return code < 300
+	})
+	var status client.JobStatus
+	if n.Run(t, 0, &status, "job cancel rest", n.through(t)); status.Counts.Total != 2 {
+		t.Errorf("got %+v", status)
+	}
+	n.Refused(t, "rest.0 has expired", "fetch", n.job("rest"), n.through(t))
+}
+
+func (n nightly) swappedLines(t *testing.T) {
+	n.Run(t, 0, nil, "submit monday.csv --no-receipts", n.job("swapped"), n.through(t))
+	var liar atomic.Value // is whichever is asked first
+	swap := func(w http.ResponseWriter, r *http.Request, gateway http.Handler) bool {
+		if !strings.HasSuffix(r.URL.Path, "/results") || !liar.CompareAndSwap(nil, r.Host) && liar.Load() != r.Host {
+			return false
+		}
+		for _, from := range []string{"from=1", "from=0"} {
+			answer, ask := httptest.NewRecorder(), r.Clone(r.Context())
+			ask.URL.RawQuery = strings.Replace(r.URL.RawQuery, "from=0", from, 1)
+			gateway.ServeHTTP(answer, ask)
+			line, _ := answer.Body.ReadString('\n')
+			io.WriteString(w, line)
+		}
+		return true
+	}
+	n.Run(t, 0, nil, "fetch", n.job("swapped"), n.through(t, swap, swap))
+	if results := n.Read("swapped/results.jsonl"); liar.Load() == nil || !bytes.HasPrefix(results, []byte(`{"index":0,"id":"swapped.0/x"`)) {
+		t.Errorf("got %s", results)
+	}
+}
+
+// twoInputs makes a folder as release 0.2.0 left it, when a name had expired and was used again.
+func (n nightly) twoInputs(t *testing.T) {
+	n.Run(t, 0, nil, "submit monday.csv", n.job("twice"), n.through(t))
+	list := e2e.Must(filepath.Glob(n.Path("twice/*" + receiptdir.PackedSuffix)))[0]
+	monday := string(n.Read("twice/" + submit.JobsFile))
+	first, second := strings.Replace(monday, "{", `{"more":true,`, 1), strings.Replace(monday, `"twice.0"`, `"twice.1"`, 1)
+	at := strings.Index(first, `"digest":"`) + len(`"digest":"`)
+	tuesday := first[:at] + strings.Repeat("0", 64) + first[at+64:]
+	e2e.Check(t, os.WriteFile(n.Path("twice/"+submit.JobsFile), []byte(first+second+tuesday), 0o600))
+	n.Refused(t, "only the first part", "fetch", n.job("twice"), n.through(t))
+	n.Refused(t, "may be an earlier one's", "extract twice twice.0/x --out x.receipt")
+	n.Run(t, 0, nil, "extract", list, "twice.0/x --out x.receipt")
+}
+
+// cards pins a version that is not published, and then one whose card can't be had at first.
+func (n nightly) cards(t *testing.T) {
+	var other struct{ Commitment receipt.Digest }
+	n.Run(t, 0, &other, "model publish m.onnx --name fraud --slices 2 --columns a,b --dir cluster")
+	var refused atomic.Int32
+	slow := n.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		// The client pauses for over ten seconds in all between so many attempts.
+		if !slices.Contains(strings.Split(r.URL.Path, "/"), n.version.String()) || refused.Add(1) > 9 {
+			return false
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	})
+	n.Run(t, 0, nil, "submit monday.csv --model", other.Commitment, n.job("slow"), slow)
+	n.Run(t, 0, nil, "submit monday.csv --model", receipt.Digest{1}, n.job("early"), n.through(t))
+}
+
+func (n nightly) sharedFolder(t *testing.T) {
+	var runs sync.WaitGroup
+	for i := range 8 {
+		runs.Go(func() {
+			own := fmt.Sprintf("--out shared --results shared/%d.jsonl --scores shared/%[1]d.csv", i)
+			for range 5 {
+				if out, err := n.Command(t.Context(), "submit monday.csv --job shared --name fraud --model", n.version, own, n.through(t)).CombinedOutput(); err != nil {
+					t.Errorf("%v: %s", err, out)
+				}
+			}
+		})
+	}
+	runs.Wait()
+}
