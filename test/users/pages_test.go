@@ -34,8 +34,9 @@ func (u *users) verifierPageSaysWhatIsSo(t *testing.T) {
 
 	page.evaluate(`const parse = JSON.parse;
 		JSON.parse = () => (JSON.parse = parse, {kind: "verified", result: {tenant: "\\u0430  \u0430", id: "a", input_commitment: "", model_commitment: "",
-		outputs: [{name: "a\u202eb", datatype: "BYTES", data: ["Prüfen", "不正", "low, review", ""]}]}})`)
-	page.do(chromedp.Click("#remove"))
+		outputs: [{name: "a\u202eb", datatype: "BYTES", data: ["Prüfen", "不正", "low, review", ""]}]}});
+		document.querySelector("#tenant").value = "";
+		document.querySelector("#remove").click()`)
 	page.await("#verdict", "Verified")
 	for _, want := range []string{`"\\u0430  \u0430"`, `"a\u202eb"`, `Prüfen, 不正, "low, review", ""`} {
 		if shown := page.text("#verdict"); !strings.Contains(shown, want) {
