@@ -22,7 +22,7 @@ func (u *users) npmPackage(t *testing.T) {
 	other, _ := u.claim(t, 1)
 	u.Run(t, 0, nil, "extract receipts/v1 claim-0 --out", path, "--inclusion npm.tlog-proof")
 	u.write(t, "line.jsonl", request)
-	u.Run(t, 0, nil, "submit line.jsonl --job npm --name fraud --out npm --dir cluster --tenant insurer-04 --model", u.v2)
+	u.Run(t, 0, nil, "submit line.jsonl --job npm --name fraud --out npm --dir cluster --tenant insurer-03 --model", u.v2)
 	u.Run(t, 0, nil, "extract npm npm.0/claim-0 --out line.receipt")
 	old := e2e.Must(os.ReadFile("../../receipt/testdata/format-1/trees.receipt"))
 	given := e2e.Must(json.Marshal(map[string]any{
