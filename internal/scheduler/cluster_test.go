@@ -82,6 +82,8 @@ type rig struct {
 	log        transcript
 	relistings float64 // that the test has given cause for
 
+	// within is how soon the requests that the rig accepts are due.
+	within time.Duration
 	// wrap, if it is set, stands between the store and each candidate that starts.
 	wrap func(store.Store) store.Store
 
@@ -130,11 +132,13 @@ lines:
 	return n
 }
 
-func newRig(t testing.TB, deadline time.Duration) *rig { return newRigOf(t, 3, deadline) }
+func newRig(t testing.TB, deadline time.Duration) *rig {
+	return newRigFor(t, deploy.Plan{Gateways: 2, Provers: 3, Deadline: deadline})
+}
 
-func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
+func newRigFor(t testing.TB, plan deploy.Plan) *rig {
 	r := &rig{
-		TB: t, Cluster: storetest.Start(t, deploy.Plan{Gateways: 2, Provers: provers, Deadline: deadline}),
+		TB: t, Cluster: storetest.Start(t, plan),
 		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
 		clockOffsets: map[string]*atomic.Int64{}, models: map[string]published{},
 	}
@@ -164,7 +168,8 @@ func (r *rig) publish(name string, p published) {
 	r.check(modelfile.Put(ctx, r.store, commitment, []byte("a file that no importer takes any more"), p.model.Encode))
 	r.check(r.store.PutFile(ctx, commitment, store.ManifestFile, p.manifest.Bytes()))
 	r.check(r.store.Publish(ctx, name, commitment))
-	r.check(r.store.Activate(ctx, store.Switch{Name: name, Model: commitment, Nonce: rand.Text()}))
+	after := must(r.store.Catalog(ctx)).Active[name].Since
+	r.check(r.store.Activate(ctx, store.Switch{Name: name, Model: commitment, After: after, Nonce: rand.Text()}))
 	r.models[name] = p
 }
 
@@ -290,7 +295,7 @@ func (r *rig) acceptFor(name string, n int, accepted time.Time) []store.Request 
 	var wg sync.WaitGroup
 	for i := range requests {
 		q := &requests[i]
-		q.Codes, q.Accepted, q.Expires = make([]byte, receipt.Width(card.Inputs)), accepted, expires
+		q.Codes, q.Accepted, q.Due, q.Expires = make([]byte, receipt.Width(card.Inputs)), accepted, accepted.Add(r.within), expires
 		rand.Read(q.Codes)
 		rand.Read(q.Raw[:])
 		q.Header = store.Header{

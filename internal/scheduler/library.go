@@ -112,12 +112,15 @@ func (l *library) describe(p *plan.Planner, now time.Time, v *version) {
 	p.Describe(now, v.commitment, shapeOf(v.manifest, sealerapi.MaxCommitted), v.costs)
 }
 
-// readAgain asks once more for the manifests that could not be read, if open requests need them. The caller holds the term's lock.
-func (l *library) readAgain(open map[queue.Key]*store.Request) {
+// readAgain asks once more for the manifests that could not be read, if open requests or jobs need them. The caller holds the term's lock.
+func (l *library) readAgain(open map[queue.Key]*store.Request, jobs map[queue.Key]*job) {
 	if l.unread {
 		l.unread = false
 		for _, r := range open {
 			l.version(r.Header.Model)
+		}
+		for _, j := range jobs {
+			l.version(j.Model)
 		}
 	}
 }

@@ -1,12 +1,15 @@
 package scheduler
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -35,6 +38,23 @@ func (c *Candidate) reach() int {
 		return 1 + gateways + workersReach
 	}
 	return 1 + gateways
+}
+
+// offer takes a sealer's greeting. A seal is a call in the other direction, so the sealer counts only if it answers one.
+// The greeting succeeds either way, since a sealer's address may not resolve until it is ready.
+func (c *Candidate) offer(ctx context.Context, from pki.Identity, o *sealerapi.Offer) (*proverapi.None, error) {
+	peer := cluster.Peer{Name: from.Name, Addr: o.Addr}
+	if o.Slots > 0 {
+		if _, err := rpc.ClockCall.Call(ctx, c.Credentials, peer, &struct{}{}); err != nil {
+			c.unanswered.Do(func() {
+				c.Log.Warn("a sealer calls this scheduler, but can't be called", "sealer", peer.Name, "error", err)
+			})
+			return &proverapi.None{}, nil
+		}
+	}
+	c.seals.Hear(peer, o.Slots)
+	c.disputes.Hear(peer, min(o.Slots, 1))
+	return &proverapi.None{}, nil
 }
 
 // callers is when each gateway and each prover last called.

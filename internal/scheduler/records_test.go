@@ -2,11 +2,15 @@ package scheduler_test
 
 import (
 	"context"
+	"crypto/rand"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -71,6 +75,80 @@ func TestOpenRequestsAreServedOnceTheirManifestIsBack(t *testing.T) {
 	absent.Store(false)
 	r.startProver("prover-1", "")
 	r.results(requests)
+}
+
+// acceptJob records a bulk job, as a gateway would, with so many lines in each of its pieces.
+func (r *rig) acceptJob(pieces ...int) store.Key {
+	ctx, active := r.Context(), must(r.store.Catalog(r.Context())).Active["fraud"]
+	key := store.Key{Tenant: "insurer-1", ID: rand.Text()}
+	upload := must(r.store.BeginUpload(ctx, key.Tenant))
+	job := store.Job{
+		Key: key, ModelName: "fraud", Model: active.Model, Class: service.Bulk, Accepted: time.Now().UTC(), Due: time.Now().Add(time.Hour).UTC(),
+		Upload: upload.Number, Period: upload.Period,
+	}
+	for _, lines := range pieces {
+		data := store.NewPiece()
+		for i := range lines {
+			q := store.Request{Codes: make([]byte, receipt.Width(demo().manifest.Card().Inputs))}
+			q.Header.Key.ID, q.Header.InputCommitment = strconv.Itoa(job.Lines+i), receipt.Claim{Codes: q.Codes}.Commitment()
+			data = store.AppendLine(data, &q)
+		}
+		piece := store.Piece{Span: store.Span{First: 1 + job.Lines, Count: lines}, Hash: must(r.store.PutPiece(ctx, upload, data)), Bytes: len(data)}
+		job.Pieces, job.Lines = append(job.Pieces, piece), job.Lines+lines
+	}
+	must(r.store.AcceptJob(ctx, job, active))
+	return key
+}
+
+// jobEnds waits until each of a job's lines has a result.
+func (r *rig) jobEnds(key store.Key) {
+	r.eventually("the job has ended", func() bool {
+		j := must(r.store.Job(r.Context(), key))
+		return j.Undecided(store.Span{First: 1, Count: j.Lines}) == 0
+	})
+	if r.log.count("requests failed") > 0 {
+		r.Error("lines have failed")
+	}
+}
+
+// Its version is no longer active, so only the job needs the manifest.
+func TestAJobIsServedOnceItsManifestIsBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.stop("scheduler-1")
+	job := r.acceptJob(3)
+	r.publish("fraud", rival())
+	var absent atomic.Bool
+	absent.Store(true)
+	r.wrap = func(s store.Store) store.Store { return gappedStore{s, &absent} }
+	r.startCandidate("scheduler-2")
+	r.eventually("the manifest is asked for again", func() bool { return r.log.count("can't read a version", r.commitment.String()) > 2 })
+	absent.Store(false)
+	r.startProver("prover-1", "")
+	r.jobEnds(job)
+}
+
+// A refusingStore refuses the first segment, as the stores do if one of its requests has failed and expired meanwhile.
+type refusingStore struct {
+	store.Store
+	refused *atomic.Bool
+}
+
+func (s refusingStore) Finish(ctx context.Context, f store.Finish) (uint64, error) {
+	if !s.refused.Swap(true) {
+		return 0, store.ErrInvalid
+	}
+	return s.Store.Finish(ctx, f)
+}
+
+func TestAStackThatTheStoresRefuseIsProvedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.stop("scheduler-1")
+	r.wrap = func(s store.Store) store.Store { return refusingStore{s, new(atomic.Bool)} }
+	r.startCandidate("scheduler-2")
+	r.startProver("prover-1", "")
+	r.jobEnds(r.acceptJob(3))
 }
 
 func failures(requests []store.Request) (outcomes []store.Outcome) {

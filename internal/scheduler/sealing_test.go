@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,8 +22,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/service"
 )
 
-// impersonateSealer replaces the first sealer with one whose every seal comes from a function.
-func (r *rig) impersonateSealer(seal func(context.Context, *proof.SealTask) (*proof.Sealed, error)) (calls *atomic.Int32) {
+// impersonateSealer replaces the first sealer with one whose every seal comes from a function. The schedulers that are cut off can't call it.
+func (r *rig) impersonateSealer(seal func(context.Context, *proof.SealTask) (*proof.Sealed, error), cutOff ...string) (calls *atomic.Int32) {
 	r.stop("sealer-1")
 	config, credentials, mux := r.Config("sealer-1"), r.Credentials("sealer-1"), http.NewServeMux()
 	calls = new(atomic.Int32)
@@ -33,7 +34,11 @@ func (r *rig) impersonateSealer(seal func(context.Context, *proof.SealTask) (*pr
 	listener := must(net.Listen("tcp", config.Listen))
 	r.start("sealer-1", func(ctx context.Context, _ *slog.Logger) error {
 		go proverapi.Greet(ctx, credentials.Schedulers, func(ctx context.Context, to cluster.Peer) {
-			sealerapi.OfferCall.Call(ctx, credentials, to, &sealerapi.Offer{Addr: config.Addr, Slots: 4})
+			offer := sealerapi.Offer{Addr: config.Addr, Slots: 4}
+			if slices.Contains(cutOff, to.Name) {
+				offer.Addr = r.Config("sealer-2").Addr
+			}
+			sealerapi.OfferCall.Call(ctx, credentials, to, &offer)
 		})
 		return credentials.Serve(ctx, listener, mux)
 	})
@@ -85,6 +90,17 @@ func TestWithNoSealerTheAnswerIsBusyAndAcceptedWorkWaits(t *testing.T) {
 	})
 	r.startSealer("sealer-2")
 	r.results(requests)
+}
+
+// To the first scheduler the sealer gives an address at which no sealer answers.
+func TestASchedulerThatCannotCallTheSealerGivesWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.impersonateSealer(func(ctx context.Context, task *proof.SealTask) (*proof.Sealed, error) { return task.Seal(ctx) }, "scheduler-1")
+	r.eventually("it counts no sealer", func() bool { return r.log.count("can't be called") > 0 && len(r.gateway.Status().Sealers) == 0 })
+	r.startCandidate("scheduler-2")
+	r.startProver("prover-1", "")
+	r.results(r.accept(1))
 }
 
 func TestAnUploadThatStallsDoesNotKeepItsSealer(t *testing.T) {

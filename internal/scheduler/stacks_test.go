@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 // together has the scheduler hear of both models' requests at once, and checks their results.
@@ -14,9 +16,11 @@ func (r *rig) together() {
 	r.results(requests)
 }
 
+// Batches share a stack only if that keeps them within the target latency, so no machine may be too slow for that either.
 func TestTwoVersionsShareAStack(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, roomy)
+	r := newRigFor(t, deploy.Plan{Gateways: 2, Provers: 1, Deadline: roomy, TargetLatency: roomy / 4})
+	r.within = roomy / 4
 	r.publish("rival", rival())
 	r.startProver("prover-1", "")
 	stored := 0.0

@@ -294,11 +294,11 @@ func TestBulkFailsOnlyIfItCannotBeProved(t *testing.T) {
 	lifespan := (clock.FailMark + 2) * s.config.Deadline
 	bulk, standard := s.mustSubmitJob(0, service.Bulk, 50_000, time.Minute), s.mustSubmitJob(0, service.Standard, 9000, s.config.Deadline)
 	s.kill(s.provers...)
-	if s.run(0, lifespan); s.failed != standard.lines || bulk.decided > 0 {
+	if s.run(0, lifespan); s.failed > 0 {
 		t.Errorf("with no provers, %d lines failed", s.failed)
 	}
 	s.join(s.provers...)
-	if s.run(0, time.Minute); s.failed != standard.lines || bulk.ended.IsZero() {
+	if s.run(0, time.Minute); s.failed > 0 || standard.ended.IsZero() || bulk.ended.IsZero() {
 		t.Errorf("%d of the late job's lines are done", bulk.decided)
 	}
 	for _, p := range s.provers {

@@ -39,8 +39,6 @@ func (p *Planner) SetJob(now time.Time, job queue.Job) {
 func (p *Planner) Fed(now time.Time, job queue.Job) {
 	p.requests.Fed(job)
 	p.SetJob(now, job)
-	p.expire()
-	p.feed()
 }
 
 func (p *Planner) feed() {

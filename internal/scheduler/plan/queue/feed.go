@@ -44,7 +44,7 @@ func (s *jobs) next(j *OpenJob) time.Time {
 // load gives a line its place. The time that a bulk line has waited so far says nothing of the cluster's health, so its age starts now.
 func (s *jobs) load(now time.Time, r *request) {
 	j := r.job
-	r.lane, r.Due, j.lines = j.Lane, s.next(j), append(j.lines, r)
+	r.lane, r.Due, r.Expires, j.lines = j.Lane, s.next(j), min(r.Expires, j.Expires), append(j.lines, r)
 	if j.loaded++; j.Lane == Bulk {
 		r.Accepted = now
 		s.served[j.Key.Tenant] += r.price

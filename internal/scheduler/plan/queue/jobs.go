@@ -91,6 +91,7 @@ func (t *Table) SetJob(job Job) {
 		}
 		i := sort.Search(len(t.jobs.list), func(i int) bool { return t.jobs.list[i].Due.After(job.Due) })
 		t.jobs.list, t.jobs.byKey[job.Key] = slices.Insert(t.jobs.list, i, j), j
+		t.nextExpiry = min(t.nextExpiry, j.Expires)
 	}
 	j.queue.hold(job.Key.Tenant, j.Class, job.Unloaded-j.Unloaded)
 	t.jobs.unloaded += job.Unloaded - j.Unloaded

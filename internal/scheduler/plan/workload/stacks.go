@@ -117,8 +117,16 @@ func (w *Workload) Sealed(of *command.Stack, seconds float64) {
 }
 
 // Unsealed gives up a stack, and leaves its requests to new batches.
-func (w *Workload) Unsealed(of *command.Stack) {
-	for _, b := range w.stopSealing(of).Batches {
+func (w *Workload) Unsealed(of *command.Stack) { w.giveUp(w.stopSealing(of)) }
+
+// Unstored does the same for one that has its seal.
+func (w *Workload) Unstored(of *command.Stack) {
+	w.giveUp(findStack(w.Storing, of))
+	w.Stored(of)
+}
+
+func (w *Workload) giveUp(s *Stack) {
+	for _, b := range s.Batches {
 		if !b.Trial() {
 			b.members.Disband()
 		}
