@@ -35,6 +35,9 @@ type job struct {
 	loaded  map[store.Digest][]*store.Request // by piece, the lines that have no outcome
 }
 
+// unloaded counts a piece's lines that have no outcome, and are not loaded.
+func (j *job) unloaded(p store.Piece) int { return j.Undecided(p.Span) - len(j.loaded[p.Hash]) }
+
 // A load is the lines of one piece.
 type load struct {
 	job   store.Job
@@ -55,26 +58,28 @@ func (f *feeder) apply(p *plan.Planner, now, agreed time.Time, news *store.JobNe
 		if f.jobs[key] == nil {
 			accepted, due := planTimes(now, agreed, status.Accepted, status.Due)
 			planned := queue.Job{Key: key, Model: status.Model, Class: status.Class, Accepted: accepted, Due: due, Expires: status.Expires}
+			for _, piece := range status.Pieces {
+				planned.InputBytes = max(planned.InputBytes, piece.Bytes/max(1, piece.Count))
+			}
 			f.jobs[key] = &job{planned: planned, loaded: map[store.Digest][]*store.Request{}}
 		}
 		j := f.jobs[key]
 		j.JobStatus = status
-		f.forget(p, now, j, func(r *store.Request) bool { return j.Decided(r.Line) })
+		p.Decide(now, f.forget(j, func(r *store.Request) bool { return j.Decided(r.Line) })...)
 		p.SetJob(now, f.describe(j))
 	}
 	slices.Sort(news.Open)
 	for key, j := range f.jobs {
 		if _, open := slices.BinarySearch(news.Open, j.Number); !open {
-			f.forget(p, now, j, func(*store.Request) bool { return true })
+			p.Decide(now, f.forget(j, func(*store.Request) bool { return true })...)
 			p.SetJob(now, j.planned)
 			delete(f.jobs, key)
 		}
 	}
 }
 
-// forget lets go of the loaded lines that have ended.
-func (f *feeder) forget(p *plan.Planner, now time.Time, j *job, ended func(*store.Request) bool) {
-	var keys []queue.Key
+// forget lets go of some of a job's loaded lines, and returns them.
+func (f *feeder) forget(j *job, ended func(*store.Request) bool) (keys []queue.Key) {
 	for piece, lines := range j.loaded {
 		j.loaded[piece] = slices.DeleteFunc(lines, func(r *store.Request) bool {
 			if !ended(r) {
@@ -88,7 +93,19 @@ func (f *feeder) forget(p *plan.Planner, now time.Time, j *job, ended func(*stor
 		delete(f.requests, key)
 	}
 	f.lines -= len(keys)
-	p.Decide(now, keys...)
+	return keys
+}
+
+// unload carries out that command.
+func (f *feeder) unload(c command.Unload) {
+	lines, jobs := map[*store.Request]bool{}, map[*job]bool{}
+	for _, key := range c.Keys {
+		r := f.requests[key]
+		lines[r], jobs[f.jobs[planKey(r.Header.Key.Job())]] = true, true
+	}
+	for j := range jobs {
+		f.forget(j, func(r *store.Request) bool { return lines[r] })
+	}
 }
 
 // describe returns a job as the planner is to know it, and has the library find its version.
@@ -97,9 +114,7 @@ func (f *feeder) describe(j *job) queue.Job {
 	planned := j.planned
 	planned.Cancelled = j.Cancelled
 	for _, piece := range j.Pieces {
-		if _, loaded := j.loaded[piece.Hash]; !loaded {
-			planned.Unloaded += j.Undecided(piece.Span)
-		}
+		planned.Unloaded += j.unloaded(piece)
 	}
 	return planned
 }
@@ -111,8 +126,8 @@ func (f *feeder) feed(c command.Feed) {
 	if j := f.jobs[c.Job]; j != nil {
 		ended = j.planned
 		for _, piece := range j.Pieces {
-			if _, loaded := j.loaded[piece.Hash]; !loaded && len(loads) < piecesAtOnce && (c.Lines > 0 || loads == nil) {
-				loads, c.Lines = append(loads, load{job: j.Job, piece: piece}), c.Lines-j.Undecided(piece.Span)
+			if lines := j.unloaded(piece); lines > 0 && len(loads) < piecesAtOnce && (c.Lines > 0 || loads == nil) {
+				loads, c.Lines = append(loads, load{job: j.Job, piece: piece}), c.Lines-lines
 			}
 		}
 	}
@@ -159,24 +174,21 @@ func (f *feeder) read(ctx context.Context, loads []load) error {
 func (f *feeder) accept(p *plan.Planner, now time.Time, loads []load) {
 	for _, l := range loads {
 		j := f.jobs[planKey(l.job.Key)]
-		if j == nil || l.lines == nil {
+		if j == nil || j.Upload != l.job.Upload || l.lines == nil {
 			continue
 		}
-		if _, loaded := j.loaded[l.piece.Hash]; loaded {
-			continue
-		}
-		var open []*store.Request
+		open := j.loaded[l.piece.Hash]
 		var planned []queue.Request
 		for i := range l.lines {
-			if r, of := &l.lines[i], j.planned; !j.Decided(r.Line) {
-				key := planKey(r.Header.Key)
+			r, of := &l.lines[i], j.planned
+			if key := planKey(r.Header.Key); !j.Decided(r.Line) && f.requests[key] == nil {
 				f.requests[key], open = r, append(open, r)
 				planned = append(planned, queue.Request{
 					Key: key, Job: of.Key.ID, Model: of.Model, Class: of.Class, Accepted: of.Accepted, Due: of.Due, Expires: of.Expires,
 				})
 			}
 		}
-		j.loaded[l.piece.Hash], f.lines = open, f.lines+len(open)
+		j.loaded[l.piece.Hash], f.lines = open, f.lines+len(planned)
 		f.library.version(j.Model)
 		p.Accept(now, planned...)
 	}

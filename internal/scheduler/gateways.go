@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/sealerapi"
@@ -42,7 +43,12 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *remote.Grant
 	return &reply, nil
 }
 
-func (t *term) admitJob(_ context.Context, _ pki.Identity, ask *service.Ask) (*remote.JobReply, error) {
+func (t *term) admitJob(ctx context.Context, _ pki.Identity, ask *service.Ask) (*remote.JobReply, error) {
+	t.admitting.Lock()
+	defer t.admitting.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	var reply remote.JobReply
 	t.step(func(p *plan.Planner, now time.Time) {
 		if t.library.version(ask.Model); now.Sub(t.followed) < admission.Lifetime {
@@ -50,6 +56,11 @@ func (t *term) admitJob(_ context.Context, _ pki.Identity, ask *service.Ask) (*r
 		}
 	})
 	return &reply, nil
+}
+
+func (t *term) releaseJob(_ context.Context, _ pki.Identity, ask *service.Ask) (*proverapi.None, error) {
+	t.step(func(p *plan.Planner, _ time.Time) { p.ReleaseJob(queue.Key{Tenant: ask.Tenant, ID: ask.Job}) })
+	return &proverapi.None{}, nil
 }
 
 func (t *term) room(ctx context.Context, _ pki.Identity, request *remote.RoomRequest) (why *string, _ error) {

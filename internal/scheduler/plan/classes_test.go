@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -69,12 +70,24 @@ func TestOneTenantsWorkKeepsNoOthersLiveRequestsWaiting(t *testing.T) {
 // On the two provers, a live task can't avoid the bulk ones, so those must be paused.
 func TestBulkWorkHardlyMovesLiveWaits(t *testing.T) {
 	t.Parallel()
-	newMachine(t, 2, 4).addBulkToLive(2000)
-	newExchange(t, 2, 2, 8).addBulkToLive(1000)
+	// The machine's median moves by 3 to 6% from one draw of the traffic to the next, so its mean is judged.
+	const draws = 12
+	var p50, p99 float64
+	for seed := range uint64(draws) {
+		s := newMachine(t, 2, 4)
+		if seed > 0 {
+			s.rand = rand.New(rand.NewPCG(seed, 7))
+		}
+		median, tail := s.addBulkToLive(2000)
+		p50, p99 = p50+median/draws, p99+tail/draws
+	}
+	if median, tail := newExchange(t, 2, 2, 8).addBulkToLive(1000); max(p50, median) > 1.05 || max(p99, tail) > 1.1 {
+		t.Error("live work was slowed:", p50, p99, median, tail)
+	}
 }
 
-// addBulkToLive expects so many bulk results a second.
-func (s *sim) addBulkToLive(rate int) {
+// addBulkToLive expects so many bulk results a second, and returns the factors by which live waits grow.
+func (s *sim) addBulkToLive(rate int) (p50, p99 float64) {
 	measure := func() waits {
 		s.trade(20*time.Second, 200, 0)
 		s.reset()
@@ -86,9 +99,10 @@ func (s *sim) addBulkToLive(rate int) {
 		s.mustSubmitJob(0, service.Bulk, 100_000, night)
 	}
 	beside := measure()
-	if s.Log(alone, beside, s); beside.p50 > 1.05*alone.p50 || beside.p99 > 1.1*alone.p99 || s.waitsOf(service.Bulk).n < rate*60 {
-		s.Error("live work was slowed, or bulk work starved")
+	if s.Log(alone, beside, s); s.waitsOf(service.Bulk).n < rate*60 {
+		s.Error("bulk work starved")
 	}
+	return beside.p50 / alone.p50, beside.p99 / alone.p99
 }
 
 func TestATenantsFilesDoNotHaveItsOwnLiveRequestsRefused(t *testing.T) {
@@ -243,8 +257,8 @@ func TestABulkJobThatIsDueSoonGoesFirst(t *testing.T) {
 	if s.submitJob(5, s.models[0], service.Bulk, 100_000, 30*time.Second) != nil {
 		t.Error("a job was admitted that needs a minute, and is due in half of one")
 	}
-	j := s.mustSubmitJob(5, service.Bulk, 100_000, 2*time.Minute)
-	if s.submitJob(6, s.models[0], service.Bulk, 70_000, 110*time.Second) != nil {
+	j := s.mustSubmitJob(5, service.Bulk, 100_000, 3*time.Minute)
+	if s.submitJob(6, s.models[0], service.Bulk, 70_000, 165*time.Second) != nil {
 		t.Error("a job was admitted that would make another late")
 	}
 	if s.run(0, 2*time.Minute); j.ended.IsZero() {

@@ -7,7 +7,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/service"
 )
 
@@ -27,6 +26,9 @@ func (p *Planner) AdmitJob(now time.Time, ask service.Ask) *admission.Verdict {
 	return &admission.Verdict{Admitted: true, Expires: p.served + p.lifespan()}
 }
 
+// ReleaseJob gives back the room of a job that was admitted, and will not be recorded.
+func (p *Planner) ReleaseJob(key queue.Key) { p.requests.Release(key) }
+
 // SetJob tells of a job, or of a change to it. The planner asks for its lines by the command Feed.
 func (p *Planner) SetJob(now time.Time, job queue.Job) {
 	p.clock.Advance(now)
@@ -45,12 +47,29 @@ func (p *Planner) feed() {
 	if len(p.requests.Jobs()) == 0 {
 		return
 	}
-	for _, feed := range p.requests.Feeds(func(model shape.Digest) int {
-		if v := p.catalog.Version(model); v.Menu != nil {
-			return v.Menu.Short().Bulk.Rows
+	rows := map[*queue.Queue]int{}
+	for _, v := range p.catalog.Versions {
+		if v.Queue.Open() > 0 && !p.work.Halted(v) {
+			rows[v.Queue] = v.Menu.Short().Bulk.Rows
 		}
-		return 0
-	}) {
+	}
+	for _, feed := range p.requests.Feeds(p.clock.Now, rows) {
 		p.out.Emit(command.Feed(feed))
+	}
+}
+
+// makeRoom takes the memory for lines back from the versions that can't use it, if another job needs it.
+func (p *Planner) makeRoom() {
+	if len(p.requests.Jobs()) == 0 || !p.requests.Starved() {
+		return
+	}
+	for _, v := range p.catalog.Versions {
+		if !p.work.Halted(v) {
+			continue
+		}
+		p.work.Shed(v)
+		if keys := p.requests.Unload(v.Queue); len(keys) > 0 {
+			p.out.Emit(command.Unload{Keys: keys})
+		}
 	}
 }

@@ -23,6 +23,7 @@ type simJob struct {
 	// ended is when its last line was decided. No piece of it can be read while it is unreadable.
 	ended      time.Time
 	unreadable bool
+	hangs      time.Duration // before such a read fails
 }
 
 type feed struct {
@@ -62,7 +63,7 @@ func (s *sim) startFeeding(c command.Feed) {
 		s.Fatal("a job's lines were asked for twice at once")
 	}
 	if j.unreadable {
-		took = time.Second
+		took = time.Second + j.hangs
 	}
 	s.feeds = append(s.feeds, feed{j, s.now.Add(took)})
 }

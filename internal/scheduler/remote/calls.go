@@ -15,6 +15,7 @@ var gateways = []cluster.Role{cluster.Gateway}
 var (
 	GrantCall    = rpc.Method[GrantRequest, GrantReply]{Path: "/scheduler/grant", Callers: gateways}
 	JobCall      = rpc.Method[service.Ask, JobReply]{Path: "/scheduler/job", Callers: gateways}
+	ReleaseCall  = rpc.Method[service.Ask, proverapi.None]{Path: "/scheduler/release", Callers: gateways}
 	RoomCall     = rpc.Method[RoomRequest, string]{Path: "/scheduler/room", Callers: gateways}
 	TrialCall    = rpc.Method[[32]byte, proverapi.None]{Path: "/scheduler/trial", Callers: gateways}
 	SnapshotCall = rpc.Method[proverapi.None, report.Snapshot]{Path: "/scheduler/snapshot", Callers: gateways, MaxReply: 16 << 20}

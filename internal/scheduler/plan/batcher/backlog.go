@@ -189,9 +189,10 @@ func (c *Batcher) backlogOf(team *catalog.Team) Backlog {
 }
 
 // closedBefore is the seconds for which the closed batches that are due no later than a pending one hold up its provers.
+// Bulk work is never overdue, so it must not wait for batches that aren't moving.
 func (c *Batcher) closedBefore(p pending) (seconds float64) {
 	for _, b := range c.work.Batches {
-		if !b.Due.After(p.due) {
+		if !b.Due.After(p.due) && (p.lane != queue.Bulk || b.Version == p.version || b.Version.Menu != nil && !b.Stuck()) {
 			seconds += b.Left * p.version.Team.Overlap(b.Version.Team)
 		}
 	}
@@ -204,6 +205,11 @@ func (c *Batcher) Load(before queue.Lane) (load float64) {
 		load += c.loads[lane].At(c.clock.Now)
 	}
 	return min(load, maxLoad)
+}
+
+// LeftForBulk is the fraction of the cluster's time that the other lanes would leave, if only a fraction of the fleet were kept.
+func (c *Batcher) LeftForBulk(kept float64) float64 {
+	return kept - min(c.Load(queue.Bulk), maxLoad*kept)
 }
 
 // PeakLiveLoad is about the highest that the live lane's has been in the last peakFades. A flood holds it down for a while.

@@ -48,12 +48,15 @@ type Version struct {
 	Forecasts     []capacity.Forecast // of each class that they have the memory for
 	Menu          *capacity.Menu      // nil if there is none
 	Refusal       string              // why no prover can take it, if clients ask or wait for it and none can
+	// BulkPrice is the seconds that a bulk line took when it last had a menu, or 0.
+	BulkPrice float64
 	// GivenUp says that its batches should be, since it has long had no prover.
 	GivenUp bool
 	served  time.Time // when it last had one, or needed none
 
-	pinned bool
-	claim  int
+	// pressed says that one of its bulk jobs can't wait for memory.
+	pinned, pressed bool
+	claim           int
 	// holders says since when each prover has been told to hold it. The other two say until when each is not
 	// counted on for it, having sat on its tasks or failed to load it.
 	holders, avoided, unloadable map[*fleet.Prover]time.Time
@@ -170,8 +173,8 @@ func (v *Version) Measured() bool {
 	return v.Menu != nil && v.Menu.Steady.Pool.Measured && v.Costs.Proved && !v.Suspended
 }
 
-// RequestBytes is the memory of an open request. A small one also has its header, and its share of the proofs that wait to be joined.
-func (v *Version) RequestBytes() int { return max(v.Shape.RowBytes, 2<<10) }
+// RequestBytes is the memory of an open request.
+func (v *Version) RequestBytes() int { return max(v.Shape.RowBytes, queue.MinRequestBytes) }
 
 // CountBatch adds one to Batches.
 func (v *Version) CountBatch() { v.Batches++ }

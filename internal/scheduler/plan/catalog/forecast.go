@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/service"
 )
 
 // RefreshEvery is how often the forecasts are made again if nothing has happened to the fleet.
@@ -70,6 +71,9 @@ func (c *Catalog) Refresh() {
 		})
 		if v.Team = nil; v.Menu != nil {
 			v.Team = c.team(pools.members[slices.Index(pools.made, v.Menu.Steady.Pool)])
+			if v.Queue.OpenIn(service.Bulk) > 0 {
+				v.BulkPrice = v.Menu.Short().Price()
+			}
 			v.Queue.SetPrice(v.Menu.Price()*c.Fleet().Overlap(v.Team), v.RequestBytes())
 		}
 		c.reviseGivenUp(v)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/placement"
@@ -76,6 +77,8 @@ func (c *Catalog) reviseAvoided(v *Version) {
 const (
 	workingInMemory = iota + 1
 	working
+	pressedInMemory
+	pressed
 	admitting // gateways may still be spending a grant for it
 	asked
 	onlyBulk // which waits for all other work
@@ -91,6 +94,10 @@ func (v *Version) claimAt(now time.Time) int {
 		return workingInMemory
 	case due:
 		return working
+	case v.pressed && held:
+		return pressedInMemory
+	case v.pressed:
+		return pressed
 	case idle < admission.Lifetime && held:
 		return admitting
 	case idle < admission.Lifetime:
@@ -119,8 +126,29 @@ func (c *Catalog) shelves() (provers []placement.Prover) {
 	return provers
 }
 
+// findPressed finds the versions whose bulk jobs must now have memory, even if others are answered busy for it. A job waits
+// until it has twice the time that it needs, with those that are due before it. One whose price is unknown can't wait.
+func (c *Catalog) findPressed() {
+	for _, v := range c.Versions {
+		v.pressed = false
+	}
+	needed := c.clock.Deadline + loadTime // for another version to make way
+	for _, j := range c.requests.Jobs() {
+		unloaded, loaded := j.Left()
+		if j.Class != service.Bulk || unloaded+loaded == 0 {
+			continue
+		}
+		v := c.Version(j.Model)
+		if needed += clock.Duration(2 * v.BulkPrice * float64(unloaded+loaded)); j.Due.Sub(c.clock.Now) < needed {
+			j.Press()
+		}
+		v.pressed = v.pressed || j.Pressing || v.BulkPrice == 0
+	}
+}
+
 // reviseLoads places the versions again if that is due, and forgets those that are long unused.
 func (c *Catalog) reviseLoads(changed bool) {
+	c.findPressed()
 	for _, v := range c.Versions {
 		claim := v.claimAt(c.clock.Now)
 		changed, v.claim = changed || claim < v.claim && len(v.holders) == 0, claim
@@ -172,9 +200,12 @@ func (c *Catalog) place(versions []*Version) {
 		}
 	}
 	c.loads, c.placed, c.Crowded = loads, c.clock.Now, false
+	bulkHasRoom := false // a pressed version may keep it for hours, and the others must not be shut meanwhile
 	for i, v := range versions {
 		v.holders = holders[i]
-		c.Crowded = c.Crowded || len(v.Queue.Held()) > 0 && len(v.holders) == 0 && slices.Contains(wishes[i].Able, true)
+		waits := len(v.Queue.Held()) > 0 || v.pressed && !bulkHasRoom
+		c.Crowded = c.Crowded || waits && len(v.holders) == 0 && slices.Contains(wishes[i].Able, true)
+		bulkHasRoom = bulkHasRoom || v.pressed && len(v.holders) > 0
 	}
 }
 

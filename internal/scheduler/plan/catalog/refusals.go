@@ -65,6 +65,17 @@ func (c *Catalog) needed(bytes int64) string {
 // WhyNoRoom says why the provers could not hold all the versions that would be active after a switch, or returns "". It allows a
 // switch that makes nothing worse, so that a cluster which has lost provers can still roll back. It counts only versions that have been described.
 func (c *Catalog) WhyNoRoom(before, after []shape.Digest) string {
+	tooLarge := func(models []shape.Digest) (whys []string) {
+		for _, v := range c.Versions {
+			if v.Shape != nil && slices.Contains(models, v.Model) && c.WhyTooLarge(v) != "" {
+				whys = append(whys, c.WhyTooLarge(v))
+			}
+		}
+		return whys
+	}
+	if len(tooLarge(after)) > len(tooLarge(before)) {
+		return tooLarge(slices.DeleteFunc(slices.Clone(after), func(model shape.Digest) bool { return slices.Contains(before, model) }))[0]
+	}
 	lacking := func(models []shape.Digest) (bytes int64) {
 		var sizes []int64
 		for _, v := range c.Versions {

@@ -83,6 +83,9 @@ func (d *Dispatcher) hasTime(b *workload.Batch) bool {
 	return b.Patient() && b.Due.Sub(d.clock.Now) > d.clock.Target
 }
 
+// TakesPatient reports whether one more task that has time may start.
+func (d *Dispatcher) TakesPatient() bool { return d.sparePatient() > 0 }
+
 // sparePatient is how many more tasks that have time may start.
 func (d *Dispatcher) sparePatient() int {
 	spare := d.maxPatient

@@ -2,7 +2,6 @@ package headroom
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
@@ -20,7 +19,7 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	if !known || !h.clock.Warm() {
 		return nil
 	}
-	if ask.Class == service.Bulk && terms.Price > 0 {
+	if ask.Class == service.Bulk && terms.Price > 0 && !h.shut(v) {
 		return h.admitBulk(v, ask)
 	}
 	var all admission.Controller
@@ -29,7 +28,11 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	return &admission.Verdict{Admitted: permit != nil, Busy: busy}
 }
 
-// admitBulk leaves the last of the room to the tenants that have no bulk work yet.
+// leastSpare is the smallest part of the fleet that admission expects to be left with.
+const leastSpare = 1.0 / 9
+
+// admitBulk counts only on the provers that would outlast the largest zone or prover.
+// It leaves the last of the room to the tenants that have no bulk work yet.
 func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Verdict {
 	mark, due := clock.DueMark, h.clock.Now.Add(ask.Within)
 	for _, j := range h.requests.Jobs() {
@@ -37,16 +40,16 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 			mark = clock.AdmitMark
 		}
 	}
-	ahead, behind := h.batcher.Backlog(v).Total, math.Inf(1)
+	menu := v.Menu.Short()
+	ahead, behind, kept := h.batcher.Backlog(v).Total, math.Inf(1), max(menu.Bulk.Pool.Spare, leastSpare)
 	h.eachBulk(v.Team, func(j *queue.OpenJob, work float64) {
 		if j.Due.After(due) {
-			behind = min(behind, h.spare(clock.DueMark, j.Due)-work)
+			behind = min(behind, h.spare(clock.DueMark, j.Due, kept)-work)
 		} else {
 			ahead = work
 		}
 	})
-	menu := v.Menu.Short()
-	room := min(h.spare(mark, due)-ahead-menu.Cover(ask.Count).Tail, behind)
+	room := min(h.spare(mark, due, kept)-ahead-menu.Cover(ask.Count).Tail, behind)
 	if work := menu.Closed(ask.Count); work > room {
 		wait := min(max(clock.Duration(work-room), time.Second), time.Minute)
 		return &admission.Verdict{Busy: service.Busy{Fit: int(float64(ask.Count) * max(0, room) / work), RetryAfter: wait}}
@@ -54,9 +57,10 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 	return &admission.Verdict{Admitted: true}
 }
 
-// spare is the seconds that the other classes should leave for bulk work, in a fraction of the time until it is due.
-func (h *Headroom) spare(mark float64, due time.Time) float64 {
-	return mark * due.Sub(h.clock.Now).Seconds() * (1 - h.batcher.Load(queue.Bulk))
+// spare is the seconds that the other classes should leave for bulk work, in a fraction of the time until it is due, if a
+// fraction of the fleet is kept.
+func (h *Headroom) spare(mark float64, due time.Time, kept float64) float64 {
+	return mark * due.Sub(h.clock.Now).Seconds() * h.batcher.LeftForBulk(kept)
 }
 
 // bulkSlack is how much more work could pass the bulk jobs, besides the live load, and leave them all on time.
@@ -85,18 +89,21 @@ func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work fl
 
 // FindUrgent finds the bulk jobs that could be late if the tenants took equal turns.
 func (h *Headroom) FindUrgent() {
-	own, all := map[string]float64{}, 0.0
+	own, all, loaded := map[string]float64{}, 0.0, 0.0
 	upTo := map[*queue.OpenJob]float64{} // its tenant's work up to its end
 	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
+		_, lines := j.Left()
+		loaded += float64(lines) * h.catalog.Version(j.Model).BulkPrice // which have their places already
 		own[j.Key.Tenant] += work - all
 		upTo[j], all = own[j.Key.Tenant], work
 	})
 	// Those that are due before an urgent one must not wait for it.
-	urgent := false
-	for _, j := range slices.Backward(h.requests.Jobs()) {
-		if work, ok := upTo[j]; ok {
-			urgent = urgent || min(work*float64(len(own)), all) > h.spare(clock.LateMark, j.Due)
-			j.SetUrgent(urgent)
+	var last time.Time
+	for j, work := range upTo {
+		work = min(loaded+work*float64(len(own)), all) + h.catalog.Version(j.Model).Menu.Short().Bulk.Latency()
+		if j.Due.After(last) && work > h.spare(clock.LateMark, j.Due, 1) {
+			last = j.Due
 		}
 	}
+	h.requests.SetUrgent(func(j *queue.OpenJob) bool { return !j.Due.After(last) })
 }

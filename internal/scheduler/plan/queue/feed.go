@@ -12,13 +12,34 @@ import (
 // has had before it. So tenants get equal time, and a small job passes another tenant's whole night. Only jobs that would
 // be late that way go first, by their due times.
 
+// Every load draws on one of these budgets, give or take its last piece. So jobs of one kind can't take all from another.
+type purpose int
+
 const (
-	// maxLineBytes bounds the loaded lines of bulk jobs, and again those of the other jobs, give or take one piece of each job that is loading.
-	maxLineBytes = 160 << 20
-	// maxReads bounds the small jobs that are loaded into one lane at once.
+	forStandard purpose = iota // and live
+	forBulk
+	forUrgent  // what urgent bulk jobs may have even if forBulk is spent
+	forFailing // lines that are read only to be failed
+	forRetry   // reads of jobs whose last read failed
+	purposes
+)
+
+// A budget is memory for lines, loaded or on their way, and reads that may be in flight.
+type budget struct{ bytes, reads int }
+
+var budgets = [purposes]budget{
+	forStandard: {160 << 20, 128}, forBulk: {160 << 20, 64}, forUrgent: {32 << 20, 16}, forFailing: {64 << 20, 64}, forRetry: {32 << 20, 64},
+}
+
+func (b budget) left() bool { return b.bytes > 0 && b.reads > 0 }
+
+const (
+	// maxReads bounds the small jobs that are loaded into one lane at once, and one tenant's reads in each budget.
 	maxReads = 16
-	// failAtOnce is how many lines are loaded at a time only to fail.
-	failAtOnce = 8192
+	// SlowRead is how long other jobs wait for a read.
+	SlowRead = 5 * time.Second
+	// MinRequestBytes is the memory of a small request: its header, and its share of the proofs that wait to be joined.
+	MinRequestBytes = 2 << 10
 )
 
 // A Feed asks for about so many of a job's lines.
@@ -27,8 +48,27 @@ type Feed struct {
 	Lines int
 }
 
-// SetUrgent says whether a bulk job would be late if it waited for its tenant's turn.
-func (j *OpenJob) SetUrgent(urgent bool) { j.urgent = urgent }
+// SetUrgent says which bulk jobs would be late if they waited for their tenants' turns. Their loaded lines move ahead too.
+func (t *Table) SetUrgent(urgent func(*OpenJob) bool) {
+	moved := map[*Waiting]bool{}
+	for _, j := range t.jobs.list {
+		was := j.urgent
+		if j.urgent = j.Lane == Bulk && urgent(j); was || !j.urgent {
+			continue
+		}
+		place := t.jobs.next(j)
+		for _, r := range j.lines {
+			if r.Due = place; r.group == nil {
+				moved[r.waiting()] = true
+			} else if r.group.Due.After(place) {
+				r.group.Due = place
+			}
+		}
+	}
+	for w := range moved {
+		w.sort()
+	}
+}
 
 // next is the place of the next line of a job to be loaded.
 func (s *jobs) next(j *OpenJob) time.Time {
@@ -51,68 +91,172 @@ func (s *jobs) load(now time.Time, r *request) {
 	}
 }
 
-// Feeds returns the lines that should be loaded now. batch returns the rows of a version's batches, or 0 if no prover can
-// take it. Fed must answer each.
-func (t *Table) Feeds(batch func(model [32]byte) int) (feeds []Feed) {
-	room, failing := map[bool]int{false: maxLineBytes, true: maxLineBytes}, 0 // by whether they are bulk
-	loading := map[*Waiting]int{}                                             // the lines that are on their way
-	lacks := func(j *OpenJob) int {
-		if j.Lane == Bulk {
-			return batch(j.Model) - j.queue.lanes[Bulk].Len()
-		}
-		return batch(j.Model) - j.queue.lanes[j.Lane].dueBy(j.Place)
+func (j *OpenJob) lineBytes() int { return max(j.queue.bytes, j.InputBytes, MinRequestBytes) }
+
+func (l Lane) purpose() purpose {
+	if l == Bulk {
+		return forBulk
 	}
-	expected := func(j *OpenJob) int { return max(j.Unloaded, batch(j.Model)/maxReads) }
-	var hungry []*OpenJob
+	return forStandard
+}
+
+// A read is some of a job's lines that are being loaded.
+type read struct {
+	lines   int
+	purpose purpose
+	began   time.Time
+}
+
+// A supply is what is left of the budgets, and what is on its way.
+type supply struct {
+	left [purposes]budget
+	// loading counts the lines that should soon join each lane. starved says that a job has gone without for lack of memory.
+	loading map[*Waiting]int
+	starved bool
+	// reads counts each tenant's. The slow tenants have a read that hangs, and their next may too, so they go last.
+	reads map[string][purposes]int
+	slow  map[string]bool
+}
+
+// countLoaded charges a job's loaded lines.
+func (s *supply) countLoaded(j *OpenJob) {
+	failing := 0
+	if j.failing {
+		failing = j.loaded - j.started() // those go on, for as long as the provers take
+	}
+	s.left[forFailing].bytes -= failing * j.lineBytes()
+	bytes := (j.loaded - failing) * j.lineBytes()
+	if s.left[j.Lane.purpose()].bytes -= bytes; j.urgent {
+		s.left[forUrgent].bytes -= bytes
+	}
+}
+
+// countRead charges a job's read. Its version's batches have so many rows.
+func (s *supply) countRead(now time.Time, j *OpenJob, rows int) {
+	p, reads := j.read.purpose, s.reads[j.Key.Tenant]
+	reads[p]++
+	s.left[p], s.reads[j.Key.Tenant] = budget{s.left[p].bytes - j.read.lines*j.lineBytes(), s.left[p].reads - 1}, reads
+	switch {
+	case p >= forFailing:
+	case now.Sub(j.read.began) < SlowRead:
+		s.loading[&j.queue.lanes[j.Lane]] += max(j.Unloaded, rows/maxReads)
+	default:
+		s.slow[j.Key.Tenant] = true
+	}
+}
+
+// purposeOf returns the budget of a job's next read, and whether that may begin.
+func (s *supply) purposeOf(j *OpenJob) (p purpose, ok bool) {
+	switch p = j.Lane.purpose(); {
+	case j.failing:
+		p = forFailing
+	case j.urgent && !s.left[p].left():
+		p = forUrgent
+	}
+	if s.left[p].bytes <= 0 {
+		s.starved = s.starved || !j.failing
+		return p, false
+	}
+	if j.stuck {
+		p = forRetry
+	}
+	return p, s.left[p].left() && s.reads[j.Key.Tenant][p] < maxReads
+}
+
+// Feeds returns the lines that should be loaded now. rows are those of each version's batches, unless it can't use any lines.
+// Fed must answer each.
+func (t *Table) Feeds(now time.Time, rows map[*Queue]int) (feeds []Feed) {
+	s := supply{left: budgets, loading: map[*Waiting]int{}, reads: map[string][purposes]int{}, slow: map[string]bool{}}
 	for _, j := range t.jobs.list {
-		room[j.Lane == Bulk] -= j.loaded * j.queue.bytes
-		switch {
-		case j.failing && j.asked && !j.stuck:
-			failing += failAtOnce
-		case j.failing:
-			failing += j.loaded - j.started() // those go on, for as long as the provers take
-		case j.asked && !j.stuck:
-			room[j.Lane == Bulk] -= min(j.Unloaded, max(0, lacks(j))) * j.queue.bytes
-			loading[&j.queue.lanes[j.Lane]] += expected(j)
-		}
-		if j.Unloaded > 0 && !j.asked && j.reserved.IsZero() && (j.failing || lacks(j) > 0) {
-			hungry = append(hungry, j)
+		if s.countLoaded(j); j.read != nil {
+			s.countRead(now, j, rows[j.queue])
 		}
 	}
-	slices.SortStableFunc(hungry, func(a, b *OpenJob) int { return t.jobs.next(a).Compare(t.jobs.next(b)) })
-	for _, j := range hungry {
-		lane, lines := &j.queue.lanes[j.Lane], 0
-		switch {
-		case j.failing && failing < failAtOnce:
-			lines = min(j.Unloaded, failAtOnce)
-			failing += lines
-		case !j.failing && loading[lane] < lacks(j) && room[j.Lane == Bulk] > 0:
-			if lines = min(j.Unloaded, lacks(j)-loading[lane], 1+maxLineBytes/j.queue.bytes); !j.stuck {
-				loading[lane] += expected(j)
-			}
-			if room[j.Lane == Bulk] -= lines * j.queue.bytes; j.Lane == Bulk && !j.urgent {
-				t.jobs.turn = t.jobs.served[j.Key.Tenant]
-			}
-		default:
+	for _, j := range t.jobs.hungry(rows, s.slow) {
+		wanted := j.Unloaded
+		if !j.failing {
+			wanted = min(wanted, j.lacks-s.loading[&j.queue.lanes[j.Lane]])
+		}
+		if wanted <= 0 {
 			continue
 		}
-		j.asked, feeds = true, append(feeds, Feed{j.Key, lines})
+		p, ok := s.purposeOf(j.OpenJob)
+		if !ok {
+			continue
+		}
+		if p == forBulk && !j.urgent {
+			t.jobs.turn = t.jobs.served[j.Key.Tenant]
+		}
+		j.read = &read{min(wanted, 1+s.left[p].bytes/j.lineBytes()), p, now}
+		s.countRead(now, j.OpenJob, rows[j.queue])
+		feeds = append(feeds, Feed{j.Key, j.read.lines})
 	}
-	t.jobs.loading, t.jobs.room = loading, room
+	t.jobs.supply = s
 	return feeds
 }
 
+// A hungryJob has lines to fail, or its lane lacks so many of a full batch.
+type hungryJob struct {
+	*OpenJob
+	lacks int
+	place time.Time
+}
+
+// hungry lists those in the order in which they are loaded. The ones whose last reads failed take turns.
+func (s *jobs) hungry(rows map[*Queue]int, slow map[string]bool) (list []hungryJob) {
+	for _, j := range s.list {
+		if j.Unloaded == 0 || j.read != nil || !j.reserved.IsZero() {
+			continue
+		}
+		h, lane := hungryJob{OpenJob: j}, &j.queue.lanes[j.Lane]
+		if !j.failing {
+			if h.lacks = rows[j.queue] - lane.Len(); j.Lane != Bulk || j.urgent {
+				h.lacks = rows[j.queue] - lane.dueBy(s.next(j))
+			}
+			if h.lacks <= 0 {
+				continue
+			}
+			if h.place = s.next(j); slow[j.Key.Tenant] {
+				h.place = h.place.AddDate(1000, 0, 0)
+			}
+		}
+		if j.stuck {
+			h.place = j.lastRead
+		}
+		list = append(list, h)
+	}
+	slices.SortStableFunc(list, func(a, b hungryJob) int { return a.place.Compare(b.place) })
+	return list
+}
+
 // Loading reports whether lines are on their way to a lane, as of the last call of Feeds.
-func (t *Table) Loading(lane *Waiting) bool { return t.jobs.loading[lane] > 0 }
+func (t *Table) Loading(lane *Waiting) bool { return t.jobs.supply.loading[lane] > 0 }
 
 // Roomy reports whether a third of the memory for a lane's lines is free, as of the last call of Feeds.
 func (t *Table) Roomy(lane Lane) bool {
-	return len(t.jobs.list) == 0 || t.jobs.room[lane == Bulk] > maxLineBytes/3
+	return len(t.jobs.list) == 0 || t.jobs.supply.left[lane.purpose()].bytes > budgets[lane.purpose()].bytes/3
 }
+
+// Starved reports whether a job's lines were not loaded for lack of memory, at the last call of Feeds.
+func (t *Table) Starved() bool { return t.jobs.supply.starved }
 
 // Fed says that a job's lines have been added, or could not be. SetJob must follow.
 func (t *Table) Fed(job Job) {
-	if j := t.jobs.byKey[job.Key]; j != nil {
-		j.asked, j.stuck = false, job.Unloaded >= j.Unloaded
+	if j := t.jobs.byKey[job.Key]; j != nil && j.read != nil {
+		j.read, j.lastRead, j.stuck = nil, j.read.began, job.Unloaded >= j.Unloaded
 	}
+}
+
+// Unload gives the lines that wait in a queue back to their jobs, and returns them.
+func (t *Table) Unload(q *Queue) (keys []Key) {
+	for l := range Lanes {
+		for _, r := range q.lanes[l].requests {
+			if r.job != nil {
+				keys = append(keys, r.Key)
+				t.jobs.addUnloaded(r.job, 1)
+			}
+		}
+	}
+	t.Decide(keys)
+	return keys
 }

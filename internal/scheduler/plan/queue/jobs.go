@@ -17,6 +17,8 @@ type Job struct {
 	Expires       time.Duration
 	// Unloaded counts its lines that have no outcome, and have not been added to the table.
 	Unloaded int
+	// InputBytes is the size of a line as it is stored.
+	InputBytes int
 	// Cancelled says to fail the lines that are in no batch.
 	Cancelled bool
 }
@@ -27,6 +29,8 @@ type OpenJob struct {
 	// Lane and Place are those of its lines. A bulk job has no place: each of its lines gets one as it is loaded.
 	Lane  Lane
 	Place time.Time
+	// Pressing says that it is a bulk job which can wait no longer for its version to be loaded.
+	Pressing bool
 
 	queue  *Queue
 	lines  []*request // the loaded ones, and some that are gone
@@ -35,8 +39,10 @@ type OpenJob struct {
 	reserved time.Time
 	// failing says that its lines are loaded only to fail, and urgent that it can't wait for its tenant's turn.
 	failing, urgent bool
-	// asked says that some of its lines are being loaded, and stuck that the last such call loaded none.
-	asked, stuck bool
+	// read is nil unless some of its lines are being loaded. stuck says that the last read, which began at lastRead, loaded none.
+	read     *read
+	lastRead time.Time
+	stuck    bool
 }
 
 // Left counts the job's lines that are yet to be proved.
@@ -46,6 +52,9 @@ func (j *OpenJob) Left() (unloaded, loaded int) {
 	}
 	return j.Unloaded, j.loaded
 }
+
+// Press sets Pressing, for good.
+func (j *OpenJob) Press() { j.Pressing = true }
 
 // started counts the job's lines that are in batches.
 func (j *OpenJob) started() (lines int) {
@@ -61,8 +70,7 @@ type jobs struct {
 	list     []*OpenJob // by due time
 	byKey    map[Key]*OpenJob
 	unloaded int
-	loading  map[*Waiting]int
-	room     map[bool]int // the bytes that are free for lines, by whether they are bulk
+	supply   supply
 	// served is the seconds of bulk work that each tenant with a bulk job has had loaded (see Table.Feeds).
 	// A tenant that joins them starts from turn, which is that of the last to be chosen.
 	served map[string]float64
@@ -93,9 +101,13 @@ func (t *Table) SetJob(job Job) {
 		t.jobs.list, t.jobs.byKey[job.Key] = slices.Insert(t.jobs.list, i, j), j
 		t.nextExpiry = min(t.nextExpiry, j.Expires)
 	}
-	j.queue.hold(job.Key.Tenant, j.Class, job.Unloaded-j.Unloaded)
-	t.jobs.unloaded += job.Unloaded - j.Unloaded
-	j.Unloaded, j.Cancelled, j.failing = job.Unloaded, job.Cancelled, j.failing || job.Cancelled
+	t.jobs.addUnloaded(j, job.Unloaded-j.Unloaded)
+	j.Cancelled, j.failing = job.Cancelled, j.failing || job.Cancelled
+}
+
+func (s *jobs) addUnloaded(j *OpenJob, lines int) {
+	j.queue.hold(j.Key.Tenant, j.Class, lines)
+	j.Unloaded, s.unloaded = j.Unloaded+lines, s.unloaded+lines
 }
 
 // Reserve counts a job that has been admitted as open, until the given time or until SetJob tells of it.
@@ -116,7 +128,7 @@ func (t *Table) Release(key Key) {
 // ForgetJobs drops the jobs that have ended, and those that were admitted and never recorded.
 func (t *Table) ForgetJobs(now time.Time) {
 	t.jobs.drop(func(j *OpenJob) bool {
-		return j.Unloaded+j.loaded == 0 && !j.asked || !j.reserved.IsZero() && now.After(j.reserved)
+		return j.Unloaded+j.loaded == 0 && j.read == nil || !j.reserved.IsZero() && now.After(j.reserved)
 	})
 }
 
@@ -129,8 +141,7 @@ func (s *jobs) drop(ended func(*OpenJob) bool) {
 			}
 			return false
 		}
-		j.queue.hold(j.Key.Tenant, j.Class, -j.Unloaded)
-		s.unloaded -= j.Unloaded
+		s.addUnloaded(j, -j.Unloaded)
 		delete(s.byKey, j.Key)
 		return true
 	})

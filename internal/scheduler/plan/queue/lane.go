@@ -61,6 +61,15 @@ func (w *Waiting) dueBy(t time.Time) int {
 	return sort.Search(w.Len(), func(i int) bool { return w.Due(i).After(t) })
 }
 
+// Companions counts the bulk lines that may share a batch with the first. An urgent one waits only for those that are due
+// within so long after it.
+func (w *Waiting) Companions(within time.Duration) int {
+	if w.Due(0).Before(never) {
+		return w.dueBy(w.Due(0).Add(within))
+	}
+	return w.Len()
+}
+
 // Len counts the requests.
 func (w *Waiting) Len() int { return len(w.requests) }
 

@@ -84,9 +84,11 @@ func (w *Workload) Stalled(v *catalog.Version) bool { return w.suspectFor(v, sta
 func (w *Workload) Stalling(v *catalog.Version) bool { return w.suspectFor(v, stallMark/2) }
 
 func (w *Workload) suspectFor(v *catalog.Version, mark float64) bool {
-	return slices.ContainsFunc(w.Batches, func(b *Batch) bool {
-		return b.Version == v && !b.suspectSince.IsZero() && !b.Trial() && w.clock.Since(b.suspectSince).Seconds() > w.clock.Mark(mark)
-	})
+	return slices.ContainsFunc(w.Batches, func(b *Batch) bool { return b.Version == v && w.isSuspect(b, mark) })
+}
+
+func (w *Workload) isSuspect(b *Batch, mark float64) bool {
+	return !b.suspectSince.IsZero() && !b.Trial() && w.clock.Since(b.suspectSince).Seconds() > w.clock.Mark(mark)
 }
 
 // Idle reports whether every batch has been passed.

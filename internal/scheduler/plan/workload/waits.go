@@ -11,6 +11,20 @@ import (
 // Unserved reports whether a version lacks a prover that can take it, or a sealer.
 func (w *Workload) Unserved(v *catalog.Version) bool { return v.Menu == nil || w.meter.Sealers() == 0 }
 
+// Halted reports whether a version's work can't progress. It then admits no class, and none of its lines are loaded.
+func (w *Workload) Halted(v *catalog.Version) bool { return w.Unserved(v) || w.Stalled(v) }
+
+// Shed gives up a halted version's batches that are not live. A stalled one keeps its first, to be tried until it fails.
+func (w *Workload) Shed(v *catalog.Version) {
+	own := slices.DeleteFunc(slices.Clone(w.Batches), func(b *Batch) bool { return b.Version != v || b.Trial() })
+	kept := slices.IndexFunc(own, func(b *Batch) bool { return !w.Unserved(v) && w.isSuspect(b, stallMark) })
+	for i, b := range own {
+		if i != kept && b.Service != service.Live {
+			w.Requeue(b)
+		}
+	}
+}
+
 // Waits returns the test of whether requests are merely waiting: their version is Unserved, or the workers are at other
 // batches. All of a stalled version's requests count as being tried, or it would stay shut while its batches failed one by one.
 func (w *Workload) Waits() queue.WaitTest {

@@ -1,0 +1,205 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+	"github.com/sliceproof/sliceproof/internal/service"
+)
+
+// expectDoneInTime lets time pass until a job has ended or is due.
+func (s *sim) expectDoneInTime(j *simJob, meanwhile func(time.Duration)) {
+	s.Helper()
+	if j == nil {
+		s.Fatal("the job was refused")
+	}
+	for j.ended.IsZero() && s.now.Before(j.Due) {
+		meanwhile(time.Second)
+	}
+	if j.ended.IsZero() || s.failed > 0 {
+		s.Errorf("%d of %d lines were done in time: %v", j.decided, j.lines, s)
+	}
+}
+
+func (s *sim) idle(d time.Duration) { s.run(0, d) }
+
+// fillWithBulk submits about the largest bulk job that is admitted.
+func (s *sim) fillWithBulk(within time.Duration) *simJob {
+	ask := service.Ask{Tenant: "0", Job: "all", Model: s.models[0].digest, Class: service.Bulk, Count: 10_000_000, Within: within}
+	return s.mustSubmitJob(0, service.Bulk, s.planner.AdmitJob(s.now, ask).Busy.Fit*95/100, within)
+}
+
+// A new scheduler finds the jobs before it has read their version's manifest.
+func TestCancelledJobsAreReadAFewAtATime(t *testing.T) {
+	for name, c := range map[string]struct{ jobs, lines, bytes int }{"wide": {4800, 16, 600 << 10}, "many": {18_000, 2, 100}} {
+		t.Run(name, func(t *testing.T) {
+			s, jobs := newStory(t), map[queue.Key]*queue.Job{}
+			for i := range c.jobs {
+				key := queue.Key{Tenant: strconv.Itoa(i % 20), ID: strconv.Itoa(i)}
+				jobs[key] = &queue.Job{Key: key, Model: shape.Digest{2}, Class: service.Bulk, Unloaded: c.lines, InputBytes: c.bytes, Cancelled: true}
+				s.planner.SetJob(s.now, *jobs[key])
+			}
+			for loaded, failed := 0, 0; failed < 5000; s.wait(TickEvery) {
+				feeds := commands[command.Feed](s)
+				for _, expired := range commands[command.Expire](s) {
+					s.planner.Decide(s.now, expired.Keys...)
+					failed += len(expired.Keys)
+				}
+				s.told = nil
+				for _, feed := range feeds {
+					loaded += feed.Lines
+				}
+				if bytes := (loaded - failed) * c.bytes; len(feeds) > 64 || bytes > 65<<20 || s.now.Sub(epoch) > time.Minute {
+					t.Fatalf("%d reads at once, %d MiB of lines, and %d lines failed", len(feeds), bytes>>20, failed)
+				}
+				for _, feed := range feeds {
+					j := jobs[feed.Job]
+					for range feed.Lines {
+						key := queue.Key{Tenant: j.Key.Tenant, ID: j.Key.ID + "/" + strconv.Itoa(j.Unloaded)}
+						s.planner.Accept(s.now, queue.Request{Key: key, Job: j.Key.ID, Model: j.Model, Class: j.Class})
+						j.Unloaded--
+					}
+					s.planner.Fed(s.now, *j)
+				}
+			}
+		})
+	}
+}
+
+// Each of these halts the first version, and no other.
+var halts = map[string]func(*sim, *simProver){
+	"no prover has it": func(s *sim, p *simProver) {
+		p.forge = func(o *fleet.Offer) { o.Loaded = []shape.Digest{s.models[1].digest} }
+	},
+	"its tasks fail": func(s *sim, p *simProver) {
+		p.fails = func(a *workload.Attempt) bool { return a.Order.Batch.Model == s.models[0].digest }
+	},
+}
+
+func TestAHaltedVersionTakesNoBulkJobAndHoldsUpNoOther(t *testing.T) {
+	for name, halt := range halts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, wide := newCluster(t, 1, prompt, separate(3, 4)), scorer(0)
+			wide.RowBytes = 16 << 10 // so three pieces take all the memory for lines
+			s.mustPublish(wide, smallModel(1))
+			stranded := s.mustSubmitJob(0, service.Bulk, 100_000, night)
+			s.idle(4 * time.Second)
+			for _, p := range s.provers {
+				halt(s, p)
+			}
+			if s.steadily(deadline/3, 0, 2); s.submitJob(2, wide, service.Bulk, 10, night) != nil {
+				t.Error("it took a job")
+			}
+			patient := s.submitJob(2, s.models[1], service.Bulk, 5000, night)
+			s.expectDoneInTime(s.submitJob(1, s.models[1], service.Bulk, 500, 20*time.Second), s.idle)
+			if s.idle(deadline / 2); patient.ended.IsZero() {
+				t.Error("a job that is not urgent was held up")
+			}
+			for _, p := range s.provers {
+				p.forge, p.fails = nil, nil
+			}
+			s.expectDoneInTime(stranded, s.idle)
+		})
+	}
+}
+
+func TestWithNoSealerABulkJobIsBusy(t *testing.T) {
+	s := newStory(t, "a")
+	for _, sealers := range []float64{0, 1} {
+		s.planner.SetSealers(sealers)
+		verdict := s.planner.AdmitJob(s.now, service.Ask{Job: "j", Model: theModel, Class: service.Bulk, Count: 10, Within: night})
+		s.expect(verdict.Admitted == (sealers > 0), "it should be admitted only with a sealer")
+	}
+}
+
+func TestASmallBulkJobIsOnTimeBehindANightsJob(t *testing.T) {
+	t.Parallel()
+	s := newMachine(t, 2, 2)
+	s.mustSubmitJob(0, service.Bulk, 400_000, night)
+	for _, within := range []time.Duration{20 * time.Second, 40 * time.Second, 10 * time.Second} {
+		s.run(1, 20*time.Second)
+		s.expectDoneInTime(s.mustSubmitJob(1, service.Bulk, 10, within), s.idle)
+	}
+}
+
+func TestALoadedBulkJobIsNotPassedByALaterOneThatIsUrgent(t *testing.T) {
+	t.Parallel()
+	s := newExchange(t, 0, 1, 4)
+	for tenant := range 3 {
+		s.mustSubmitJob(2+tenant, service.Bulk, 1_000_000, night)
+	}
+	s.idle(time.Minute)
+	soon := s.mustSubmitJob(1, service.Bulk, 10, 3*time.Minute)
+	for soon.Unloaded > 0 {
+		s.advance()
+	}
+	s.fillWithBulk(10 * time.Minute)
+	s.expectDoneInTime(soon, s.idle)
+}
+
+func TestAnAcceptedBulkJobOutlastsTheLargestProverOrZone(t *testing.T) {
+	for name, zones := range map[string][]string{"prover": {"", ""}, "zone": {"a", "a", "a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newExchange(t, 0, len(zones), 4)
+			for i, p := range s.provers {
+				p.zone = zones[i]
+			}
+			light := func(d time.Duration) { s.trade(d, 1, 0) }
+			s.mustSubmitJob(1, service.Bulk, 2_000_000, night)
+			light(2 * time.Minute)
+			j := s.fillWithBulk(5 * time.Minute)
+			s.kill(s.provers[:len(zones)-1]...)
+			s.expectDoneInTime(j, light)
+		})
+	}
+}
+
+func TestReadsThatHangHoldUpNoOtherTenantsJob(t *testing.T) {
+	t.Parallel()
+	s := newExchange(t, 0, 3, 4)
+	for i := range 200 {
+		j := s.mustSubmitJob(0, service.Bulk, []int{20, 10_000}[i%2], night)
+		j.unreadable, j.hangs = true, 30*time.Second
+	}
+	for range 5 {
+		s.expectDoneInTime(s.mustSubmitJob(1, service.Bulk, 20, 20*time.Second), s.idle)
+		s.idle(11 * time.Second)
+	}
+}
+
+// The only prover can hold one of the two versions.
+func TestABulkJobGetsMemoryInTime(t *testing.T) {
+	for _, election := range []bool{false, true} {
+		s := newCluster(t, 1, prompt, separate(1, 4))
+		s.provers[0].forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 150<<20, 150<<20 }
+		s.mustPublish(scorer(0), scorer(1))
+		s.steadily(time.Minute, 1)
+		j := s.mustSubmitJob(0, service.Bulk, 50_000, 15*time.Minute)
+		if s.steadily(time.Minute, 0, 1); election {
+			s.failOver(0)
+		}
+		s.expectDoneInTime(j, func(d time.Duration) { s.steadily(d, 0, 1) })
+		if s.drain(); s.waitsOf(service.Live).slowest > deadline.Seconds() {
+			t.Error("live work was late:", s)
+		}
+	}
+}
+
+func TestAVersionThatFitsNoProverIsNotActivated(t *testing.T) {
+	s, large := newStory(t, "a"), newSimModel(2, chain(3, 3, costs{slice: 1}, 2))
+	large.Classes[0].Memory = 2 * storyMemory
+	s.planner.Describe(s.now, large.digest, large.Model, large.costs)
+	fits, tooLarge := []shape.Digest{theModel}, []shape.Digest{large.digest}
+	s.expect(strings.Contains(s.planner.WhyNoRoom(fits, tooLarge), "smallest batch needs"), "it should be refused, with what it needs")
+	s.expect(s.planner.WhyNoRoom(tooLarge, slices.Concat(fits, tooLarge)) == "", "it should stop no other switch")
+}
