@@ -6,4 +6,4 @@ An independent tester sent a bulk job of 20,000 lines to a cluster with a deadli
 
 **Fix.** A bulk line's time stops while there is no prover: `TestStuckBulkOutlastsTheLossOfItsProvers`. Starting it anew would be simpler, but a batch that kills every prover would then never end.
 
-**Left.** By the code, the time still runs beside a prover that is live but too small for the batch. That was not played.
+**The rest.** A later audit showed that the time still ran beside a prover that was live but too small, and all 50 lines of a job failed. Every request now [ages only while it is being tried](../aging.md): `TestNoWorkFailsWhileNobodyCouldFinishIt`.

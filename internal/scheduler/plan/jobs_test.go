@@ -131,21 +131,6 @@ func TestASmallBulkJobIsOnTimeBehindANightsJob(t *testing.T) {
 	}
 }
 
-func TestALoadedBulkJobIsNotPassedByALaterOneThatIsUrgent(t *testing.T) {
-	t.Parallel()
-	s := newExchange(t, 0, 1, 4)
-	for tenant := range 3 {
-		s.mustSubmitJob(2+tenant, service.Bulk, 1_000_000, night)
-	}
-	s.idle(time.Minute)
-	soon := s.mustSubmitJob(1, service.Bulk, 10, 3*time.Minute)
-	for soon.Unloaded > 0 {
-		s.advance()
-	}
-	s.fillWithBulk(10 * time.Minute)
-	s.expectDoneInTime(soon, s.idle)
-}
-
 func TestAnAcceptedBulkJobOutlastsTheLargestProverOrZone(t *testing.T) {
 	for name, zones := range map[string][]string{"prover": {"", ""}, "zone": {"a", "a", "a", "b"}} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,5 +20,19 @@ func TestACancellationDoesNotWaitForTheLinesThatHaveStarted(t *testing.T) {
 		if feeds := table.Feeds(time.Time{}, nil); (len(feeds) == 1) != started {
 			t.Errorf("with its loaded lines started (%t), the feeds are %v", started, feeds)
 		}
+	}
+}
+
+func TestAJobThatBecomesUrgentTakesItsLoadedLinesAhead(t *testing.T) {
+	table, now := NewTable(), time.Unix(1_700_000_000, 0)
+	for i, name := range []string{"soon", "night", "soon"} {
+		table.SetJob(Job{Key: Key{ID: name}, Class: service.Bulk, Due: now})
+		table.Add(now, Request{Key: Key{ID: strconv.Itoa(i)}, Job: name, Class: service.Bulk}, 0)
+	}
+	q := table.Queue([32]byte{})
+	closed := q.Take(Bulk, Bulk, 1)
+	table.SetUrgent(func(j *OpenJob) bool { return j.Key.ID == "soon" })
+	if next := q.Take(Bulk, Bulk, 1); !closed.Due.Before(never) || next.Keys[0].ID != "2" {
+		t.Errorf("its batch is due at %v, and line %s is next", closed.Due, next.Keys[0].ID)
 	}
 }
