@@ -38,3 +38,14 @@ func TestEachDesignPageHasADiagramAndInvariants(t *testing.T) {
 		}
 	}
 }
+
+// YAML allows that, and PyYAML does not.
+func TestTheDescriptionOfTheAPIRepeatsNoAnchor(t *testing.T) {
+	seen := map[string]bool{}
+	for _, anchor := range regexp.MustCompile(`[:-] (&\w+)`).FindAllStringSubmatch(string(must(os.ReadFile("../docs/reference/openapi.yaml"))), -1) {
+		if seen[anchor[1]] {
+			t.Errorf("openapi.yaml has %s twice", anchor[1])
+		}
+		seen[anchor[1]] = true
+	}
+}

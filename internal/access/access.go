@@ -83,11 +83,9 @@ func addTenant(
 			l.Tenants[tenant] = drawn
 			delete(l.Unconfirmed, tenant)
 		}
-		if after.Revoked[cluster.HashToken(l.Tenants[tenant])] { // through a gateway
-			delete(l.Tenants, tenant)
-		}
+		err = remember(l, after.Restrictions())
 		token = l.Tenants[tenant]
-		return remember(l, after.Restrictions())
+		return err
 	})
 	if err == nil && serial > 0 {
 		err = waitOut(ctx, store.LeaseEnd)
@@ -98,6 +96,9 @@ func addTenant(
 // checkFolder refuses a folder that disagrees with the stores about a tenant's token. One that a folder has issued is recorded
 // by the tenant's name alone.
 func checkFolder(l *deploy.Layout, known *grant.Ledger, tenant string) error {
+	if slices.Contains(erased(l), tenant) {
+		return grant.Erased(tenant)
+	}
 	own, unconfirmed := cluster.HashToken(l.Tenants[tenant]), cluster.HashToken(l.Unconfirmed[tenant])
 	if l.Tenants[tenant] != "" && known.Issued[own] == "" && !known.Revoked[own] {
 		return fmt.Errorf("the stores lack the token that cluster.json has for %s, as after a restore. "+

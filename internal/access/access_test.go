@@ -225,3 +225,21 @@ func TestNodesThatAreAddedAtOnceShareNoNameOrPort(t *testing.T) {
 	}
 	adding.Wait()
 }
+
+// Release 0.2.0 let a restore undo an erasure, and then gave the name out again.
+func TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults(t *testing.T) {
+	c := start(t)
+	must(add(t, c.Dir, "added-here", api.LimitsChange{}))
+	must(tellStores(t.Context(), c.Dir, grant.Issue(grant.First("added-at-a-gateway"), cluster.HashToken("secret"), "")))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Erased = []string{"added-here", "added-at-a-gateway", "spent"}
+		return nil
+	}))
+	if _, err := add(t, c.Dir, "spent", api.LimitsChange{}); err == nil {
+		t.Error("an erased name was given out")
+	}
+	must(0, Remember(t.Context(), c.Dir))
+	if erased := new(must(Remembered(c.Dir))).Erased(); !slices.Equal(erased, []string{"spent"}) {
+		t.Errorf("a restore would erase %q", erased)
+	}
+}

@@ -23,9 +23,17 @@ func EraseTenant(ctx context.Context, dir, tenant string) error {
 	if err != nil {
 		return err
 	}
-	// After a restore, the stores may know no token of a tenant that is being erased again.
-	if err := RevokeTenant(ctx, dir, tenant); err != nil && !(errors.Is(err, errNoToken) && slices.Contains(before.Erased, tenant)) {
-		return err
+	revoking := RevokeTenant(ctx, dir, tenant)
+	if errors.Is(revoking, errNoToken) { // as after a restore
+		revoking = withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
+			if has, err := stores.HasOutcomes(ctx, tenant); has || err != nil || slices.Contains(before.Erased, tenant) {
+				return err
+			}
+			return revoking
+		})
+	}
+	if revoking != nil {
+		return revoking
 	}
 	if err := destroyKey(ctx, dir, tenant); err != nil {
 		return err

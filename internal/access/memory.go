@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,37 +19,57 @@ import (
 
 // The operator's folder keeps a copy of the restrictions, for the day when the stores and the gateways have lost theirs.
 
-// remembered returns the restrictions that a layout has.
+// erased returns the tenants that a layout has as erased. It leaves out any that has since been given a token, as release 0.2.0 allowed
+// once a restore had undone the erasure. To erase that again would destroy its later results.
+func erased(l *deploy.Layout) []string {
+	return slices.DeleteFunc(slices.Clone(l.Erased), func(tenant string) bool { return l.Tenants[tenant] != "" })
+}
+
+// remembered returns a layout's copy of the stores' restrictions.
 func remembered(l *deploy.Layout) (t store.Tokens, err error) {
 	t.Merge(store.Tokens{Revoked: l.Revoked})
-	t.Merge(store.Tokens{Revoked: store.Erasing(l.Erased...)})
 	if l.Limits != nil {
 		err = json.Unmarshal(l.Limits, &t.Limits)
 	}
 	return t, err
 }
 
-// remember adds some to those.
+// remember adds some to those, and drops the tokens that they revoke.
 func remember(l *deploy.Layout, restrictions store.Tokens) error {
 	all, err := remembered(l)
 	all.Merge(restrictions)
-	if l.Revoked, l.Erased = all.Revoked, slices.Sorted(slices.Values(all.Erased())); err == nil && all.Limits != nil {
+	maps.DeleteFunc(l.Tenants, func(tenant, token string) bool {
+		return grant.Grant{Token: grant.First(tenant), Hash: cluster.HashToken(token)}.IsRevoked(&all)
+	})
+	l.Revoked, l.Erased = all.Revoked, slices.Compact(slices.Sorted(slices.Values(append(all.Erased(), l.Erased...))))
+	if err == nil && all.Limits != nil {
 		l.Limits, err = json.Marshal(all.Limits)
 	}
 	return err
 }
 
-// Remember copies the stores' restrictions into the folder, which has had no word of those that were made through a gateway.
+// Remember tells the folder what has been done through a gateway. It writes nothing unless there is news.
 func Remember(ctx context.Context, dir string) error {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return err
+	}
 	known, err := tellStores(ctx, dir, store.Tokens{})
 	if err != nil {
 		return err
 	}
-	restrictions := known.Restrictions()
-	if has, err := Remembered(dir); err != nil || new(restrictions.Beyond(has)).Empty() {
+	all, restrictions := grant.All(nil, known), known.Restrictions()
+	inUse := func(tenant string) bool {
+		return slices.ContainsFunc(all, func(g grant.Grant) bool { return g.Tenant == tenant && !g.IsRevoked(known) && !l.Revoked[g.Hash] })
+	}
+	if has, err := remembered(l); err != nil || new(restrictions.Beyond(has)).Empty() && !slices.ContainsFunc(l.Erased, inUse) {
 		return err
 	}
-	return deploy.Edit(dir, func(l *deploy.Layout) error { return remember(l, restrictions) })
+	return deploy.Edit(dir, func(latest *deploy.Layout) error {
+		l = latest
+		l.Erased = slices.DeleteFunc(l.Erased, inUse)
+		return remember(l, restrictions)
+	})
 }
 
 // Remembered returns the restrictions that a cluster's folder has. A store's host with no cluster.json has none.
@@ -59,7 +80,9 @@ func Remembered(dir string) (store.Tokens, error) {
 	} else if err != nil {
 		return store.Tokens{}, fmt.Errorf("%w: put it back", err)
 	}
-	return remembered(l)
+	all, err := remembered(l)
+	all.Merge(store.Tokens{Revoked: store.Erasing(erased(l)...)})
+	return all, err
 }
 
 // RevokeAgain gives stores that have gone back the Remembered restrictions, and returns once those are in force.

@@ -17,9 +17,14 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/client"
+	operator "github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // holding returns an admin's client whose proxy keeps a copy of each change, and a function that delivers those again.
@@ -115,4 +120,31 @@ func TestTokensAreRefusedBeforeTheyCouldStopTheCluster(t *testing.T) {
 	if more := g.tokens.All().Beyond(many).Issued; len(more) > 0 {
 		t.Error("it has added", more)
 	}
+}
+
+// The harness's gateway is told of no new keys, and does not read its keys.json again.
+func TestAGatewayThatMissedARetirementWritesNothingUnderTheOldMasterKey(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/before", claim("1")).is(202)
+	_, adding := deploy.AddMasterKey(t.Context(), h.Dir, pki.MasterKey{1})
+	_, retiring := operator.RetireMasterKeys(t.Context(), h.Dir, true)
+	h.must(errors.Join(adding, retiring))
+	g.call(alice, "PUT /v1/requests/after", claim("1")).is(503)
+}
+
+func TestATenantThatHasOnlyOutcomesCanBeErased(t *testing.T) {
+	h := newHarness(t)
+	g, version := h.start(), storetest.Activate(t.Context(), h.stores, "v1")
+	for _, tenant := range []string{"former", "other"} {
+		r := storetest.Request(0, version)
+		r.Header.Key.Tenant = tenant
+		storetest.AcceptPatiently(t.Context(), h.stores, r, version)
+		h.decide(body.Draft{Failures: []body.Failure{{Request: &r, Reason: "too late"}}})
+	}
+	if err := operator.EraseTenant(t.Context(), h.Dir, "former"); err != nil {
+		t.Error(err)
+	}
+	g.call(tokens.Admin, "DELETE /v1/admin/tenants/other?accept_loss=true", "").is(200)
+	g.call(tokens.Admin, "DELETE /v1/admin/tenants/misspelt?accept_loss=true", "").is(404)
 }

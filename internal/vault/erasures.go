@@ -22,6 +22,12 @@ func (k *Keys) IsErased(ctx context.Context, tenant string) (bool, error) {
 	return gone != nil, nil
 }
 
+// HasOutcomes tells a tenant whose tokens stayed behind in an earlier cluster from a name that is misspelt.
+func (v *Vault) HasOutcomes(ctx context.Context, tenant string) (bool, error) {
+	found, err := v.Store.Positions(ctx, tenant, store.Position{}, 1)
+	return len(found) > 0, err
+}
+
 // KeepErased erases again each tenant that the tokens list as erased, if the log lacks that, until ctx ends.
 func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log *slog.Logger) {
 	var done *store.Tokens

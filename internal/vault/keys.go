@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,9 @@ var ErrKeysLost = errors.New("the storage has lost its keyring, without which no
 
 // Keys are a process's copy of the stored ring. They are safe for concurrent use.
 type Keys struct {
+	// Leased returns the tokens of a node's lease, from which it hears of a retirement that it was not told of. It may be set before any call.
+	Leased func() *store.Tokens
+
 	keeper  store.KeyringKeeper
 	masters Masters
 	ring    atomic.Pointer[keyring.Ring]
@@ -37,7 +39,7 @@ func NewKeys(keeper store.KeyringKeeper, masters Masters) *Keys {
 // process loses that one's master key. So nothing is written in the old generation once a node has confirmed a replacement.
 func (k *Keys) Ring(ctx context.Context) (*keyring.Ring, error) {
 	return k.load(ctx, func(ring *keyring.Ring) error {
-		if !slices.Contains(k.masters(), ring.Master()) {
+		if !slices.Contains(k.masters(), ring.Master()) || k.Leased != nil && k.Leased().Revoked[retiredEntry(ring.Master())] {
 			return store.Unavailable(errors.New("the stored keyring is under a retired master key"))
 		}
 		return nil
@@ -128,18 +130,15 @@ func (k *Keys) needRing(ctx context.Context) (*keyring.Ring, error) {
 }
 
 // Watch keeps the ring up to date until ctx ends, so that a key which is destroyed leaves this process too. It returns
-// keyring.ErrLocked if the process has no ring, and can't open the stored one: its node could then do no work.
-func (k *Keys) Watch(ctx context.Context, log *slog.Logger) error {
+// keyring.ErrLocked if the process can't open the stored one: its node could then do no work.
+func (k *Keys) Watch(ctx context.Context) error {
 	const period = 10 * time.Second
 	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		soon, cancel := context.WithTimeout(ctx, period)
 		ring, err := k.offer(soon, store.Keyring{})
 		cancel()
-		switch locked := errors.Is(err, keyring.ErrLocked); {
-		case locked && ring == nil:
+		if errors.Is(err, keyring.ErrLocked) {
 			return err
-		case locked:
-			log.Error("this node could not start again", "error", err)
 		}
 		if pause = period; ring == nil {
 			pause = time.Second

@@ -36,9 +36,24 @@ func MastersOf(c *rpc.Credentials) Masters {
 	return func() []keyring.Key { return Given(c.Keys().MasterKeys...)() }
 }
 
+// retiredEntry stands for a retired master key in store.Tokens.Revoked.
+func retiredEntry(key keyring.Key) string { return "master key " + pki.MasterKey(key).Fingerprint() }
+
 // Rewrap puts the ring under another master key, and begins a generation that no earlier ring can read, in one step. No data is rewritten.
 func (v *Vault) Rewrap(ctx context.Context, master keyring.Key) error {
 	return v.change(ctx, func(ring *keyring.Ring, _ keyring.Key) store.Keyring { return ring.Renewed().Wrap(master) })
+}
+
+// AnnounceRetired follows Rewrap. It tells the nodes, by their leases, that every other master key is retired.
+func (v *Vault) AnnounceRetired(ctx context.Context, kept keyring.Key) error {
+	retired := store.Tokens{Revoked: map[string]bool{}}
+	for _, old := range v.masters() {
+		if old != kept {
+			retired.Revoked[retiredEntry(old)] = true
+		}
+	}
+	_, err := v.Tokens(ctx, retired)
+	return err
 }
 
 // change replaces the stored ring. f is given the latest, and the master key that it is under.

@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // AddTenant changes a tenant's limits, and gives it a token under its own name unless it has one.
@@ -77,11 +78,17 @@ func (h *Handler) EraseTenant(c *call.Call) error {
 	if c.R.URL.Query().Get("accept_loss") != "true" {
 		return problem.New(problem.Invalid, "accept_loss: must be true, to confirm that nobody will be able to read the tenant's results again")
 	}
-	if err := h.revoke(c, grant.OfTenant(name)); err != nil {
-		return err
-	}
+	revoking := h.revoke(c, grant.OfTenant(name))
 	ctx, cancel := c.StoreContext()
 	defer cancel()
+	if revoking != nil && problem.Explain(revoking).Kind == problem.NotFound && receipt.CheckID(name) == nil {
+		if has, err := h.Vault.HasOutcomes(ctx, name); has || err != nil {
+			revoking = err
+		}
+	}
+	if revoking != nil {
+		return revoking
+	}
 	switch err := h.Vault.Drain(ctx, name); {
 	case errors.Is(err, vault.ErrOpen):
 		return problem.New(problem.Unavailable, "%s is revoked, but %v, so nothing was erased yet", name, err).WithCode("still_pending")

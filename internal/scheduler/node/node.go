@@ -32,6 +32,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		held := lease.New(lease.Config{Node: n.Config, Credentials: n.Credentials, Stores: n.Stores, Log: log})
 		stores := vault.New(n.Stores, vault.MastersOf(n.Credentials))
 		stores.Clock, stores.Retention = n.Clock, n.Config.Retention.Duration
+		stores.Leased = held.Tokens.All
 		candidate := scheduler.NewCandidate(scheduler.Config{
 			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Log: log, Metrics: n.Registry,
 		})
@@ -40,7 +41,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		n.ServeProbes(func() bool { return !held.Lost() })
 		n.Serve(held.UnlessRevoked(candidate.Handler()))
 		n.Go(func(context.Context) { held.Run(n.Life) })
-		n.Go(func(life context.Context) { n.Fail(stores.Watch(life, log)) })
+		n.Go(func(life context.Context) { n.Fail(stores.Watch(life)) })
 		n.Go(stores.KeepSwitchesLogged)
 		keeper := retention.Keeper{Vault: stores, Stopwatch: retention.GatewaysStopwatch(n.Credentials), Roster: n.Config.Roster()}
 		n.Go(func(context.Context) { keeper.Run(n.Life, log) })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -139,7 +138,7 @@ func TestAnOldDisksKeyringIsNotTakenForTheLatest(t *testing.T) {
 	if _, err := vault.New(d.newClient(0), vault.NoMaster).StoredRing(soon()); !errors.Is(err, store.ErrUnavailable) {
 		t.Errorf("a keyring from before an erasure passed for the latest: %v", err)
 	}
-	if err := vault.NewKeys(d.newClient(0), vault.Given(pki.MasterKey(master))).Watch(soon(), slog.New(slog.DiscardHandler)); err != nil {
+	if err := vault.NewKeys(d.newClient(0), vault.Given(pki.MasterKey(master))).Watch(soon()); err != nil {
 		t.Errorf("a node with the right master key gave up: %v", err)
 	}
 }
