@@ -89,6 +89,26 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{severity="critical"}', value: 1}]
 
+  - name: SliceproofNoGateway
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sliceproof",namespace="bad"}', values: 1x9}
+      - {series: 'up{job="sliceproof",namespace="refusing"}', values: 1x9}
+      - {series: 'up{job="sliceproof",namespace="good"}', values: 1x9}
+      - {series: 'sliceproof_gateway_serving{namespace="bad"}', values: 1 stale}
+      - {series: 'sliceproof_gateway_serving{namespace="refusing"}', values: 1 0x8}
+      - {series: 'sliceproof_gateway_serving{namespace="good"}', values: 1 stale 1 1 0 1x4}
+    promql_expr_test:
+      - expr: &noGateway count by (namespace, severity) (ALERTS{alertname="SliceproofNoGateway",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: *noGateway
+        eval_time: 4m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}, {labels: '{namespace="refusing",severity="critical"}', value: 1}]
+      - expr: count by (namespace, severity) (ALERTS{alertname="SliceproofGatewayRefusesAll",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{namespace="refusing",severity="critical"}', value: 1}]
+
   - name: SliceproofNoScheduler
     interval: 1m
     input_series:

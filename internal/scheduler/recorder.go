@@ -53,9 +53,9 @@ func (r *recorder) decide(d body.Draft, batches ...string) (stored int, ok bool)
 
 // expire fails requests explicitly. It needs the term's lock.
 func (r *recorder) expire(c command.Expire, open map[queue.Key]*store.Request) {
-	why := fmt.Sprintf("no proof was made within %v, forty deadlines", clock.FailMark*r.Node.Deadline.Duration)
+	status, why := "failed", fmt.Sprintf("no proof was made within %v, forty deadlines", clock.FailMark*r.Node.Deadline.Duration)
 	if c.Cancelled {
-		why = store.Cancelled
+		status, why = store.Cancelled, store.Cancelled
 	}
 	failures := make([]body.Failure, len(c.Keys))
 	for i, key := range c.Keys {
@@ -65,7 +65,7 @@ func (r *recorder) expire(c command.Expire, open map[queue.Key]*store.Request) {
 		for group := range slices.Chunk(failures, 8192) {
 			if _, ok := r.decide(body.Draft{Failures: group}); ok {
 				r.Log.Warn("requests failed", "requests", len(group), "why", why)
-				r.metrics.outcomes.WithLabelValues("failed").Add(float64(len(group)))
+				r.metrics.outcomes.WithLabelValues(status).Add(float64(len(group)))
 			}
 		}
 	}()

@@ -123,6 +123,13 @@ func (s *story) upheaval(t *testing.T) {
 	e2e.Eventually(t, func() bool {
 		return decode[api.Job](s.call(t, anySuccess, "GET", "jobs/dropped", "")).Counts.Failed > 0
 	})
+	counted := func(status string) float64 {
+		schedulers := s.Nodes(cluster.Scheduler)
+		return s.Metric(schedulers[0], "outcomes_total", status) + s.Metric(schedulers[1], "outcomes_total", status)
+	}
+	if e2e.Eventually(t, func() bool { return counted("cancelled")+counted("failed") > 0 }); counted("failed") > 0 {
+		t.Error("a cancellation would set off the alert for failed requests")
+	}
 	s.Run(t, 0, nil, "model activate fraud", s.v2, "--dir cluster")
 	for _, prover := range s.Nodes(cluster.Prover) {
 		e2e.Check(t, s.Start(prover.Name))

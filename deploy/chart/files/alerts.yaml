@@ -38,6 +38,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Prometheus knows of no node, so no other alert can fire. Either none runs, or the job has another name.
+      - alert: SliceproofNoGateway
+        expr: count by (namespace) (up{job="sliceproof"}) unless count by (namespace) (sliceproof_gateway_serving == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway is serving, so tenants get no answers. Check the gateways and the storage.
+      - alert: SliceproofGatewayRefusesAll
+        expr: sliceproof_gateway_serving == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway answers 503 to every call. It can't reach the storage, or has been revoked.
       - alert: SliceproofNoScheduler
         expr: count by (namespace) (up{job="sliceproof"}) unless count by (namespace) (sliceproof_scheduler_state)
         for: 1m
