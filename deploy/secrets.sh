@@ -11,16 +11,29 @@ store() {
 	printf '%s\n' "$secret" | kubectl apply --server-side --namespace "$namespace" --filename -
 }
 
-grep -q "\"$release-scheduler-1\\." "$1/scheduler-1/node.json" ||
+# A node's Secret is named for the pod in its address, since a node that replaces a revoked one has another name.
+pod() {
+	tr -d ' \t\n' <"$1/node.json" | sed -n "s/^[^[]*\"addr\":\"$release-\([a-z]*-[0-9]*\)\..*/\1/p"
+}
+
+names=
+for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]* "$1"/sealer-[0-9]*; do
+	if grep -Eq "\"name\": ?\"${folder##*/}\"" "$1/cluster.json" && [ -n "$(pod "$folder")" ]; then # a revoked node is not listed
+		names="$names ${folder##*/}"
+	fi
+done
+
+echo "$names" | grep -q scheduler ||
 	{ echo "$1 has no scheduler in the chart's pods: give init, or store migrate, --scheduler-hosts and --sealer-hosts" >&2; exit 1; }
 # The Secrets may have the only copy of the master key. So none is changed if any has seen a step that the folder lacks.
-for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]*; do
-	held=$(kubectl get secret "$release-${folder##*/}" --namespace "$namespace" --ignore-not-found --output 'jsonpath={.data.keys\.json}')
+for name in $names; do
+	folder=$1/$name
+	held=$(kubectl get secret "$release-$(pod "$folder")" --namespace "$namespace" --ignore-not-found --output 'jsonpath={.data.keys\.json}')
 	step=$(printf '%s' "$held" | base64 -d | tr -d ' \t\n' | sed -n 's/.*"steps":\[[^]]*"\([A-Z0-9]*\)"\].*/\1/p')
 	[ -z "$step" ] || grep -q "\"$step\"" "$folder/keys.json" ||
-		{ echo "$1 is an old copy: $release-${folder##*/} has later keys, so no Secret was changed. See docs/guides/keys.md" >&2; exit 1; }
+		{ echo "$1 is an old copy: $release-$(pod "$folder") has later keys, so no Secret was changed. See docs/guides/keys.md" >&2; exit 1; }
 done
-for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]* "$1"/sealer-[0-9]*; do
-	store "${folder##*/}" "$folder"
+for name in $names; do
+	store "$(pod "$1/$name")" "$1/$name"
 done
 store prover "$1/replica"

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -60,17 +59,10 @@ func TestAnOldFoldersKeysDoNotTakeANodesMasterKey(t *testing.T) {
 func TestAnOldFolderChangesNoSecretOfKubernetes(t *testing.T) {
 	t.Parallel()
 	newest, old := replacedMasterKey(t)
-	bin := t.TempDir()
-	kubectl := fmt.Sprintf("#!/bin/sh\ncase $1 in get) base64 <'%s/gateway-1/keys.json' ;; apply) cat; echo applied ;; esac\n", newest)
-	// A shell writes it, since a file that this process has open for writing while it forks could not be run.
-	if err := exec.Command("sh", "-c", `printf %s "$0" >"$1" && chmod +x "$1"`, kubectl, filepath.Join(bin, "kubectl")).Run(); err != nil {
-		t.Fatal(err)
-	}
+	kubectl := fmt.Sprintf("case $1 in get) base64 <'%s/gateway-1/keys.json' ;; apply) cat; echo applied ;; esac", newest)
 	for dir, want := range map[string]bool{newest: true, old: false} {
-		os.WriteFile(filepath.Join(dir, "scheduler-1", cluster.ConfigFile), []byte(`"release-scheduler-1.space"`), 0o600)
-		script := exec.Command("sh", "../../deploy/secrets.sh", dir, "release", "space")
-		script.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
-		if said, err := script.CombinedOutput(); (err == nil) != want || bytes.Contains(said, []byte("applied")) != want {
+		said, err := storeSecrets(t, dir, kubectl, map[string]string{"gateway-1": "gateway-1", "scheduler-1": "scheduler-1"})
+		if (err == nil) != want || bytes.Contains(said, []byte("applied")) != want {
 			t.Errorf("from the newest folder: %t; it ended with %v, and said %s", want, err, said)
 		}
 	}

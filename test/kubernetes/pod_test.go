@@ -32,6 +32,7 @@ type volume struct {
 	Secret   *struct {
 		SecretName  string
 		DefaultMode os.FileMode
+		Optional    bool
 	}
 }
 
@@ -107,7 +108,7 @@ func (p *pod) writeVolumes(all secrets) error {
 		if v.EmptyDir != nil {
 			continue
 		}
-		if v.Secret == nil || all[v.Secret.SecretName] == nil {
+		if v.Secret == nil || all[v.Secret.SecretName] == nil && !v.Secret.Optional {
 			return fmt.Errorf("the volume %s is not a Secret that exists", v.Name)
 		}
 		for name, data := range all[v.Secret.SecretName] {

@@ -44,6 +44,14 @@ func TestANewNodeIsReadyOnlyOnceItCanWork(t *testing.T) {
 	if a, b := n.Probe(old, "/readyz"), n.Probe(fresh, "/readyz"); a != 200 || b != 503 {
 		t.Errorf("in an outage the old gateway says %d, and one that has never reached the stores %d", a, b)
 	}
+	serves := func(want float64) {
+		e2e.Eventually(t, func() bool { return n.Metric(old, "sliceproof_gateway_serving") == want })
+	}
+	serves(0)
 	e2e.Check(t, n.Start(store.Name))
+	serves(1)
 	awaitReady(fresh)
+
+	n.Run(t, 0, nil, "gateway revoke --dir cluster", old.Name)
+	e2e.Eventually(t, func() bool { return n.Probe(old, "/readyz") == 503 })
 }

@@ -92,3 +92,13 @@ readinessProbe:
   periodSeconds: 2
   timeoutSeconds: 2
 {{- end }}
+
+{{/* This ends the readiness probe of a StatefulSet's pod. Before 1.34, a rollout under the policy Parallel ignores minReadySeconds. */}}
+{{- define "sliceproof.pause" -}}
+initialDelaySeconds: {{ semverCompare "<1.34.0-0" .Capabilities.KubeVersion.Version | ternary 30 0 }}
+{{- end }}
+
+{{/* How many nodes' Secrets a role's pods mount, given its count. It leaves room to grow, since a new mount replaces every pod. */}}
+{{- define "sliceproof.mounted" -}}
+{{ mul (div (add (max . 1) 15) 16) 16 }}
+{{- end }}

@@ -1,5 +1,5 @@
 {{- $name := printf "%s-gateway" .Release.Name }}
-{{- $ordinals := untilStep 1 (add1 .Values.gateway.count | int) 1 }}
+{{- $ordinals := untilStep 1 (include "sliceproof.mounted" .Values.gateway.count | add1 | int) 1 }}
 # Each gateway has a name and a certificate of its own, by which the other nodes know it.
 # It keeps nothing that must last, so it has no persistent volume.
 apiVersion: apps/v1
@@ -26,6 +26,7 @@ spec:
       containers:
         - name: gateway
           {{- include "sliceproof.container" . | nindent 10 }}
+          {{- include "sliceproof.pause" $ | nindent 12 }}
           args:
             - node
             - --config=/etc/sliceproof/$(POD_NAME)/node.json
@@ -66,7 +67,7 @@ spec:
       volumes:
         - {name: data, emptyDir: {}}
         {{- range $ordinals }}
-        - {name: gateway-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440}}
+        - {name: gateway-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440, optional: true}}
         {{- end }}
         - {name: public, secret: {secretName: {{ .Values.gateway.tlsSecret }}, defaultMode: 0440}}
         {{- include "sliceproof.storageVolume" . | nindent 8 }}

@@ -8,7 +8,10 @@ metadata:
   name: {{ $name }}
   labels: {{- include "sliceproof.selector" (list . "prover") | nindent 4 }}
 spec:
-  {{- if not $scaling.enabled }}
+  {{- if $scaling.enabled }}
+  # This repeats the present number. If the field were removed, Kubernetes would stop all provers but one.
+  replicas: {{ lookup "apps/v1" "Deployment" .Release.Namespace $name | dig "spec" "replicas" 0 | default $scaling.min }}
+  {{- else }}
   replicas: {{ .Values.prover.count }}
   {{- end }}
   # An upgrade starts new provers before it stops old ones, since work was accepted for all of them.

@@ -1,7 +1,7 @@
 {{- range $role := list "scheduler" "sealer" }}
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $values := get $.Values $role }}
-{{- $ordinals := untilStep 1 (add1 $values.count | int) 1 }}
+{{- $ordinals := untilStep 1 (include "sliceproof.mounted" $values.count | add1 | int) 1 }}
 {{- $storage := eq $role "scheduler" }}
 ---
 # Each scheduler and each sealer has a name and a certificate of its own, as a gateway has. Only the schedulers reach the storage.
@@ -29,6 +29,7 @@ spec:
       containers:
         - name: {{ $role }}
           {{- include "sliceproof.container" $ | nindent 10 }}
+          {{- include "sliceproof.pause" $ | nindent 12 }}
           args:
             - node
             - --config=/etc/sliceproof/$(POD_NAME)/node.json
@@ -64,7 +65,7 @@ spec:
         - {name: data, emptyDir: {}}
         {{- if $storage }}{{ include "sliceproof.storageVolume" $ | nindent 8 }}{{ end }}
         {{- range $ordinals }}
-        - {name: {{ $role }}-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440}}
+        - {name: {{ $role }}-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440, optional: true}}
         {{- end }}
 ---
 apiVersion: v1

@@ -222,6 +222,11 @@ func (h *Holder) coveredUntil(instant time.Time) time.Duration {
 // EverHeld reports whether there has been a lease. It never waits.
 func (h *Holder) EverHeld() bool { return !h.current().began.IsZero() }
 
+// Revoked reports whether the node has been. The built-in stores tell it nothing more, and only refuse it.
+func (h *Holder) Revoked() bool {
+	return h.Credentials.Roster().Bars(h.Node.Name, h.Node.Role) || errors.Is(h.current().failure, rpc.ErrForbidden)
+}
+
 // Lost reports whether there has been no lease yet, or Check has stopped waiting for the next. It never waits.
 func (h *Holder) Lost() bool {
 	t := h.current()

@@ -1,0 +1,82 @@
+//go:build linux
+
+package kubernetes
+
+// These tests need only Helm, which make check-kubernetes builds.
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+func render(t *testing.T, flags string) string {
+	if _, err := exec.LookPath("helm"); err != nil {
+		t.Skip("make check-kubernetes runs this")
+	}
+	helm := exec.Command("helm", strings.Fields("template sliceproof ../../deploy/chart "+flags)...)
+	helm.Env = append(os.Environ(), "KUBECONFIG="+os.DevNull, "KUBECACHEDIR="+t.TempDir())
+	out, err := helm.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return string(out)
+}
+
+func TestRaisingACountReplacesNoPod(t *testing.T) {
+	two, three := render(t, ""), render(t, "--set gateway.count=3,scheduler.count=3,sealer.count=3")
+	if strings.Count(three, "replicas: 3") != 3 || strings.ReplaceAll(three, "replicas: 3", "replicas: 2") != two {
+		t.Error("it changes something else than the three numbers of pods")
+	}
+}
+
+func TestARolloutPausesWhereMinReadySecondsIsIgnored(t *testing.T) {
+	for version, want := range map[string]int{"1.33.4-eks": 3, "1.34.0": 0} {
+		if got := strings.Count(render(t, "--kube-version "+version), "initialDelaySeconds: 30"); got != want {
+			t.Errorf("on %s, %d roles' pods wait before they are ready", version, got)
+		}
+	}
+}
+
+// group and resources are parts of an API server's answers to discovery.
+func group(name, version string) string {
+	return fmt.Sprintf(`{"name": %[1]q, "versions": [{"groupVersion": "%[1]s/%[2]s", "version": %[2]q}]}`, name, version)
+}
+
+func resources(kinds ...string) string {
+	for i, kind := range kinds {
+		kinds[i] = fmt.Sprintf(`{"name": "%ss", "kind": %q, "namespaced": true}`, strings.ToLower(kind), kind)
+	}
+	return `{"resources": [` + strings.Join(kinds, ",") + "]}"
+}
+
+func TestTurningOnAutoscalingStopsNoProver(t *testing.T) {
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer, known := map[string]string{
+			"/version":             `{"gitVersion": "v1.37.0", "major": "1", "minor": "37"}`,
+			"/api":                 `{"versions": ["v1"]}`,
+			"/apis":                `{"groups": [` + group("apps", "v1") + "," + group("policy", "v1") + "," + group("autoscaling", "v2") + "]}",
+			"/api/v1":              resources("Service"),
+			"/apis/apps/v1":        resources("Deployment", "StatefulSet"),
+			"/apis/policy/v1":      resources("PodDisruptionBudget"),
+			"/apis/autoscaling/v2": resources("HorizontalPodAutoscaler"),
+			"/apis/apps/v1/namespaces/running/deployments/sliceproof-prover": `{"apiVersion": "apps/v1", "kind": "Deployment", "spec": {"replicas": 20}}`,
+		}[r.URL.Path]
+		if w.Header().Set("Content-Type", "application/json"); !known {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		io.WriteString(w, answer)
+	}))
+	defer api.Close()
+	for space, want := range map[string]string{"running": "replicas: 20\n", "new": "replicas: 2\n"} {
+		flags := "--show-only templates/prover.yaml --set prover.autoscaling.enabled=true --dry-run=server --disable-openapi-validation --take-ownership"
+		if got := render(t, flags+" --kube-apiserver "+api.URL+" --namespace "+space); !strings.Contains(got, want) {
+			t.Errorf("a %s release lacks %q", space, want)
+		}
+	}
+}
