@@ -392,3 +392,11 @@ func TestAStaticPageIsWaitedOutAndNoPageIsAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxys429SaysNothingOfTheLog(t *testing.T) {
+	var calls atomic.Int32
+	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool { return calls.Add(1) > 1 || page(429)(w, r) }}).start(t))
+	if _, err := c.ReadLog(t.Context(), "segments/2"); err != nil {
+		t.Error(err)
+	}
+}

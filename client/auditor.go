@@ -17,7 +17,7 @@ type Witness = api.Witness
 // ReadLog returns what a path below /v1/ has, such as "checkpoint", "tile/0/001" or "segments/7". It verifies nothing.
 func (c *Client) ReadLog(ctx context.Context, path string) ([]byte, error) {
 	const maxSegment = 257 << 20
-	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/" + path, few: true, longest: maxSegment})
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/" + path, owed: true, expected: ErrNotFound, few: true, longest: maxSegment})
 	if err != nil {
 		return nil, err
 	}

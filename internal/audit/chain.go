@@ -53,9 +53,7 @@ func (c *chain) extend(report *Report, number uint64, f findings) error {
 		report.problem("segment %d is said to be of release 0.1.0, and comes after later ones", number)
 	}
 	c.upgraded = c.upgraded || !f.dense
-	if f.incarnation > c.incarnation {
-		c.incarnation, report.Restores = f.incarnation, append(report.Restores, number)
-	}
+	c.enter(report, number, f.incarnation)
 	before := c.deleted.expired
 	if c.deleted.extend(report, number, f); c.deleted.expired != before {
 		c.jobs.expire(c.deleted.expired)
@@ -72,6 +70,13 @@ func (c *chain) extend(report *Report, number uint64, f findings) error {
 		}
 	}
 	return c.repeats.add(number, f.requests)
+}
+
+// enter notes a restore if a segment is, or will be, of a later incarnation than those before it.
+func (c *chain) enter(report *Report, number, incarnation uint64) {
+	if incarnation > c.incarnation {
+		c.incarnation, report.Restores = incarnation, append(report.Restores, number)
+	}
 }
 
 func (c *chain) date(report *Report, number uint64, t time.Time) {

@@ -70,6 +70,11 @@ func (s signedTree) latest(ctx context.Context) (tlog.Tree, error) {
 	return tlog.Tree{N: checkpoint.Size, Hash: checkpoint.Root}, nil
 }
 
+func (s signedTree) incarnation(context.Context) (uint64, error) {
+	checkpoint, err := s.Key.OpenCheckpoint([]byte(s.report.Checkpoint))
+	return logproof.IncarnationOf(checkpoint.Origin), err
+}
+
 func (s signedTree) tile(ctx context.Context, t tlog.Tile) ([]byte, error) {
 	return s.Fetch(ctx, logproof.TilePath(t))
 }

@@ -71,8 +71,23 @@ func (r reader) auditPeriod(ctx context.Context, report *Report, c *chain, sourc
 	if err := p.readNotices(ctx, before, last); err != nil {
 		return err
 	}
+	if err := p.noteNextRestore(ctx, last); err != nil {
+		return err
+	}
 	c.finish(report)
 	return p.checkEnd()
+}
+
+// noteNextRestore looks just past the last segment that was read. A restore there may have undone the rest of the period.
+func (p *period) noteNextRestore(ctx context.Context, last uint64) (err error) {
+	var next logproof.Entry
+	if last < uint64(p.tree.N) {
+		next, err = p.entry(last + 1)
+	} else {
+		next.Incarnation, err = p.source.incarnation(ctx)
+	}
+	p.chain.enter(p.report, last+1, next.Incarnation)
+	return err
 }
 
 // advance takes the log's latest tree, which must extend the last that it took.

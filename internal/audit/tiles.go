@@ -19,6 +19,8 @@ type treeSource interface {
 	// latest is all that an audit believes. Every tile is tied to it.
 	latest(context.Context) (tlog.Tree, error)
 	tile(context.Context, tlog.Tile) ([]byte, error)
+	// incarnation is that of the next segment.
+	incarnation(context.Context) (uint64, error)
 }
 
 // A storedTree is computed from the stores, as a gateway computes it.
@@ -38,6 +40,13 @@ func (s storedTree) latest(ctx context.Context) (tree tlog.Tree, _ error) {
 		tree.Hash, err = s.log.Root(ctx, size)
 	}
 	return tree, err
+}
+
+func (s storedTree) incarnation(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTime)
+	defer cancel()
+	now, err := s.stores.Incarnation(ctx)
+	return now.Counter, err
 }
 
 func (s storedTree) tile(ctx context.Context, t tlog.Tile) ([]byte, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // AcceptancesFile has the signed acceptance of each request that is waiting for its result, or that a run ended
@@ -29,7 +30,7 @@ const saveEvery = 500 * time.Millisecond
 type acceptances struct {
 	path    string
 	earlier [][]byte
-	signed  map[client.Accepted]bool // of the earlier lines, without their notes
+	signed  map[client.Accepted][]logproof.Acceptance // of the earlier lines, whose notes are left out of the keys
 	changed chan struct{}
 
 	mu   sync.Mutex
@@ -39,7 +40,7 @@ type acceptances struct {
 
 func readAcceptances(dir string) (*acceptances, error) {
 	a := &acceptances{
-		path: filepath.Join(dir, AcceptancesFile), signed: map[client.Accepted]bool{},
+		path: filepath.Join(dir, AcceptancesFile), signed: map[client.Accepted][]logproof.Acceptance{},
 		changed: make(chan struct{}, 1), open: map[string][]byte{},
 	}
 	file, err := os.ReadFile(a.path)
@@ -50,8 +51,9 @@ func readAcceptances(dir string) (*acceptances, error) {
 		a.earlier = append(a.earlier, slices.Concat(bytes.TrimSpace(line), []byte("\n")))
 		var accepted client.Accepted
 		if json.Unmarshal(line, &accepted) == nil {
+			note, _ := logproof.ReadAcceptance([]byte(accepted.Acceptance)) // one that is damaged contradicts nothing
 			accepted.Acceptance = ""
-			a.signed[accepted] = true
+			a.signed[accepted] = append(a.signed[accepted], note)
 		}
 	}
 	return a, nil

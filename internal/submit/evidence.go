@@ -2,11 +2,14 @@ package submit
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // holds reports whether this run holds the operator to what it said before.
@@ -48,6 +51,8 @@ func (r *run) keepVersion(line Line, kept *receipt.Result, s client.Submission, 
 		where, version = r.Out, kept.Model
 	case scored && old.Model != nil:
 		where, version = r.Results, *old.Model
+	case err == nil:
+		return r.keepAcceptance(line, s)
 	default:
 		return nil
 	}
@@ -60,11 +65,37 @@ func (r *run) keepVersion(line Line, kept *receipt.Result, s client.Submission, 
 	return nil
 }
 
+func (r *run) signedFor(line Line) []logproof.Acceptance {
+	return r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: line.ID, ModelName: line.ModelName, Fingerprint: *line.Fingerprint}]
+}
+
+// keepAcceptance returns an error if a request has been accepted anew, for another version or after a restore.
+func (r *run) keepAcceptance(line Line, s client.Submission) error {
+	for _, old := range r.signedFor(line) {
+		var accepted client.Accepted
+		json.Unmarshal(s.Accepted, &accepted) // there is none if it has its outcome
+		now, _ := logproof.ReadAcceptance([]byte(accepted.Acceptance))
+		if old.ID != "" && (old.Model != s.Model || acceptedAnew(old.Origin, now.Origin, old.Time, now.Time)) {
+			return errOtherAcceptance(AcceptancesFile, "it")
+		}
+	}
+	return nil
+}
+
+// acceptedAnew tells what a restore has lost from what it has kept, which keeps its time.
+func acceptedAnew(oldOrigin, origin string, oldTime, at time.Time) bool {
+	return logproof.IncarnationOf(origin) > logproof.IncarnationOf(oldOrigin) && !at.Equal(oldTime)
+}
+
+func errOtherAcceptance(file, of string) error {
+	return fmt.Errorf("%w: %s has another acceptance of %s, which is a fault unless that one has expired", ErrEvidence, file, of)
+}
+
 // disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
 // or from taking the place of a result.
 func (r *run) disbelieve(line Line, err error) error {
 	err = r.keepResult(line, err)
-	if r.doubts(err) && r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: line.ID, ModelName: line.ModelName, Fingerprint: *line.Fingerprint}] {
+	if r.doubts(err) && r.signedFor(line) != nil {
 		return fmt.Errorf("%w: %w: %s has its acceptance, and the network now says: %v", client.ErrUnverified, ErrEvidence, r.acceptances.path, err)
 	}
 	return err

@@ -143,11 +143,13 @@ func (r *run) keepJob(s *client.JobSubmission, more bool) (sentJob, error) {
 	r.noteJob(s)
 	old, known := r.sentJobs.latest[s.ID]
 	same := known && old.Model == s.Model && old.Digest == s.Digest
+	was, _ := logproof.ReadJobAcceptance([]byte(old.Acceptance))
+	now, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
 	switch {
 	case same && old.More == more && (old.Acceptance == s.Acceptance || r.logKey == nil):
 		return old, nil
-	case known && !same && r.holds():
-		return old, fmt.Errorf("%w: %s has another acceptance of the job %s, which is a fault unless that one has expired", ErrEvidence, JobsFile, s.ID)
+	case known && r.holds() && (!same || acceptedAnew(was.Origin, now.Origin, was.Time, now.Time)):
+		return old, errOtherAcceptance(JobsFile, "the job "+s.ID)
 	}
 	return r.sentJobs.add(sentJob{*s, more})
 }
