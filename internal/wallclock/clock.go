@@ -97,6 +97,9 @@ func (c *Clock) Run(ctx context.Context) {
 
 func (c *Clock) peers() []cluster.Peer {
 	all := slices.Concat(c.credentials.Stores(), c.credentials.Gateways())
+	if c.database != nil && len(all) == 1 { // or the gateway could not tell whether its clock is wrong, or the database's
+		all = append(all, c.credentials.Schedulers()...)
+	}
 	return slices.DeleteFunc(all, func(p cluster.Peer) bool { return p.Name == c.name })
 }
 

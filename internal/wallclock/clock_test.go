@@ -1,0 +1,50 @@
+package wallclock_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type aMinuteAhead struct{}
+
+func (aMinuteAhead) Time(context.Context) (time.Time, error) { return time.Now().Add(time.Minute), nil }
+
+func TestAnOnlyGatewayOutvotesItsDatabasesClock(t *testing.T) {
+	dir := t.TempDir()
+	unused := &cluster.External{Database: "postgres://127.0.0.1/claims", Blobs: "s3://claims?endpoint=http://127.0.0.1"}
+	must(deploy.Init(dir, deploy.Plan{Gateways: 1, Provers: 1, Deadline: time.Minute, External: unused, Found: func(*cluster.Config) error { return nil }}))
+	gateway := must(cluster.LoadConfig(filepath.Join(dir, "gateway-1", cluster.ConfigFile)))
+	scheduler := must(cluster.LoadConfig(filepath.Join(dir, "scheduler-1", cluster.ConfigFile)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go must(rpc.LoadCredentials(scheduler)).Serve(ctx, must(net.Listen("tcp", scheduler.Listen)), http.NewServeMux())
+
+	clock := wallclock.New(gateway, must(rpc.LoadCredentials(gateway)), slog.New(slog.DiscardHandler))
+	clock.Consult(aMinuteAhead{})
+	go clock.Run(ctx)
+	now, err := clock.Now(ctx)
+	for err != nil && process.Sleep(ctx, 100*time.Millisecond) {
+		now, err = clock.Now(ctx)
+	}
+	if err != nil || time.Until(now) > wallclock.MaxSkew {
+		t.Errorf("the time is %v: %v", now, err)
+	}
+}
