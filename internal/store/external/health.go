@@ -18,13 +18,15 @@ type health struct {
 	*ledger
 	lost    *lossWatch
 	writing sharedCheck[error]
+	listed  sharedCheck[error]
 }
 
 // Health commits a transaction, and reads from the bucket and writes to it. It takes two seconds at most.
 func (s *health) Health(ctx context.Context) store.Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	read, written := make(chan error, 1), make(chan error, 1)
+	read, written, listed := make(chan error, 1), make(chan error, 1), make(chan error, 1)
+	go func() { listed <- s.checkListed(ctx) }()
 	go func() { read <- s.bucket.CheckOwn(ctx) }()
 	go func() { written <- s.writing.get(ctx, 0, func(error) error { return s.checkWriting() }) }()
 	last := txn{Txn: new(postgres.Txn)}
@@ -66,6 +68,10 @@ func (s *health) Health(ctx context.Context) store.Health {
 	if failure == nil && s.db.Check(last.Settings) != nil {
 		database.Detail = "a trial: " + s.db.Check(last.Settings).Error()
 	}
+	weakStandby := <-listed
+	if failure == nil && weakStandby != nil {
+		database.Detail = weakStandby.Error()
+	}
 	ready := database.Sound && objects.Sound
 	if ready {
 		soon, cancel := context.WithTimeout(ctx, time.Second)
@@ -74,7 +80,7 @@ func (s *health) Health(ctx context.Context) store.Health {
 	}
 	sound := ready && objects.Sound
 	return store.Health{
-		Ready: ready, Sound: sound, Redundant: sound && s.db.Check(last.Settings) == nil, NoBucket: noBucket,
+		Ready: ready, Sound: sound, Redundant: sound && s.db.Check(last.Settings) == nil && weakStandby == nil, NoBucket: noBucket,
 		Stores: []store.StoreHealth{database, objects},
 	}
 }
@@ -92,6 +98,13 @@ func (s *health) Reach(ctx context.Context) error {
 		return nil
 	}
 	return store.Unavailable(err)
+}
+
+// checkListed asks the database's other hosts now and then. It does not wait long for one that is down.
+func (s *health) checkListed(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
+	defer cancel()
+	return s.listed.get(ctx, 10*time.Second, func(error) error { return patiently(context.Background(), s.db.CheckListed) })
 }
 
 // writableName is an empty object.

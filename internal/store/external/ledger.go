@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -26,13 +27,14 @@ type ledger struct {
 	seen    witness
 	queue   queue
 	pace    pace
+	moves   *rate.Limiter // from a server that fails at once, since each takes new logins
 
 	commits, objects *monitor
 	commitTime       prometheus.Histogram
 }
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
-	s := &ledger{cluster: config.Cluster}
+	s := &ledger{cluster: config.Cluster, moves: rate.NewLimiter(1, 3)}
 	if s.bucket, err = blobs.Open(config.External.Blobs, config.Cluster, s.rememberHead); err != nil {
 		return nil, err
 	}

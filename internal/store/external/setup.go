@@ -44,6 +44,9 @@ func (s *ledger) found(ctx context.Context, old string) error {
 		return err
 	}
 	defer conn.Close(ctx)
+	if err := s.db.CheckListed(step); err != nil {
+		return err
+	}
 	if err := s.bucket.Found(step); err != nil {
 		return err
 	}

@@ -228,12 +228,7 @@ func TestAPoolThatSpansTwoPrimariesStartsAfresh(t *testing.T) {
 	defer db.Pool.Close()
 	check(postgres.OutlastLogins(ctx, func() error { return db.Pool.Ping(ctx) }))
 
-	check(pair.Standby.Await(ctx, `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
-	third := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
-	check(third.Clone(pair.Standby))
-	defer must(servers.Start(third.Argv(), third.Dir+".log"))()
-	check(pair.Standby.Set(ctx, "synchronous_standby_names", "*"))
-	check(pair.Standby.Query(ctx, `CHECKPOINT`)) // so the checkpointer has read that
+	promote(t, pair)
 
 	var err error
 	for range 10 {

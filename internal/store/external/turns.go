@@ -167,13 +167,14 @@ func (s *ledger) share(jobs []*job) {
 	}
 	began, host := time.Now(), s.db.Host()
 	var made *txn
-	err := postgres.Explain(s.attempt(ctx, func(t *txn) error {
+	failure := s.attempt(ctx, func(t *txn) error {
 		made = t
 		for _, j := range jobs {
 			j.unlessLeft(func() { j.f(t) })
 		}
 		return nil
-	}, reads...))
+	}, reads...)
+	err := postgres.Explain(failure)
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return // the callers have left, which says nothing of the database
 	}
@@ -182,8 +183,9 @@ func (s *ledger) share(jobs []*job) {
 		s.commitTime.Observe(time.Since(began).Seconds())
 	}
 	late := err != nil && ctx.Err() != nil
-	// The server may be a deposed primary, which still takes connections and never commits.
-	if late || errors.Is(err, postgres.ErrBlocked) {
+	// The server may be a deposed primary, which still takes connections and never commits. Or it may have come back empty, or old.
+	unfit := postgres.IsUnfit(failure) || errors.Is(err, errOld) || errors.Is(err, errTaken)
+	if late || errors.Is(err, postgres.ErrBlocked) || unfit && s.moves.Allow() {
 		s.db.PassOver(host)
 	}
 	for _, j := range jobs {

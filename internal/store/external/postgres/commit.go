@@ -114,12 +114,21 @@ func (t *Txn) Queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
 // reads are sent with the statement that takes the row, and the writes with the commit. PostgreSQL runs a batch's
 // statements in order, each with a new snapshot, so the reads see every earlier transaction.
 func (db *DB) Commit(ctx context.Context, reads func(*pgx.Batch), f func(*Txn) error) error {
-	conn, err := db.Pool.Acquire(ctx)
-	if err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	reign := db.reign.context()
+	defer context.AfterFunc(reign, func() { cancel(errDeposed) })()
+	err := db.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		err := db.commitOn(ctx, conn, f, reads)
+		if err == nil {
+			db.reign.confirmed(reign, conn.Conn().PgConn().CustomData()[serverKey])
+		}
 		return err
+	})
+	if err != nil && context.Cause(ctx) == errDeposed {
+		return errDeposed
 	}
-	defer conn.Release()
-	return db.commitOn(ctx, conn, f, reads)
+	return err
 }
 
 func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) error, reads func(*pgx.Batch)) error {

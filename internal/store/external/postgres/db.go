@@ -32,6 +32,7 @@ type DB struct {
 	turn   atomic.Uint32               // of the URL's hosts, the one to try first
 	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
+	reign        reign
 	paddedInVain atomic.Pointer[time.Time] // when seeWait last did
 }
 
@@ -52,21 +53,13 @@ func Open(url string, trust Trust) (_ *DB, err error) {
 	return db, err
 }
 
-// Host names the host that new connections try first.
-func (db *DB) Host() uint32 { return db.turn.Load() }
-
-// PassOver drops the connections, and has new ones begin at the next host, unless that has been done since Host gave this one.
-func (db *DB) PassOver(host uint32) {
-	if db.turn.CompareAndSwap(host, host+1) {
-		db.Pool.Reset()
-	}
-}
-
-// Connect returns a connection of the caller's own, for setting the database up. It refuses one that could lose a commit.
-func (db *DB) Connect(ctx context.Context) (*pgx.Conn, error) {
+// connect is Connect to the first host that can write, from the one whose turn it is.
+func (db *DB) connect(ctx context.Context) (*pgx.Conn, error) {
+	config := db.Pool.Config().ConnConfig
+	rotateHosts(&config.Config, db.Host())
 	var conn *pgx.Conn
 	err := OutlastLogins(ctx, func() (err error) {
-		conn, err = pgx.ConnectConfig(ctx, db.Pool.Config().ConnConfig)
+		conn, err = pgx.ConnectConfig(ctx, config)
 		return err
 	})
 	if err != nil {
@@ -92,11 +85,11 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	case db.trust.ReplicatedDisks:
 		return nil
 	}
-	var connected bool
-	if err := conn.QueryRow(ctx, `SELECT count(*) > 0 FROM pg_stat_get_wal_senders()`).Scan(&connected); err != nil || connected {
+	var senders []sender
+	if err := conn.QueryRow(ctx, `SELECT `+sendersColumn, "0/0").Scan(&senders); err != nil {
 		return err
 	}
-	return errAlone
+	return now.checkSenders(senders)
 }
 
 // endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise
@@ -140,20 +133,6 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 		return nil
 	}
 	return pgxpool.NewWithConfig(context.Background(), config)
-}
-
-// rotateHosts moves so many hosts from the front to the back. A host may be listed twice, with TLS and then without.
-func rotateHosts(c *pgconn.Config, turn uint32) {
-	all := append([]*pgconn.FallbackConfig{{Host: c.Host, Port: c.Port, TLSConfig: c.TLSConfig}}, c.Fallbacks...)
-	var starts []int
-	for i, h := range all {
-		if i == 0 || h.Host != all[i-1].Host || h.Port != all[i-1].Port {
-			starts = append(starts, i)
-		}
-	}
-	first := starts[int(turn)%len(starts)]
-	all = slices.Concat(all[first:], all[:first])
-	c.Host, c.Port, c.TLSConfig, c.Fallbacks = all[0].Host, all[0].Port, all[0].TLSConfig, all[1:]
 }
 
 // Explain puts a failure in one line. For a connection, pgx gives a line to each address that it tried.

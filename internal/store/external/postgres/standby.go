@@ -14,8 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,7 +23,6 @@ import (
 )
 
 var (
-	errAlone  = errors.New("no standby is connected to the database")
 	errShared = errors.New("a pool shares the database's sessions: connect directly, or set pool_mode to session")
 	errSplit  = errors.New("the database's connections lead to two primaries, as just after a failover")
 	errNoWait = fmt.Errorf("%w, since none was seen to wait for a standby: let the checkpoint in progress end, "+
@@ -112,22 +109,6 @@ func commitWatched(ctx context.Context, session *pgconn.PgConn, earlier int, pad
 	return err
 }
 
-var standbyCount = regexp.MustCompile(`(?i)^\s*(?:any|first)?\s*(\d+)\s*\(`)
-
-// needed is how many standbys a commit should wait for.
-func (s Settings) needed() int {
-	match := standbyCount.FindStringSubmatch(s.standbys)
-	if match == nil {
-		return 1
-	}
-	count, _ := strconv.Atoi(match[1]) // the server has parsed it
-	return count
-}
-
-// replication gives how many standbys are connected, and how many synchronous ones are seen to have reached a position.
-const replication = `SELECT count(*), count(*) FILTER (WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= $1::text::pg_lsn), ` +
-	settingsColumns + ` FROM pg_stat_get_wal_senders()`
-
 // awaitStandby follows a commit that began under the given settings, and ended by a position.
 func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Settings, position string) error {
 	if !before.seesStandbys {
@@ -136,17 +117,17 @@ func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Setti
 		}
 	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
-		var connected, replicated int
+		var senders []sender
 		var after Settings
-		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&connected, &replicated}, after.fields()...)...)
+		err := conn.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, position).Scan(append([]any{&senders}, after.fields()...)...)
 		switch {
 		case err != nil:
 			return err
 		case !after.loaded.Equal(before.loaded):
 			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
-		case connected == 0:
-			return errAlone
-		case !before.seesStandbys || replicated >= before.needed():
+		case before.checkSenders(senders) != nil:
+			return before.checkSenders(senders)
+		case !before.seesStandbys || before.isReplicated(senders):
 			return nil
 		case !process.Sleep(ctx, pause):
 			return ctx.Err()

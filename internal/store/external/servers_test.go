@@ -1,0 +1,151 @@
+//go:build linux
+
+package external_test
+
+// These tests are about which servers count as standbys, and which one is taken for the primary.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
+)
+
+// subscribe has another server follow a table that is not ours. It confirms each position of the log, and keeps nothing.
+func subscribe(t *testing.T, primary servers.Database) {
+	warehouse := startLone(t)
+	check(primary.Query(t.Context(), `CREATE TABLE invoices (id int PRIMARY KEY); CREATE PUBLICATION invoices FOR TABLE invoices`))
+	check(warehouse.Query(t.Context(), `CREATE TABLE invoices (id int PRIMARY KEY)`))
+	check(warehouse.Query(t.Context(), fmt.Sprintf(`CREATE SUBSCRIPTION invoices CONNECTION '%s' PUBLICATION invoices`, primary.AdminURL("postgres"))))
+}
+
+func archiveLog(t *testing.T, primary servers.Database) {
+	dir := t.TempDir()
+	t.Cleanup(must(servers.Start([]string{"pg_receivewal", "--synchronous", "-d", primary.AdminURL("postgres"), "-D", t.TempDir()}, filepath.Join(dir, "log"))))
+}
+
+func TestOnlyAServerThatCanTakeOverCountsAsAStandby(t *testing.T) {
+	t.Parallel()
+	for name, follow := range map[string]func(*testing.T, servers.Database){"a subscriber": subscribe, "an archiver": archiveLog} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pair, ctx := startPair(t.TempDir(), "wal_level=logical"), timeLimit(t, 3*hang)
+			t.Cleanup(pair.Stop)
+			s := open(t, found(t, pair.Primary))
+			put := func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
+			follow(t, pair.Primary)
+			pair.StopStandby()
+			check(pair.Primary.Await(ctx, `SELECT array_agg(sync_state) = '{sync}' AND min(application_name) <> 'walreceiver' FROM pg_stat_replication`))
+			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
+			check(pair.Primary.Query(ctx, `SET synchronous_commit = local; GRANT pg_read_all_stats TO sliceproof`))
+			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
+
+			pair.StopStandby = must(servers.Start(pair.Standby.Argv("wal_level=logical"), pair.Standby.Dir+".log"))
+			check(pair.Primary.Set(ctx, "synchronous_standby_names", "invoices, *"))
+			check(put(ctx))
+			check(pair.Primary.Query(ctx, `SET synchronous_commit = local; REVOKE pg_read_all_stats FROM sliceproof`))
+			check(pair.Primary.Set(ctx, "synchronous_standby_names", `FIRST 1 ("WalReceiver")`))
+			check(put(ctx))
+		})
+	}
+}
+
+func TestAListedServerThatCouldLoseACommitIsRefused(t *testing.T) {
+	pair := ownPair(t)
+	ctx := t.Context()
+	for why, harm := range map[string]struct {
+		server         servers.Database
+		setting, to    string
+		was            string
+		replicatedDisk bool
+	}{
+		"fsync is off on":     {pair.Standby, "fsync", "off", "on", false},
+		"no commit waits for": {pair.Primary, "synchronous_standby_names", "", "*", true},
+	} {
+		config := newConfig(t, pair.Primary)
+		config.External.Database, config.External.ReplicatedDisks = servers.URL(config.Cluster, pair.Primary, pair.Standby), harm.replicatedDisk
+		check(pair.Primary.Query(ctx, `CHECKPOINT`)) // so the checkpointer has read the settings
+		check(open(t, config).Found(ctx))
+		check(pair.Standby.Await(ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
+		check(harm.server.Set(ctx, harm.setting, harm.to))
+		s := open(t, config)
+		if err := s.Found(ctx); !errors.Is(err, postgres.ErrUnsafe) || !strings.Contains(err.Error(), why) {
+			t.Fatalf("with %s = %q, the refusal is %v", harm.setting, harm.to, err)
+		}
+		eventually(t, "the status says why", func() bool {
+			h := s.Health(ctx)
+			return h.Ready && !h.Redundant && strings.Contains(h.Stores[0].Detail, why)
+		})
+		check(harm.server.Set(ctx, harm.setting, harm.was))
+	}
+}
+
+func TestAServerThatComesBackEmptyIsPassedOver(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	fresh := startLone(t)
+	config.External.Database = servers.URL(config.Cluster, fresh, shared.Primary)
+	for _, has := range []string{"no database", "no standby", "no tables"} {
+		if config.External.ReplicatedDisks = has == "no tables"; has == "no standby" {
+			check(fresh.Create(t.Context(), config.Cluster))
+		}
+		if _, err := open(t, config).Head(timeLimit(t, hang)); err != nil {
+			t.Fatalf("beside a server with %s: %v", has, err)
+		}
+		if err := goOn(t, config); err != nil || len(must(open(t, config).Catalog(t.Context())).Active) == 0 {
+			t.Fatalf("beside a server with %s, go-on took that one, or failed: %v", has, err)
+		}
+	}
+}
+
+// promote makes the standby a primary, with a standby of its own.
+func promote(t *testing.T, pair *servers.Pair) {
+	check(pair.Standby.Await(t.Context(), `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
+	third := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
+	check(third.Clone(pair.Standby))
+	t.Cleanup(must(servers.Start(third.Argv(), third.Dir+".log")))
+	check(pair.Standby.Set(t.Context(), "synchronous_standby_names", "*"))
+	check(pair.Standby.Query(t.Context(), `CHECKPOINT`)) // so the checkpointer has read that
+}
+
+func TestAPrimaryThatIsMadeReadOnlyIsPassedOver(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
+	s := open(t, config)
+	must(s.Head(t.Context()))
+	check(pair.Primary.Set(t.Context(), "default_transaction_read_only", "on"))
+	answer := make(chan error)
+	go func() { _, err := s.Head(timeLimit(t, hang)); answer <- err }() // which keeps its session in use
+	if promote(t, pair); <-answer != nil {
+		t.Error("the new primary was not found")
+	}
+}
+
+func TestNoCallWaitsOnADeposedPrimaryOnceAnotherHasAnswered(t *testing.T) {
+	pair := ownPair(t)
+	ctx := timeLimit(t, hang)
+	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Primary, pair.Standby)+"&connect_timeout=60", postgres.Trust{}))
+	defer db.Pool.Close()
+	commit := func() error { return db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }) }
+	check(commit())
+	promote(t, pair)
+	waiting := make(chan error)
+	go func() { waiting <- commit() }()
+	check(pair.Primary.Await(ctx, commitWaits))
+	db.PassOver(db.Host())
+	check(commit())
+	if <-waiting == nil || ctx.Err() != nil {
+		t.Error("the deposed primary confirmed a commit, or kept it waiting")
+	}
+}
