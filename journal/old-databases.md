@@ -28,3 +28,9 @@ A job that only the bucket knows, and that had not finished, stays lost. Its ver
 
 Nothing in such a segment says which request it was. To keep the request may give it a second outcome, and count it twice. To drop it may lose one that was still open.
 It is dropped only if an expired outcome has its tenant, version and class, so a long bulk job outlasts its tenant's live requests. Either case needs a database that is older than the retention.
+
+## A restore
+
+At first `restore` shared the go-on's comparison. A second independent test then found five more bugs (TO1, TO2, TO8, TO9 and TO11), in which the bucket was as wrong as the database.
+A restore has something better than either: a backup that it has just read whole, and that holds all the database has. So it now forgets the log, and writes it again. Only a run that was interrupted, with the same backup, goes on where it stopped.
+To check each stored segment and mend it would be quicker for a second restore, but needs a rule for every way of being wrong. The keyring is the exception, since the bucket's later segments may need the storage's own: the two are united.

@@ -14,11 +14,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/history"
+	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
 func init() {
@@ -91,8 +93,14 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 		err = withExternal(operator, func(s *external.Store) error {
 			bar := con.bar("loaded")
 			defer bar.Close()
+			held, err := deploy.MasterKeys(operator)
+			if err != nil {
+				return err
+			}
 			// Other storage may have been loaded from this backup too, and must be seen to be behind.
-			if err := m.Restore(ctx, identity, external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}, c.AcceptLoss, revoked); err != nil {
+			loader := external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}
+			loader.Unite = func(a, b store.Keyring) store.Keyring { return keyring.Unite(a, b, vault.Given(held...)()...) }
+			if err := m.Restore(ctx, identity, loader, c.AcceptLoss, revoked); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(ctx, operatorPatience)

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -25,6 +26,14 @@ type Reader struct {
 	store *Store
 	// parts says where Contents found each blob of a model's file. The bucket keeps those whole, under their names.
 	parts map[store.Digest]filePart
+	// hashed has the blobs of each file that has been read, and the serial number of its model's life before that.
+	hashed map[store.ModelKey]hashedFile
+	mu     sync.Mutex // for Get's changes to that
+}
+
+type hashedFile struct {
+	blobs  []store.Digest
+	serial uint64
 }
 
 type filePart struct {
@@ -33,25 +42,39 @@ type filePart struct {
 }
 
 // NewReader makes no call.
-func NewReader(s *Store) *Reader { return &Reader{store: s} }
+func NewReader(s *Store) *Reader { return &Reader{store: s, hashed: map[store.ModelKey]hashedFile{}} }
 
 // Contents reads one snapshot, which holds up no other transaction. It reads every model's files too, for their hashes.
 // If a version is retired meanwhile it starts again, since it may have missed those.
+//
+// The files come first, since the snapshot's pieces must be copied before their jobs end. Only new ones are read after it.
 func (r *Reader) Contents(ctx context.Context) (*store.Contents, error) {
 	for {
+		earlier, err := r.catalog(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.addFiles(ctx, &store.Contents{Catalog: *earlier}); errors.Is(err, store.ErrUnavailable) {
+			return nil, err
+		}
 		c, err := r.readLedger(ctx)
 		if err != nil {
 			return nil, err
 		}
 		unread := r.addFiles(ctx, c)
-		var later *store.Catalog
-		if err := patiently(ctx, func(ctx context.Context) (err error) { later, err = r.store.Catalog(ctx); return err }); err != nil {
+		later, err := r.catalog(ctx)
+		if err != nil {
 			return nil, cmp.Or(unread, err)
 		}
 		if maps.EqualFunc(c.Catalog.Lives, later.Lives, func(a, b store.Life) bool { return a.Floor == b.Floor }) {
 			return c, unread
 		}
 	}
+}
+
+func (r *Reader) catalog(ctx context.Context) (c *store.Catalog, _ error) {
+	err := patiently(ctx, func(ctx context.Context) (err error) { c, err = r.store.Catalog(ctx); return err })
+	return c, err
 }
 
 func (r *Reader) readLedger(ctx context.Context) (*store.Contents, error) {
@@ -81,13 +104,20 @@ func (r *Reader) addFiles(ctx context.Context, c *store.Contents) error {
 		if blobs.FileName(list.File.Model, list.File.Name) != object || c.Catalog.Lives[list.File.Model].Drops(list.File.Name) {
 			continue // it is not ours, or is being deleted
 		}
-		data, err := Examiner{r.store}.File(ctx, list.File.Model, list.File.Name)
-		if err != nil {
-			return err
+		file, known := r.hashed[list.File]
+		if serial := c.Catalog.Lives[list.File.Model].Serial; !known || file.serial != serial {
+			data, err := Examiner{r.store}.File(ctx, list.File.Model, list.File.Name)
+			if err != nil {
+				return err
+			}
+			file = hashedFile{serial: serial}
+			for blob := range slices.Chunk(data, store.MaxBlob) {
+				file.blobs = append(file.blobs, sha256.Sum256(blob))
+			}
 		}
-		for blob := range slices.Chunk(data, store.MaxBlob) {
-			hash := sha256.Sum256(blob)
-			r.parts[hash], list.Blobs = filePart{list.File, len(list.Blobs)}, append(list.Blobs, hash)
+		r.hashed[list.File], list.Blobs = file, file.blobs
+		for i, hash := range file.blobs {
+			r.parts[hash] = filePart{list.File, i}
 		}
 		c.Files = append(c.Files, list)
 	}
@@ -168,5 +198,11 @@ func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error
 	}
 	data, err := Examiner{r.store}.File(ctx, part.file.Model, part.file.Name)
 	data = data[min(len(data), part.index*store.MaxBlob):]
-	return data[:min(len(data), store.MaxBlob)], err
+	data = data[:min(len(data), store.MaxBlob)]
+	if sha256.Sum256(data) != blob.Hash { // so the file has been put again, or deleted
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		maps.DeleteFunc(r.hashed, func(file store.ModelKey, _ hashedFile) bool { return file.Model == part.file.Model })
+	}
+	return data, err
 }

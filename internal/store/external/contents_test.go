@@ -43,3 +43,26 @@ func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
 		})
 	}
 }
+
+// Whenever the weights are being hashed, the open job ends and loses its piece, and another begins.
+func TestABackupSucceedsBesideJobsHoweverSlowTheModels(t *testing.T) {
+	t.Parallel()
+	ctx, config := t.Context(), found(t, shared.Primary)
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	check(s.PutFile(ctx, v.Model, store.WeightsFile(store.Digest{}, 0), []byte("weights")))
+	job := make(chan store.Job, 1)
+	job <- acceptJob(t, s, "night", v, 1)
+	slow := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, store.ONNXFile+"-") {
+			j := <-job
+			must(s.Finish(ctx, storetest.Lines(j, 1)))
+			lose(t, config, "pieces/")
+			job <- acceptJob(t, s, j.Key.ID+"+", v, 1)
+		}
+		return false
+	}))
+	if _, err := backUp(t, slow, t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}

@@ -44,8 +44,9 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 		err = f.Note("the usage", s.checkUsage(ctx))
 	}
 	var ring store.Keyring
+	readRing := func(ctx context.Context) (err error) { ring, err = s.Keyring(ctx, store.LatestKeyring); return err }
 	if err == nil {
-		err = patiently(ctx, func(ctx context.Context) (err error) { ring, err = s.Keyring(ctx, store.Keyring{}); return err })
+		err = patiently(ctx, readRing)
 	}
 	if err == nil {
 		searching, cancel := context.WithTimeout(ctx, stepTime)
@@ -58,9 +59,13 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
 		})
 	}
+	if err == nil {
+		err = patiently(ctx, readRing)
+	}
 	if err != nil {
 		return f.End(err)
 	}
+	f.CheckForms(ring)
 	if unnamed != 0 && f.Skipped == 0 && len(f.Problems) == 0 { // a check of the models' files comes next, and names any that are lost
 		patiently(ctx, func(ctx context.Context) error {
 			return s.transact(ctx, func(t *txn) {

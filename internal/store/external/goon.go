@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
@@ -67,7 +69,7 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 		err = r.checkIndexed(ctx)
 	}
 	if err == nil {
-		err = r.loadKeyring(ctx, datedKeyring{})
+		err = r.loadKeyring(ctx, datedKeyring{}, nil)
 	}
 	if err == nil {
 		err = r.rederive(ctx)
@@ -196,8 +198,8 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 	}
 }
 
-// successors returns the heads that may come after the database's. The marker decides, or else a later segment, since
-// only a committed head is given a child. With neither, a segment may have been shown and have lost its marker. To take
+// successors returns the heads that may come after the database's. The marker decides, or else a later segment.
+// With neither, a segment may have been shown and have lost its marker. To take
 // one that was never committed does no harm, since the scheduler verified it, and its requests were open at this head.
 // That is not so if the database had another of that number, or an incarnation has begun without it since it was made.
 func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
@@ -206,12 +208,8 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	if !errors.Is(reading, store.ErrNotFound) {
 		return []store.Head{marked}, reading
 	}
-	children, err := r.numbered(ctx, number+1)
-	if err != nil {
-		return nil, err
-	}
-	for _, child := range children {
-		return []store.Head{{Number: number, Hash: child.Parent}}, nil
+	if heads, err := r.namedByChildren(ctx, number); err != nil || len(heads) > 0 {
+		return heads, err
 	}
 	if errors.Is(reading, bucket.ErrDamaged) {
 		return nil, fmt.Errorf("the marker %s is damaged: put it back, or delete it to have its segment found without it", blobs.MarkerName(number))
@@ -237,6 +235,47 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 		}
 	}
 	return heads, err
+}
+
+// namedByChildren returns the head of a number that the next segments name, if there are any. A child is committed only once its parent is
+// marked, but its header is written sooner. So it decides between rivals only if it is marked, or has a child itself.
+func (r *repair) namedByChildren(ctx context.Context, number uint64) ([]store.Head, error) {
+	children, err := r.numbered(ctx, number+1)
+	if err != nil || len(children) == 0 {
+		return nil, err
+	}
+	rivals, noRivals := r.numbered(ctx, number)
+	later, noLater := r.numbered(ctx, number+2)
+	marked, err := r.bucket.ReadMarker(ctx, number+1)
+	if errors.Is(err, store.ErrNotFound) {
+		err = nil
+	}
+	if err := cmp.Or(noRivals, noLater, err); err != nil {
+		return nil, err
+	}
+	committed, proved, possible := map[store.Digest]bool{marked.Hash: true}, map[store.Head]bool{}, map[store.Head]bool{}
+	for _, grandchild := range later {
+		committed[grandchild.Parent] = true
+	}
+	for head, child := range children {
+		parent := store.Head{Number: number, Hash: child.Parent}
+		if possible[parent] = true; committed[head.Hash] {
+			proved[parent] = true
+		}
+	}
+	for head, rival := range rivals {
+		if rival.Parent == r.now.Head.Hash {
+			possible[head] = true
+		}
+	}
+	if len(proved) > 0 {
+		possible = proved
+	}
+	if len(possible) > 1 {
+		return nil, fmt.Errorf("the bucket lacks %s, and any of %d segments may have had it: put that back, or leave only one of them under %s",
+			blobs.MarkerName(number), len(possible), blobs.SegmentPrefix(number))
+	}
+	return slices.Collect(maps.Keys(possible)), nil
 }
 
 // lastBeginning returns the bucket's last incarnation, and the head at which it began. Both are zero for the first.

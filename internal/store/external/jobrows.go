@@ -137,6 +137,7 @@ func (r *repair) loadJobs(ctx context.Context, c *store.Contents, from store.Blo
 			return err
 		}
 	}
+	earlier := r.now.Jobs
 	for jobs := range slices.Chunk(c.Jobs, coalesce.MaxGroup) {
 		err := r.step(ctx, func(t *txn) error {
 			for _, j := range jobs {
@@ -149,7 +150,7 @@ func (r *repair) loadJobs(ctx context.Context, c *store.Contents, from store.Blo
 			return err
 		}
 	}
-	return nil
+	return r.stepWithin(ctx, scanTime, func(t *txn) error { t.Queue(`DELETE FROM jobs WHERE revision <= $1`, earlier); return nil })
 }
 
 // loseJobs gives up those that had outcomes after the head, or whose pieces the bucket lacks.

@@ -5,6 +5,8 @@ package external_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +76,23 @@ func TestGoOnGivesUpTheJobsThatItCannotFinish(t *testing.T) {
 	}
 	if done, segments := counted(t, s); done != 3 || segments != 3 {
 		t.Errorf("%d results are counted, in %d segments", done, segments)
+	}
+}
+
+func TestFsckPassesThePieceOfAJobThatEndsMeanwhile(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	j := halfDone(t, s, "night", storetest.Activate(ctx, s, "v1"))
+	slow := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, blobs.PieceFolder) {
+			must(s.Finish(ctx, storetest.Lines(j, 2)))
+			lose(t, config, blobs.PieceFolder)
+		}
+		return false
+	}))
+	if f := must(slow.Fsck(ctx, func(int, int) {})); len(f.Problems) > 0 {
+		t.Errorf("fsck finds %q", f.Problems)
 	}
 }
 

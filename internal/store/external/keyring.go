@@ -115,8 +115,8 @@ func (s *ledger) copiedKeyring(ctx context.Context) (copied datedKeyring, _ erro
 }
 
 // loadKeyring chooses the new incarnation's among the database's, the bucket's and any backup's. That is the latest, unless the
-// bucket's was made after the others had been left behind.
-func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring) error {
+// bucket's was made after the others had been left behind. unite is the Loader's.
+func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring, unite func(base, other store.Keyring) store.Keyring) error {
 	copied, err := r.copiedKeyring(ctx)
 	if err != nil {
 		return err
@@ -129,8 +129,15 @@ func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring) error {
 		if copied.Replaces(chosen.Keyring) && !undone || copied.overtakes(datedKeyring{chosen.Keyring, t.Incarnation.Counter}) {
 			chosen = t.setKeyring(copied)
 		}
-		if backedUp.Replaces(chosen.Keyring) && !chosen.overtakes(backedUp) {
-			chosen = t.setKeyring(datedKeyring{backedUp.Keyring, chosen.MadeIn})
+		base, other := chosen.Keyring, backedUp.Keyring
+		if other.Replaces(base) && !chosen.overtakes(backedUp) {
+			base, other = other, base
+		}
+		if unite != nil {
+			base = unite(base, other)
+		}
+		if base.Replaces(chosen.Keyring) {
+			chosen = t.setKeyring(datedKeyring{base, chosen.MadeIn})
 		}
 		return nil
 	}, readKeyring(&saved))

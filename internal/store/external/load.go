@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -22,13 +23,16 @@ var (
 )
 
 // A Loader is a store.Target. It gives up nothing that the database or the bucket has, whatever loss is accepted, so it needs
-// a database that is empty or behind the backup. A second Load copies only the segments that the first did not.
+// a database that is empty or behind the backup. It then believes nothing else of either, and writes the whole log again.
+// A Load of the same backup goes on where one was interrupted.
 type Loader struct {
 	Store *Store
 	// Above is a counter that the new incarnation's must exceed.
 	Above uint64
 	// Progress may be nil.
 	Progress func(done, total int)
+	// Unite is keyring.Unite, under the cluster's master keys. If it is nil, the later of the backup's keyring and the storage's is kept.
+	Unite func(base, other store.Keyring) store.Keyring
 }
 
 // Load lets the database serve nobody until it has begun a new incarnation. With acceptLoss it takes a bucket that has gone on
@@ -44,10 +48,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
-	if err := r.loadKeyring(ctx, datedKeyring{c.Keyring, c.Incarnation.Counter}); err != nil {
-		return err
-	}
-	if err := r.rederive(ctx); err != nil {
+	if err := r.loadKeyring(ctx, datedKeyring{c.Keyring, c.Incarnation.Counter}, l.Unite); err != nil {
 		return err
 	}
 	if err := r.loadFiles(ctx, c, from); err != nil { // first, since a segment's leaf needs its model's card
@@ -137,8 +138,20 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
 		t.Leader.Served = 0                           // by which the backup's requests were not stamped
+		if backup := fmt.Sprintf("%s %v %d %d %x", c.Cluster, c.Incarnation, c.Term, c.Index, c.Head.Hash); t.Old != loading || t.Loading != backup {
+			t.forgetLog()
+			t.Loading = backup
+		}
 		return nil
 	}, readKeyring(&keyrings), readHeaders(&held.Open), readChanges(&held.Changes), readAllJobs(&held.Jobs), readLives(&held.Catalog))
+}
+
+// forgetLog empties all that is derived from the segments. The open requests and the jobs stay until the backup's replace them,
+// so that a backup which lacks them is still refused.
+func (t *txn) forgetLog() {
+	t.Queue(`TRUNCATE outcomes, segments, recent_segments, tallies, usage`)
+	t.Head, t.Time, t.Expired = store.Head{}, time.Time{}, store.Position{}
+	t.Uncounted, t.Counted, t.Thinned, t.Erasing, t.Erased = 0, 0, 0, 0, 0
 }
 
 // fitsKeyring reports whether one keyring can serve for both a backup and the storage that has this one.
@@ -262,30 +275,25 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 	}, readTokens(&saved), readActive(&before))
 }
 
-// loadOpen records the requests that the database does not know yet. If an earlier Load has gone on to later segments, it had done this first.
+// loadOpen puts a backup's requests in place of the database's. If an earlier Load has gone on to later segments, it had done this first.
 func (r *repair) loadOpen(ctx context.Context, c *store.Contents) error {
 	if r.now.Head != c.Head {
 		return nil
 	}
+	earlier := r.now.Sequence
 	for requests := range slices.Chunk(c.Open, coalesce.MaxGroup) {
-		var keys []store.Key
-		for _, request := range requests {
-			keys = append(keys, request.Header.Key)
-		}
-		var statuses []store.Status
 		err := r.step(ctx, func(t *txn) error {
 			var fresh []submission
-			for i, request := range requests {
-				if !statuses[i].Known() {
-					fresh = append(fresh, submission{request: request, record: codec.Marshal(request)})
-				}
+			for _, request := range requests {
+				t.Queue(dropRequest, []byte(request.Header.Key.Tenant), []byte(request.Header.Key.ID))
+				fresh = append(fresh, submission{request: request, record: codec.Marshal(request)})
 			}
 			t.open(fresh)
 			return nil
-		}, readStatuses(&statuses, keys))
+		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return r.stepWithin(ctx, scanTime, func(t *txn) error { t.Queue(`DELETE FROM open_requests WHERE sequence <= $1`, earlier); return nil })
 }

@@ -386,3 +386,34 @@ func TestTheMigrationLeavesNoRivalInTheClear(t *testing.T) {
 		l.expectOnlyHashes()
 	}
 }
+
+// A result's card is served only if its version is published, and only such a version can be retired.
+func TestGoOnPublishesTheBucketsVersionsAgain(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	retired, kept := storetest.Activate(ctx, s, "v1").Model, storetest.Activate(ctx, s, "v2").Model
+	for _, model := range []store.Digest{retired, kept} {
+		check(s.PutFile(ctx, model, store.NameFile("fraud"), []byte("fraud")))
+		check(s.PutFile(ctx, model, store.WeightsFile(model, 0), nil))
+	}
+	check(s.PutFile(ctx, store.Digest{1}, store.CardFile, nil)) // of a publication that failed
+	storetest.Retire(ctx, s, "fraud", retired, true)
+	emptyDatabase(t, config)
+	check(goOn(t, config))
+	c := must(open(t, config).Catalog(ctx))
+	if len(c.Published["fraud"]) != 2 || !c.Lives[retired].Gone() || c.Lives[kept].IsRetired("fraud") || len(c.Active) > 0 {
+		t.Errorf("the catalog is %+v", c)
+	}
+}
+
+// So a model that was private under release 0.2.0 stays so, when a go-on publishes it again.
+func TestTheBucketGetsTheRestrictionsThatItLacks(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	check(s.Revoke(ctx, map[string]bool{"a token": true}))
+	lose(t, config, "restrictions/")
+	go s.Maintain(ctx)
+	eventually(t, "the bucket has them", func() bool { return objectsWith(t, config, "restrictions/", "a token") != nil })
+}

@@ -1,7 +1,7 @@
 package external
 
 // A database that comes back is right about the decisions up to its head, and no more. The bucket may have been encrypted or thinned
-// since, and a dump may lack a table. So a repair compares what the database derived with the bucket, and derives again what differs.
+// since, and a dump may lack a table. So a go-on compares what the database derived with the bucket, and derives again what differs.
 // It scans the tables, and reads only the segments that those put in doubt.
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -187,31 +188,62 @@ func (r *repair) mendUsage(ctx context.Context) error {
 	})
 }
 
-// raiseLives makes each model's life as late as the weights in the bucket, so that a retirement deletes them all.
-func (r *repair) raiseLives(ctx context.Context) error {
-	serials := map[store.Digest]uint64{}
+// A storedVersion is what the names of a model's files say of it.
+type storedVersion struct {
+	names               []string
+	hasCard, hasWeights bool
+	serial              uint64 // the highest of its weights'
+}
+
+func (r *repair) storedVersions(ctx context.Context) (map[store.Digest]storedVersion, error) {
+	versions := map[store.Digest]storedVersion{}
 	for object, err := range r.bucket.List(ctx, blobs.ModelFolder, "") {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		file := blobs.FileOf(object)
+		v := versions[file.Model]
 		if serial, ofWeights := store.SerialOf(file.Name); ofWeights {
-			serials[file.Model] = max(serials[file.Model], serial)
+			v.hasWeights, v.serial = true, max(v.serial, serial)
 		}
+		if name, ok := strings.CutPrefix(file.Name, store.NameFile("")); ok {
+			v.names = append(v.names, name)
+		}
+		v.hasCard = v.hasCard || file.Name == store.CardFile
+		versions[file.Model] = v
+	}
+	return versions, nil
+}
+
+// recoverVersions publishes again those that only the bucket knows, since their results need their cards. It makes each
+// life as late as the weights there, so that a retirement deletes them all.
+func (r *repair) recoverVersions(ctx context.Context) error {
+	versions, err := r.storedVersions(ctx)
+	if err != nil {
+		return err
 	}
 	var catalog store.Catalog
 	return r.step(ctx, func(t *txn) error {
-		for model, serial := range serials {
-			if life := catalog.Lives[model]; serial > life.Serial {
-				if life.Gone() { // and it stays so
-					life.Floor = serial
+		for model, v := range versions {
+			life := catalog.Lives[model]
+			if v.hasCard && v.names != nil && catalog.NamesOf(model) == nil {
+				for _, name := range v.names {
+					t.publish(name, model)
 				}
-				life.Serial = serial
+				if !v.hasWeights {
+					t.setLife(model, store.Life{Serial: life.Serial + 1, Floor: life.Serial + 1, Retired: v.names})
+				}
+			}
+			if v.serial > life.Serial {
+				if life.Gone() { // and it stays so
+					life.Floor = v.serial
+				}
+				life.Serial = v.serial
 				t.setLife(model, life)
 			}
 		}
 		return nil
-	}, readLives(&catalog))
+	}, readCatalog(&catalog))
 }
 
 // dropStale deletes the rows that a new incarnation has no use for. They may have IDs that the bucket no longer shows.

@@ -120,7 +120,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 // The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	for _, step := range []func(context.Context) error{r.dropExpired, r.loseJobs, r.raiseLives, r.dropStale} {
+	for _, step := range []func(context.Context) error{r.dropExpired, r.loseJobs, r.recoverVersions, r.dropStale} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	var empty bool
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
-		t.Had, t.Filled, t.NothingToCount = 0, filled, empty && t.isCounted()
+		t.Had, t.Loading, t.Filled, t.NothingToCount = 0, "", filled, empty && t.isCounted()
 		return nil
 	}, readValue(&open, `SELECT count(*) FROM open_requests`), readFilled(&filled), readValue(&empty, `SELECT `+lacksTallies+` OR `+lacksUsage))
 }

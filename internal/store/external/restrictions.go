@@ -55,6 +55,13 @@ func (s *ledger) restrict(ctx context.Context, changes store.Tokens) (*store.Tok
 	return all, nil
 }
 
+// copyRestrictions gives the bucket those that release 0.2.0 made, or a restore brought.
+func (s *ledger) copyRestrictions(ctx context.Context) {
+	if all, err := s.Tokens(ctx, store.Tokens{}); err == nil { // each call keeps trying until ctx ends
+		s.Tokens(ctx, all.Restrictions())
+	}
+}
+
 // recoverRestrictions gives the database those that the bucket has.
 func (r *repair) recoverRestrictions(ctx context.Context) error {
 	var kept store.Tokens

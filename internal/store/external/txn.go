@@ -23,6 +23,8 @@ type state struct {
 	Had uint64
 	// Repair is the random number of the repair that began last. Only that one may take another step.
 	Repair uint64
+	// Loading names the backup that a restore has begun to load, until it has finished.
+	Loading string
 	// Claimed is the last counter that a repair has chosen for its incarnation.
 	Claimed uint64
 	// Server is the start of the server that made the last commit, in microseconds. Since is the counter of its first.
