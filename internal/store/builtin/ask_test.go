@@ -88,7 +88,7 @@ func TestAColdReadDoesNotWaitForASilentStore(t *testing.T) {
 	for i, h := range []http.Handler{nil, bucketIsDown, bucketIsDown} {
 		serveAs(t, config, config.Stores[i], h)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // a gateway's time, in which no connection is given up
 	defer cancel()
 	if _, err := NewClient(config, credentials).Segment(ctx, 1); !errors.Is(err, store.ErrCold) || ctx.Err() != nil {
 		t.Errorf("it took all of its time, or failed for another reason: %v", err)

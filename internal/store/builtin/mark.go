@@ -30,10 +30,15 @@ func (f *fence) show(seen store.Mark) {
 	f.carry(seen.Later(f.seen))
 }
 
+// see comes before the caller gets the answer, so that a node which is killed just after it has acted on that still knows the mark.
 func (f *fence) see(reached store.Mark) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.carry(f.seen.Later(reached))
+	seen, note := f.seen, f.note
+	f.mu.Unlock()
+	if note != nil {
+		note.write(seen)
+	}
 }
 
 // carry needs f.mu.

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // seen returns the mark of a gateway that has just read the stores' head.
@@ -188,5 +190,37 @@ func TestStoresThatGoBackBetweenTwoRenewalsAcceptNothing(t *testing.T) {
 	defer cancel()
 	if _, err := gateway.Catalog(ctx); err == nil {
 		t.Error("the stores answered a gateway that had seen a later state")
+	}
+}
+
+// goBackAfterAnAcceptance has a gateway's client accept a request, and then puts back every store's disk from before.
+func goBackAfterAnAcceptance(t *testing.T) *drill {
+	d := withResults(t, "kept")
+	rollBacks, gateway := []func(){d.backUp(0), d.backUp(1), d.backUp(2)}, d.startGateway()
+	d.awaitLease(gateway)
+	must(gateway.Accept(d.ctx, request("x", d.version), d.version))
+	d.kill(d.all()...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	return d
+}
+
+func TestAGatewayThatIsKilledAtOnceStillKnowsThatTheStoresHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	if goBackAfterAnAcceptance(t).show(store.Mark{}) == nil {
+		t.Error("it is answered by stores that have lost its request")
+	}
+}
+
+func TestAGatewayWithAnEmptyDiskIsNotAnsweredByStoresThatHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN2")
+	d := goBackAfterAnAcceptance(t)
+	check(os.RemoveAll(d.config("gateway-1").Data))
+	if d.show(store.Mark{}) == nil {
+		t.Error("it is answered by stores that have lost a request")
 	}
 }
