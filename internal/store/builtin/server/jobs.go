@@ -17,8 +17,8 @@ import (
 )
 
 func (s *server) beginUpload(ctx context.Context, tenant string) (store.Upload, error) {
-	if !s.roomForWork() {
-		return store.Upload{}, store.ErrFull
+	if err := s.checkRoom(ctx); err != nil {
+		return store.Upload{}, err
 	}
 	result, err := s.propose(ctx, state.Command{Upload: &state.Upload{BeginFor: tenant}})
 	return result.Upload, cmp.Or(err, result.Err)
@@ -26,8 +26,8 @@ func (s *server) beginUpload(ctx context.Context, tenant string) (store.Upload, 
 
 // putPiece has the state name the piece before any archive has it.
 func (s *server) putPiece(ctx context.Context, p builtin.NewPiece) (store.Digest, error) {
-	if !s.roomForWork() {
-		return store.Digest{}, store.ErrFull
+	if err := s.checkRoom(ctx); err != nil {
+		return store.Digest{}, err
 	}
 	piece := &store.Piece{Hash: sha256.Sum256(p.Data), Bytes: len(p.Data)}
 	result, err := s.propose(ctx, state.Command{Upload: &state.Upload{Number: p.Upload, Piece: piece}})

@@ -18,8 +18,8 @@ import (
 )
 
 func (s *server) putBlob(ctx context.Context, data []byte) (builtin.None, error) {
-	if !s.roomForWork() {
-		return builtin.None{}, store.ErrFull
+	if err := s.checkRoom(ctx); err != nil {
+		return builtin.None{}, err
 	}
 	return builtin.None{}, s.syncer.StageOnMajority(ctx, copies.Staging{Data: data})
 }
