@@ -10,12 +10,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/keyring"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 	"github.com/sliceproof/sliceproof/internal/store/fsck"
 	"github.com/sliceproof/sliceproof/internal/store/history"
+	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
 func init() {
@@ -90,6 +93,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		} else if err != nil {
 			return err
 		}
+		checkKeys(f, operator)
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
 		if f.Skipped > 0 {
 			line += fmt.Sprintf("; the first %d segments are left out", f.Skipped)
@@ -115,6 +119,17 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
 	return nil
+}
+
+// checkKeys finds the segments whose key the keyring lacks, unless that is under a master key which is not at hand. operator may be nil.
+func checkKeys(f *fsck.Findings, operator *cluster.Config) {
+	var held []pki.MasterKey
+	if operator != nil {
+		held, _ = deploy.MasterKeys(operator)
+	}
+	if ring, _, err := keyring.Open(f.Keyring, append(vault.Given(held...)(), keyring.NoMaster)...); err == nil {
+		f.CheckKeys(func(generation uint32) bool { _, err := ring.Generation(generation); return err == nil })
+	}
 }
 
 // checkFolder checks a backup or a store's data.

@@ -14,6 +14,7 @@ type Forms struct {
 	plain, twin, expired uint64
 	erased               map[string]uint64 // by the tenant whose rows it lacks
 	before               int64             // what the expired one needs of a store.Disposal
+	generations          map[uint32]uint64 // by the keys that it needs
 }
 
 // Add takes a segment's heading, and what store.Deleted says of it.
@@ -26,10 +27,13 @@ func (f *Forms) Add(h store.Heading, deleted store.Disposal) {
 	if deleted.Before > f.before {
 		f.expired, f.before = h.Number, deleted.Before
 	}
+	if f.erased == nil {
+		f.erased, f.generations = map[string]uint64{}, map[uint32]uint64{}
+	}
+	if !h.Format1 && deleted.Before == 0 {
+		f.generations[h.Period.Generation] = h.Number
+	}
 	for _, tenant := range deleted.Erased {
-		if f.erased == nil {
-			f.erased = map[string]uint64{}
-		}
 		f.erased[tenant] = h.Number
 	}
 }
@@ -60,7 +64,17 @@ func (f *Forms) Losses(ring store.Keyring) (problems []string) {
 
 // CheckForms judges the segments that CheckLog has read. The keyring must have been read after them.
 func (f *Findings) CheckForms(ring store.Keyring) {
+	f.Keyring = ring
 	for _, problem := range append(f.Forms.Misfits(ring), f.Forms.Losses(ring)...) {
 		f.Problem("%s", problem)
+	}
+}
+
+// CheckKeys is for a caller that has opened f.Keyring, and so can tell whether it has a generation.
+func (f *Findings) CheckKeys(has func(generation uint32) bool) {
+	for _, generation := range slices.Sorted(maps.Keys(f.Forms.generations)) {
+		if !has(generation) {
+			f.Problem("segment %d, and perhaps others, can't be read: the keyring lacks their key", f.Forms.generations[generation])
+		}
 	}
 }

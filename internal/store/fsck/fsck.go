@@ -36,6 +36,10 @@ type Findings struct {
 	// store has peers, and was stopped before it had copied it.
 	Lacks []string `json:"lacks,omitempty"`
 	Forms Forms    `json:"-"`
+	// Keyring is the one by which the Forms were judged.
+	Keyring store.Keyring `json:"-"`
+
+	versions map[store.Digest]uint64 // a segment that still has a result of each
 }
 
 // MaxProblems ends a check that has found enough.
@@ -174,6 +178,7 @@ func (f *Findings) read(ctx context.Context, blobs store.Blobs, want store.Blob)
 		return nil, heading, fmt.Errorf("segment %d is in its place", segment.Number)
 	}
 	f.count(segment.Usage())
+	f.noteVersions(segment)
 	heading, err = store.ParseHeading(data)
 	f.Forms.Add(heading, store.Deleted(data))
 	heading.Hash = store.SegmentHash(data) // which covers the body too

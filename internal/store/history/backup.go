@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,7 +82,14 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if err := copied.Finish(ctx); err != nil {
 		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired, or been erased or encrypted: %w", err)
 	}
-	if losses != nil {
+	if m.lacksCard { // which is a loss only while a result needs it
+		findings, err := Fsck(ctx, dir, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		losses = findings.Problems
+	}
+	if len(losses) > 0 {
 		return nil, fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
 			strings.Join(losses, "; "))
 	}
@@ -117,7 +125,7 @@ func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest
 		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
 	}
 	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
-	m.Inventory = archive.InventoryOf(c)
+	m.Inventory, m.lacksCard = archive.InventoryOf(c), lacksCard(c)
 	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
@@ -131,6 +139,19 @@ func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest
 		return nil, err
 	}
 	return m, m.nameState(partial)
+}
+
+func lacksCard(c *store.Contents) bool {
+	has := map[store.ModelKey]bool{}
+	for _, file := range c.Files {
+		has[file.File] = true
+	}
+	for _, versions := range c.Catalog.Published {
+		if slices.ContainsFunc(versions, func(v store.Digest) bool { return !has[store.ModelKey{Model: v, Name: store.CardFile}] }) {
+			return true
+		}
+	}
+	return false
 }
 
 // nameState makes a sound snapshot the manifest's.

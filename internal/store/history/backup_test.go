@@ -21,6 +21,7 @@ import (
 type small struct {
 	contents  store.Contents
 	segments  [][]byte
+	version   store.Digest // of the next result
 	beforeGet func(number uint64) error
 }
 
@@ -39,6 +40,7 @@ func newSmall(format1 bool) *small {
 func (c *small) decide(format1 bool) {
 	s := store.Segment{Number: c.contents.Head.Number + 1, Parent: c.contents.Head.Hash, Period: store.Period{Time: 1}, Format1: format1}
 	s.Outcomes = []store.Outcome{{Header: header(s.Number)}}
+	s.Outcomes[0].Header.Model = c.version
 	s.Root = s.Leaves().Root()
 	data, head := s.Encode()
 	c.segments, c.contents.Head = append(c.segments, data), head
@@ -174,4 +176,15 @@ func TestABackupOfEmptiedSegmentsFailsUntilTheyAreBack(t *testing.T) {
 	c.segments[0] = whole
 	take(t, dir, c)
 	expectSegments(t, dir, c.segments)
+}
+
+func TestABackupFailsWithoutTheCardOfAResult(t *testing.T) {
+	c, dir := newSmall(false), t.TempDir()
+	c.version = store.Digest{1}
+	c.contents.Catalog.Published = map[string][]store.Digest{"fraud": {c.version}}
+	take(t, dir, c)
+	c.decide(false)
+	if _, err := history.Take(t.Context(), dir, c); err == nil || !strings.Contains(err.Error(), "lost their card") {
+		t.Errorf("the backup ended with %v", err)
+	}
 }

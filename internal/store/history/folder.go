@@ -41,6 +41,8 @@ type Manifest struct {
 	Inventory   archive.Inventory
 
 	dir string // the folder that it was read from
+	// lacksCard says, while it is being taken, that a published version has none.
+	lacksCard bool
 }
 
 const (
@@ -133,7 +135,7 @@ func hashFile(path string) (store.Digest, error) {
 	return store.Digest(h.Sum(nil)), err
 }
 
-// Fsck is Check from a time on, and also looks for requests with two outcomes, and for outcomes that are gone before their time.
+// Fsck is Check from a time on, and also looks for requests with two outcomes, and for outcomes that are gone before their time or have lost their cards.
 func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, error) {
 	m, err := Open(dir)
 	if err != nil {
@@ -142,6 +144,7 @@ func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, erro
 	findings, err := m.check(ctx, from, true)
 	if err == nil {
 		findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
+		findings.CheckCards(m.Inventory.Files)
 	}
 	return findings, err
 }

@@ -53,6 +53,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool, scop
 	c.Segments, c.Twice = max(want.Head.Number, c.progress.Head.Number, last), true
 	outage := c.run(ctx, want, append(c.dir.blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...))
 	c.checkForms(want.Keyring)
+	c.CheckCards(append(c.dir.modelFiles(), want.Files...))
 	return c.End(outage)
 }
 
@@ -78,7 +79,7 @@ func CheckCopy(ctx context.Context, dir string, want Inventory, from time.Time, 
 	}
 	c.Twice = twice
 	outage := c.run(ctx, want, nil)
-	c.Problems = append(c.Problems, c.Forms.Misfits(want.Keyring)...)
+	c.Keyring, c.Problems = want.Keyring, append(c.Problems, c.Forms.Misfits(want.Keyring)...)
 	return c.Findings, outage
 }
 
