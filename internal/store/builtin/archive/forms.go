@@ -4,7 +4,6 @@ package archive
 // since each lap of the scrub meets them again.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -59,11 +58,22 @@ func (a *Archive) noteForm(k kept) {
 	if k.tooFull(d) {
 		a.thinAgain(k.Number)
 	}
-	if deleted := k.deleted(); !d.Covers(deleted) {
-		a.wrong.mu.Lock()
-		defer a.wrong.mu.Unlock()
-		a.wrong.thin[k.Head()] = gap{deleted: deleted, sought: a.wrong.thin[k.Head()].sought}
+	deleted := k.deleted()
+	a.wrong.mu.Lock()
+	defer a.wrong.mu.Unlock()
+	if was, known := a.wrong.thin[k.Head()]; !d.Covers(deleted) {
+		a.wrong.thin[k.Head()] = gap{deleted: deleted, sought: was.sought}
+	} else if known && k.data != nil { // it has been put back
+		a.wrong.thin[k.Head()] = gap{deleted: was.deleted}
 	}
+}
+
+// Lossy returns the first segment that is known to be too thin on every store, or 0.
+func (a *Archive) Lossy() (first uint64) {
+	for _, segment := range a.gaps(func(g gap) bool { return g.sought }) {
+		first = min(cmp.Or(first, segment.Number), segment.Number)
+	}
+	return first
 }
 
 // thinAgain has Thin go back to a segment's hundred.
@@ -127,18 +137,21 @@ func (a *Archive) refill(ctx context.Context, segment Item, copies []Held) (whol
 		return true, nil
 	}
 	var fullest []byte
-	for _, held := range append([]Held{own}, copies...) {
+	var had int
+	for i, held := range append([]Held{own}, copies...) {
 		if len(held.Stubs) > 0 && err == nil {
 			held.Data, err = fetchCold(ctx, a.tier, &held.Stubs[len(held.Stubs)-1])
 		}
 		if err != nil {
 			return false, err
 		}
-		if data, _ := a.Keyring().Disposal.Thin(held.Data); fullest == nil || partsLeft(data) > partsLeft(fullest) {
+		if data, _ := a.Keyring().Disposal.Thin(held.Data); i == 0 {
+			fullest, had = data, partsLeft(data)
+		} else if partsLeft(data) > partsLeft(fullest) {
 			fullest = data
 		}
 	}
-	if !bytes.Equal(fullest, own.Data) {
+	if whole = !a.Keyring().Disposal.FormOf(fullest).TooThin; whole || partsLeft(fullest) > had {
 		s, err := store.ParseSegment(fullest)
 		if err == nil {
 			err = a.withIndex(func(x *index) error { return x.remember(expiry{own.Heading(), entriesOf(s)}) })
@@ -150,7 +163,7 @@ func (a *Archive) refill(ctx context.Context, segment Item, copies []Held) (whol
 			return false, err
 		}
 	}
-	return !a.Keyring().Disposal.FormOf(fullest).TooThin, nil
+	return whole, nil
 }
 
 // rewrite gives a segment another form, unless the archive has been rewound since it was read.

@@ -13,6 +13,7 @@ package archive
 //     segment.
 //  4. The ledger knows nothing of tiers. Rounds and incarnations treat a stub as they do a file.
 //  5. Only the bucket's own answer shows a loss, and a loss is a 503, never a 404.
+//  6. A store writes a pack only once a majority have confirmed its incarnation, after it has read what is there.
 //
 // Each store reads a random cold segment every few seconds, to notice a loss. It does not wait for a bucket that it knows to be
 // silent, since a tenant's new results queue behind its old ones.

@@ -22,6 +22,9 @@ import (
 
 // A Tier is safe for concurrent use.
 type Tier struct {
+	// MayWrite, if it is set before any call, is asked just before each pack is written.
+	MayWrite func(context.Context) error
+
 	objects *bucket.Bucket
 	hot     time.Duration
 	// doubting lets one Read at a time hold a whole pack in memory.
@@ -64,7 +67,13 @@ func (t *Tier) Try(ctx context.Context) error {
 
 // Write returns once the bucket has given back a pack of just these segments.
 func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
-	if err := t.objects.Put(ctx, p.String(), p.encode(segments)); err != nil {
+	object := p.encode(segments)
+	if t.MayWrite != nil {
+		if err := t.MayWrite(ctx); err != nil {
+			return err
+		}
+	}
+	if err := t.objects.Put(ctx, p.String(), object); err != nil {
 		return err
 	}
 	back, err := t.ReadPack(ctx, p)

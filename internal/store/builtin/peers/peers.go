@@ -6,6 +6,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -190,6 +191,14 @@ func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation, lastMet uint
 		}
 	}
 	return refusal
+}
+
+// ConfirmOwn is Confirm for this store's incarnation, and any majority.
+func (s *Set) ConfirmOwn(ctx context.Context) error {
+	if in, err := s.Standing(); err != nil || s.Confirm(ctx, in.Incarnation, 0) != nil {
+		return cmp.Or(err, errors.New("no majority confirms that this store is in the cluster's incarnation"))
+	}
+	return nil
 }
 
 // surveyTime is how long another store's report is waited for.

@@ -66,6 +66,8 @@ func TestColdTier(t *testing.T) {
 		"a lost pack is reported, and a backup mends it": {1, aLostPackIsMendedByABackup},
 		"a go-on gives up what is cold too":              {3, aGoOnGivesUpWhatIsCold},
 		"packs are thinned":                              {3, packsAreThinned},
+		"a store that was left out thins no pack":        {3, aStoreThatWasLeftOutThinsNoPack},
+		"a pack that is too thin is reported":            {3, aPackThatIsTooThinIsReported},
 		"no disk from another history does harm":         {3, func(_ *testing.T, d coldDrill) { d.playRandomHistory() }},
 		"packs from before an erasure are thinned":       {1, packsFromBeforeAnErasureAreThinned},
 		"a restore undoes what stubs have lost":          {3, aRestoreUndoesWhatStubsHaveLost},

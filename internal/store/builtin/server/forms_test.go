@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"os"
@@ -36,10 +37,7 @@ func (d *drill) undoDeletions(settle func()) {
 	backup := d.newBackup()
 	must(d.client.Finish(d.ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Segment: 1}}))
 	d.setKeyring(2, "some", store.Disposal{Before: 2, Erased: []string{"leaver"}})
-	eventually(d.t, "it has thinned both", func() bool {
-		var at struct{ Erasures, Next int }
-		return checksummed.Load(filepath.Join(d.nodes[2].Data, "archive/thinned"), &at) == nil && at.Erasures == 1 && at.Next == 0
-	})
+	d.awaitErasure(2)
 	d.stop(d.all()...)
 	check(d.restore(backup, true, 0, 1))
 	d.start(0, 1)
@@ -90,10 +88,7 @@ func TestASegmentThatComesAfterAnErasureIsThinnedToo(t *testing.T) {
 	d := layOut(t, 1).begin()
 	d.decideIn(1, "before")
 	d.setKeyring(1, "some", store.Disposal{Erased: []string{"leaver"}})
-	eventually(t, "the pass is over", func() bool {
-		var at struct{ Next int }
-		return checksummed.Load(filepath.Join(d.nodes[0].Data, "archive/thinned"), &at) == nil && at.Next == 0
-	})
+	d.awaitErasure(0)
 	d.decideIn(1, "late")
 	d.awaitRedundant()
 	eventually(t, "its rows are gone", func() bool { return !hasText("leaver's rows", d.nodes[0].Data) })
@@ -115,5 +110,55 @@ func packsFromBeforeAnErasureAreThinned(t *testing.T, d coldDrill) {
 	eventually(t, "no pack has the rows", func() bool {
 		dir := t.TempDir()
 		return d.bucket.DownloadFolder(d.ctx, d.config("admin").Cluster, dir) == nil && hasText("stayer's rows", dir) && !hasText("leaver's rows", dir)
+	})
+}
+
+// The third store runs on in the undone history, and still reaches the bucket.
+func aStoreThatWasLeftOutThinsNoPack(t *testing.T, d coldDrill) {
+	d.decideIn(1, "old")
+	d.awaitAllCold(d.all()...)
+	backup := d.newBackup()
+	hasRows := func() bool {
+		dir := ""
+		eventually(t, "the packs are at rest", func() bool {
+			dir = t.TempDir()
+			return d.bucket.DownloadFolder(d.ctx, d.config("admin").Cluster, dir) == nil
+		})
+		return hasText("leaver's rows", dir)
+	}
+	d.setKeyring(1, "some", store.Disposal{Erased: []string{"leaver"}})
+	for i := range d.nodes {
+		d.awaitErasure(i)
+	}
+	d.pause(2)
+	d.kill(0, 1)
+	check(d.restoreWithout([]string{"store-3"}, backup, true, 0, 1))
+	d.resume(2)
+	if d.await("it is alone", func(h store.Health) bool { return !h.Stores[2].Quorum }); !hasRows() {
+		t.Fatal("the restored pack lacks the rows")
+	}
+	if d.expectWaiting(); !hasRows() {
+		t.Error("it has thinned the restored pack")
+	}
+}
+
+func aPackThatIsTooThinIsReported(_ *testing.T, d coldDrill) {
+	whole := must(d.client.EncodedSegment(d.ctx, d.decideIn(1, "a")))
+	d.awaitAllCold(d.all()...)
+	thin, _ := store.Disposal{Before: 2}.Thin(whole)
+	for _, data := range [][]byte{thin, whole} {
+		check(must(cold.Open(d.config("store-1"))).Write(d.ctx, cold.Pack{First: 1, Last: store.BlobOf(1, data)}, [][]byte{data}))
+		lossy := bytes.Equal(data, thin)
+		d.await("the status says how it is", func(h store.Health) bool {
+			return h.Redundant != lossy && strings.Contains(h.Stores[0].Detail, "segment 1 lacks") == lossy
+		})
+	}
+}
+
+// awaitErasure returns once a store has ended its pass for the first one.
+func (d *drill) awaitErasure(i int) {
+	eventually(d.t, "the pass is over", func() bool {
+		var at struct{ Erasures, Next int }
+		return checksummed.Load(filepath.Join(d.nodes[i].Data, "archive/thinned"), &at) == nil && at.Erasures == 1 && at.Next == 0
 	})
 }

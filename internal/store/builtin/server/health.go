@@ -73,6 +73,10 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 	if stopped := s.stopped(); stopped != nil {
 		h.Phase, h.Quorum, h.Detail = store.Waiting, false, stopped.Error()
 	}
+	if first := s.archive.Lossy(); first > 0 {
+		h.Lossy = true
+		h.Detail = strings.TrimPrefix(fmt.Sprintf("%s; segment %d lacks outcomes that have not expired or been erased", h.Detail, first), "; ")
+	}
 	pact := s.member.Pact()
 	h.InPact, h.Guarantor = pact.Out() != 0, pact.Spares() != 0
 	head, _ := s.archive.Head()
