@@ -41,6 +41,8 @@ type JobChecker struct {
 
 	next   int // counts the lines that have passed
 	digest logproof.LinesDigest
+	// expiry says why some lines were skipped, without which the digest can't be checked.
+	expiry error
 }
 
 // CheckJob returns a checker that is at the job's first line. It makes no call.
@@ -68,12 +70,30 @@ func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
 	for _, o := range outcomes {
 		k.digest.Add(o.ID[len(k.job.ID)+1:], o.input)
 	}
-	if k.next+len(page) == k.job.Lines && k.digest.Sum() != k.job.Digest {
+	if k.next+len(page) == k.job.Lines && k.expiry == nil && k.digest.Sum() != k.job.Digest {
 		return nil, ErrOtherLines
 	}
 	k.next += len(page)
 	return outcomes, nil
 }
+
+// skip passes over lines that have expired. Their IDs are known only if the job's requests are.
+func (k *JobChecker) skip(lines int, why error) []Outcome {
+	outcomes := make([]Outcome, min(lines, k.job.Lines-k.next))
+	for i := range outcomes {
+		if outcomes[i].Err = (expiredLine{}); k.job.lines != nil {
+			outcomes[i].ID = k.job.lines[k.next+i].id
+		}
+	}
+	k.next, k.expiry = k.next+len(outcomes), why
+	return outcomes
+}
+
+// An expiredLine is the Err of an Outcome that has expired. Like every line with no result, it matches ErrFailed.
+type expiredLine struct{}
+
+func (expiredLine) Error() string   { return ErrExpired.Error() }
+func (expiredLine) Unwrap() []error { return []error{ErrExpired, ErrFailed} }
 
 // refuse returns the first of the next lines' errors.
 func (k *JobChecker) refuse(errs []error) error {

@@ -202,8 +202,9 @@ type Error struct {
 
 	// byProxy says that the refusal is that of a proxy before one gateway, and so says nothing of the others.
 	byProxy bool
-	// expiredUntil is an api.Problem's.
+	// These are an api.Problem's.
 	expiredUntil time.Time
+	expiredLines int
 }
 
 func (e *Error) Error() string {

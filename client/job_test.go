@@ -97,8 +97,10 @@ type jobGateway struct {
 	lie func(*logproof.JobAcceptance, []api.Line)
 	// breakAfter, if not zero, is how many lines an answer has before it breaks off in the next.
 	breakAfter int
-	uploads    atomic.Int32
-	readings   atomic.Int32
+	// expired says, by a line's index, how many have expired from there on.
+	expired  map[int]int
+	uploads  atomic.Int32
+	readings atomic.Int32
 }
 
 func (g *jobGateway) start(t testing.TB, j *provedJob) string {
@@ -115,7 +117,15 @@ func (g *jobGateway) start(t testing.TB, j *provedJob) string {
 			w.Write(j.card.Bytes())
 		case strings.HasSuffix(r.URL.Path, "/results"):
 			g.readings.Add(1)
-			for i, line := range lines[must(strconv.Atoi(r.FormValue("from"))):] {
+			from := must(strconv.Atoi(r.FormValue("from")))
+			if g.expired[from] > 0 {
+				w.WriteHeader(http.StatusNotFound)
+				json.NewEncoder(w).Encode(api.Problem{Detail: "it has expired", ExpiredUntil: time.Now(), ExpiredLines: g.expired[from]})
+			}
+			for i, line := range lines[from:] {
+				if g.expired[from+i] > 0 {
+					break
+				}
 				if i > 1 {
 					line.Proof, line.Inclusion = nil, ""
 				}
@@ -179,6 +189,20 @@ func TestAJobIsUploadedOnceAndReadThroughBrokenAnswers(t *testing.T) {
 	}
 	for range c.Outcomes(t.Context(), must(c.FindJob(t.Context(), j.ID))) {
 		break // and the iterator would panic if it went on
+	}
+}
+
+func TestExpiredLinesHideNoOthers(t *testing.T) {
+	j := smallJob()
+	c := j.connect((&jobGateway{expired: map[int]int{0: 2, 3: 1}}).start(t, j))
+	for kept, want := range map[bool]string{false: " night/0! night/1! night/2 night/3! night/4 night/5", true: " ! ! night/2 ! night/4 night/5"} {
+		if got, err := j.run(t, c, kept); got != want || !errors.Is(err, client.ErrExpired) {
+			t.Errorf("got %q and %v", got, err)
+		}
+	}
+	swap := func(_ *logproof.JobAcceptance, l []api.Line) { l[4], l[5] = l[5], l[4] }
+	if _, err := j.run(t, j.connect((&jobGateway{expired: map[int]int{0: 1}, lie: swap}).start(t, j)), false); !errors.Is(err, client.ErrUnverified) {
+		t.Error("an expiry excuses two swapped lines:", err)
 	}
 }
 

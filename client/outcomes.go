@@ -33,13 +33,19 @@ const (
 //
 // If s is what SubmitJob returned, each outcome is checked against its request. If s was read from JSON, it has only a
 // digest of them all, which is checked with the last. In that case act on none until they have ended without an error.
+//
+// If only some lines have expired, each of those has an Err that matches ErrExpired too. The others are yielded, and ErrExpired then ends them.
 func (c *Client) Outcomes(ctx context.Context, s *JobSubmission) iter.Seq2[[]Outcome, error] {
 	return func(yield func([]Outcome, error) bool) {
 		if err := (&follower{Client: c, job: s, checker: c.CheckJob(s), yield: yield}).follow(ctx); err != nil {
-			accepted, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
-			yield(nil, expiredOrDenied(accepted.Time, err))
+			yield(nil, s.expiredOrDenied(err))
 		}
 	}
+}
+
+func (s *JobSubmission) expiredOrDenied(err error) error {
+	accepted, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
+	return expiredOrDenied(accepted.Time, err)
 }
 
 var (
@@ -94,9 +100,14 @@ func (f *follower) follow(ctx context.Context) (err error) {
 				return fault
 			},
 		})
-		switch {
+		switch refusal, _ := errors.AsType[*Error](err); {
 		case fault == errEnough:
 			return nil
+		case refusal != nil && refusal.expiredLines > 0 && errors.Is(f.job.expiredOrDenied(err), ErrExpired):
+			if !f.yield(f.checker.skip(refusal.expiredLines, err), nil) {
+				return nil
+			}
+			continue
 		case err == ErrOtherLines:
 			f.job.misreadings++
 			return fmt.Errorf("%w: %w", ErrUnverified, err)
@@ -112,7 +123,7 @@ func (f *follower) follow(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 	}
-	return nil
+	return f.checker.expiry
 }
 
 // read verifies and yields an answer's lines, as many together as have arrived. It stops at a failure that the other

@@ -146,7 +146,7 @@ func TestAJobsLinesExpireOneByOne(t *testing.T) {
 	for _, g := range []*front{g, h.start()} {
 		g.call(alice, "GET /v1/jobs/night/requests/l1", "").is(404, "no_such_request")
 		g.call(alice, "GET /v1/jobs/night/requests/l2/receipt", "").is(200)
-		g.call(alice, "GET /v1/jobs/night/results", "").is(404, "retention")
+		g.call(alice, "GET /v1/jobs/night/results", "").is(404, "retention", `"expired_lines":1`)
 		g.call(alice, "GET /v1/jobs/night/results?from=1", "").is(200, "night/l2")
 	}
 	g.call(alice, putNight, jobLine("other", "1, 3")).is(409)

@@ -124,6 +124,12 @@ func (p *part) reread(ctx context.Context) error {
 func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item) error) error {
 	r := p.run
 	for page, err := range r.client.Outcomes(ctx, p.job) {
+		if errors.Is(err, client.ErrExpired) && p.summary.Verified > 0 && p.summary.Verified+len(p.summary.Refusals) == p.job.Lines {
+			if err := p.checkRemainder(kept, err); err != nil {
+				return err
+			}
+			break
+		}
 		var items []receiptdir.Item
 		for _, o := range page {
 			if o.Result != nil {
@@ -140,6 +146,17 @@ func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.saveCheckpoint()
+}
+
+// checkRemainder returns nil if the lines that have not expired may stand for the job. Each has been checked against the input, if the run has that.
+func (p *part) checkRemainder(kept int, expiry error) error {
+	switch r := p.run; {
+	case p.summary.Verified < max(kept, r.scoredLines[p.job.ID]): // they would replace results that the network no longer has
+		return expiry
+	case r.Input == nil && !r.summary.Untied:
+		return fmt.Errorf("%w: some lines have expired, so only the input can show that the others are yours. Run submit again with it", client.ErrExpired)
+	}
+	return nil
 }
 
 // report counts the next outcomes, and writes their lines.

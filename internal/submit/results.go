@@ -13,6 +13,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -58,6 +59,9 @@ var refusals = []struct {
 
 // ending returns the words for an error that concerns one request alone, and otherwise none.
 func ending(err error) (words string) {
+	if errors.Is(err, client.ErrFailed) && errors.Is(err, client.ErrExpired) { // which is one line of a job
+		return client.ErrExpired.Error()
+	}
 	for _, refusal := range refusals {
 		if errors.Is(err, refusal.err) {
 			words = refusal.words
@@ -136,6 +140,9 @@ func (r *run) checkOldResults(in *input) error {
 		}
 		if r.Name == "" {
 			r.scored[line.ID] = Line{Model: line.Model, ModelName: line.ModelName, Fingerprint: line.Fingerprint}
+		} else {
+			job, _, _ := strings.Cut(line.ID, "/")
+			r.scoredLines[job]++
 		}
 		return nil
 	})

@@ -122,6 +122,7 @@ type run struct {
 	acceptances *acceptances
 	sentJobs    *sentJobs
 	scored      map[string]Line // the old file of results' lines with no error, by ID, without their outputs
+	scoredLines map[string]int  // the same for jobs: how many each has
 
 	mu      sync.Mutex
 	lines   []Line
@@ -134,7 +135,7 @@ type run struct {
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j, scored: map[string]Line{}}
+	r := &run{Job: j, scored: map[string]Line{}, scoredLines: map[string]int{}}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	if err == nil && r.Scores != "" && !r.Detach {

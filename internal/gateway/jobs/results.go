@@ -1,10 +1,13 @@
 package jobs
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -41,7 +44,9 @@ func (a *answer) addLines(job *store.JobStatus, next int) (int, error) {
 			return next, err
 		}
 		statuses, err := a.Results.Run(a.call.Context(), job.Key, run)
-		if err != nil {
+		if errors.Is(err, store.ErrExpired) {
+			return next, a.countExpired(job, run)
+		} else if err != nil {
 			return next, err
 		}
 		next = run.End()
@@ -50,4 +55,17 @@ func (a *answer) addLines(job *store.JobStatus, next int) (int, error) {
 		}
 	}
 	return next, nil
+}
+
+// countExpired returns the refusal for a run that has expired. It counts the following runs that have too.
+func (a *answer) countExpired(job *store.JobStatus, first store.Run) error {
+	ctx, cancel := a.call.StoreContext()
+	defer cancel()
+	expired, err := a.Stores.Expired(ctx)
+	p := *problem.Explain(store.ErrExpired)
+	p.ExpiredLines = first.Count
+	for run, decided := job.Run(first.End()); decided && run.Segment <= expired.Segment; run, decided = job.Run(run.End()) {
+		p.ExpiredLines += run.Count
+	}
+	return cmp.Or(err, error(&p))
 }

@@ -40,8 +40,9 @@ type Problem struct {
 	Code       string // for programs: it never changes, as Detail may
 	Detail     string
 	RetryAfter time.Duration
-	// ExpiredUntil and After are as in an api.Problem.
+	// These are as in an api.Problem.
 	ExpiredUntil time.Time
+	ExpiredLines int
 	After        *int64
 }
 

@@ -1,0 +1,55 @@
+package submit
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+func TestAJobsExpiredLinesHideNoOthers(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	var published struct{ Commitment string }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 2 --requests claims.jsonl --count 5")
+	n.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 1 --activate --dir cluster")
+	var expired atomic.Int32 // counts the job's first lines
+	gateway := httputil.NewSingleHostReverseProxy(e2e.Must(url.Parse(n.Layout.Gateways[0])))
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("from") != "0" {
+			gateway.ServeHTTP(w, r)
+			return
+		}
+		w.WriteHeader(http.StatusNotFound)
+		json.NewEncoder(w).Encode(api.Problem{Detail: "it has expired", ExpiredUntil: time.Now(), ExpiredLines: int(expired.Load())})
+	}))
+	proxy.Config.Protocols = new(http.Protocols)
+	proxy.Config.Protocols.SetUnencryptedHTTP2(true)
+	proxy.Start()
+	defer proxy.Close()
+	as := fmt.Sprintln("--job night --tenant insurer-01 --model", published.Commitment, "--gateway", proxy.URL, "--token", n.Layout.Tenants["insurer-01"])
+	expect := func(command, folder, refusal string, results int) {
+		t.Helper()
+		n.Refused(t, refusal, command, "--out", folder, as)
+		if got := bytes.Count(n.Read(folder+"/results.jsonl"), []byte(`"outputs"`)); got != results {
+			t.Errorf("%s leaves %d results in %s", command, got, folder)
+		}
+	}
+	const submit = "submit claims.jsonl --name fraud"
+	expired.Store(2)
+	expect(submit, "sent", "2 of 5 requests have no result", 3)
+	expect("fetch", "sent", "Run submit again", 3)
+	expect("fetch --no-receipts", "other", "2 of 5 requests have no result", 3)
+	expired.Store(3)
+	expect(submit, "sent", "its retention has deleted", 3)
+	expect("fetch --no-receipts", "other", "its retention has deleted", 3)
+}
