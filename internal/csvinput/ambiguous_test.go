@@ -2,6 +2,7 @@ package csvinput
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -73,6 +74,7 @@ func TestAParquetFileMeansWhatItsMetadataSays(t *testing.T) {
 		{"range", "amount", "\n1[10]\n3[20]\n5[30]"},
 		{"range", "id", "\n1[1]\n3[3]\n5[5]"},
 		{"range-fastparquet", "amount", "\n1[10]\n3[20]\n5[30]"},
+		{"range-and-column", "amount", "\na[10]\nb[20]\nc[30]"},
 		{"range-cut", "amount", `the index "id" does not fit`},
 		{"range", "days", "is a duration"},
 		{"range", "month", "is a pandas.period"},
@@ -96,4 +98,10 @@ func TestNoIDIsDroppedAndNoIndexIsAValue(t *testing.T) {
 		"from NumPy":             {pair, "# id,amount,age\n1,5,2\n", "1[5 2]"},
 		"an index of pandas":     {[]receipt.Port{wide("x", "FP32")}, "a,__index_level_0__\n1,7\n", "refused: takes 2 values, and the table has 1"},
 	})
+	file, _ := os.Open("testdata/range-spare.parquet")
+	defer file.Close()
+	err := Read(file, receipt.PortsCard([]receipt.Port{wide("x", "FP32")}, nil), Options{InOrder: true}, func(int, *receipt.Request) error { return nil })
+	if !strings.Contains(fmt.Sprint(err), "the table has 1") {
+		t.Errorf("beside a named index: %v", err)
+	}
 }

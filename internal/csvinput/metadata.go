@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	flatbuffers "github.com/google/flatbuffers/go"
 	"github.com/parquet-go/parquet-go"
@@ -30,17 +31,16 @@ func (r rangeIndex) check(rows int64) error {
 
 // readRangeIndex returns one with no Name if the file has none.
 func readRangeIndex(file *parquet.File) (index rangeIndex, _ error) {
-	text, ok := file.Lookup("pandas")
+	text, _ := file.Lookup("pandas")
+	_, text, ok := strings.Cut(text, `"index_columns":`) // the rest may have a bare NaN, which is not JSON
 	if !ok {
 		return index, nil
 	}
-	var pandas struct {
-		Indexes []json.RawMessage `json:"index_columns"` // one that is stored as a column is given by its name
-	}
-	if err := json.Unmarshal([]byte(text), &pandas); err != nil {
+	var indexes []json.RawMessage // one that is stored as a column is given by its name
+	if err := json.NewDecoder(strings.NewReader(text)).Decode(&indexes); err != nil {
 		return index, fmt.Errorf("its metadata for pandas: %w", err)
 	}
-	if len(pandas.Indexes) != 1 || json.Unmarshal(pandas.Indexes[0], &index) != nil || index.Kind != "range" {
+	if len(indexes) != 1 || json.Unmarshal(indexes[0], &index) != nil || index.Kind != "range" {
 		return rangeIndex{}, nil
 	}
 	return index, nil

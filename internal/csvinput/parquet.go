@@ -123,13 +123,15 @@ type leaf struct {
 	spell  func(parquet.Value) string
 }
 
-// matchSchema puts an index last in the header, unless a column has its name.
+// matchSchema puts an index last in the header, if a request needs its name and no column has that.
 func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map[string]string) (leaves []leaf, err error) {
 	var header []string
 	for _, field := range schema.Fields() {
 		header = append(header, field.Name())
 	}
-	if index != "" && !slices.Contains(header, index) {
+	isIndex := func(name string) bool { return fold(name) == fold(index) }
+	wanted := isIndex("id") || slices.ContainsFunc(t.card.Inputs, func(p receipt.Port) bool { return slices.ContainsFunc(p.Names(), isIndex) })
+	if wanted && !slices.ContainsFunc(header, isIndex) {
 		header = append(header, index)
 	}
 	if t.layout, _, err = match(header, t.card.Inputs); err != nil {

@@ -3,6 +3,7 @@
 import pickle
 import tempfile
 import unittest
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +35,7 @@ class TestLabels(unittest.TestCase):
             self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
         self.assertEqual(frame_ids(FRAME, ["a", "b", "c"], lambda: PORTS), ["a", "b", "c"])
         self.assertEqual(frame_ids(FRAME, None, lambda: [port("id")]), [1, 2, 3])
+        self.assertEqual(frame_ids(FRAME[:1].assign(id=[uuid.UUID(int=1)]), None, lambda: PORTS), [str(uuid.UUID(int=1))])
         self.assertIsNone(frame_ids(FRAME.drop(columns="id"), None, lambda: PORTS))
         with self.assertRaisesRegex(ValueError, "too long for a float"):
             frame_ids(FRAME.assign(id=FRAME["id"] + 2.0**53), None, lambda: PORTS)

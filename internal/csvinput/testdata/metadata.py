@@ -14,3 +14,6 @@ polars.DataFrame({"id": [2.0**53 - 1, 2.0**53], "amount": [10, 20]}).write_parqu
 polars.DataFrame({"id": np.float32([2**24 - 1, 2**24]), "amount": [10, 20]}).write_parquet("float-ids.parquet")
 polars.DataFrame({"text": ["9.500", "980"]}).write_parquet("sheet.parquet")
 polars.DataFrame({"who": ["A", "B", "C", "Total"], "amount": [15, 25, 35, 75]}).write_parquet("totals.parquet")
+frame.attrs["limit"] = float("nan")
+frame[["amount"]].assign(ID=["a", "b", "c"]).to_parquet("range-and-column.parquet")
+frame[["amount"]].rename_axis("claim").to_parquet("range-spare.parquet")

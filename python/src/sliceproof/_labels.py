@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 
@@ -34,8 +35,10 @@ def _ids_of(frame: Any, ports: Sequence[Port]) -> list[str | int] | None:
 
 def _whole(value: Any) -> Any:
     """pandas makes floats of the integers in a column that has had a gap."""
+    if isinstance(value, (str, int, np.integer, UUID)):
+        return str(value) if isinstance(value, UUID) else value
     if not isinstance(value, (float, np.floating)) or not value.is_integer():
-        return value
+        raise TypeError(f"the data frame's id gives the IDs, and has {value!r}: make them strings or integers, rename it, or give ids=")
     if np.spacing(np.abs(value)) > 1:
         raise ValueError(f"the ID {value} is too long for a float to keep its digits: give the IDs as strings or integers")
     return int(value)
