@@ -93,7 +93,7 @@ test-short:
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
 SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
 test-race: cc
-	CGO_ENABLED=1 go test -race -p 8 $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
+	CGO_ENABLED=1 go test -race -timeout 80m -p 8 $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
 # The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out.
 # The tests in internal/zk/kerneltest show that they share no mutable state. It must see every package
 # that has a lock or a goroutine, or it reports races that are none. Too many tests at once run out of patience.
