@@ -40,6 +40,12 @@ class Coder:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
         return replace(like, name=self.rounded(self.writer.node("Clip", name, *limits), like))
 
+    def mark(self, name: str, where: int = 1) -> None:
+        """Marks a result as saturated if some value of 0 or 1 is the given one."""
+        flag = self.clipped(name, Codes("", 1, 0, 1)).name
+        self.writer.ends[flag] = [where]
+        self.writer.guards.append(flag)
+
     def rounded(self, name: str, like: Codes) -> str:
         zero = np.zeros((), np.uint16 if like.lo >= 0 and like.hi > INT16 else np.int16)
         return self.writer.node("QuantizeLinear", name, np.array(like.scale, np.float32), zero)

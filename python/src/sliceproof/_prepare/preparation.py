@@ -5,8 +5,8 @@ import functools
 import json
 import os
 import tempfile
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -72,6 +72,12 @@ class Preparation:
             x.tensor = parts[whole]
         self.results, self.guards = [parts[t] for t in results], [parts[t] for t in guards]
         self.batch_axes = [batch.batch_axis(t, parts[t]) for t in results]
+
+    def on(self, requests: Sequence[Sequence[Array]]) -> "Preparation":
+        """Returns the same with other samples."""
+        other = copy.copy(self)
+        other.inputs = [replace(x, samples=np.stack(rows)) for x, rows in zip(self.inputs, zip(*requests, strict=True), strict=True)]
+        return other
 
     def feeds(self, row: int) -> dict[str, Array]:
         return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}

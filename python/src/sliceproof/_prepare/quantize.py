@@ -21,7 +21,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from onnx import TensorProto
 
-from . import algebra, digits, outlying
+from . import algebra, digits, outlying, steep
 from . import graph as g
 from . import guards
 from .calibrate import MAX_STANDARDIZED, Statistics
@@ -49,6 +49,7 @@ class Precision:
     noise: float = math.inf  # the error that one rounding may add to a tensor, over the size of its typical values
     reach: float = math.inf  # how many times larger the extremes may make a range
     utmost: bool = False  # whether weights have two digits, which doubles the file, and codes that are never negative are uint16
+    doubt: int = 0  # how many codes a value may be off. Where that would decide the next, steep.py marks the result
 
 
 class Inexact(g.Unsupported):
@@ -65,6 +66,7 @@ class Quantizer(Coder):
         self.exact = set(exact)  # the results that are of no use if they are a unit off
         self.statistics = {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.noise, self.utmost = 1 << precision.bits, precision.noise, precision.utmost
+        self.doubt = precision.doubt
         self.tensors = g.ancestors(results)
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
         self._largest = max(t.size for t in self.tensors)
@@ -192,12 +194,6 @@ class Quantizer(Coder):
             self._guards.add(t)
             self.mark(self.floats(t), 0)
 
-    def mark(self, name: str, where: int = 1) -> None:
-        """Marks a result as saturated if some value of 0 or 1 is the given one."""
-        flag = self.clipped(name, Codes("", 1, 0, 1)).name
-        self.writer.ends[flag] = [where]
-        self.writer.guards.append(flag)
-
     def _same(self, t: Tensor, operand: Codes) -> str:
         """Writes a node whose results are among its operand's values."""
         return self.rounded(self.writer.write(t, self.values(operand)), operand)
@@ -260,10 +256,14 @@ class Quantizer(Coder):
             case "Normalize":
                 both = self._outlying(t.source)
                 codes = both.rows if both else self.codes(t.source, self._row_levels(t.source), exact=False)
+                if self.doubt:
+                    steep.mark_flat_rows(self, t, codes, self.doubt)
                 return self.writer.write(t, self.values(codes))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
+                if self.doubt and not self.is_exact(t.source, codes := self._fine(t.source)):
+                    steep.mark_ties(self, t, codes, self.doubt)
                 return self.writer.node("Cast", self.argmax(t), to=TensorProto.FLOAT)
         return self._product(t) if t.base is t else self.function(t, self._compared(t) or self._operand(t))
 
@@ -272,6 +272,8 @@ class Quantizer(Coder):
             return self.floats(t.base)
         codes = self._around_edges(t) or self._fine(t.base)
         guards.check_table(t, np.arange(codes.lo, codes.hi + 1) * codes.scale, self.is_exact(t.base, codes))
+        if self.doubt and t not in self._guards and not self.is_exact(t.base, codes):
+            steep.mark_slopes(self, t, codes, self.doubt, self.range(t, FINE))
         return self.values(codes)
 
     def _around_edges(self, t: Tensor) -> Codes | None:

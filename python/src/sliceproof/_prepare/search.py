@@ -20,6 +20,7 @@ from .calibrate import Statistics, calibrate
 from .extremes import find_extremes
 from .graph import EXACT, INEXACT, MOVES, Array, Tensor, Unsupported, ancestors
 from .preparation import Preparation, Proved, Rejected
+from .probe import Probe
 from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_OF_ORIGINAL_SPREAD, Accuracy, Report, misses
 from .writer import session
@@ -34,6 +35,7 @@ _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
 _SOME_REACH = 16
+_DOUBTS = 0, 1, 4, 16, 64  # Each marks more results than the one before. The first that will do is taken _ROOM times
 
 
 class Quantizing:
@@ -191,6 +193,7 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
     weights = sum(x.size for t in ancestors(model.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
     precisions = [Precision(bits)] if bits else [each for each in _MARGINS if not each.utmost or weights <= _MANY_WEIGHTS]
     risks = [_label_risk(t) if y.dtype.kind == "f" and t.ndim > 1 else 1 for t, y in zip(model.numeric, expected, strict=True)]
+    probe = Probe(p, trial, expected, np.clip(2**26 // values, 40, 1000) * bool(p.original and not model.was_quantized))
     while True:
         # The utmost precision is dear, so a margin alone calls for it only if labels are at risk.
         worthwhile = [each for each in precisions if not each.utmost or max(risks) > 1] or precisions
@@ -204,8 +207,12 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
             proved = p.proved(save(written(precision := plain)), held_out)
         measured = p.accuracies(truly, proved.outputs, held_out)
         precisions = precisions[precisions.index(replace(precision, reach=math.inf)) + 1 :]
-        if not (missed := misses(measured, tolerance)):
-            return _report(model, precision, proved, measured, len(calibration), held_out, tolerance)
+        for codes in [] if (missed := misses(measured, tolerance)) else _DOUBTS:
+            if not (miss := probe.worst(save(written(replace(precision, doubt=codes))), tolerance)):
+                if codes:
+                    proved = p.proved(save(written(precision := replace(precision, doubt=_ROOM * codes))), held_out)
+                return _report(model, precision, proved, measured, len(calibration), held_out, tolerance)
+            missed = [str(miss)]
         if not precisions:
             raise Unsupported(_refusal(missed, precision, bits, proved))
 
@@ -234,8 +241,10 @@ def _report(
         notes.append("Their weights have two digits each, which doubles the file.")
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
+    if precision.doubt:
+        notes.append("A result is marked if it is so near a jump or a steep slope that rounding decides it.")
     if proved.marked.any():
-        notes.append(f"In {proved.marked.sum()} of those a value was beyond its calibrated range, and so saturated.")
+        notes.append(f"In {proved.marked.sum()} of those a value was beyond its calibrated range{', or near a jump' * bool(precision.doubt)}, and so saturated.")
     if model.was_quantized:
         notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
     # The graph is prepare's own reading of the file, so only the file itself can show a fault in that.

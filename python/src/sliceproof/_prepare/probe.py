@@ -1,0 +1,129 @@
+"""Looking for a request within the samples' ranges that a quantized file scores wrongly, with no mark.
+
+Samples seldom lie where rounding decides a score: on a jump or a steep slope, near a divisor of 0, or in a row of nearly equal
+values. So this goes there. It is a search, and can miss a place.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import onnx
+
+from .graph import Array
+from .preparation import Preparation, Rejected
+from .writer import session
+
+Request = list[Array]  # a tensor for each input
+
+WRONG = 10  # times the tolerance, as a share of an output's range: the most that any one score may be off
+_HALVINGS = 20
+_MAX_CONFIRMED = 256
+
+
+@dataclass
+class Miss:
+    output: str
+    share: float  # of its range
+    proved: float
+    expected: float
+
+    def __str__(self) -> str:
+        return f"{self.output}: a request within the samples' ranges gets {self.proved:.4g} with no mark, where the float model gives {self.expected:.4g}"
+
+
+class Probe:
+    def __init__(self, p: Preparation, rows: Array, expected: list[Array], count: int) -> None:
+        """Makes about count requests, given the float model's outputs for some samples."""
+        self._p, self._rows, self._random = p, rows, np.random.default_rng(0)
+        # A class may differ at a tie, and the tolerance says how often.
+        self._outputs = [i for i, y in enumerate(expected) if y.dtype.kind == "f"]
+        self._ends = [(np.fmin.reduce(x.samples), np.fmax.reduce(x.samples)) if x.samples.dtype.kind == "f" else None for x in p.inputs]
+        # A float that is whole in every sample may be a count or a category, and has no values in between.
+        self._smooth = [(np.nan_to_num(x.samples) % 1 != 0).any(0) if ends else None for x, ends in zip(p.inputs, self._ends, strict=True)]
+        self._ranges = {i: _range(expected[i]) for i in self._outputs}
+        self._tried: list[tuple[Request, list[Array]]] = []
+        for _ in range(count // (2 * _HALVINGS) * bool(self._outputs)):
+            self._close_in(self._mixed(), self._mixed())
+            for request in self._shrunk(self._mixed()):
+                self._try(request)
+        self._ranges = {i: max(self._ranges[i], min(_range(np.array([y[i] for _, y in self._tried])), 1)) for i in self._outputs}
+
+    def worst(self, path: Path, tolerance: float) -> Miss | None:
+        """Returns the worst of a file's misses. ONNX Runtime runs the file to find them, and sliceproof confirms them."""
+        if not self._tried:
+            return None
+        p, runner = self._p.on([request for request, _ in self._tried]), session(onnx.load(path))
+        shares = []
+        for row, (_, expected) in enumerate(self._tried):
+            try:
+                shares.append(self._miss(p.run(runner, np.array([row])), expected).share)
+            except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. The card refuses such a request.
+                shares.append(0)
+        suspects = self._random.permutation(np.flatnonzero(np.array(shares) > WRONG * tolerance))[:_MAX_CONFIRMED]
+        return max((miss for miss in self._confirmed(p, path, suspects) if miss.share > WRONG * tolerance), key=lambda miss: miss.share, default=None)
+
+    def _confirmed(self, p: Preparation, path: Path, rows: Array) -> Iterator[Miss]:
+        try:
+            proved = p.proved(path, rows) if rows.size else None
+        except Rejected:  # The card refuses one of them.
+            for half in np.array_split(rows, 2) if rows.size > 1 else []:
+                yield from self._confirmed(p, path, half)
+            return
+        if proved:
+            yield from (self._miss([y[k] for y in proved.outputs], self._tried[rows[k]][1]) for k in np.flatnonzero(~proved.marked))
+
+    def _miss(self, outputs: list[Array], expected: list[Array]) -> Miss:
+        misses = []
+        for i in self._outputs:
+            got, wanted = (y[i].ravel().astype(np.float64) for y in (outputs, expected))
+            # A score beyond the samples' is held to its own size.
+            shares = np.nan_to_num(np.abs(got - wanted) / np.maximum(np.abs(wanted), self._ranges[i] or 1), nan=np.inf)
+            at = shares.argmax()
+            misses.append(Miss(self._p.outputs[i].name, shares[at], got[at], wanted[at]))
+        return max(misses, key=lambda miss: miss.share)
+
+    def _try(self, request: Request) -> list[Array] | None:
+        """Keeps a request, and returns the float model's outputs, if it has any."""
+        try:
+            outputs = self._p.on([request]).of_original(np.zeros(1, int))
+        except ValueError:
+            return None
+        if not all(np.isfinite(outputs[i]).all() for i in self._outputs):
+            return None
+        self._tried.append((request, outputs))
+        return outputs
+
+    def _mixed(self) -> Request:
+        """Returns a sample with about half of its values from another."""
+        a, b = self._random.choice(self._rows, 2)
+        return [np.where(self._random.random(x.tensor.shape) < 0.5, x.samples[a, ...], x.samples[b, ...]) for x in self._p.inputs]
+
+    def _between(self, a: Request, b: Request, share: float) -> Request:
+        return [
+            np.where(smooth, np.clip(x + share * (y - x), *ends), x).astype(x.dtype) if ends and smooth is not None else x
+            for x, y, ends, smooth in zip(a, b, self._ends, self._smooth, strict=True)
+        ]
+
+    def _close_in(self, a: Request, b: Request) -> None:
+        """Halves the way between two requests, and keeps to the half in which the score changes more."""
+        b = self._between(a, b, 1)
+        of_a, of_b = self._try(a), self._try(b)
+        for _ in range(_HALVINGS):
+            if not of_a or not of_b or self._miss(of_a, of_b).share < 0.01 or not (of_middle := self._try(middle := self._between(a, b, 0.5))):
+                return
+            if self._miss(of_a, of_middle).share > self._miss(of_b, of_middle).share:
+                b, of_b = middle, of_middle
+            else:
+                a, of_a = middle, of_middle
+
+    def _shrunk(self, request: Request) -> Iterator[Request]:
+        """Brings a request ever nearer to zero, and to one whose rows are flat."""
+        flat = [x.mean(-1, keepdims=True) if x.dtype.kind == "f" and x.ndim else x for x in request]
+        for goal in ([np.zeros_like(x) for x in request], flat):
+            yield from (self._between(request, goal, 1 - 4.0**-k) for k in range(1, 8))
+
+
+def _range(y: Array) -> float:
+    return float(np.ptp(y[np.isfinite(y)])) if np.isfinite(y).any() else 0
