@@ -28,14 +28,6 @@ func (c *Card) noteUnknown(list *Saturations, port int, t *Tensor) {
 	}
 }
 
-// MissingText is the string that stands for a missing value of a BYTES input, if all its columns have the same categories.
-//
-// See Card.Gaps for each column's own.
-func (p Port) MissingText() string {
-	text, _ := textColumn{vocabulary: p.Vocabulary}.gap().Fill(false)
-	return text
-}
-
 // listsCategories reports whether the first of some stages looks values up among categories. One key that
 // becomes 1, while all else becomes 0, is only a test, as for a missing value.
 func listsCategories(stages []Stage) bool {

@@ -115,9 +115,18 @@ func ParseScoredRequest(b []byte) (*Request, error) {
 	return r, err
 }
 
+// MaxRequestSize bounds a request file that is compared with a receipt. It leaves room to spell out each value of the widest input.
+const MaxRequestSize = 64 * MaxWidth
+
+// mostInputs is more than a card has room for.
+const mostInputs = MaxCardSize / 32
+
 type rawRequest = requestJSON[tensorJSON[json.RawMessage]]
 
 func parseLifted(b []byte, unmarshal func([]byte, any) error) (r *Request, j rawRequest, err error) {
+	if err := strictjson.CheckObjects(b, mostInputs); err != nil {
+		return nil, j, err
+	}
 	parse := func(text []byte, lifted strictjson.Arrays) {
 		j = rawRequest{}
 		if err = unmarshal(text, &j); err == nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -162,5 +163,18 @@ func TestOnlyAVerifierPassesOverUnknownFields(t *testing.T) {
 	}
 	if _, err := ParseScoredRequest([]byte(strings.Replace(sampleRequest, `"parameters"`, `"parameter"`, 1))); err == nil {
 		t.Error("a verifier passes over a misplaced salt")
+	}
+}
+
+func TestAListOfZerosIsNotParsedAsTensors(t *testing.T) {
+	for _, item := range []string{"0,", "{},", "null,"} {
+		file := []byte(`{"inputs":[` + strings.Repeat(item, 1<<19) + `0]}`)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := ParseScoredRequest(file)
+		runtime.ReadMemStats(&after)
+		if taken := after.TotalAlloc - before.TotalAlloc; err == nil || taken > 16*uint64(len(file)) {
+			t.Errorf("%d bytes of %q took %d, and gave %v", len(file), item, taken, err)
+		}
 	}
 }

@@ -96,16 +96,8 @@ func (c textColumn) gap() Gap {
 	return Gap{}
 }
 
-// Gaps returns the Gap of each value of the card's i-th input, or nothing if that has numbers.
-func (c *Card) Gaps(i int) (gaps []Gap) {
-	if c.Inputs[i].Datatype != "BYTES" {
-		return nil
-	}
-	for _, column := range c.words().columns[i] {
-		gaps = append(gaps, column.gap())
-	}
-	return gaps
-}
+// Gap is for a value of one of the card's inputs of strings. Both are given by their places.
+func (c *Card) Gap(input, index int) Gap { return c.words().columns[input][index].gap() }
 
 // Fill returns the string for a null, or else for an empty cell of a table that has no nulls. It refuses to guess.
 func (g Gap) Fill(isNull bool) (string, error) {

@@ -25,8 +25,8 @@ func TestEachColumnOfStringsHasItsOwnCategories(t *testing.T) {
 	}
 	for isNull, want := range map[bool][]string{true: {"", "nan", "nan", "refused"}, false: {"", "nan", "refused", "refused"}} {
 		var got []string
-		for _, gap := range card.Gaps(0) {
-			text, err := gap.Fill(isNull)
+		for i := range port.Width() {
+			text, err := card.Gap(0, i).Fill(isNull)
 			if err != nil {
 				text = "refused"
 			}

@@ -13,9 +13,9 @@ func describeInputs(ports []receipt.Port) []describedInput {
 	card, inputs := receipt.PortsCard(ports, nil), make([]describedInput, len(ports))
 	for i, p := range ports {
 		inputs[i].Port = p
-		for k, gap := range card.Gaps(i) {
+		for k := 0; p.Datatype == "BYTES" && k < p.Width(); k++ {
 			inputs[i].Missing = append(inputs[i].Missing, nil)
-			if text, err := gap.Fill(true); err == nil {
+			if text, err := card.Gap(i, k).Fill(true); err == nil {
 				inputs[i].Missing[k] = &text
 			}
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	inputs := versions.card.Inputs
-	con.result(map[string]any{"inputs": inputs, "versions": versions.alike}, "%s", strings.Join(inputLines(inputs), "\n"))
+	con.result(map[string]any{"inputs": describeInputs(inputs), "versions": versions.alike}, "%s", strings.Join(inputLines(inputs), "\n"))
 	return nil
 }
 
@@ -73,13 +74,13 @@ func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.D
 }
 
 func inputLines(inputs []receipt.Port) (lines []string) {
-	for _, p := range inputs {
+	for _, p := range describeInputs(inputs) {
 		line := fmt.Sprintf("%q %s %v", p.Name, p.Datatype, p.Shape)
 		if len(p.Columns) > 0 {
 			line += fmt.Sprintf(" %q", p.Columns)
 		}
-		if missing := p.MissingText(); missing != "" {
-			line += fmt.Sprintf(", %q if missing", missing)
+		if missing, _ := json.Marshal(p.Missing); slices.ContainsFunc(p.Missing, func(text *string) bool { return text == nil || *text != "" }) {
+			line += fmt.Sprintf(", %s if missing", missing[1:len(missing)-1])
 		}
 		lines = append(lines, line)
 	}

@@ -82,7 +82,7 @@ func splitLines() bufio.SplitFunc {
 // readJSONLines yields the request on each line that is not blank, or else one that is laid out over all the lines.
 func readJSONLines(file io.Reader, yield func(line int, request *receipt.Request) error) error {
 	scanner := bufio.NewScanner(csvinput.Text(file))
-	scanner.Buffer(nil, maxRequestFile)
+	scanner.Buffer(nil, receipt.MaxRequestSize)
 	scanner.Split(splitLines())
 	for line, first := 1, true; scanner.Scan(); line++ {
 		text := scanner.Bytes()
@@ -92,7 +92,7 @@ func readJSONLines(file io.Reader, yield func(line int, request *receipt.Request
 		request, err := receipt.ParseRequest(text)
 		if err != nil && first {
 			whole := bytes.Clone(text)
-			for len(whole) < maxRequestFile && scanner.Scan() {
+			for len(whole) < receipt.MaxRequestSize && scanner.Scan() {
 				whole = append(append(whole, '\n'), scanner.Bytes()...)
 			}
 			if json.Valid(whole) {

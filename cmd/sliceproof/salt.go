@@ -71,7 +71,7 @@ func (c *saltCmd) readRequest(salt []byte) (*receipt.Request, error) {
 	if csvinput.Named(c.Request) {
 		return nil, usageError(errors.New("a .csv file needs --receipt, whose card says how its columns are read"))
 	}
-	file, err := readAtMost(c.Request, maxRequestFile)
+	file, err := readAtMost(c.Request, receipt.MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}

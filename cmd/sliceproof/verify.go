@@ -22,9 +22,6 @@ func init() {
 	}{})
 }
 
-// maxRequestFile leaves room to spell out each value of the widest input.
-const maxRequestFile = 64 * receipt.MaxWidth
-
 // The optional flags are pointers, so that an empty one, as from a shell
 // variable that was never set, can't turn its check off.
 type verifyCmd struct {
@@ -36,6 +33,7 @@ type verifyCmd struct {
 	InputCommitment *receipt.Digest `placeholder:"HEX" help:"The input commitment that it must have."`
 	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
 	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records, and after commas any retired ones."`
+	Inputs          bool            `hidden:"" help:"Print the inputs that the receipt's model takes, as model inputs does, for the Python package."`
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
@@ -51,6 +49,13 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	result, err := receipt.Verify(file, expect)
 	if err != nil {
 		return fmt.Errorf("%s is rejected: %w", c.File, err)
+	}
+	if c.Inputs {
+		r, err := receipt.ParseUnverified(file)
+		if err == nil {
+			con.result(map[string]any{"inputs": describeInputs(r.Card.Inputs)}, "%s", strings.Join(inputLines(r.Card.Inputs), "\n"))
+		}
+		return err
 	}
 	logged, err := c.checkInclusion(file, expect.Request)
 	if err != nil {
@@ -129,7 +134,7 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		if csvinput.Named(*c.Request) {
 			return e, usageError(errors.New("--request can't be a table: make the claim's file with sliceproof salt --receipt"))
 		}
-		file, err := readAtMost(*c.Request, maxRequestFile)
+		file, err := readAtMost(*c.Request, receipt.MaxRequestSize)
 		if err != nil {
 			return e, err
 		}

@@ -237,8 +237,15 @@ func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string
 		return errEncoding
 	}
 	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 { // those cards' receipts are for the empty string
-		cell = p.MissingText()
+		var err error
+		if cell, err = t.gap(p, len(tensor.Text)).Fill(t.nulls != nil); err != nil {
+			return err
+		}
 	}
 	tensor.Text = append(tensor.Text, cell)
 	return nil
+}
+
+func (t *table) gap(p *receipt.Port, index int) receipt.Gap {
+	return t.card.Gap(slices.IndexFunc(t.card.Inputs, func(other receipt.Port) bool { return other.Name == p.Name }), index)
 }

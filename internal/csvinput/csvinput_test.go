@@ -184,7 +184,8 @@ func TestValues(t *testing.T) {
 	count := []receipt.Port{one("n", "INT64"), one("x", "FP64")}
 	try(t, Options{}, map[string]trial{
 		"gaps":                    {pair, "amount,age\nNA,NaN\n,1\n", "[NaN NaN] [NaN 1]"},
-		"a missing string":        {[]receipt.Port{one("a", "BYTES", "nan"), one("b", "BYTES", "", "nan"), one("x", "FP32")}, "a,b,x\n,,1\n", `["nan"][""][1]`},
+		"a missing string":        {[]receipt.Port{one("a", "BYTES", "nan"), one("b", "BYTES", "", "no"), one("x", "FP32")}, "a,b,x\n,,1\n", `["nan"][""][1]`},
+		"a blank or a gap":        {[]receipt.Port{one("b", "BYTES", "", "nan"), one("x", "FP32")}, "b,x\nnan,1\n,1\n", `refused: line 3, column "b": a missing value could be`},
 		"spaces":                  {pipeline, "id, amount, região\n c , 1 , north\n", `c[1][" north"]`},
 		"truth values as numbers": {count, "n,x\nTrue,FALSE\nfalse,True\n", "[1][0] [0][1]"},
 		"a letter as a number":    {count, "n,x\n1,F\n", `refused: line 2, column "x"`},

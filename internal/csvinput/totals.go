@@ -97,7 +97,7 @@ func (s *sums) add(line int, request *receipt.Request, inputs []receipt.Port) {
 	for _, t := range request.Inputs {
 		values = append(values, t.Data...)
 	}
-	s.hasText = hasText(request, inputs)
+	s.hasText = hasText(request)
 	if s.firstLine > 0 {
 		addTo(s.rest, values)
 	} else if s.firstLine, s.columns, s.rest = line, make([]sum, len(values)), make([]sum, len(values)); !s.hasText {
@@ -137,9 +137,9 @@ func compare(values []float64, columns []sum) (a agreement) {
 }
 
 // hasText reports whether a row has a string for the model, other than the one that an empty cell stands for.
-func hasText(request *receipt.Request, inputs []receipt.Port) bool {
-	for i, t := range request.Inputs {
-		if slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != inputs[i].MissingText() }) {
+func hasText(request *receipt.Request) bool {
+	for _, t := range request.Inputs {
+		if slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != "nan" }) {
 			return true
 		}
 	}

@@ -44,7 +44,7 @@ func freshInputs(ports []receipt.Port) []receipt.Tensor {
 		width = 0
 	}
 	// A column may take only some of the categories, and the card says which by refusing the others.
-	card := &receipt.Card{Inputs: ports}
+	card := receipt.PortsCard(ports, nil)
 	for tries := 0; len(known) > 0 && tries < 10_000; tries++ {
 		_, err := card.Quantize(&receipt.Request{Inputs: tensors})
 		refused, ok := errors.AsType[*receipt.ValueError](err)

@@ -6,9 +6,12 @@ from typing import Any
 
 import numpy as np
 import onnx
+import pandas
 from skl2onnx import to_onnx
 from skl2onnx.common.data_types import StringTensorType
+from sklearn.compose import make_column_transformer
 from sklearn.ensemble import GradientBoostingClassifier
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder
@@ -48,3 +51,25 @@ class CategoriesTest(test_fidelity.FidelityTest):
         self.prepare(to_onnx(make_pipeline(one_hot(), LogisticRegression()).fit(x, x[:, 1]), x[:1]), {"X": x})
         with self.assertWarns(UserWarning):
             self.assertEqual(sliceproof.run(self.out, {"X": np.array([[276, 0], [250, 0]])}).marked, [1])
+
+    def test_a_null_is_what_its_own_column_was_fitted_with(self) -> None:
+        imputed = make_pipeline(SimpleImputer(missing_values="", strategy="most_frequent"), one_hot())
+        for encoder, columns in [
+            (make_column_transformer((imputed, [0]), (one_hot(), [1])), [["Audi", "Fiat", ""], ["yes", "no", np.nan]]),
+            (one_hot(), [["police", "", np.nan]]),
+            (imputed, [["None", "police", ""]]),
+        ]:
+            for pipeline, x in self.models(encoder, *columns):
+                nulls = np.where((x == "") & isinstance(columns[0][-1], str), None, x)
+                for rows in ({"X": nulls}, pandas.DataFrame(nulls, columns=["X"] if len(columns) == 1 else None)):
+                    outputs = sliceproof.run(self.out, rows)
+                    np.testing.assert_allclose(outputs["output_probability"], pipeline.predict_proba(x), atol=1e-4)
+                    self.assertEqual(outputs.marked, [])
+        row = {"X": np.array([[None]], object)}
+        proofs = sliceproof.prove(self.out, row, self.folder / "receipts", slices=1)
+        self.assertEqual(sliceproof.verify(proofs.receipts[0], proofs.commitment, inputs=row, salt=proofs.salts[0]).saturated, [])
+
+    def test_a_null_that_could_be_two_categories_is_refused(self) -> None:
+        for _, x in self.models(one_hot(), ["police", "", None]):
+            with self.assertRaisesRegex(ValueError, "'None' or its empty one"):
+                sliceproof.run(self.out, {"X": x})

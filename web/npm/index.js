@@ -17,7 +17,7 @@ async function load() {
   await import("./wasm_exec.js");
   const go = new globalThis.Go();
   const { instance } = await WebAssembly.instantiate(await readFile(new URL("verifier.wasm", import.meta.url)), go.importObject);
-  go.run(instance);
+  go.run(instance).then(() => (loading = undefined)); // It ends only if it runs out of memory. The next call then starts another.
   return globalThis.sliceproofVerify;
 }
 

@@ -33,6 +33,12 @@ type verdict struct {
 
 func main() {
 	js.Global().Set("sliceproofVerify", js.FuncOf(func(_ js.Value, args []js.Value) any {
+		for i, most := range map[int]int{0: receipt.MaxSize, 2: receipt.MaxRequestSize, 3: logproof.MaxInclusionSize} {
+			if !args[i].IsNull() && args[i].Length() > most {
+				text, _ := json.Marshal(verdict{Kind: "malformed", Detail: "a file is longer than any of its kind"})
+				return string(text)
+			}
+		}
 		file, request, inclusion := bytesOf(args[0]), bytesOf(args[2]), bytesOf(args[3])
 		var id string
 		if len(args) > 5 {

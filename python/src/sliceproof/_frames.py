@@ -45,7 +45,7 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
         if not own:
             own, rest = rest[: _width(port)], rest[_width(port) :]
             _check_order(own, port, nameless)
-        columns = [convert(f"the column {label!r}", frame[label], port) for label in own]
+        columns = [convert(f"the column {label!r}", frame[label], port, i) for i, label in enumerate(own)]
         batch_first = list(port["shape"][:1]) == [1]
         arrays[port["name"]] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][batch_first:])
     return arrays
@@ -131,8 +131,16 @@ def _is_missing(value: Any) -> bool:
         return True
 
 
-def convert(what: str, values: Any, port: Port) -> NDArray[Any]:
-    """Converts values to an input's type. Only a float may be rounded, and only a float or a string may be missing."""
+def _filled(what: str, texts: NDArray[Any], gaps: NDArray[Any], missing: list[str | None]) -> NDArray[Any]:
+    """Gives each gap the string that stands for one in its column, as Gap.Fill in package receipt has chosen it."""
+    filled = np.where(gaps, np.resize(np.array(missing, object), texts.shape), texts)
+    if None in filled[gaps]:
+        raise ValueError(f"{what} has a missing value, which could be the model's category 'None' or its empty one: fill it with one of those")
+    return filled
+
+
+def convert(what: str, values: Any, port: Port, column: int | None = None) -> NDArray[Any]:
+    """Converts an input's values, or those of one of its columns, to its type. Only a float may be rounded, and only a float or a string may be missing."""
     datatype = port["datatype"]
     given = np.asarray(values, object if datatype == "BYTES" else None)
     if given.dtype.kind in "mM" and np.isnat(given).all():
@@ -144,9 +152,8 @@ def convert(what: str, values: Any, port: Port) -> NDArray[Any]:
             if not isinstance(value, kinds):
                 raise TypeError(f"{what} has {value!r}, and the model takes {'strings' if kinds is str else 'numbers'} there")
         if datatype == "BYTES":
-            # As Port.MissingText in package receipt.
-            known = port.get("vocabulary", [])
-            return np.where(gaps, "nan" if "nan" in known and "" not in known else "", given)
+            missing = port.get("missing") or [""] * _width(port)
+            return _filled(what, given, gaps, missing if column is None else [missing[column]])
         given = np.where(gaps, np.nan, given).astype(np.float64)
     if given.dtype.kind not in "fiub":
         raise TypeError(f"{what} is {given.dtype}, and the model takes numbers there")

@@ -88,7 +88,4 @@ def _verify(receipt: bytes | str | os.PathLike[str], commitment: str, flags: lis
 
 def _ports(receipt: bytes | str | os.PathLike[str], commitment: str) -> Ports:
     """Returns the inputs on a receipt's card (docs/reference/protocol.md, section 3), once the receipt has verified."""
-    _verify(receipt, commitment, [])
-    data = receipt if isinstance(receipt, bytes) else Path(receipt).read_bytes()
-    start = len(b"sliceproof receipt\n") + 8  # the format and the card's length follow the first line
-    return list(json.loads(data[start : start + int.from_bytes(data[start - 4 : start], "little")])["inputs"])
+    return list(_verify(receipt, commitment, ["--inputs"])["inputs"])
