@@ -21,7 +21,7 @@ type jobCalls struct {
 func (s *jobCalls) BeginUpload(ctx context.Context, tenant string) (store.Upload, error) {
 	u := store.UploadRecord{Upload: store.Upload{Tenant: tenant}, Pieces: map[store.Digest]int{}}
 	var held holding
-	err := s.decide(ctx, s.transact, func(t *txn) error {
+	err := s.decide(ctx, s.transactFor(tenant), func(t *txn) error {
 		if held.jobs >= store.MaxOpenJobs {
 			return store.ErrTooMuch
 		}
@@ -48,7 +48,7 @@ func (s *jobCalls) PutPiece(ctx context.Context, u store.Upload, data []byte) (s
 	hash := sha256.Sum256(data)
 	var held holding
 	var found []store.UploadRecord
-	err := s.decide(ctx, s.transact, func(t *txn) error {
+	err := s.decide(ctx, s.transactFor(u.Tenant), func(t *txn) error {
 		if len(found) == 0 {
 			return store.ErrUploadGone
 		}
@@ -76,7 +76,7 @@ func (s *jobCalls) AcceptJob(ctx context.Context, j store.Job, v store.Version) 
 	var held holding
 	var upload []store.UploadRecord
 	var active store.Active
-	return s.withJob(ctx, j.Key, s.transact, func(t *txn, status *store.JobStatus) (*store.JobStatus, error) {
+	return s.withJob(ctx, j.Key, s.transactFor(j.Key.Tenant), func(t *txn, status *store.JobStatus) (*store.JobStatus, error) {
 		if status != nil {
 			return status, nil
 		}
@@ -103,7 +103,7 @@ func (s *jobCalls) Job(ctx context.Context, key store.Key) (*store.JobStatus, er
 }
 
 func (s *jobCalls) CancelJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
-	return s.withJob(ctx, key, s.transact, func(t *txn, j *store.JobStatus) (*store.JobStatus, error) {
+	return s.withJob(ctx, key, s.transactFor(key.Tenant), func(t *txn, j *store.JobStatus) (*store.JobStatus, error) {
 		if j != nil && j.Open() && !j.Cancelled {
 			j.Cancelled = true
 			t.putJob(j)

@@ -31,7 +31,8 @@ type job struct {
 	ctx    context.Context
 	reads  []read
 	f      func(*txn)
-	writes bool // whether f may change anything
+	writes bool   // whether f may change anything
+	tenant string // whose upload or job it changes, if anyone's
 
 	patience time.Duration
 	done     chan error // the result of each attempt
@@ -78,6 +79,9 @@ type queue struct {
 	mu      sync.Mutex
 	waiting []*job
 	served  bool // whether a goroutine is taking jobs
+
+	turns    int            // how many jobs that read and write have been taken
+	lastTurn map[string]int // by their tenant, since the queue was last empty
 }
 
 // add reports whether the caller must start a goroutine to take the jobs.
@@ -88,16 +92,43 @@ func (q *queue) add(j *job) (start bool) {
 	return start
 }
 
-// take returns the oldest jobs that can share a transaction, in the order in which they run. If there are none, the goroutine must end.
+// nextToDecide chooses among the jobs that read and write, of which a transaction has one. The tenants take turns, so that none can hold
+// up the others. Acceptances and segments are no one tenant's, and get every other turn.
+func (q *queue) nextToDecide() (next *job) {
+	rank := func(j *job) int {
+		if j.tenant == "" && q.lastTurn[""] < q.turns {
+			return -1
+		}
+		return q.lastTurn[j.tenant]
+	}
+	for _, j := range q.waiting {
+		if j.stage() == readsAndWrites && j.ctx.Err() == nil && (next == nil || rank(j) < rank(next)) {
+			next = j
+		}
+	}
+	if len(q.waiting) == 0 || q.lastTurn == nil {
+		q.lastTurn = map[string]int{}
+	}
+	if next != nil {
+		q.turns++
+		q.lastTurn[next.tenant] = q.turns
+	}
+	return next
+}
+
+// take returns jobs that can share a transaction, in the order in which they run. If there are none, the goroutine must end.
 func (q *queue) take() (jobs []*job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	decides := func(j *job) bool { return j.stage() == readsAndWrites }
+	decider := q.nextToDecide()
+	if decider != nil {
+		jobs = append(jobs, decider)
+	}
 	var later []*job
 	for _, j := range q.waiting {
 		switch {
-		case j.ctx.Err() != nil:
-		case len(jobs) == maxJobs || decides(j) && slices.ContainsFunc(jobs, decides):
+		case j == decider || j.ctx.Err() != nil:
+		case len(jobs) == maxJobs || j.stage() == readsAndWrites:
 			later = append(later, j)
 		default:
 			jobs = append(jobs, j)
@@ -110,8 +141,16 @@ func (q *queue) take() (jobs []*job) {
 
 // transact makes the reads and runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
 func (s *ledger) transact(ctx context.Context, f func(*txn), reads ...read) error {
-	j := newJob(ctx, f, reads, true)
-	return retry(ctx, func() error { return s.try(j) })
+	return s.transactFor("")(ctx, f, reads...)
+}
+
+// transactFor returns a transact that waits for a tenant's turn.
+func (s *ledger) transactFor(tenant string) runner {
+	return func(ctx context.Context, f func(*txn), reads ...read) error {
+		j := newJob(ctx, f, reads, true)
+		j.tenant = tenant
+		return retry(ctx, func() error { return s.try(j) })
+	}
 }
 
 // look is transact for a call that changes nothing.

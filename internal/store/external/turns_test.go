@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,6 +115,30 @@ func TestCallsThatWaitShareASlowCommit(t *testing.T) {
 	}
 	if leader := must(s.Elect(t.Context(), store.ElectRequest{})); leader.Heartbeat < each {
 		t.Errorf("%d of %d renewals took effect", leader.Heartbeat, each)
+	}
+}
+
+// Each cancellation needs a transaction of its own.
+func TestOneTenantsCallsAboutJobsHoldUpNobodyElse(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	slowCommits(t, config, 0.05)
+	const flood = 600
+	var answered atomic.Int32
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range flood {
+		calls.Go(func() { s.CancelJob(ctx, store.Key{Tenant: "loud", ID: "night"}); answered.Add(1) })
+	}
+	eventually(t, "the flood is under way", func() bool { return answered.Load() > 2 })
+	must(s.Accept(ctx, storetest.Request(1, v), v))
+	must(s.BeginUpload(ctx, "quiet"))
+	if n := answered.Load(); n == flood {
+		t.Errorf("the others waited for all %d cancellations", n)
 	}
 }
 
