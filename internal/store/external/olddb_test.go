@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func countRows(t *testing.T, config *cluster.Config, table string) (count int) {
@@ -416,4 +417,30 @@ func TestTheBucketGetsTheRestrictionsThatItLacks(t *testing.T) {
 	lose(t, config, "restrictions/")
 	go s.Maintain(ctx)
 	eventually(t, "the bucket has them", func() bool { return objectsWith(t, config, "restrictions/", "a token") != nil })
+}
+
+// A dump has its indexes and triggers last.
+func TestGoOnRefusesADumpThatWasCutOffAfterItsRows(t *testing.T) {
+	t.Parallel()
+	for _, lacking := range []string{`INDEX sliceproof.positions`, `TRIGGER keep_fields ON sliceproof.state`} {
+		config := found(t, shared.Primary)
+		execute(t, config, `DROP `+lacking)
+		if err := goOn(t, config); err == nil || !strings.Contains(err.Error(), "partly restored") {
+			t.Errorf("without the %s, go-on returned %v", lacking, err)
+		}
+	}
+}
+
+func TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "R2")
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	j := acceptJob(t, s, "night", storetest.Activate(t.Context(), s, "v1"), 1)
+	decideLines(t, s, j, 10, 1)
+	lose(t, config, "jobs/") // which release 0.2.0 did not write
+	emptyDatabase(t, config)
+	if check(goOn(t, config)); must(open(t, config).Job(t.Context(), j.Key)).Lost {
+		t.Error("the job is lost")
+	}
 }

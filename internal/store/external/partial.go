@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // errPartial is for a database that has its state, and lacks outcomes that came before. It would take their IDs for free.
@@ -38,6 +40,20 @@ const (
 		OR EXISTS (SELECT FROM jobs WHERE ended > ` + expiredSegment + `))`
 	lacksUsage = `NOT EXISTS (SELECT FROM usage) AND (EXISTS (SELECT FROM tallies) OR ` + expiredSegment + ` > 0)`
 )
+
+// indexes is how many the migrations make.
+const indexes = 24
+
+// checkSchema refuses a database that lacks what a dump has last. Its transactions would fail, or take very long.
+func checkSchema(ctx context.Context, conn *pgx.Conn) error {
+	var whole bool
+	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1
+		AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'keep_fields')`, indexes).Scan(&whole)
+	if err == nil && !whole {
+		err = errors.New("the database lacks an index or a trigger, as when it was only partly restored: restore it again, or use an empty one")
+	}
+	return err
+}
 
 // checkTables returns an error if a table is empty that should not be. The rest may yet come, so that is not recorded.
 func (s *ledger) checkTables(ctx context.Context) error {

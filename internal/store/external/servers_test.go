@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // subscribe has another server follow a table that is not ours. It confirms each position of the log, and keeps nothing.
@@ -87,6 +88,17 @@ func TestAListedServerThatCouldLoseACommitIsRefused(t *testing.T) {
 			return h.Ready && !h.Redundant && strings.Contains(h.Stores[0].Detail, why)
 		})
 		check(harm.server.Set(ctx, harm.setting, harm.was))
+	}
+}
+
+func TestAStandbyThatTheURLLeavesOutNeedsFsyncToo(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN13")
+	pair := startPair(t.TempDir())
+	t.Cleanup(pair.Stop)
+	check(pair.Standby.Set(t.Context(), "fsync", "off"))
+	if err := open(t, newConfig(t, pair.Primary)).Found(t.Context()); err == nil || !strings.Contains(err.Error(), "fsync is off") {
+		t.Errorf("the refusal is %v", err)
 	}
 }
 

@@ -145,6 +145,9 @@ func (s *ledger) migrate(ctx context.Context, conn *pgx.Conn, first state) (vers
 	if _, err := migrator.Up(ctx); err != nil {
 		return 0, fmt.Errorf("migrating the database: %w", err)
 	}
+	if err := checkSchema(ctx, conn); err != nil {
+		return 0, err
+	}
 	first.Cluster = s.cluster
 	_, err = conn.Exec(ctx, `INSERT INTO sliceproof.state (counter, record) VALUES (0, $1) ON CONFLICT DO NOTHING`, first)
 	if err != nil {
