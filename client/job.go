@@ -141,7 +141,7 @@ func eachLine(lines int, do func(i int) error) error {
 func (j Job) body() ([]byte, error) {
 	lines := make([][]byte, len(j.Requests)+1)
 	err := eachLine(len(j.Requests), func(i int) (err error) {
-		lines[i], err = j.Requests[i].MarshalJSON()
+		lines[i], err = encode(*j.Requests[i])
 		return err
 	})
 	return bytes.Join(lines, []byte("\n")), err

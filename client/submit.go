@@ -269,7 +269,7 @@ func (c *Client) KnownAmong(ctx context.Context, ids []string) ([]string, error)
 
 func (c *Client) encode(r *receipt.Request) (sent *receipt.Request, body []byte, err error) {
 	if sent, err = c.complete(r, r.ID); err == nil {
-		body, err = sent.MarshalJSON()
+		body, err = encode(*sent)
 	}
 	return sent, body, err
 }
