@@ -127,7 +127,7 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		// A job that has begun can't change its pins, from which its IDs may be derived.
-		if _, err := os.Stat(filepath.Join(c.Out, receiptdir.ListFile)); err != nil && versions.unlike != nil {
+		if !receiptdir.Begun(c.Out) && versions.unlike != nil {
 			return versions.unlike
 		}
 		job.Input, job.Only = input, versions.alike

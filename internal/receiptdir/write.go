@@ -64,6 +64,12 @@ func Open(ctx context.Context, dir string, waiting func()) (*Writer, error) {
 	return w, nil
 }
 
+// Begun reports whether a folder has ever been opened.
+func Begun(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, sharedDir))
+	return err == nil
+}
+
 func (w *Writer) load(dir string) (err error) {
 	if err := errors.Join(removePartial(dir), removePartial(filepath.Join(dir, sharedDir))); err != nil {
 		return err

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A nightly is a tenant that sends small tables as jobs.
@@ -29,8 +30,7 @@ type nightly struct {
 	version receipt.Digest
 }
 
-func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
-	t.Parallel()
+func startNightly(t *testing.T) nightly {
 	n := nightly{Network: e2e.StartNetwork(t)}
 	var published struct{ Commitment receipt.Digest }
 	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 2 --requests lines.jsonl --count 2")
@@ -38,6 +38,27 @@ func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
 	n.version = published.Commitment
 	e2e.Check(t, os.WriteFile(n.Path("monday.csv"), []byte("id,a,b\nx,1,1\ny,1,0\n"), 0o600))
 	e2e.Check(t, os.WriteFile(n.Path("tuesday.csv"), []byte("id,a,b\nx,0,1\n"), 0o600))
+	return n
+}
+
+func TestNoFolderFetchesAPartOfAFileWithoutAnError(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN9")
+	n := startNightly(t)
+	e2e.Check(t, os.WriteFile(n.Path("long.csv"), []byte("a,b\n"+strings.Repeat("1,0\n", client.MaxJobLines+1)), 0o600))
+	n.Run(t, 1, nil, "submit long.csv --detach --service-class bulk", n.job("long"), n.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		second := r.URL.Path == "/v1/jobs/long.1"
+		if second {
+			http.Error(w, `{"detail": "it stops here"}`, http.StatusBadRequest)
+		}
+		return second
+	}))
+	n.Run(t, 1, nil, "fetch --job long --out elsewhere --no-receipts --model", n.version, n.through(t))
+}
+
+func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
+	t.Parallel()
+	n := startNightly(t)
 	t.Run("ANameThatHasExpired", n.expiredName)
 	t.Run("AnAcceptanceThatNeverCame", n.lostAcceptance)
 	t.Run("TheFirstJobHasExpired", n.firstExpired)

@@ -53,6 +53,14 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 			e2e.Check(t, n.Kill(node.Name))
 		}
 	}
+	var versions [3]struct{ Commitment string }
+	for i := range versions {
+		n.Run(t, 0, nil, "model generate m.onnx --layers 1 --width 4 --seed", i)
+		n.Run(t, 0, &versions[i], "model publish m.onnx --name fraud --slices 1 --dir cluster")
+	}
+	n.Run(t, 0, nil, "model activate fraud", versions[0].Commitment, "--dir cluster")
+	n.Run(t, 0, nil, "model activate fraud", versions[1].Commitment, "--tenants insurer-02 --dir cluster")
+	n.Run(t, 0, nil, "model retire fraud", versions[2].Commitment, "--dir cluster")
 	killAll(cluster.Prover, 2)
 	killAll(cluster.Sealer, 1)
 	page := openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
@@ -61,6 +69,7 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	page.do(chromedp.Click("#login button"))
 	page.await("#nodes", "prover-3\tnot heard from", "sealer-2\tunreachable")
 
+	page.await("#versions", "active for insurer-02", "retired")
 	page.await("#summary .good", "ready")
 	page.evaluate(`getSelection().selectAllChildren(document.querySelector("#summary .dot"))`)
 	killAll(cluster.Scheduler, 0)
@@ -71,4 +80,12 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	e2e.Check(t, n.Kill("gateway-1"))
 	e2e.Check(t, n.Start("gateway-1"))
 	page.await("#versions", "Unknown")
+
+	// With no stores, a gateway can't tell a mistyped token from a new one.
+	page = openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", "mistyped")
+	page.do(chromedp.Click("#login button"))
+	page.await("#trouble", "The gateway says")
+	page.await("#login", "Admin token")
 }

@@ -41,6 +41,8 @@ func (u *users) columnsByName(t *testing.T) {
 	submit(0, "begun", begun)
 	u.Run(t, 0, &reversed, "model publish three.onnx --name three --slices 1 --columns days,age,amount --activate --dir cluster")
 	submit(1, "both", begun, "--model", reversed.Commitment)
+	e2e.Check(t, os.Remove(u.Path("begun/receipts.jsonl"))) // as if it had been killed before any result
+	submit(0, "begun", begun, "--model", reversed.Commitment)
 	submit(1, "begun", begun+"reordered,1.5,0,-1\n", "--model", reversed.Commitment)
 	if code, _ := u.Call(u.Layout.Tenants["insurer-02"], "GET", u.Layout.Gateways[0]+"/v1/requests/reordered", ""); code != 404 {
 		t.Errorf("the claim was accepted for the other order: %d", code)

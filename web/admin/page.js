@@ -86,7 +86,8 @@ const panels = {
     // Among a thousand provers, those in trouble must come first.
     const fine = (p) => !(p.banned_seconds || p.resting_seconds);
     provers.sort((a, b) => fine(a) - fine(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-    return table(["Node", "State"], [...down, ...status.stores.map(store), ...gateways.map(gateway), scheduler, sealers, ...provers.map(prover)]);
+    return table(["Node", "State"], [...down, ...status.stores.map(store), ...gateways.map(gateway),
+      ...(status.witnesses ?? []).filter((w) => w.problem).map((w) => [dot("bad", w.url), w.problem]), scheduler, sealers, ...provers.map(prover)]);
   },
 
   zones({ status: { nodes } }) {
@@ -110,9 +111,11 @@ const panels = {
   },
 
   versions: ({ status, scheduler }) => table(["Model", "Commitment", "State", "Queued", "Capacity a second"],
-    status.models.flatMap((m) => m.versions.toReversed().map((version) => {
+    status.models.flatMap((m) => [...m.versions.toReversed(), ...m.retired ?? []].map((version) => {
       const queue = scheduler?.models.find((v) => v.commitment === version);
-      const state = version === m.active ? dot("good", "active") : dot("idle", "published");
+      const canaries = Object.keys(m.canary ?? {}).filter((tenant) => m.canary[tenant] === version);
+      const state = version === m.active ? dot("good", "active")
+        : canaries.length ? dot("good", `active for ${canaries.join(", ")}`) : dot("idle", m.versions.includes(version) ? "published" : "retired");
       return [m.name, html("code", {}, version), queue?.refused ? dot("bad", `refused: ${queue.refused}`) : state,
         queue ? count(queue.queued) : "", queue ? count(queue.capacity_per_second) : ""];
     })),
@@ -140,6 +143,8 @@ function askForToken(reason) {
   $("token").focus();
 }
 
+let timer;
+
 async function poll() {
   const token = sessionStorage.getItem("token");
   if (!token) return askForToken("");
@@ -149,17 +154,18 @@ async function poll() {
     });
     if (response.status === 401 || response.status === 403) return askForToken("That is not the admin's token.");
     const body = await response.json();
-    if (!response.ok) throw new Error(body.error);
-    render(body);
-    $("trouble").textContent = "";
+    if (response.ok) render(body); else $("summary").replaceChildren();
+    $("trouble").textContent = response.ok ? "" : `The gateway says: ${body.detail}. Trying again.`;
     $("live").className = "";
-    $("live").hidden = false;
+    $("live").hidden = !response.ok;
+    $("login").hidden = response.ok; // since it may be unable to check this token
   } catch (error) {
     $("summary").replaceChildren();
     $("trouble").textContent = `This gateway does not answer (${error.message}). Trying again.`;
     $("live").className = "stale";
   }
-  setTimeout(poll, 1000);
+  clearTimeout(timer);
+  timer = setTimeout(poll, 1000);
 }
 
 $("login").addEventListener("submit", (event) => {

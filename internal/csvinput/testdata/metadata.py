@@ -17,3 +17,4 @@ polars.DataFrame({"who": ["A", "B", "C", "Total"], "amount": [15, 25, 35, 75]}).
 frame.attrs["limit"] = float("nan")
 frame[["amount"]].assign(ID=["a", "b", "c"]).to_parquet("range-and-column.parquet")
 frame[["amount"]].rename_axis("claim").to_parquet("range-spare.parquet")
+pq.write_table(pq.read_table("range.parquet").take([2, 1, 0]), "range-sorted.parquet")

@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/internal/twin"
+	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+func TestAPeriodsAuditFindsAnIDOfAnEarlierPeriod(t *testing.T) {
+	knownbug.Expect(t, "KN10")
+	serving(hourly(3).Fail(hour(3), "acme", "0")).expect(t, "has an outcome in segment 1", Log{From: hour(2), Until: hour(4)})
+}
+
+func TestAnAcceptanceThatHasExpiredFailsNoAudit(t *testing.T) {
+	knownbug.Expect(t, "AC16")
+	h := logtest.New().Fail(march, "acme", "a").Decide(april, expiry(time.Hour))
+	h.Ring = h.Ring.WithoutPeriods(april.UnixNano(), 0)
+	expect(t, "", h, Log{Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a", Time: march}}})
+}
+
+func TestAnErasureHidesNoOtherTenantsOldOutcome(t *testing.T) {
+	knownbug.Expect(t, "AC13")
+	h := logtest.New().Add(march, nil, failureOf("acme", "a"), failureOf("rival", "a"))
+	kept := Log{Checkpoints: checkpointOf(t, h)}
+	h.Segments[0] = must(twin.Make(t.Context(), vault.NewKeys(h, vault.NoMaster), 0, h.Segments[0], nil))
+	h.Decide(april, body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "acme"}.Record(logproof.Nonce{})}})
+	h.Ring = h.Ring.WithoutTenant("acme")
+	for i := range h.Segments[0].Outcomes {
+		h.Segments[0].Outcomes[i].Header.Key.Tenant = "acme"
+	}
+	kept.Source, kept.Last = h, h.Size()
+	if r := must(kept.Audit(t.Context(), Options{})); r.ProblemCount == 0 {
+		t.Errorf("%d outcomes pass for the erased tenant's", r.Erased)
+	}
+}
