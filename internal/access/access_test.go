@@ -3,11 +3,13 @@ package access
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -241,5 +243,23 @@ func TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults(t *testing.T) {
 	must(0, Remember(t.Context(), c.Dir))
 	if erased := new(must(Remembered(c.Dir))).Erased(); !slices.Equal(erased, []string{"spent"}) {
 		t.Errorf("a restore would erase %q", erased)
+	}
+}
+
+func TestTokensAreRefusedBeforeTheyCouldStopTheCluster(t *testing.T) {
+	c := start(t)
+	many := store.Tokens{Issued: map[string]string{}}
+	for i := range 20 { // which is more than release 0.2.0 could carry, in one call or in a lease
+		many.Issued[fmt.Sprint(i)] = strings.Repeat("x", 850<<10)
+	}
+	stores := c.Client()
+	full := must(ledger(must(deploy.Load(c.Dir)), must(stores.Tokens(t.Context(), many))))
+	if _, _, err := full.AddTenant("acme", api.LimitsChange{}, cluster.HashToken("secret")); err == nil {
+		t.Error("another token would be added")
+	}
+	must(stores.Tokens(t.Context(), store.Tokens{Revoked: full.Revocation(grant.OfTenant("insurer-01"), "id")}))
+	lease, hash := must(stores.Confirm(t.Context(), store.Mark{})), cluster.HashToken(c.Tenants["insurer-01"])
+	if !lease.Tokens.Revoked[hash] && !lease.Pending.Revoked[hash] {
+		t.Error("a lease lacks the revocation")
 	}
 }

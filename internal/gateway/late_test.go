@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
@@ -101,24 +100,6 @@ func TestACallThatWasHeldUpUndoesNoLaterChange(t *testing.T) {
 				t.Errorf("the late calls have changed\n%s\ninto\n%s", before, state())
 			}
 		})
-	}
-}
-
-func TestTokensAreRefusedBeforeTheyCouldStopTheCluster(t *testing.T) {
-	h := newHarness(t)
-	many := store.Tokens{Issued: map[string]string{}}
-	for i := range 130 { // which is more than release 0.2.0 could carry, in one call or in a lease
-		many.Issued[fmt.Sprint(i)] = strings.Repeat(" ", 128<<10)
-	}
-	h.change(many)
-	g := h.start()
-	g.await(alice, "GET /v1/models", 200)
-	g.await(tokens.Admin, "DELETE /v1/admin/tokens/"+alice, 200)
-	until(func() bool {
-		return g.call(tokens.Admin, "PUT /v1/admin/tokens/more", `{"role": "auditor"}`).code != 503
-	})
-	if more := g.tokens.All().Beyond(many).Issued; len(more) > 0 {
-		t.Error("it has added", more)
 	}
 }
 
