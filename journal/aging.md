@@ -17,3 +17,13 @@ looks for one about once a deadline.
 
 A prover that takes tasks and then hangs, fails or cheats counts as trying, and so does a sealer that answers and makes no seal. Nothing tells them from
 a batch that can't be proved. All the requests of a stalled version age together, or it would stay shut for forty deadlines for each of its batches.
+
+## What it cost
+
+These runs cover this change and the budgets for jobs' lines together. They alternated on 32 cores, with `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`.
+No request was refused, failed or late.
+
+| | p99, in seconds | Core-seconds a result |
+|---|---|---|
+| Before | 6.9, 4.9, 5.4 | 0.0375, 0.0372, 0.0318 |
+| After | 6.5, 5.1, 4.5 | 0.0431, 0.0375, 0.0339 |

@@ -88,6 +88,7 @@ type rig struct {
 	wrap func(store.Store) store.Store
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
+	cutOff       atomic.Value             // the name of a candidate that has lost its lease
 	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
 }
 
@@ -218,7 +219,7 @@ func (r *rig) startCandidate(name string) {
 	}
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: vault.New(stallable{stores, &r.following}, vault.NoMaster), Metrics: registry,
-		Clock: wallclock.New(config, credentials, log), Log: log,
+		Clock: wallclock.New(config, credentials, log), Log: log, CutOff: func() bool { return r.cutOff.Load() == name },
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))

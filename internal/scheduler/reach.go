@@ -30,6 +30,9 @@ func (c *Candidate) reach() int {
 	if c.revoked() {
 		return store.Vacant
 	}
+	if c.CutOff != nil && c.CutOff() { // it may still renew its office, through one store
+		return 0
+	}
 	if t := c.serving.Load(); t != nil && t.recorder.writes.stuckFor(time.Now()) > stuckLimit {
 		return 0
 	}

@@ -30,6 +30,8 @@ type request struct {
 	Refund bool
 	// Longer is how much longer than a second the slots are held.
 	Longer time.Duration `cbor:",omitempty"`
+	// A job has so many Lines, and its tenant now has the rate Pace.
+	Lines, Pace int `cbor:",omitempty"`
 }
 
 // A Ticket names the slots that one call of Take took.
@@ -38,6 +40,9 @@ type Ticket uint64
 type slot struct {
 	since  time.Time
 	ticket Ticket
+	// A job's slot has its lines, and when it was taken.
+	lines int
+	taken time.Time
 }
 
 // countCall returns zero, or else how long it will be until the slots are free.
@@ -96,9 +101,14 @@ func (l *Limiter) TakeJob(ctx context.Context, tenant string, rate, lines int) (
 	if rate == 0 {
 		return func() {}, 0
 	}
-	r := request{Ticket: Ticket(rand.Uint64()), Tenant: tenant + "\njobs", Rate: 1, Count: 1}
-	r.Longer = time.Duration(lines)*time.Second/time.Duration(rate) - time.Second
+	r := request{Ticket: Ticket(rand.Uint64()), Tenant: tenant + "\njobs", Rate: 1, Count: 1, Lines: lines, Pace: rate}
+	r.Longer = longer(lines, rate)
 	return func() { l.Refund(ctx, r.Tenant, r.Ticket, 1, 1) }, l.forward(ctx, r)
+}
+
+// longer is how much longer than a second so many lines take at a rate.
+func longer(lines, rate int) time.Duration {
+	return time.Duration(lines)*time.Second/time.Duration(rate) - time.Second
 }
 
 func (l *Limiter) ask(ctx context.Context, r request) bool {
@@ -136,6 +146,11 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, taken := time.Now(), l.taken[r.Tenant]
+	if r.Pace > 0 && len(taken) > 0 && taken[0].lines > 0 {
+		if sooner := taken[0].taken.Add(longer(taken[0].lines, r.Pace)); sooner.Before(taken[0].since) { // the rate has been raised
+			taken[0].since = sooner
+		}
+	}
 	for len(taken) > 0 && now.Sub(taken[0].since) >= time.Second {
 		taken = taken[1:]
 	}
@@ -153,7 +168,7 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 			}
 		}
 	case len(taken)+r.Count <= r.Rate:
-		taken = append(taken, slices.Repeat([]slot{{now.Add(r.Longer), r.Ticket}}, r.Count)...)
+		taken = append(taken, slices.Repeat([]slot{{now.Add(r.Longer), r.Ticket, r.Lines, now}}, r.Count)...)
 	case r.Count > r.Rate:
 		wait = time.Second
 	default:

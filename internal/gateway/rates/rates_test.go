@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestNoSecondHasMoreThanTheRate(t *testing.T) {
@@ -68,4 +69,40 @@ func TestARefundFreesNoSlotOfAnotherRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJobsLinesCountAtARaisedRate(t *testing.T) {
+	for rate, want := range map[int]time.Duration{10: 400 * time.Second, 1000: 4 * time.Second, 100_000: 40 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			l := New("a", nil, nil, func() string { return "a" })
+			l.TakeJob(t.Context(), "acme", 10, 4000)
+			time.Sleep(want / 2)
+			if _, wait := l.TakeJob(t.Context(), "acme", rate, 1); wait != want/2 {
+				t.Errorf("at a rate of %d the next job waits %v", rate, wait)
+			}
+			time.Sleep(want / 2)
+			if _, wait := l.TakeJob(t.Context(), "acme", rate, 1); wait != 0 {
+				t.Errorf("at a rate of %d it still waits %v", rate, wait)
+			}
+		})
+	}
+}
+
+func TestJobsAndLoneRequestsShareTheRate(t *testing.T) {
+	knownbug.Expect(t, "KN32")
+	synctest.Test(t, func(t *testing.T) {
+		l, taken := New("a", nil, nil, func() string { return "a" }), 0
+		for range 1000 {
+			if _, ok := l.Take(t.Context(), "acme", 20, 1); ok {
+				taken++
+			}
+			if _, wait := l.TakeJob(t.Context(), "acme", 20, 1); wait == 0 {
+				taken++
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if taken > 200 {
+			t.Error(taken, "were taken in 10 s")
+		}
+	})
 }

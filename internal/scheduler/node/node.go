@@ -34,7 +34,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		stores.Clock, stores.Retention = n.Clock, n.Config.Retention.Duration
 		stores.Leased = held.Tokens.All
 		candidate := scheduler.NewCandidate(scheduler.Config{
-			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Log: log, Metrics: n.Registry,
+			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
 		})
 		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
 
