@@ -288,7 +288,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
 	Story: "Requests age by the scheduler's wall clock, and fail at two deadlines.",
-	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); !p.noQuorum && passed <= maxTick", "20 * p.clock.Now.Round(0).Sub(p.counted); true"},
+	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); {\n\tcase p.noQuorum || passed > maxTick:\n\tcase p.holding:", "20 * p.clock.Now.Round(0).Sub(p.counted); {\ncase false:"},
 		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
