@@ -6,7 +6,7 @@
 
 **Cause.** Ages were timed by the uptime of the scheduler's machine.
 
-**Fix.** They are timed by [how long a gateway has held its lease](../one-retention.md#which-time-counts).
+**Fix.** They are timed by [how long a gateway has served](../one-retention.md#which-time-counts).
 
 **Test.** `checkAnOutageAgesNothing`, in `TestAChangedRetentionDeletesNothingEarly`, and `TestAnotherGatewaysStopwatchAddsNothingToAnAge`.
 

@@ -57,8 +57,6 @@ type Holder struct {
 	held store.Tokens // as of the last renewal
 	// whole is when the last renewal that was not Partial began.
 	whole time.Time
-	// covered is how much of the time before the present term was under a lease.
-	covered time.Duration
 	term
 }
 
@@ -133,7 +131,6 @@ func (h *Holder) Renew(ctx context.Context) error {
 	}
 	if began.After(h.began) {
 		close(h.renewed)
-		h.covered = h.coveredUntil(began)
 		h.began, h.renewed = began, make(chan struct{})
 	}
 	return nil
@@ -202,21 +199,6 @@ func (h *Holder) Check(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// TimeHeld adds up the time for which the node has had a lease.
-func (h *Holder) TimeHeld() time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.coveredUntil(time.Now())
-}
-
-// coveredUntil needs h.mu.
-func (h *Holder) coveredUntil(instant time.Time) time.Duration {
-	if h.began.IsZero() {
-		return 0
-	}
-	return h.covered + min(instant.Sub(h.began), store.LeaseTime)
 }
 
 // EverHeld reports whether there has been a lease. It never waits.

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// leaderless stores may lose their quorum, and still grant leases.
+type leaderless struct {
+	store.Store
+	lost *atomic.Bool
+}
+
+func (s leaderless) Head(ctx context.Context) (uint64, error) {
+	if s.lost.Load() {
+		return 0, store.ErrUnavailable
+	}
+	return s.Store.Head(ctx)
+}
+
+func TestNoOutcomeAgesWhileTheStoresHaveNoQuorum(t *testing.T) {
+	h, lost := newHarness(t), new(atomic.Bool)
+	h.wrapStores = func(s store.Store) store.Store { return leaderless{s, lost} }
+	g := h.start()
+	until(g.serving)
+	lost.Store(true)
+	until(func() bool { return !g.stores.HeardLately() })
+	before := g.stopwatch.tick(false)
+	time.Sleep(time.Second)
+	if _, err := g.readStopwatch(t.Context(), pki.Identity{}, nil); err == nil || g.stopwatch.tick(false) != before {
+		t.Error("the stopwatch runs on")
+	}
+	lost.Store(false)
+	until(func() bool { return g.stopwatch.tick(g.serving()).Elapsed > before.Elapsed })
+}
