@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// jobsKey returns a tenant's key. With no ring there is no job, but making one is simpler than telling that from a ring that is lost.
+// jobsKey returns a tenant's key.
 func (v *Vault) jobsKey(ctx context.Context, tenant string) (tenantKey, error) {
 	ring, err := v.WritingRing(ctx)
 	if err != nil {
@@ -104,6 +104,9 @@ func (v *Vault) CancelJob(ctx context.Context, job store.Key) (*store.JobStatus,
 }
 
 func (v *Vault) aboutJob(ctx context.Context, job store.Key, call func(tenantKey, store.Key) (*store.JobStatus, error)) (*store.JobStatus, error) {
+	if ring, err := v.readingRing(ctx); ring == nil {
+		return nil, cmp.Or(err, error(store.ErrNotFound))
+	}
 	key, err := v.jobsKey(ctx, job.Tenant)
 	if err != nil {
 		return nil, err

@@ -166,6 +166,17 @@ func (v *Vault) WritingRing(ctx context.Context) (*keyring.Ring, error) {
 	return v.offer(ctx, keyring.New(held.open || held.decided).Wrap(v.masters()[0]))
 }
 
+// readingRing is Ring for a caller that would take none to mean that nothing is stored. It makes none, which would shut release 0.1.0 out.
+func (v *Vault) readingRing(ctx context.Context) (*keyring.Ring, error) {
+	if ring, err := v.Ring(ctx); ring != nil || err != nil {
+		return ring, err
+	}
+	if held, err := v.survey(ctx); err != nil || !held.encrypted {
+		return nil, err
+	}
+	return v.needRing(ctx)
+}
+
 // A survey says whether the storage has any open request, any decided one, and any that is encrypted.
 type survey struct{ open, decided, encrypted bool }
 

@@ -39,16 +39,19 @@ func (v *Vault) accept(ctx context.Context, rs []store.Request, record recording
 }
 
 func (v *Vault) tryAccept(ctx context.Context, rs []store.Request, record recording) ([]store.Status, error) {
-	ring, err := v.WritingRing(ctx)
+	ring, err := v.Ring(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// No ID is stored in the clear any more, so one that is absent now stays so.
-	if errors.Is(err, ErrPlain) || err == nil && ring.Record().PlainIDs {
+	if ring == nil || ring.Record().PlainIDs {
 		if old, err := readAll(ctx, rs, v.Store.Read); err != nil {
 			return nil, err
 		} else if slices.ContainsFunc(old, store.Status.Known) {
 			return readAll(ctx, rs, v.Read)
 		}
 	}
-	if err != nil {
+	if ring, err = v.WritingRing(ctx); err != nil {
 		return nil, err
 	}
 	hidden, earliest := make([]store.Request, len(rs)), int64(math.MaxInt64)
@@ -95,7 +98,7 @@ func (v *Vault) Read(ctx context.Context, key store.Key) (store.Status, error) {
 }
 
 func (v *Vault) tryRead(ctx context.Context, key store.Key) (status store.Status, _ error) {
-	ring, err := v.Ring(ctx)
+	ring, err := v.readingRing(ctx)
 	if err != nil {
 		return status, err
 	}
@@ -108,11 +111,6 @@ func (v *Vault) tryRead(ctx context.Context, key store.Key) (status store.Status
 		if status, err = v.Store.Read(ctx, hashed); err != nil {
 			return status, err
 		}
-	} else if held, err := v.survey(ctx); held.encrypted || err != nil { // or every request would seem absent
-		if _, noRing := v.needRing(ctx); err != nil || noRing != nil {
-			return status, cmp.Or(err, noRing)
-		}
-		return v.Read(ctx, key)
 	}
 	if !status.Known() && (ring == nil || ring.Record().PlainIDs) {
 		if status, err = v.Store.Read(ctx, key); err != nil || status.State == store.Open {

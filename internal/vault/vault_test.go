@@ -84,6 +84,9 @@ func TestTheIDsOfTheFirstReleaseStaySpent(t *testing.T) {
 		if read.State != state || read.Header != old.Header || set[0].Known() || set[1] != read || must(v.Accept(ctx, rival, version)) != read {
 			t.Errorf("it is read as %+v, and sent again as %+v", read, set)
 		}
+		if _, err := v.Job(ctx, old.Header.Key); !errors.Is(err, store.ErrNotFound) || state == store.Open && must(v.StoredRing(ctx)) != nil {
+			t.Errorf("a job is read as %v, or a keyring has been made with nothing to encrypt", err)
+		}
 		must(below.Keyring(ctx, keyring.New(true).Wrap(keyring.NoMaster))) // as release 0.2.0 may have
 		fail(ctx, v, must(store.Listing(ctx, v)).Accepted...)
 	}
@@ -95,6 +98,24 @@ func TestNothingIsEncryptedWhileTheFirstReleaseHasARequestToFinish(t *testing.T)
 	_, err := New(below, NoMaster).Accept(ctx, storetest.Request(1, version), version)
 	if ring := must(below.Keyring(ctx, store.Keyring{})); !errors.Is(err, ErrPlain) || ring.Serial > 0 {
 		t.Errorf("a new request gets %v, and the keyring has the serial %d", err, ring.Serial)
+	}
+}
+
+// firstRelease is storage whose segments seem to be of release 0.1.0.
+type firstRelease struct{ store.Store }
+
+func (firstRelease) Head(context.Context) (uint64, error) { return 1, nil }
+
+func (firstRelease) Headings(context.Context, uint64, int) ([]store.Heading, error) {
+	var h store.Heading
+	h.Format1 = true
+	return []store.Heading{h}, nil
+}
+
+func TestTheFirstRingKnowsOfPlainOutcomes(t *testing.T) {
+	ctx, below, _ := start(t)
+	if !must(New(firstRelease{below}, NoMaster).WritingRing(ctx)).Record().PlainIDs {
+		t.Error("their IDs would be free")
 	}
 }
 

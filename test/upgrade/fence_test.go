@@ -63,3 +63,25 @@ func TestAGatewayThatTheMigrationCannotReachStopsAnswering(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.2.0 made a keyring for any call about a job.
+func TestAKeyringStrandsNoRequestOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	for kind := range exits {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := unpack(t, kind, "open")
+			for _, program := range []string{e2e.Release(t, "0.2.0"), e2e.Binary()} {
+				n.Program = program
+				n.startWith(t, program)
+				n.call(t, "GET", "/v1/jobs/none", "")
+				n.stop(t)
+			}
+			if n.Program = e2e.Release(t, "0.1.0"); kind == "external" {
+				n.Run(t, 0, nil, migrate)
+			} else if _, err := os.Stat(n.Path("cluster/store-1/data/moved-to-external-storage")); err == nil {
+				t.Error("0.1.0 can't run the stores")
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package upgrade
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -105,7 +106,7 @@ func (n *network) launch(t *testing.T, layout *deploy.Layout) {
 	e2e.Eventually(t, func() bool {
 		var status client.Status
 		_, body := n.Call(layout.AdminToken, "GET", layout.Gateways[0]+"/v1/admin/status", "")
-		return json.Unmarshal(body, &status) == nil && status.Sound && (status.Provers == 2 || layout.Nodes[0].Argv[0] == e2e.Binary())
+		return json.Unmarshal(body, &status) == nil && status.Sound && (status.Provers == 2 || layout.Nodes[0].Argv[0] == cmp.Or(n.Program, e2e.Binary()))
 	})
 }
 

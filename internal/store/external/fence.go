@@ -7,11 +7,19 @@ package external
 import (
 	"context"
 	"encoding/json"
+
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 const fenceText = "the data is encrypted, so release 0.1.0 must not use it"
 
-// fence shuts release 0.1.0 out. Every transaction that finds or stores a keyring calls it.
+// fenceFor is called by every transaction that finds or stores a keyring.
+func (t *txn) fenceFor(k store.Keyring) {
+	if k.Fences(t.Open) {
+		t.fence()
+	}
+}
+
 func (t *txn) fence() { t.Fence, _ = json.Marshal(fenceText) }
 
 // FenceIfDrained shuts release 0.1.0 out, unless a request is open, which only that release could finish. A migration begins with this,

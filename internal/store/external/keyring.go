@@ -38,9 +38,7 @@ func (s *ledger) Keyring(ctx context.Context, next store.Keyring) (store.Keyring
 	var saved []store.Keyring
 	var seen state
 	err := s.look(ctx, func(t *txn) {
-		if len(saved) > 0 { // which release 0.2.0 may have stored
-			t.fence()
-		}
+		t.fenceFor(only(saved)) // which release 0.2.0 may have stored
 		current, seen = datedKeyring{only(saved), t.Rekeyed}, t.state
 	}, readKeyring(&saved))
 	differs := func() bool { return current.Serial != copied.Serial || !bytes.Equal(current.Wrapped, copied.Wrapped) }
@@ -149,7 +147,7 @@ func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring, unite f
 
 func (t *txn) setKeyring(k datedKeyring) datedKeyring {
 	t.Queue(`INSERT INTO keyring (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(k.Keyring))
-	t.fence()
+	t.fenceFor(k.Keyring)
 	t.Rekeyed, t.Rewritten = k.MadeIn, 0
 	t.Changes++
 	return k

@@ -15,9 +15,9 @@ const fenceText = `This store has not moved. Its data is encrypted, and this fol
 It stops 0.2.0 too. To go back to 0.2.0, stop the store and delete this folder.
 `
 
-// fence shuts release 0.1.0 out, if a state that the disk holds or is about to hold has a keyring.
+// fence shuts release 0.1.0 out, if a state that the disk holds or is about to hold calls for that.
 func (d *Disk) fence(view *state.View) error {
-	if ring, err := view.Keyring(); err != nil || ring.Serial == 0 {
+	if ring, err := view.Keyring(); err != nil || !ring.Fences(int(view.Meta.Open)) {
 		return err
 	}
 	dir := filepath.Join(filepath.Dir(d.dir), movedName)
