@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
@@ -26,7 +27,7 @@ func findKeys(source string) (*credentials.Credentials, error) {
 		if keys, _ := given.GetWithContext(&credentials.CredContext{Client: roleClient}); keys.AccessKeyID != "" {
 			return given, nil
 		}
-		return credentials.New(&role{credentials.IAM{Client: roleClient, Endpoint: roleEndpoint()}}), nil
+		return credentials.New(&role{IAM: credentials.IAM{Client: roleClient, Endpoint: roleEndpoint()}}), nil
 	}
 	return nil, errors.New("the bucket's URL may have credentials=role, and no other value")
 }
@@ -43,12 +44,23 @@ func roleEndpoint() string {
 }
 
 // A role says whose failure it is. In a chain its error would be dropped, and the call would go unsigned.
-type role struct{ credentials.IAM }
+type role struct {
+	credentials.IAM
+	last credentials.Value
+}
 
+// RetrieveWithCredContext is called well before the keys expire. If it fails, they serve on until the next try.
 func (r *role) RetrieveWithCredContext(c *credentials.CredContext) (credentials.Value, error) {
 	keys, err := r.IAM.RetrieveWithCredContext(c)
-	if err != nil {
-		err = fmt.Errorf("AWS_ACCESS_KEY_ID is not set, and no IAM role gave keys: %w", err)
+	if err == nil {
+		r.last = keys
+		return keys, nil
 	}
-	return keys, err
+	if r.last.AccessKeyID != "" {
+		if next := r.CurrentTime().Add(time.Minute); next.Before(r.last.Expiration) {
+			r.SetExpiration(next, 0)
+			return r.last, nil
+		}
+	}
+	return keys, fmt.Errorf("AWS_ACCESS_KEY_ID is not set, and no IAM role gave keys: %w", err)
 }

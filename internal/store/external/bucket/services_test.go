@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // A role's keys come from a metadata address by default. No test may reach one, whatever the code or the environment says.
@@ -172,5 +174,26 @@ func TestARoleIsAskedOnlyIfWantedAndThereAreNoKeys(t *testing.T) {
 	}
 	if _, err := Open("s3://claims?credentials=rôle", ""); err == nil {
 		t.Error("a misspelt option was taken")
+	}
+}
+
+func TestARolesKeysServeUntilTheyExpireIfTheyCannotBeRenewed(t *testing.T) {
+	var down atomic.Bool
+	r := &role{IAM: credentials.IAM{Client: roleClient}}
+	t.Setenv("AWS_WEB_IDENTITY_TOKEN_FILE", "")
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "")
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintf(w, `{"Code": "Success", "AccessKeyId": "key", "Expiration": "%s"}`, time.Now().Add(time.Hour).Format(time.RFC3339))
+	}))
+	keys, began := credentials.New(r), time.Now()
+	for _, minutes := range []time.Duration{0, 55, 61} {
+		r.CurrentTime = func() time.Time { return began.Add(minutes * time.Minute) }
+		if got, err := keys.GetWithContext(nil); (got.AccessKeyID == "key") != (minutes < 60) {
+			t.Errorf("after %d minutes the key is %q: %v", minutes, got.AccessKeyID, err)
+		}
+		down.Store(true)
 	}
 }
