@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -274,5 +275,24 @@ func TestABusyGatewayStillNamesTheValuesThatWereClamped(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRowsThatCouldNotJoinTheKnownOnesAreNotRecorded(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
+	h.finish(card, nil, "a.0")
+	outputs := slices.Clone(card.Outputs)
+	outputs[0].Name = "other"
+	next := h.activatePorts(card.Inputs[0], outputs)
+	answer := make(chan int, 1)
+	go func() { answer <- g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).code }()
+	if until(func() bool { return len(answer) > 0 || h.status("a.1").Known() }); h.status("a.1").Known() {
+		t.Error("the new row is recorded")
+		h.finish(next, nil, "a.1")
+	}
+	if code := <-answer; code != 409 {
+		t.Errorf("the call got %d", code)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // deafRequests opens streams as an HTTP/2 client that will take no byte of any answer's body.
@@ -193,5 +194,44 @@ func TestAHeadOfCountlessLinesIsNotRead(t *testing.T) {
 	}
 	if code := put(10 * limit.MaxHeadLines); code == 202 {
 		t.Error("a head of a thousand lines was read")
+	}
+}
+
+// rawPut returns the bytes of a submission of Alice's.
+func (h *harness) rawPut(id, body string) string {
+	return fmt.Sprintf("PUT /v1/requests/%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", id, h.Tenants[alice], len(body), body)
+}
+
+func TestAPipelinedCallsBodyIsNotTakenForAHead(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	c, err := net.Dial("tcp", g.addr)
+	h.must(err)
+	defer c.Close()
+	io.WriteString(c, h.rawPut("a", claim("1"))+h.rawPut("b", strings.Repeat(" \n", 10_000)+claim("1")))
+	answers := bufio.NewReader(c)
+	for range 2 {
+		response, err := http.ReadResponse(answers, nil)
+		h.must(err)
+		if text, _ := io.ReadAll(response.Body); response.StatusCode != 202 {
+			t.Errorf("a call got %d %s", response.StatusCode, text)
+		}
+	}
+}
+
+func TestACallerMayCloseItsSendingHalf(t *testing.T) {
+	knownbug.ByChance(t, "GW5")
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	for i := range 20 {
+		c, err := net.Dial("tcp", g.addr)
+		h.must(err)
+		defer c.Close()
+		io.WriteString(c, h.rawPut(fmt.Sprint(i), claim("1")))
+		c.(*net.TCPConn).CloseWrite()
+		response, err := http.ReadResponse(bufio.NewReader(c), nil)
+		if h.must(err); response.StatusCode != 202 {
+			t.Fatalf("a call got %d", response.StatusCode)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,10 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 		if len(fresh) == 0 {
 			return nil
 		}
-		err := in.record(ctx, version, fresh...)
+		err := in.checkOutputs(ctx, version, rows)
+		if err == nil {
+			err = in.record(ctx, version, fresh...)
+		}
 		if err == nil {
 			continue // they are all known now, or another call has just taken some
 		}
@@ -77,6 +81,29 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 		}
 		return err
 	}
+}
+
+// checkOutputs refuses a version whose outputs could not be joined with those of the known rows.
+func (in *Intake) checkOutputs(ctx context.Context, version store.Version, rows []*Submission) error {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	alike := func(a, b receipt.Port) bool {
+		return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape)
+	}
+	for _, s := range rows {
+		if !s.known.Known() || version.Since == 0 || s.known.Header.Model == version.Model {
+			continue
+		}
+		known, unread := in.Catalog.Card(ctx, s.known.Header.Model)
+		next, err := in.Catalog.Card(ctx, version.Model)
+		if err := cmp.Or(unread, err); err != nil {
+			return err
+		}
+		if !slices.EqualFunc(known.Outputs, next.Outputs, alike) {
+			return problem.New(problem.Conflict, "the active version has other outputs")
+		}
+	}
+	return nil
 }
 
 func (in *Intake) nextVersion(ctx context.Context, name, tenant string, tried store.Version) (store.Version, error) {

@@ -30,6 +30,9 @@ func (r *Reader) waitFor(ctx context.Context, tenant string, sought match, after
 		from, found := after, false
 		after, found, err = r.search(searching, tenant, sought, from, from+MaxSearch)
 		cancel()
+		if err != nil && after == from {
+			after = r.beforeNext(ctx, tenant, after)
+		}
 		if err != nil && after > from {
 			return after, nil // an error would have the caller search the same segments again
 		}
@@ -107,4 +110,24 @@ func (r *Reader) mayWait(ctx context.Context, until time.Time) bool {
 	default:
 		return ctx.Err() == nil && time.Now().Before(until)
 	}
+}
+
+// beforeNext returns the segment before a tenant's next after some number, so that one which can't be read holds up no other
+// tenant. If the stores know of no next, it returns that number, since they may only be behind.
+func (r *Reader) beforeNext(ctx context.Context, tenant string, after uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime/4)
+	defer cancel()
+	var last store.Heading
+	err := ctx.Err()
+	if err == nil && after > 0 {
+		last, err = store.HeadingOf(ctx, r.Stores, after)
+	}
+	if err != nil {
+		return after
+	}
+	next, err := r.Stores.Positions(ctx, tenant, store.PositionAt(last.Time, after+1), 1)
+	if err != nil || len(next) == 0 {
+		return after
+	}
+	return max(after, next[0].Segment-1)
 }
