@@ -7,6 +7,6 @@ That error closed neither connection, and the pool handed out the same two again
 
 **Fix.** Each connection notes when its server started. If the two differ, the pool drops its connections. That also keeps a session of the old primary with the same process ID from being taken for the committer.
 
-**Left.** A server whose commits really don't wait, because its checkpointer is held up, still gets that padding on each try.
+**The rest, in 0.2.1.** A server whose commits really don't wait, because its checkpointer is held up, still got that padding on each try. Each process now pads at most once a minute there ([XS2](XS2-a-busy-process-called-a-sound-database-unsafe.md)), as `TestCommitsThatDoNotWaitDoNotFillTheLog` shows.
 
 **Test.** `TestAPoolThatSpansTwoPrimariesStartsAfresh`.

@@ -11,3 +11,5 @@ Runs of `make test` on crowded cores found it.
 **Test.** `TestAWaitIsSeenByAProcessThatSeldomRuns` and `TestCommitsThatDoNotWaitDoNotFillTheLog`.
 
 **Cost.** The watching session keeps a core of the database busy until it sees the wait, as a rule for one flush. A role with the grant pays nothing.
+
+Four callers committed for 15 s on four cores. The median commit went from 4.7 to 5.2 ms, in one run each. Beside 56 busy loops it went from 20 and 24 ms to 33 and 36, while the log shrank from about 10 MiB to 0.6. Those figures include EX7's check of the senders.
