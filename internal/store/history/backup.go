@@ -70,6 +70,9 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	if losses != nil && copied.ReplacesOriginals() {
+		return nil, fmt.Errorf("%s is from before the migration, and may hold what the cluster has lost: %s. Keep it, and use a new folder", dir, strings.Join(losses, "; "))
+	}
 	if err := checksummed.Save(filepath.Join(dir, manifestName), m); err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (c *small) migrate() {
 	for i, data := range c.segments {
 		s, _ := store.ParseSegment(data)
 		s.Format1, s.Was, s.Outcomes[0].Header.Key.ID = false, store.SegmentHash(data), fmt.Sprint("hashed-", i)
-		s.Root = s.Leaves().Root()
+		s.Root, s.Period.Time = s.Leaves().Root(), 1
 		c.segments[i], _ = s.Encode()
 	}
 	c.contents.Keyring = store.Keyring{ID: 1, Serial: 2, Disposal: store.Disposal{Converted: c.contents.Head.Number}}
@@ -187,4 +187,16 @@ func TestABackupFailsWithoutTheCardOfAResult(t *testing.T) {
 	if _, err := history.Take(t.Context(), dir, c); err == nil || !strings.Contains(err.Error(), "lost their card") {
 		t.Errorf("the backup ended with %v", err)
 	}
+}
+
+func TestNoEmptiedTwinReplacesItsOriginal(t *testing.T) {
+	c, dir := newSmall(true), t.TempDir()
+	take(t, dir, c)
+	plain := slices.Clone(c.segments)
+	c.migrate()
+	c.segments[0], _ = store.Disposal{Before: 2}.Thin(c.segments[0])
+	if _, err := history.Take(t.Context(), dir, c); err == nil {
+		t.Error("the update passed for whole")
+	}
+	expectSegments(t, dir, plain)
 }

@@ -105,6 +105,9 @@ func (c *Copy) Finish(ctx context.Context) (err error) {
 	return cmp.Or(err, os.RemoveAll(string(f.waitingTwins())))
 }
 
+// ReplacesOriginals reports whether Finish would put twins in the place of segments of release 0.1.0.
+func (c *Copy) ReplacesOriginals() bool { return len(c.plain) > 0 }
+
 // waitingTwins is where a copy keeps them until Finish. A keyring from before the migration can't read them, and one from after it
 // takes no segment in the clear.
 func (f folder) waitingTwins() folder { return folder(f.join("twins")) }
