@@ -10,5 +10,6 @@
 `status --wait --without` waits until a store may restart while a zone is away. See [What a store vouches for](../whole-inventory.md).
 
 **Test.** `TestInAPactAStoreVotesOnlyWithTheModelsAndTheJobsInputs` and `TestAPieceThatNoStoreHasStopsNeitherAPactNorAJoin`.
+The first fix also made a store that had kept its log wait for a segment that both had lost. `TestASegmentThatBothHaveLostStopsNoRestartInAPact` shows that.
 
 **Cost.** While a zone is away, an empty disk stops work until the models and the inputs have been copied too. Any restart then waits for one turn of the scrub, of up to 1 GiB.
