@@ -66,6 +66,14 @@ func (a *Archive) SpotCheck(ctx context.Context) {
 			left -= max(spotFile, read((first+i)%count))
 		}
 	}
+	a.withIndex(func(x *index) error {
+		err := x.db.CheckPresent()
+		if err != nil {
+			a.log.Warn("the archive's index is damaged", "error", err)
+			x.broken.Store(true)
+		}
+		return err
+	})
 	head, _ := a.Head()
 	w, loose := a.dir.walk(), append(a.dir.blobs(), a.knownPieces()...)
 	readSome(head.Number, func(i uint64) int64 { return a.scrubSegment(w, i+1) })

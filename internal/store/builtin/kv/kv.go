@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -92,6 +93,19 @@ func (db *DB) Tables() (paths []string, _ error) {
 		paths = append(paths, filepath.Join(db.dir, table.BackingSSTNum.String()+".sst"))
 	}
 	return paths, err
+}
+
+// CheckPresent returns an error if the folder or a table has been deleted. Pebble would go on with the open files. It reads nothing.
+func (db *DB) CheckPresent() error {
+	tables, _ := db.Tables()
+	for _, path := range append(tables, db.dir) {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			if live, _ := db.Tables(); path == db.dir || slices.Contains(live, path) { // or a compaction has deleted it
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // CheckTable reads every block of a table from its file. A scan would take them from Pebble's

@@ -51,6 +51,11 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 			h.Detail = fmt.Sprintf("files of the active version of %s are lost: publish the same file again", strings.Join(lost, ", "))
 		}
 		_, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
+			if q.SpotCheck {
+				if err := v.SpotCheck(ctx); err != nil {
+					return none, err
+				}
+			}
 			return none, s.member.CompareDigests(ctx, v)
 		})
 		if err != nil {

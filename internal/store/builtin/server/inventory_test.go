@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
@@ -71,13 +72,33 @@ func TestAPieceThatNoStoreHasStopsNeitherAPactNorAJoin(t *testing.T) {
 
 func TestHealthFindsWhatARunningStoreHasJustLost(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 1).begin()
-	d.decide("x", "proof")
-	d.awaitRedundant()
-	d.lose(0, "archive/segments")
-	if d.client.Health(d.ctx).Sound {
-		t.Error("a store with no segment is sound")
+	d := withResults(t, "x")
+	if len(durable.Glob(d.nodes[0].Data, "archive/index.damaged")) > 0 {
+		t.Error("a sound index has been set aside")
 	}
+	for _, folder := range []string{"archive/segments", "archive/index", "state"} {
+		d.awaitRedundant()
+		path := filepath.Join(d.nodes[0].Data, folder)
+		check(os.Rename(path, filepath.Join(t.TempDir(), "lost")))
+		sound := d.client.Health(d.ctx).Sound
+		if _, missing := os.Stat(path); sound && missing != nil {
+			t.Errorf("a store with no %s is sound", folder)
+		}
+	}
+}
+
+// The kill takes the end of the store's index, which can't be made again past that segment.
+func TestASegmentThatBothHaveLostStopsNoRestartInAPact(t *testing.T) {
+	t.Parallel()
+	d := withResults(t, "x", "y")
+	d.kill(0)
+	d.awaitGuarantors(1, 2)
+	d.kill(1)
+	for _, i := range []int{1, 2} {
+		check(os.Remove(d.files(i, segmentFiles)[0]))
+	}
+	d.start(1)
+	d.expectAcceptance("during", patience)
 }
 
 func TestAStoreThatCannotConvertItsArchiveSaysWhy(t *testing.T) {

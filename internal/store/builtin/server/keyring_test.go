@@ -45,7 +45,8 @@ func (d *drill) expectKeyring(want store.Keyring) {
 
 func TestAStateThatIsBehindItsArchiveGetsTheKeyringBack(t *testing.T) {
 	t.Parallel()
-	for _, goOn := range []bool{false, true} {
+	for turn, holder := range []int{0, 2, 2} {
+		goOn := turn == 2
 		d := layOut(t, 3).begin()
 		var restores []func()
 		for _, i := range d.all() {
@@ -55,7 +56,7 @@ func TestAStateThatIsBehindItsArchiveGetsTheKeyringBack(t *testing.T) {
 		d.decide("x", "proof")
 		d.awaitRedundant()
 		d.stop(d.all()...)
-		later, kept := filepath.Join(d.nodes[2].Data, archive.Folder), filepath.Join(t.TempDir(), "kept")
+		later, kept := filepath.Join(d.nodes[holder].Data, archive.Folder), filepath.Join(t.TempDir(), "kept")
 		check(os.Rename(later, kept))
 		for _, restore := range restores {
 			restore()
