@@ -220,7 +220,12 @@ func TestAGatewayWithAnEmptyDiskIsNotAnsweredByStoresThatHaveGoneBack(t *testing
 	knownbug.Expect(t, "KN2")
 	d := goBackAfterAnAcceptance(t)
 	check(os.RemoveAll(d.config("gateway-1").Data))
-	if d.show(store.Mark{}) == nil {
+	var answered bool
+	eventually(t, "they answer or stop", func() bool {
+		answered = d.show(store.Mark{}) == nil
+		return answered || strings.Contains(d.client.Health(d.ctx).Stores[0].Detail, store.ErrWentBack.Error())
+	})
+	if answered {
 		t.Error("it is answered by stores that have lost a request")
 	}
 }
