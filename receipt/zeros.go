@@ -27,9 +27,9 @@ func (r Reading) noteSigns(in *inputValues, list *Saturations) {
 	}
 	signed := r.pick(in.signed)
 	sameCodes := func(x, y float64) bool {
-		a, _, _ := r.number(x)
+		a, _, ok := r.number(x)
 		b, _, _ := r.number(y)
-		return a == b
+		return ok && a == b
 	}
 	if slices.EqualFunc(RunStages(r.Stages, signed), RunStages(r.Stages, r.pick(in.data)), sameCodes) {
 		return

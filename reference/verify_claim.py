@@ -55,7 +55,7 @@ def fields(members, **types):
 
 def parse_request(data):
     """Returns a request file's ID, salt and tensors."""
-    members = json.loads(data.decode(), object_pairs_hook=Members,
+    members = json.loads(data.decode(), object_pairs_hook=Members, parse_int=lambda text: -0.0 if text == "-0" else int(text),
                          parse_constant=lambda name: refuse_unless(False, f"{name} is not JSON"))
     json.dumps(members, ensure_ascii=False).encode()  # This fails on a lone surrogate.
     request = fields(members, id=str, model=str, commitments=list, inputs=list, parameters=Members)
@@ -82,7 +82,7 @@ def input_value(datatype, value):
     if datatype not in FLOATS:
         least, greatest = INTEGERS[datatype]
         refuse_unless(value.is_integer() and least <= value <= greatest, f"a value does not fit {datatype}")
-    return value + 0.0  # This turns -0 into 0.
+    return value
 
 
 def input_values(ports, tensors):
@@ -115,7 +115,7 @@ def raw_digest(ports, values, salt):
             if isinstance(value, str):
                 parts.append(prefixed(value.encode()))
             else:
-                parts.append(struct.pack("<Q", 0x7ff8000000000000) if math.isnan(value) else struct.pack("<d", value))
+                parts.append(struct.pack("<Q", 0x7ff8000000000000) if math.isnan(value) else struct.pack("<d", value + 0.0))
     return hashlib.sha256(b"".join(parts)).digest()
 
 
@@ -143,9 +143,9 @@ def read_value(reading, v):
 
 
 def has_unknown_number(stages: list[dict], vectors: list[list[float]], is_text: list[bool]) -> bool:
-    """Whether a Find of two or more values misses one that does not come from a string."""
+    """Whether a Find that is not a mere test misses a value that does not come from a string."""
     texts = [is_text]
-    for stage, results in zip(stages, vectors[1:]):
+    for stage, following, results in zip(stages, stages[1:] + [{}], vectors[1:]):
         first, *others = [texts[k] for k in stage.get("in") or [-1]]
         places = range(len(results))
         if stage["op"] == "Pick":
@@ -156,9 +156,31 @@ def has_unknown_number(stages: list[dict], vectors: list[list[float]], is_text: 
             first = sum(others, first) + ([first] + others)[-1] * len(results)
         texts.append([first[place % len(first)] for place in places])
         keys = len(stage.get("values", []))
-        if stage["op"] == "Find" and keys > 1 and (keys, False) in zip(results, texts[-1]):
+        is_test = keys == 1 and following.get("op") == "Label" and following.get("values") == [1, 0]
+        if stage["op"] == "Find" and not is_test and (keys, False) in zip(results, texts[-1]):
             return True
     return False
+
+
+def lookups(stages: list[dict], vectors: list[list[float]], columns: list[int]) -> list[tuple[int, list[float]]]:
+    """Each column that a Find is given as it is, with that Find's values."""
+    moved, found = [columns], []
+    for stage, results in zip(stages, vectors[1:]):
+        first, *others = [moved[k] for k in stage.get("in") or [-1]]
+        if stage["op"] == "Find":
+            found += [(column, stage["values"]) for column in first if column >= 0]
+        if stage["op"] == "Pick":
+            first = [first[int(place)] for place in stage["values"]]
+        kept = sum(others, first) if stage["op"] in ("Copy", "Pick", "Concat") else []
+        moved.append(kept + [-1] * (len(results) - len(kept)))
+    return found
+
+
+def codes_if_any(reading: dict, results: list[float]) -> list:
+    try:
+        return [read_value(reading, v)[0] for v in results]
+    except verify.Rejected:
+        return []
 
 
 def input_codes(ports, values):
@@ -176,17 +198,24 @@ def input_codes(ports, values):
         if port.get("joined"):
             continue
         implied = {"FP32": {"scale": port.get("scale"), "zero": port.get("zero", 0)}, "INT8": {"zero": 128}}
+        known = {}
         for reading in port.get("readings") or [implied.get(port["datatype"], {})]:
             columns = reading.get("columns") or range(len(given))
             taken = [given[column] for column in columns]
             stages = reading.get("stages", [])
-            vectors = stage_vectors(stages, taken)
+            vectors = stage_vectors(stages, [value + 0.0 for value in taken])  # This turns -0 into 0.
             unknown = has_unknown_number(stages, vectors, [is_text[column] for column in columns])
+            for column, keys in lookups(stages, vectors, list(columns)):
+                known[column] = known.get(column) or given[column] in keys
+            if any(stage["op"] == "Div" for stage in stages) and any(v == 0 and math.copysign(1, v) < 0 for v in taken):
+                unknown |= codes_if_any(reading, stage_vectors(stages, taken)[-1]) != codes_if_any(reading, vectors[-1])
             for v in vectors[-1]:
                 its_codes, has_saturated = read_value(reading, v)
                 codes += its_codes
                 if (has_saturated or unknown) and port["name"] not in saturated:
                     saturated.append(port["name"])
+        if any(is_text[column] and not is_known for column, is_known in known.items()) and port["name"] not in saturated:
+            saturated.append(port["name"])
         given, is_text = [], []
     return bytes(codes), saturated
 

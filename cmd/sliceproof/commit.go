@@ -33,7 +33,7 @@ type modelFile struct {
 	Exact bool `help:"Only that cut, and no coarser ones."`
 	columnsFlag
 
-	mayBePublished bool // by an earlier release, so that an auditor needs its commitment whatever its card shows
+	mayBePublished bool // by an earlier release, so that an auditor needs it even if it is unfit
 }
 
 func (f modelFile) cuts() []int {
@@ -56,8 +56,8 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
 	}
 	m, err := importer.Import(file)
-	if errors.Is(err, importer.ErrNotSecret) && f.mayBePublished {
-		con.note("warning: %s can't be published, since %v", f.File, err)
+	if errors.Is(err, importer.ErrUnfit) && f.mayBePublished {
+		con.note("warning: %s: %v", f.File, err)
 		err = nil
 	}
 	if unsupported, ok := errors.AsType[*importer.UnsupportedError](err); ok && con.json {

@@ -17,6 +17,9 @@ func init() {
 type runCmd struct {
 	File     string `arg:"" help:"An ONNX model."`
 	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line, or a .csv file."`
+	// Published gains nothing that has a figure. It is off so that nobody approves such a file by its outputs. Turn it on
+	// to replay an old version. See the page of ZK1 in journal/bugs.
+	Published bool `help:"Run a version that an earlier release published, even if this one would refuse to."`
 	columnsFlag
 	tableFlags
 }
@@ -30,7 +33,7 @@ type unprovedResult struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag}.load(con)
+	_, m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag, mayBePublished: c.Published}.load(con)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,19 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
+// ErrUnfit is the error for a file that has a model, but would get wrong scores or show its secrets. Earlier releases took
+// such files, so the model comes with it, for a caller that deals with a version which is published already.
+var ErrUnfit = errors.New("it is not fit to be published")
+
+// doubt notes why the node at hand makes the file unfit, if there is a reason.
+func (im *importer) doubt(reason error) { im.doubtOf(im.b.Name, reason) }
+
+func (im *importer) doubtOf(node string, reason error) {
+	if reason != nil && im.doubted.Load() == nil {
+		im.doubted.CompareAndSwap(nil, new(fmt.Errorf("%w: node %.80q: %v", ErrUnfit, node, reason)))
+	}
+}
+
 // slack is how far two readings of a value may be apart: one code of a byte, or as much of a wider range.
 func (q quantization) slack() float64 { return float64(q.scale) * float64(q.codes().Len()/256) }
 
@@ -72,6 +85,8 @@ var inDoubt = map[string]func(x arguments) bool{
 	},
 }
 
+var errArguments = errors.New("it can be given NaN, an infinity or a huge angle, for which ONNX Runtime has another result: clip its input")
+
 func isHugeAngle(x arguments) bool { return math.Abs(x[0]) > 0x1p36 && !math.IsInf(x[0], 0) }
 
 // watchArguments has f note if any table gives it such arguments. Tables are filled on all cores.
@@ -82,15 +97,8 @@ func (im *importer) watchArguments(n *onnx.Node, f *function) {
 	}
 	f.apply = func(x arguments) float64 {
 		if isInDoubt(x) {
-			im.doubted.CompareAndSwap(nil, n)
+			im.doubtOf(nameOf(n), errArguments)
 		}
 		return apply(x)
 	}
-}
-
-func (im *importer) checkArguments() error {
-	if n := im.doubted.Load(); n != nil {
-		return &UnsupportedError{[]UnsupportedNode{{nameOf(n), n.Op, "it can be given NaN, an infinity or a huge angle, for which ONNX Runtime has another result: clip its input"}}}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -72,4 +73,12 @@ func TestAFileWithAnotherMeaningInONNXRuntimeIsRefused(t *testing.T) {
 		"a root of -∞": {ofLog("Pow", 0, 0.5), x, "clip its input"}, "a root": {ofLog("Pow", 1, 0.5), x, "[1.25]"},
 		"a huge angle": {sine(1e19), x, "clip its input"}, "a large angle": {sine(1000), x, "[-0.70]"},
 	})
+}
+
+func TestAnUnfitFileStillHasItsModel(t *testing.T) {
+	var g testGraph
+	m, err := Import(g.file(g.unsigned(g.unsigned(g.input(onnx.Float, 4, 1), 600), 1)))
+	if !errors.Is(err, ErrUnfit) || m == nil || m.Importer != Version || m.Inputs[0].Width() != 1 {
+		t.Errorf("got %+v and %v", m, err)
+	}
 }

@@ -135,19 +135,19 @@ func (x *activation) biasIsInDoubt(v value) bool {
 
 // withFloatBias returns the product that e is, once a float bias is rounded to its accumulators' units as ONNX Runtime
 // would, or nil if e is anything more.
-func withFloatBias(e *expr, q quantization) (*expr, error) {
+func (im *importer) withFloatBias(e *expr, q quantization) *expr {
 	if e.kind == accumulated {
-		return e, nil
+		return e
 	}
 	if e.kind != call || e.function.name != "Add" {
-		return nil, nil
+		return nil
 	}
 	x, bias := e.args[0], e.args[1]
 	if x.kind == literal {
 		x, bias = bias, x
 	}
 	if x.kind != accumulated || x.product.biased || bias.kind != literal || bias.onGrid {
-		return nil, nil
+		return nil
 	}
 	small, moved := true, 0.0
 	sum := x.plus(func(i int) int64 {
@@ -157,22 +157,22 @@ func withFloatBias(e *expr, q quantization) (*expr, error) {
 		moved = max(moved, math.Abs(float64(units*float64(x.parameter(i)))-float64(bias.parameter(i))))
 		return int64(units)
 	})
-	switch {
-	case sum != nil && moved > q.slack():
-		return nil, errBiasRounded
-	case !small:
-		return nil, nil
+	if sum != nil && moved > q.slack() {
+		im.doubt(errBiasRounded)
 	}
-	return sum, nil
+	if !small {
+		return nil
+	}
+	return sum
 }
 
 // requantize emits ONNX Runtime's requantization of a product, if e is no more than one with a bias and clamps.
 // Otherwise it returns nil.
 func (im *importer) requantize(e *expr, dims []int, q quantization) (*expr, error) {
 	inner, codes := splitClamps(e, q)
-	x, err := withFloatBias(inner, q)
+	x := im.withFloatBias(inner, q)
 	if x == nil {
-		return nil, err
+		return nil, nil
 	}
 	multipliers := mapped(x.scales, func(scale float32) float32 { return scale / q.scale })
 	if x.product.multiplier != nil {

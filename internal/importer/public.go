@@ -7,7 +7,6 @@ package importer
 // axes, as PCA makes. It may not show the weights of a sum, the rows of a table, or points that a request is compared with.
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,15 +17,14 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// ErrNotSecret is the error for a file that has a model, but whose card would show too much of it.
-var ErrNotSecret = errors.New("its card, which is in every receipt, would show")
+var errNotSecret = fmt.Errorf("%w: its card, which is in every receipt, would show", ErrUnfit)
 
 // A few numbers may be a formula's own, or be alike by chance.
 const fewShown = 2
 
 func checkSecrecy(g *onnx.Graph, inputs []receipt.Port) error {
 	s := &survey{graph: g, mixes: trees.Has(g) && !g.Floats, constants: map[string][]*onnx.Tensor{}, values: map[string]cardValue{},
-		seen: map[*onnx.Tensor]bool{}, shown: shownNumbers(inputs), weights: map[float32]bool{}, points: map[string]int{}}
+		seen: map[*onnx.Tensor]bool{}, folded: map[*onnx.Tensor]bool{}, shown: shownNumbers(inputs), weights: map[float32]bool{}, points: map[string]int{}}
 	for _, t := range g.Initializers {
 		s.constants[t.Name] = union(nil, []*onnx.Tensor{t})
 	}
@@ -36,10 +34,10 @@ func checkSecrecy(g *onnx.Graph, inputs []receipt.Port) error {
 	for _, n := range g.Nodes {
 		switch s.add(n); {
 		case len(s.weights) > fewShown:
-			return fmt.Errorf("%w the weights of node %.80q (%s): pass the model to sliceproof.prepare, which keeps them secret", ErrNotSecret, nameOf(n), n.Op)
+			return fmt.Errorf("%w the weights of node %.80q (%s): pass the model to sliceproof.prepare, which keeps them secret", errNotSecret, nameOf(n), n.Op)
 		case s.mostPoints > fewShown:
 			return fmt.Errorf("%w the points from which it measures distances, such as training rows (node %.80q): "+
-				"prove it in floats, as sliceproof.prepare does by default", ErrNotSecret, nameOf(n))
+				"prove it in floats, as sliceproof.prepare does by default", errNotSecret, nameOf(n))
 		}
 	}
 	return nil
@@ -74,7 +72,8 @@ type survey struct {
 	mixes     bool                      // whether the card can combine several values of a request, as it does before trees
 	constants map[string][]*onnx.Tensor // the file's floats that each constant is made of
 	values    map[string]cardValue
-	seen      map[*onnx.Tensor]bool // as weights, or as a projection
+	seen      map[*onnx.Tensor]bool // as weights, or as what is public
+	folded    map[*onnx.Tensor]bool // into other constants, so that the card doesn't have their own numbers
 
 	shown, weights map[float32]bool // the card's numbers, and those of them that are weights
 	points         map[string]int   // by the root whose distance from them is taken
@@ -100,6 +99,9 @@ func (s *survey) add(n *onnx.Node) {
 		}
 	}
 	if terms == 0 {
+		for _, t := range constants {
+			s.folded[t] = s.folded[t] || !slices.Contains(keepsValues, n.Op) && !slices.Contains(movesOnly, n.Op) && n.Op != "Gather"
+		}
 		for _, name := range n.Out {
 			s.constants[name] = constants
 		}
@@ -119,6 +121,9 @@ func (s *survey) add(n *onnx.Node) {
 		}
 		s.addWeights(constants)
 	case n.Op == "Gather" || n.Op == "ArrayFeatureExtractor":
+		for _, t := range s.constants[n.In[0]] {
+			s.seen[t] = s.seen[t] || areEdges(t)
+		}
 		s.addWeights(s.constants[n.In[0]])
 		y.gains = x.gains
 	case slices.Contains([]string{"Abs", "Pow", "ReduceSumSquare", "ReduceL1", "ReduceL2"}, n.Op) || n.Op == "Mul" && n.In[0] == n.In[1]:
@@ -138,7 +143,7 @@ func (s *survey) add(n *onnx.Node) {
 func (s *survey) addWeights(tensors []*onnx.Tensor) {
 	for _, t := range tensors {
 		for i := 0; s.mixes && !s.seen[t] && i < t.Len(); i++ {
-			if v := magnitudeOf(t.At(i)); s.shown[v] {
+			if v := magnitudeOf(t.At(i)); s.shown[v] || s.folded[t] && !isRound(t.At(i)) && len(s.shown) > fewShown {
 				s.weights[v] = true
 			}
 		}
@@ -171,6 +176,17 @@ func union(a, b []*onnx.Tensor) []*onnx.Tensor {
 		}
 	}
 	return a
+}
+
+// areEdges reports whether a table ascends, as the edges of bins and a scaler's quantiles do. It may begin anew
+// with a value that repeats, which is how skl2onnx joins the quantiles of several columns.
+func areEdges(t *onnx.Tensor) bool {
+	for i := 1; i < t.Len(); i++ {
+		if t.At(i) < t.At(i-1) && (i+1 == t.Len() || t.At(i+1) != t.At(i)) {
+			return false
+		}
+	}
+	return len(t.Dims) == 1
 }
 
 // isProjection reports whether a matrix's columns have length 1, and each is orthogonal to the next. No training leaves a layer so.

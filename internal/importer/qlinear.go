@@ -15,7 +15,7 @@ func qLinear(name string, arity int) func(*importer, *onnx.Node, []value) (value
 	return func(im *importer, n *onnx.Node, in []value) (value, error) {
 		args, err := im.dequantizeEach(in[:3*arity])
 		if err == nil && arity == 2 {
-			err = checkInt32(n, in)
+			im.doubt(checkInt32(n, in))
 		}
 		if err != nil {
 			return nil, err
@@ -86,9 +86,7 @@ func (im *importer) qLinearAdd(n *onnx.Node, in []value) (value, error) {
 		}
 		scale[i], zero[i] = q.scale, float32(q.zero)
 	}
-	if err := checkInt32(n, in); err != nil {
-		return nil, err
-	}
+	im.doubt(checkInt32(n, in))
 	ra, rb := scale[0]/scale[2], scale[1]/scale[2]
 	offset := zero[2] - fma32(ra, zero[0], float32(rb*zero[1]))
 	sum := &function{name: n.Op, apply: func(x arguments) float64 {

@@ -166,12 +166,8 @@ func (im *importer) quantizeLinear(n *onnx.Node, in []value) (value, error) {
 		typ = onnx.Uint8
 	}
 	if x, ok := in[0].(*activation); ok && in[2] != nil { // The optimizer merges only pairs that have zero points.
-		q, err := perTensor(in[1], in[2], typeOf(in[2]))
-		if err == nil {
-			err = im.checkRoundedTwice(n, x, q)
-		}
-		if err != nil {
-			return nil, err
+		if q, err := perTensor(in[1], in[2], typeOf(in[2])); err == nil {
+			im.doubt(im.checkRoundedTwice(n, x, q))
 		}
 	}
 	return im.quantizeTo(in[0], in[1], in[2], typ, onnx.Attribute(n, "axis", 1))

@@ -138,11 +138,7 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 		return nil, fmt.Errorf("its input has the scale %v, which is too small", c.scale)
 	}
 	d := r.belowMax()
-	sum, err := im.sumOfPowers(r, d, float64(u)*a, one)
-	if err != nil {
-		return nil, err
-	}
-	l := monotone(b, sum, func(sum int64) int64 {
+	l := monotone(b, im.sumOfPowers(r, d, float64(u)*a, one), func(sum int64) int64 {
 		steps := math.RoundToEven(stepsPerNat * portable.Log(max(float64(sum), one)/one))
 		return int64(math.RoundToEven(steps / (stepsPerNat * float64(u))))
 	})
@@ -154,23 +150,23 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 }
 
 // sumOfPowers returns provedSoftmax's Σe, where s is u·A.
-func (im *importer) sumOfPowers(r rows, d model.TensorID, s, one float64) (model.TensorID, error) {
-	b := r.b
-	if r.n <= longestPlainRow {
-		return b.Sum(r.shape(), r.total(1, monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-s*float64(d))) }))), nil
-	}
+func (im *importer) sumOfPowers(r rows, d model.TensorID, s, one float64) model.TensorID {
 	// fineSum has a table of d, and its powers are 0 from 21 nats on.
 	const mostRows = 1 << 17
-	farthest := int64(min(21/s, model.MaxSpread)) + 1
-	if r.n > longestRow || min(b.Range(d).Hi, farthest) > mostRows {
-		return 0, fmt.Errorf("it is not last, and has too many values in a row to be accurate: %s, with no bits=", prepareAdvice)
+	b, farthest := r.b, int64(min(21/s, model.MaxSpread))+1
+	isTooLong := r.n > longestRow || r.n > longestPlainRow && min(b.Range(d).Hi, farthest) > mostRows
+	if isTooLong {
+		im.doubt(fmt.Errorf("it is not last, and has too many values in a row to be accurate: %s, with no bits=", prepareAdvice))
+	}
+	if r.n <= longestPlainRow || isTooLong {
+		return b.Sum(r.shape(), r.total(1, monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-s*float64(d))) })))
 	}
 	if b.Range(d).Hi > mostRows {
 		d = monotone(b, d, func(d int64) int64 { return min(d, farthest) })
 	}
 	sum, _ := fineSum(r, d, s)
 	im.version = laterVersion
-	return sum, nil
+	return sum
 }
 
 // A distribution is a tensor of values that are not negative, and whose sum along an axis is at most total.

@@ -119,7 +119,7 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 		return nil, fmt.Errorf("its ONNX file: %w", err)
 	}
 	imported, err := importer.Import(onnx)
-	if errors.Is(err, importer.ErrNotSecret) { // The old card shows as much, and its name must go on serving.
+	if errors.Is(err, importer.ErrUnfit) { // The old version is no better, and its name must go on serving.
 		m.note("warning: replace the version %v, since %v", old.Commitment(), err)
 	} else if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ from sklearn.naive_bayes import GaussianNB
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 
+import sliceproof
 import test_fidelity
 from cases import Array, f32, model, random
 
@@ -99,6 +100,13 @@ class ExportersTest(test_fidelity.FidelityTest):
     def test_imputers_bins_and_categories(self) -> None:
         encoders = (preprocessing.KBinsDiscretizer(encode="onehot-dense"), [0, 2]), (preprocessing.OneHotEncoder(handle_unknown="ignore"), [3])
         self.pipelines([make_column_transformer(*encoders), LogisticRegression()], [SimpleImputer(), GaussianNB()])
+
+    def test_quantiles_that_repeat(self) -> None:
+        self.x[:, 3] = self.x[:, 3] > 250
+        graph = self.exported(preprocessing.QuantileTransformer(n_quantiles=8), ensemble.RandomForestClassifier(3, max_depth=4, random_state=0))
+        self.prepare(graph, rows := {"X": self.x[:100]})
+        self.assertFalse(self.right_or_marked(rows, 0.002).any())
+        self.assertEqual(sliceproof.run(self.source, rows).marked, [])  # It needs no preparing either.
 
     def test_a_network_that_is_converted_to_float16(self) -> None:
         network = MLPClassifier((8,), activation="tanh", max_iter=30, random_state=0)

@@ -1,5 +1,6 @@
 """Models that prepare could read rightly for their samples, and wrongly for some requests."""
 
+import unittest
 from typing import Any
 
 import numpy as np
@@ -66,18 +67,21 @@ class MisreadingsTest(test_fidelity.FidelityTest):
                     self.faithful(model(text, m=random.normal(0, 100, 3), k=random.uniform(1, 9, 3)), {"x": x}, rtol=0)
 
     def test_a_divisor_of_zero_has_the_right_sign_or_is_marked(self) -> None:
-        rows = {"a": column(1, 2, 3, 3, 3), "b": column(2, -3, 0, -0.0, -0.25)}
+        rows, table = {"a": column(1, 2, 3, 3, 3), "b": column(2, -3, 0, -0.0, -0.25)}, f32([1, 2, 0, -0.0])
         for nodes, marked in [
             ("q = Div(a, b)", [3]),
             ("q = Pow(b, low)", [3]),
             ("n = Neg(b) d = Round(n) q = Div(a, d)", [3]),
+            ("r = Div(b, b) c = IsNaN(r) q = Where(c, zero, r)", []),
+            ("r = Div(a, b) c = Equal(b, zero) q = Where(c, zero, r)", []),
+            ("i = Cast<to = 7>(a) d = Gather(table, i) q = Div(a, d)", []),
             ("d = Abs(b) q = Div(a, d)", []),
             ("d = Add(b, high) q = Div(a, d)", []),
             ("i = Cast<to = 7>(b) d = Cast<to = 1>(i) q = Div(a, d)", [2, 3, 4]),
             ("n = Neg(b) d = Relu(n) r = Div(a, d) c = Less(zero, d) q = Where(c, r, zero)", []),
         ]:
             with self.subTest(nodes):
-                self.assertEqual(self.marks(model(TWO % f"{nodes} y = Clip(q, low, high)", low=-5.0, high=5.0, zero=0.0), **rows), marked)
+                self.assertEqual(self.marks(model(TWO % f"{nodes} y = Clip(q, low, high)", low=-5.0, high=5.0, zero=0.0, table=table), **rows), marked)
 
     def test_a_file_with_marks_is_not_prepared_again(self) -> None:
         samples = {name: np.int32([1, 2]) for name in "ab"}
@@ -160,3 +164,13 @@ class MisreadingsTest(test_fidelity.FidelityTest):
             np.testing.assert_allclose(sliceproof.run(self.out, {"x": x})["y"].reshape(9, 6, 2), expected.swapaxes(0, 1), atol=1e-5)
         with self.assertRaisesRegex(sliceproof.Refused, "none keeps two samples apart"):
             self.prepare(model("(float[A, B, 3] x) => (float[A, B, 3] y) { m = ReduceMean(x) y = Sub(x, m) }"), {"x": x + f32(range(9))[:, None, None]})
+
+    def test_a_jump_that_no_engine_could_move_is_not_marked(self) -> None:
+        for nodes, gain in [("m = ReduceMax(s, last) c = Equal(s, m) y = Cast<to = 1>(c)", 1), ("c = Less(s, tiny) y = Where(c, tiny, s)", 20)]:
+            graph = model(f"(float[N, 4] x) => (float[N, 4] y) {{ s = Sigmoid(x) {nodes} }}", last=[1], tiny=1e-7)
+            self.assertEqual(self.marks(graph, x=gain * normal(100, 4)), [])
+
+    @unittest.expectedFailure  # VC9
+    def test_the_greatest_of_sigmoids_that_are_nearly_1_is_right_or_marked(self) -> None:
+        graph = model("(float[N, 4] x) => (int64[N, 1] y) { s = Sigmoid(x) y = ArgMax<axis = 1>(s) }")
+        self.marks(graph, x=np.r_[normal(2, 4), f32(random.uniform(8, 20, (300, 4)))])

@@ -96,6 +96,7 @@ class SecrecyTest(test_fidelity.FidelityTest):
         trees.input[:], trees.output[:] = ["h"], ["y"]
         for nodes in [
             "t = Transpose(w) h = MatMul(X, t)",
+            "t = Transpose(w) f = Mul(t, t) h = MatMul(X, f)",
             "m = Mul(X, w) h = ReduceSum(m, last)",
             "m = Mul(X, w) a, b, c, d = Split<axis = 1, num_outputs = 4>(m) h = Sum(a, b, c, d)",
             "i = Cast<to = 7>(X) e = Gather(table, i) h = ReduceMax(e, last)",

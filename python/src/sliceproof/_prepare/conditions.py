@@ -45,9 +45,11 @@ def doubts(plain: Plain) -> tuple[list[Tensor], list[Tensor]]:
         if t.op == "Half":
             unless(functools.partial(_overflows_half, is_score=uses.is_score(t)), t.source, t, "overflows float16")
         elif x := zeros.divisor(t):
-            if (given := signs.rests_on(x)) is None:
+            # A Where after a quotient commonly drops it for either zero, and only the proof can tell that.
+            if (given := signs.rests_on(x)) is None or given and isinstance(uses.of(t), Tensor):
                 unless(lambda y: apply("Equal", y, 0), x, t, "divides by a zero whose sign is not certain")
-            signed |= given or set()
+            else:
+                signed |= given
     return guards, sorted(signed, key=lambda t: t.number)
 
 

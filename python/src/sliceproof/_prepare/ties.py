@@ -98,6 +98,8 @@ def _error(t: Tensor) -> Value:
     if t.op != "Pow":
         relative, absolute = _ERRORS[t.op]
         error = add(mul(size, relative * unit), absolute * unit)
+        if t.op == "Sigmoid":  # Far out in its tail, ONNX Runtime's is only noise, and ours is the function's.
+            error = apply("Min", error, mul(size, 2.0**-8))
         return error if t.op == "Softplus" else where(apply("Equal", x, 0), 0, error)
     p, logarithm = t.args[1], apply("Min", apply("Abs", apply("Log", size)), 750)
     is_exact = add(mul(mul(is_whole(x), is_whole(p)), less(logarithm, np.log(g.EXACT))), add(apply("Equal", x, 1), apply("Equal", p, 0)))
@@ -107,7 +109,10 @@ def _error(t: Tensor) -> Value:
 
 def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> list[Value]:
     """Returns the guards of a jump. A NaN passes them, since it is one for every engine."""
-    return [sub(1, less(*_extremes(sides))) for sides in _sides(t, bounds)]
+    counts: Value = np.ones(())
+    if len(t.tensors) == 2 and all(x in bounds for x in t.tensors):  # If those are equal they are one value, as in p == max(p).
+        counts = sub(1, apply("Equal", *t.tensors))
+    return [sub(1, mul(less(*_extremes(sides)), counts)) for sides in _sides(t, bounds)]
 
 
 def _sides(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Iterator[list[Value]]:

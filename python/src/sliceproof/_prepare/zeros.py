@@ -13,12 +13,12 @@ _NEVER_NEGATIVE = g.COMPARISONS | {"Abs", "AtMost", "IsNaN", "IsInf", "ArgMax", 
 # These give -0 only for an operand of -0.
 _PASSING = g.MOVES | {"Concat", "Sqrt", "Floor", "Single", "Widened", "Half"}
 _CHOOSING = {"Max", "Min", "Where", "ReduceMax", "ReduceSum", "MatMul", "Embed", "Lookup", "Gather", "Pick", "AveragePool", "MaxPool"}
-_SIGNED = {"Add", "Mul", "Div", "Round", "Ceil", "Tanh"}
+_SIGNED = {"Add", "Mul", "Div", "Round", "Ceil", "Tanh", "Embed"}
 
 
 def divisor(t: Tensor) -> Tensor | None:
     """Returns the operand of a node whose zeros give infinities of either sign, if it has one."""
-    if t.op not in ("Div", "Pow"):
+    if t.op not in ("Div", "Pow") or t.args[0] is t.args[1]:  # 0 / 0 has no sign.
         return None
     x, p = t.args[t.op == "Div"], t.args[1]
     matters = t.op == "Div" or isinstance(p, Tensor) or ((p < 0) & (p % 2 == 1)).any()
