@@ -180,6 +180,19 @@ func TestABulkJobGetsMemoryInTime(t *testing.T) {
 	}
 }
 
+func TestBulkJobsGetMemoryByTheirDeadlines(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(1, 4))
+	s.provers[0].forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 150<<20, 150<<20 }
+	s.mustPublish(scorer(0), scorer(1))
+	s.steadily(time.Minute, 0, 1)
+	first := s.submitJob(1, s.models[1], service.Bulk, 20_000, 10*time.Minute)
+	s.steadily(2*time.Minute, 0.2)
+	second := s.fillWithBulk(30 * time.Minute)
+	for _, j := range []*simJob{first, second} {
+		s.expectDoneInTime(j, func(d time.Duration) { s.steadily(d, 0.2) })
+	}
+}
+
 func TestAVersionThatFitsNoProverIsNotActivated(t *testing.T) {
 	s, large := newStory(t, "a"), newSimModel(2, chain(3, 3, costs{slice: 1}, 2))
 	large.Classes[0].Memory = 2 * storyMemory
@@ -187,4 +200,5 @@ func TestAVersionThatFitsNoProverIsNotActivated(t *testing.T) {
 	fits, tooLarge := []shape.Digest{theModel}, []shape.Digest{large.digest}
 	s.expect(strings.Contains(s.planner.WhyNoRoom(fits, tooLarge), "smallest batch needs"), "it should be refused, with what it needs")
 	s.expect(s.planner.WhyNoRoom(tooLarge, slices.Concat(fits, tooLarge)) == "", "it should stop no other switch")
+	s.expect(s.planner.WhyNoRoom(slices.Concat(tooLarge, fits), tooLarge) != "", "its canary should not be promoted")
 }

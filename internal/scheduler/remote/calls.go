@@ -36,7 +36,7 @@ type GrantReply struct {
 // A JobReply has no Verdict while the job's version is being loaded or measured, or whenever a GrantReply would have no Grant.
 type JobReply struct{ Verdict *admission.Verdict }
 
-// A RoomRequest lists the versions that are active, and those that would be after a switch. The reply says why they would not fit, or is empty.
+// A RoomRequest lists the versions that are active, and those that would be after a switch, the newest first. The reply says why they would not fit, or is empty.
 type RoomRequest struct{ Before, After [][32]byte }
 
 // Status is what every gateway knows of the scheduler.

@@ -50,13 +50,16 @@ type Version struct {
 	Refusal       string              // why no prover can take it, if clients ask or wait for it and none can
 	// BulkPrice is the seconds that a bulk line took when it last had a menu, or 0.
 	BulkPrice float64
+	// Displaced says that provers could take it, but their memory is full of others.
+	Displaced bool
 	// GivenUp says that its batches should be, since it has long had no prover.
 	GivenUp bool
 	served  time.Time // when it last had one, or needed none
 
-	// pressed says that one of its bulk jobs can't wait for memory.
-	pinned, pressed bool
-	claim           int
+	pinned bool
+	// pressed is the rank by due time, from 1, of its first bulk job that can't wait for memory. It is 0 if it has none.
+	pressed int
+	claim   int
 	// holders says since when each prover has been told to hold it. The other two say until when each is not
 	// counted on for it, having sat on its tasks or failed to load it.
 	holders, avoided, unloadable map[*fleet.Prover]time.Time

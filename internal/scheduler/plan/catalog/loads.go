@@ -77,7 +77,6 @@ func (c *Catalog) reviseAvoided(v *Version) {
 const (
 	workingInMemory = iota + 1
 	working
-	pressedInMemory
 	pressed
 	admitting // gateways may still be spending a grant for it
 	asked
@@ -94,9 +93,7 @@ func (v *Version) claimAt(now time.Time) int {
 		return workingInMemory
 	case due:
 		return working
-	case v.pressed && held:
-		return pressedInMemory
-	case v.pressed:
+	case v.pressed > 0:
 		return pressed
 	case idle < admission.Lifetime && held:
 		return admitting
@@ -130,10 +127,10 @@ func (c *Catalog) shelves() (provers []placement.Prover) {
 // until it has twice the time that it needs, with those that are due before it. One whose price is unknown can't wait.
 func (c *Catalog) findPressed() {
 	for _, v := range c.Versions {
-		v.pressed = false
+		v.pressed = 0
 	}
 	needed := c.clock.Deadline + loadTime // for another version to make way
-	for _, j := range c.requests.Jobs() {
+	for i, j := range c.requests.Jobs() {
 		unloaded, loaded := j.Left()
 		if j.Class != service.Bulk || unloaded+loaded == 0 {
 			continue
@@ -142,7 +139,9 @@ func (c *Catalog) findPressed() {
 		if needed += clock.Duration(2 * v.BulkPrice * float64(unloaded+loaded)); j.Due.Sub(c.clock.Now) < needed {
 			j.Press()
 		}
-		v.pressed = v.pressed || j.Pressing || v.BulkPrice == 0
+		if v.pressed == 0 && (j.Pressing || v.BulkPrice == 0) {
+			v.pressed = 1 + i
+		}
 	}
 }
 
@@ -156,7 +155,12 @@ func (c *Catalog) reviseLoads(changed bool) {
 	if !changed && c.clock.Since(c.placed) < placeEvery {
 		return
 	}
-	slices.SortStableFunc(c.Versions, func(a, b *Version) int { return cmp.Or(a.claim-b.claim, b.Wanted.Compare(a.Wanted)) })
+	slices.SortStableFunc(c.Versions, func(a, b *Version) int {
+		if a.claim == pressed && b.claim == pressed {
+			return a.pressed - b.pressed
+		}
+		return cmp.Or(a.claim-b.claim, b.Wanted.Compare(a.Wanted))
+	})
 	c.place(slices.DeleteFunc(slices.Clone(c.Versions), func(v *Version) bool { return v.Shape == nil }))
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
 		if v.busy() || len(v.holders) > 0 || len(c.fleet.Live()) == 0 && v.Shape != nil || c.clock.Since(v.Wanted) <= forgetAfter {
@@ -203,9 +207,9 @@ func (c *Catalog) place(versions []*Version) {
 	bulkHasRoom := false // a pressed version may keep it for hours, and the others must not be shut meanwhile
 	for i, v := range versions {
 		v.holders = holders[i]
-		waits := len(v.Queue.Held()) > 0 || v.pressed && !bulkHasRoom
-		c.Crowded = c.Crowded || waits && len(v.holders) == 0 && slices.Contains(wishes[i].Able, true)
-		bulkHasRoom = bulkHasRoom || v.pressed && len(v.holders) > 0
+		v.Displaced = len(v.holders) == 0 && slices.Contains(wishes[i].Able, true)
+		c.Crowded = c.Crowded || v.Displaced && (len(v.Queue.Held()) > 0 || v.pressed > 0 && !bulkHasRoom)
+		bulkHasRoom = bulkHasRoom || v.claim == pressed && len(v.holders) > 0
 	}
 }
 

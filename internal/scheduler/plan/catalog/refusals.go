@@ -64,17 +64,18 @@ func (c *Catalog) needed(bytes int64) string {
 
 // WhyNoRoom says why the provers could not hold all the versions that would be active after a switch, or returns "". It allows a
 // switch that makes nothing worse, so that a cluster which has lost provers can still roll back. It counts only versions that have been described.
+// The first of after is the one that is being activated.
 func (c *Catalog) WhyNoRoom(before, after []shape.Digest) string {
-	tooLarge := func(models []shape.Digest) (whys []string) {
-		for _, v := range c.Versions {
-			if v.Shape != nil && slices.Contains(models, v.Model) && c.WhyTooLarge(v) != "" {
-				whys = append(whys, c.WhyTooLarge(v))
-			}
+	tooLarge := func(model shape.Digest) string {
+		if v := c.byModel[model]; v != nil && v.Shape != nil {
+			return c.WhyTooLarge(v)
 		}
-		return whys
+		return ""
 	}
-	if len(tooLarge(after)) > len(tooLarge(before)) {
-		return tooLarge(slices.DeleteFunc(slices.Clone(after), func(model shape.Digest) bool { return slices.Contains(before, model) }))[0]
+	replaced := slices.DeleteFunc(slices.Clone(before), func(model shape.Digest) bool { return slices.Contains(after, model) })
+	noWorse := len(replaced) > 0 && !slices.ContainsFunc(replaced, func(model shape.Digest) bool { return tooLarge(model) == "" })
+	if len(after) > 0 && tooLarge(after[0]) != "" && !noWorse {
+		return tooLarge(after[0])
 	}
 	lacking := func(models []shape.Digest) (bytes int64) {
 		var sizes []int64

@@ -68,8 +68,8 @@ func (h *Headroom) spare(mark float64, due time.Time, kept float64) float64 {
 func (h *Headroom) bulkSlack() float64 {
 	slack, share := math.Inf(1), clock.LateMark*(1-h.batcher.PeakLiveLoad())
 	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
-		if left := j.Due.Sub(h.clock.Now).Seconds(); work < left {
-			slack = min(slack, share*left-work-h.catalog.Version(j.Model).Menu.Short().Steady.Tail)
+		if left, menu := j.Due.Sub(h.clock.Now).Seconds(), h.catalog.Version(j.Model).Menu; work < left && menu != nil {
+			slack = min(slack, share*left-work-menu.Short().Steady.Tail)
 		}
 	})
 	return slack
@@ -80,8 +80,13 @@ func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work fl
 	work := h.batcher.Outstanding().Total
 	for _, j := range h.requests.Jobs() {
 		unloaded, loaded := j.Left()
-		if v := h.catalog.Version(j.Model); j.Class == service.Bulk && v.Menu != nil && unloaded+loaded > 0 {
+		switch v := h.catalog.Version(j.Model); {
+		case j.Class != service.Bulk || unloaded+loaded == 0:
+		case v.Menu != nil:
 			work += v.Menu.Short().Closed(unloaded+loaded) * team.Overlap(v.Team)
+			f(j, work)
+		case v.Displaced:
+			work += v.BulkPrice * float64(unloaded+loaded)
 			f(j, work)
 		}
 	}
@@ -100,7 +105,10 @@ func (h *Headroom) FindUrgent() {
 	// Those that are due before an urgent one must not wait for it.
 	var last time.Time
 	for j, work := range upTo {
-		work = min(loaded+work*float64(len(own)), all) + h.catalog.Version(j.Model).Menu.Short().Bulk.Latency()
+		work = min(loaded+work*float64(len(own)), all)
+		if menu := h.catalog.Version(j.Model).Menu; menu != nil {
+			work += menu.Short().Bulk.Latency()
+		}
 		if j.Due.After(last) && work > h.spare(clock.LateMark, j.Due, 1) {
 			last = j.Due
 		}
