@@ -4,6 +4,6 @@ An independent test of the scheduler sent ten lines that were due in 20 s, besid
 
 **Cause.** The night's loaded lines kept their places, and no forecast counted them. It also had far too many, since full batches were closed for an idle prover that the dispatcher was keeping for live work.
 
-**Fix.** A job is urgent if the loaded lines could make it late. It then loads though its lane is full, has 32 MiB of its own, and takes its loaded lines and closed batches ahead with it. A first try still took too long, because the night's lines filled its batch to 16,384 rows. So an urgent batch is sized only for the lines that are due within a deadline of its first. No bulk batch is closed for a prover that would not get it.
+**Fix.** A job is urgent if the loaded lines could make it late. It then loads though its lane is full, has a reserve of memory, and takes its loaded lines and closed batches ahead with it. A first try still took too long, because the night's lines filled its batch to 16,384 rows. So an urgent batch is sized only for the lines that are due within a deadline of its first. No bulk batch is closed for a prover that would not get it.
 
 **Test.** `TestASmallBulkJobIsOnTimeBehindANightsJob` and `TestAJobThatBecomesUrgentTakesItsLoadedLinesAhead`.

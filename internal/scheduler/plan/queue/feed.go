@@ -18,7 +18,7 @@ type purpose int
 const (
 	forStandard purpose = iota // and live
 	forBulk
-	forUrgent  // what urgent bulk jobs may have even if forBulk is spent
+	forUrgent  // the inputs that urgent bulk jobs may have even if forBulk is spent
 	forFailing // lines that are read only to be failed
 	forRetry   // reads of jobs whose last read failed
 	purposes
@@ -28,7 +28,7 @@ const (
 type budget struct{ bytes, reads int }
 
 var budgets = [purposes]budget{
-	forStandard: {160 << 20, 128}, forBulk: {160 << 20, 64}, forUrgent: {32 << 20, 16}, forFailing: {64 << 20, 64}, forRetry: {32 << 20, 64},
+	forStandard: {160 << 20, 128}, forBulk: {160 << 20, 64}, forUrgent: {96 << 20, 16}, forFailing: {64 << 20, 64}, forRetry: {32 << 20, 64},
 }
 
 func (b budget) left() bool { return b.bytes > 0 && b.reads > 0 }
@@ -36,6 +36,8 @@ func (b budget) left() bool { return b.bytes > 0 && b.reads > 0 }
 const (
 	// maxReads bounds the small jobs that are loaded into one lane at once, and one tenant's reads in each budget.
 	maxReads = 16
+	// A job draws on forUrgent only while it and the urgent jobs before it hold less than urgentBytes.
+	urgentBytes = 32 << 20
 	// SlowRead is how long other jobs wait for a read.
 	SlowRead = 5 * time.Second
 	// MinRequestBytes is the memory of a small request: its header, and its share of the proofs that wait to be joined.
@@ -109,7 +111,8 @@ type read struct {
 
 // A supply is what is left of the budgets, and what is on its way.
 type supply struct {
-	left [purposes]budget
+	left   [purposes]budget
+	urgent int // the bytes of urgent jobs' lines
 	// loading counts the lines that should soon join each lane. starved says that a job has gone without for lack of memory.
 	loading map[*Waiting]int
 	starved bool
@@ -118,16 +121,19 @@ type supply struct {
 	slow  map[string]bool
 }
 
-// countLoaded charges a job's loaded lines.
+// countLoaded charges a job's loaded lines. It must be given the jobs by due time.
 func (s *supply) countLoaded(j *OpenJob) {
 	failing := 0
 	if j.failing {
 		failing = j.loaded - j.started() // those go on, for as long as the provers take
 	}
 	s.left[forFailing].bytes -= failing * j.lineBytes()
-	bytes := (j.loaded - failing) * j.lineBytes()
-	if s.left[j.Lane.purpose()].bytes -= bytes; j.urgent {
-		s.left[forUrgent].bytes -= bytes
+	lines := j.loaded - failing
+	if s.left[j.Lane.purpose()].bytes -= lines * j.lineBytes(); j.urgent {
+		// One job's lines, which forBulk may have paid for, must not take all of it.
+		s.left[forUrgent].bytes -= min(lines*max(j.InputBytes, MinRequestBytes), urgentBytes)
+		s.urgent += lines * j.lineBytes()
+		j.ahead = s.urgent
 	}
 }
 
@@ -150,7 +156,7 @@ func (s *supply) purposeOf(j *OpenJob) (p purpose, ok bool) {
 	switch p = j.Lane.purpose(); {
 	case j.failing:
 		p = forFailing
-	case j.urgent && !s.left[p].left():
+	case j.urgent && j.ahead < urgentBytes && !s.left[p].left():
 		p = forUrgent
 	}
 	if s.left[p].bytes <= 0 {

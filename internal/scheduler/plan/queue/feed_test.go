@@ -36,3 +36,21 @@ func TestAJobThatBecomesUrgentTakesItsLoadedLinesAhead(t *testing.T) {
 		t.Errorf("its batch is due at %v, and line %s is next", closed.Due, next.Keys[0].ID)
 	}
 }
+
+// The lines have wide outputs, so each job's one piece counts for more than a whole budget.
+func TestAnUrgentJobIsLoadedBesideThoseThatAreDueLater(t *testing.T) {
+	for due, want := range map[time.Duration]int{time.Minute: 1, 2 * time.Hour: 0} {
+		table, now := NewTable(), time.Unix(1_700_000_000, 0)
+		q := table.Queue([32]byte{})
+		q.SetPrice(0, 1<<20)
+		table.SetJob(Job{Key: Key{ID: "wide"}, Class: service.Bulk, Due: now.Add(time.Hour)})
+		for i := range 200 {
+			table.Add(now, Request{Key: Key{ID: strconv.Itoa(i)}, Job: "wide", Class: service.Bulk}, 0)
+		}
+		table.SetJob(Job{Key: Key{ID: "small"}, Class: service.Bulk, Due: now.Add(due), Unloaded: 10})
+		table.SetUrgent(func(*OpenJob) bool { return true })
+		if feeds := table.Feeds(now, map[*Queue]int{q: 256}); len(feeds) != want {
+			t.Errorf("for a job that is due in %v, the feeds are %v", due, feeds)
+		}
+	}
+}

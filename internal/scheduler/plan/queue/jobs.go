@@ -39,6 +39,8 @@ type OpenJob struct {
 	reserved time.Time
 	// failing says that its lines are loaded only to fail, and urgent that it can't wait for its tenant's turn.
 	failing, urgent bool
+	// ahead is the bytes of its loaded lines, and those of the urgent jobs that are due before it.
+	ahead int
 	// read is nil unless some of its lines are being loaded. stuck says that the last read, which began at lastRead, loaded none.
 	read     *read
 	lastRead time.Time
