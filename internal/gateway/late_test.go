@@ -129,3 +129,15 @@ func TestATenantThatHasOnlyOutcomesCanBeErased(t *testing.T) {
 	g.call(tokens.Admin, "DELETE /v1/admin/tenants/other?accept_loss=true", "").is(200)
 	g.call(tokens.Admin, "DELETE /v1/admin/tenants/misspelt?accept_loss=true", "").is(404)
 }
+
+func TestAGatewayThatMissedAnAdminsTokenCallsNoNewTokenInvalid(t *testing.T) {
+	h := newHarness(t)
+	behind := h.start()
+	_, replacing := deploy.ReplaceKey(t.Context(), h.Dir, deploy.AdminToken, nil)
+	layout, err := deploy.Load(h.Dir)
+	h.must(errors.Join(replacing, err))
+	h.AdminToken = layout.AdminToken
+	h.start().addToken("regulator", `{"role": "auditor"}`)
+	behind.change(store.Tokens{})
+	behind.call("regulator", "GET /v1/models", "").is(503)
+}

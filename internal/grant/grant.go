@@ -27,16 +27,20 @@ type Grant struct {
 	// MAC is under the hash of an admin's token of keys.json, which no store has. So the grant ends when that token is retired, along
 	// with whatever its thief has added. A tenant's has none, since replacing the admin's token must not stop the tenants.
 	MAC []byte `json:"mac,omitempty"`
+	// Step goes with a MAC, and is the last of its time in the pki.History. A gateway that lacks it may also lack that admin's token.
+	Step string `json:"step,omitempty"`
 }
 
 // First describes the token that a tenant is added with.
 func First(tenant string) api.Token { return api.Token{Name: tenant, Role: api.Tenant, Tenant: tenant} }
 
 // Issue returns the change that adds a token, on the authority of the admin's token with the hash root.
-func Issue(t api.Token, hash, root string) store.Tokens {
+func Issue(t api.Token, hash, root string) store.Tokens { return issueAt(t, hash, root, "") }
+
+func issueAt(t api.Token, hash, root, step string) store.Tokens {
 	g := Grant{Token: t, Hash: hash}
 	if t.Role != api.Tenant {
-		g.MAC = g.mac(root)
+		g.MAC, g.Step = g.mac(root), step
 	}
 	record, _ := json.Marshal(g) // which Check has made sure of
 	return store.Tokens{Issued: map[string]string{hash: string(record)}}

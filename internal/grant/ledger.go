@@ -18,11 +18,12 @@ type Ledger struct {
 	All   []Grant
 	Roots []string  // the hashes of the admin's tokens
 	Now   time.Time // zero if no token is to count as expired
+	Step  string    // for the Grants that are added
 }
 
 // Read takes what All does.
 func Read(first map[string]string, known *store.Tokens, roots []string, now time.Time) *Ledger {
-	return &Ledger{known, All(first, known), roots, now}
+	return &Ledger{Tokens: known, All: All(first, known), Roots: roots, Now: now}
 }
 
 // A Conflict refuses a change for what the ledger has. Any other error is about what was asked.
@@ -61,7 +62,11 @@ func (l *Ledger) CheckRivals(t api.Token, hash string) error {
 
 // Add returns the change that adds a token, as an earlier attempt may have. It revokes any rival that has ended.
 func (l *Ledger) Add(t api.Token, hash, root string) (none store.Tokens, _ error) {
-	change := Issue(t, hash, root)
+	step := l.Step
+	if i := slices.IndexFunc(l.All, func(g Grant) bool { return g.Hash == hash }); i >= 0 {
+		step = l.All[i].Step
+	}
+	change := issueAt(t, hash, root, step)
 	switch record, taken := l.Issued[hash], l.CheckRivals(t, hash); {
 	case l.Revoked[store.ErasedEntry(t.Tenant)]:
 		return none, Erased(t.Tenant)

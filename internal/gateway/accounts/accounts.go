@@ -135,10 +135,11 @@ func draw(given string) (secret, hash string, _ error) {
 
 // issue adds a token, unless an earlier attempt has.
 func (h *Handler) issue(c *call.Call, l *grant.Ledger, t api.Token, hash string) error {
-	root := h.Lease.Tokens.Root(c.Credential)
+	root := h.Lease.Tokens.Root(c.Context(), c.Credential)
 	if root == "" {
 		return caller.ErrNoToken
 	}
+	l.Step = h.Lease.Credentials.Keys().Last()
 	change, err := l.Add(t, hash, root)
 	if err != nil {
 		return refusal(err)

@@ -30,7 +30,7 @@ func (h *Handler) ChangeWitness(c *call.Call) error {
 	}
 	var change store.Tokens
 	if c.R.Method == http.MethodPut {
-		root := h.Lease.Tokens.Root(c.Credential)
+		root := h.Lease.Tokens.Root(c.Context(), c.Credential)
 		if root == "" {
 			return caller.ErrNoToken
 		} else if err := new(witness.Key).UnmarshalText([]byte(w.Key)); err != nil {

@@ -1,7 +1,7 @@
 // Package issuers verifies the tokens of OpenID Connect issuers.
 //
 // It promises to call only an issuer that the admin has named, and the address of the keys that this publishes. A token costs
-// no call and no signature check unless the admin has also named its subject and audience. Even then it costs one check, and
+// no call and no signature check unless the admin has also named its subject and audience. Even then it costs a check or two, and
 // an issuer is asked at most once a second. It may import tokens, latest and grant.
 package issuers
 
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"weak"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // algorithms are those with public keys. The library also refuses one that does not fit the key.
@@ -47,6 +49,8 @@ type Verifier struct {
 type pass struct {
 	tokens.Credential
 	until time.Time
+	// under are the table's tokens of the time, if later ones might expect another of its audiences.
+	under weak.Pointer[store.Tokens]
 }
 
 // New returns a Verifier of the tokens that a table expects.
@@ -75,7 +79,7 @@ func mayBeJWT(token string) bool { return len(token) <= maxToken && strings.Coun
 // Examine is Glance, after verifying a token that is an issuer's. It calls takeTurn before that work. It fails only if it can't tell.
 func (v *Verifier) Examine(ctx context.Context, token string, takeTurn func(cost time.Duration)) (tokens.Credential, error) {
 	known := v.recall(token)
-	if !mayBeJWT(token) || time.Now().Before(known.until) {
+	if !mayBeJWT(token) || time.Now().Before(known.until) && (known.under == weak.Pointer[store.Tokens]{} || known.under.Value() == v.table.All()) {
 		return known.Credential, nil
 	}
 	takeTurn(checkWork)
@@ -96,6 +100,10 @@ func (v *Verifier) verify(ctx context.Context, token string) (pass, error) {
 		return pass{}, nil
 	}
 	var expected []tokens.Claims
+	var under weak.Pointer[store.Tokens]
+	if len(said.Audience) > 1 {
+		under = weak.Make(v.table.All())
+	}
 	for _, audience := range said.Audience {
 		if c := (tokens.Claims{Issuer: said.Issuer, Subject: said.Subject, Audience: audience}); !slices.Contains(expected, c) && v.table.Expects(c) {
 			expected = append(expected, c)
@@ -108,9 +116,9 @@ func (v *Verifier) verify(ctx context.Context, token string) (pass, error) {
 	if err != nil || said.NotBefore.Time().After(now.Add(earlyBy)) {
 		return pass{}, err
 	}
-	key, until, err := v.keys.find(ctx, said.Issuer, parsed.Headers[0])
-	if key == nil || parsed.Claims(key) != nil {
+	key, until, err := v.keys.find(ctx, said.Issuer, parsed)
+	if key == nil {
 		return pass{}, err
 	}
-	return pass{tokens.Credential{Claims: expected, Expires: said.Expiry.Time()}, until}, nil
+	return pass{tokens.Credential{Claims: expected, Expires: said.Expiry.Time()}, until, under}, nil
 }

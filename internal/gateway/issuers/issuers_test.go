@@ -178,3 +178,25 @@ func TestKeysRotateAndOutlastAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestANewKeyUnderTheOldIDIsTakenAtOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
+		w.expect(t, "the first key's token", sign(first), "acme")
+		w.expect(t, "the new key's", sign(w.rotate("first")), "acme")
+	})
+}
+
+func TestATokenWorksWhileAnyOfItsAudiencesDoes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
+		add := func(audience string, expires time.Time) {
+			named := api.Token{Name: audience, Role: api.Tenant, Tenant: "acme", Issuer: named, Subject: "robot", Audience: audience, Expires: expires}
+			w.table.Merge(grant.Issue(named, cluster.HashToken(audience), ""), store.Tokens{})
+		}
+		token := sign(key, "aud", []string{"expired", "sliceproof", "next"})
+		w.expect(t, "a good token", token, "acme")
+		add("expired", time.Now())
+		add("next", time.Time{})
+		w.table.Merge(store.Tokens{Revoked: map[string]bool{cluster.HashToken("no secret"): true}}, store.Tokens{})
+		w.expect(t, "the same one, by its last audience", token, "acme")
+	})
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/latest"
@@ -50,9 +51,9 @@ func newKeyring(log *slog.Logger) *keyring {
 	return &keyring{waiting: semaphore.NewWeighted(maxWaiting), client: client, log: log}
 }
 
-// find returns the key that a token's header names, and until when that may be relied on. It returns none if the issuer has none such.
+// find returns the key that a token's header names and that has signed it, and until when that may be relied on. It returns none if the issuer has none such.
 // Of the header it reads only kid and alg, and never an address or a key.
-func (k *keyring) find(ctx context.Context, issuer string, h jose.Header) (*jose.JSONWebKey, time.Time, error) {
+func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebToken) (*jose.JSONWebKey, time.Time, error) {
 	kept, _ := k.issuers.LoadOrStore(issuer, latest.New(time.Second, func(ctx context.Context) (keySet, error) {
 		set, err := k.fetch(ctx, issuer)
 		if err != nil {
@@ -62,7 +63,7 @@ func (k *keyring) find(ctx context.Context, issuer string, h jose.Header) (*jose
 	}))
 	keys := kept.(*latest.Value[keySet])
 	last := keys.Cached()
-	known, age := last.find(h), time.Since(last.fetched)
+	known, age := last.find(token), time.Since(last.fetched)
 	if known != nil && age < 2*renewAfter {
 		keys.RenewAfter(renewAfter)
 		return known, last.fetched.Add(2 * renewAfter), nil
@@ -71,7 +72,7 @@ func (k *keyring) find(ctx context.Context, issuer string, h jose.Header) (*jose
 	if err != nil && known != nil && age < outageTime {
 		return known, time.Now().Add(time.Minute), nil
 	}
-	return fresh.find(h), fresh.fetched.Add(2 * renewAfter), err
+	return fresh.find(token), fresh.fetched.Add(2 * renewAfter), err
 }
 
 func (k *keyring) await(ctx context.Context, keys *latest.Value[keySet]) (keySet, error) {
@@ -85,9 +86,10 @@ func (k *keyring) await(ctx context.Context, keys *latest.Value[keySet]) (keySet
 }
 
 // find takes a header with no kid only if there is one key, as OpenID Connect Core says in section 10.1.
-func (s keySet) find(h jose.Header) *jose.JSONWebKey {
+func (s keySet) find(token *jwt.JSONWebToken) *jose.JSONWebKey {
+	h := token.Headers[0]
 	for i, key := range s.keys {
-		if (key.KeyID == h.KeyID || h.KeyID == "" && len(s.keys) == 1) && cmp.Or(key.Algorithm, h.Algorithm) == h.Algorithm {
+		if (key.KeyID == h.KeyID || h.KeyID == "" && len(s.keys) == 1) && cmp.Or(key.Algorithm, h.Algorithm) == h.Algorithm && token.Claims(&key) == nil {
 			return &s.keys[i]
 		}
 	}

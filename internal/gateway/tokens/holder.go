@@ -69,25 +69,42 @@ func (t *Table) Expects(c Claims) bool {
 	return e != nil && e.Ended(t.keys().AdminTokens, time.Time{}) == ""
 }
 
-func (t *Table) find(c Credential) *entry {
+// entries returns those that a credential may act as. An issuer's token has one for each audience that has been named.
+func (t *Table) entries(c Credential) (found []*entry) {
 	v := t.inForce.Load()
 	for _, claims := range c.Claims {
 		if e := v.byClaims[claims]; e != nil {
-			return e
+			found = append(found, e)
 		}
 	}
-	return v.bySecret[c.Hash]
+	if e := v.bySecret[c.Hash]; e != nil && c.Hash != "" {
+		found = append(found, e)
+	}
+	return found
+}
+
+// find returns the first of those that has not ended, and its holder.
+func (t *Table) find(ctx context.Context, c Credential) (*entry, string) {
+	for _, e := range t.entries(c) {
+		if holder := t.holderAs(ctx, c, e); holder != "" {
+			return e, holder
+		}
+	}
+	return nil, ""
 }
 
 // Holder returns who holds a credential by now, or "".
 func (t *Table) Holder(ctx context.Context, c Credential) string {
-	keys, e := t.keys(), t.find(c)
-	switch {
-	case slices.Contains(keys.AdminTokens, c.Hash):
+	if slices.Contains(t.keys().AdminTokens, c.Hash) {
 		return Admin
-	case c.Hash == "" || e == nil:
-		return ""
-	case !keys.CanSign():
+	}
+	_, holder := t.find(ctx, c)
+	return holder
+}
+
+func (t *Table) holderAs(ctx context.Context, c Credential, e *entry) string {
+	keys := t.keys()
+	if !keys.CanSign() || !keys.Has(e.Step) && e.Root(keys.AdminTokens) == "" {
 		return Unsure
 	}
 	var now time.Time // a token that never expires needs no clock
@@ -104,11 +121,11 @@ func (t *Table) Holder(ctx context.Context, c Credential) string {
 }
 
 // Root returns the hash of the admin's token of keys.json from which a credential has its authority, or "".
-func (t *Table) Root(c Credential) string {
+func (t *Table) Root(ctx context.Context, c Credential) string {
 	roots := t.keys().AdminTokens
 	if slices.Contains(roots, c.Hash) {
 		return c.Hash
-	} else if e := t.find(c); e != nil {
+	} else if e, _ := t.find(ctx, c); e != nil {
 		return e.Root(roots)
 	}
 	return ""
