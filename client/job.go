@@ -178,7 +178,7 @@ func (c *Client) confirmJob(ctx context.Context, job Job, a *answer) (*JobSubmis
 	if err := c.checkPinned(Submission{ModelName: s.ModelName, Model: s.Model}); err != nil {
 		return nil, err
 	}
-	v, err := c.version(ctx, s.Model)
+	v, err := c.version(ctx, s.Model, "job", job.ID)
 	if err != nil {
 		return nil, denied(err)
 	}

@@ -68,7 +68,7 @@ func (f *follower) follow(ctx context.Context) (err error) {
 	if err := f.checkPinned(Submission{ModelName: f.job.ModelName, Model: f.job.Model}); err != nil {
 		return err
 	}
-	if f.version, err = f.Client.version(ctx, f.job.Model); err != nil {
+	if f.version, err = f.Client.version(ctx, f.job.Model, "job", f.job.ID); err != nil {
 		return err
 	}
 	for turn := 0; f.checker.next < f.job.Lines; {

@@ -63,7 +63,7 @@ func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
 // outcome returns ErrFailed only if that was the answer to a wait, and no other refusal at all.
 func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err error) {
 	if s.version == nil {
-		if s.version, err = c.version(ctx, s.Model); err != nil {
+		if s.version, err = c.version(ctx, s.Model, "request", s.ID); err != nil {
 			return nil, denied(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -183,7 +184,7 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 	if err := c.checkPinned(s); err != nil && !unsigned {
 		return Submission{}, err
 	}
-	if s.version, err = c.version(ctx, s.Model); err != nil {
+	if s.version, err = c.version(ctx, s.Model, "request", s.ID); err != nil {
 		return Submission{}, denied(err)
 	}
 	claim, err := s.version.card.Quantize(r)
@@ -325,19 +326,29 @@ func (v *version) own(head []byte) ([]byte, error) {
 
 // Card returns the card whose hash is commitment.
 func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
-	v, err := c.loadVersion(ctx, commitment, ErrNotFound)
+	return c.card(ctx, commitment, "")
+}
+
+// JobCard is Card for an accepted job's version, which its tenant gets even if it may no longer use the model.
+func (c *Client) JobCard(ctx context.Context, s *JobSubmission) (*receipt.Card, error) {
+	return c.card(ctx, s.Model, "?job="+url.QueryEscape(s.ID))
+}
+
+func (c *Client) card(ctx context.Context, commitment receipt.Digest, query string) (*receipt.Card, error) {
+	v, err := c.loadVersion(ctx, commitment, query, ErrNotFound)
 	if err != nil {
 		return nil, err
 	}
 	return v.card, nil
 }
 
-func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
-	return c.loadVersion(ctx, commitment, nil)
+// version names the "request" or the "job" that has it, since the tenant may no longer be allowed the model.
+func (c *Client) version(ctx context.Context, commitment receipt.Digest, kind, id string) (*version, error) {
+	return c.loadVersion(ctx, commitment, "?"+kind+"="+url.QueryEscape(id), nil)
 }
 
 // loadVersion does not wait for the gateways that are down if the others give the expected refusal, which may be nil.
-func (c *Client) loadVersion(ctx context.Context, commitment receipt.Digest, expected *Error) (*version, error) {
+func (c *Client) loadVersion(ctx context.Context, commitment receipt.Digest, query string, expected *Error) (*version, error) {
 	by := asker{token: c.token, nested: c.nested}
 	if expected != nil {
 		by.id = expected.Detail // so that a caller to whom the card is owed does not share the refusal
@@ -350,7 +361,7 @@ func (c *Client) loadVersion(ctx context.Context, commitment receipt.Digest, exp
 			}
 			return nil
 		}
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, expected: expected, few: true, check: check})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card" + query, owed: true, expected: expected, few: true, check: check})
 		if err != nil {
 			return nil, 0, err
 		}

@@ -3,6 +3,7 @@ package gateway
 // These tests are of what is checked as a call enters: its names, its parameters, and its access once its body has come.
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/grant"
@@ -100,5 +102,26 @@ func TestASlowBodyDoesNotOutlastItsToken(t *testing.T) {
 	revoke := func() { g.change(store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[bob]): true}}) }
 	if got := g.callLate(bob, "POST /v1/known", `{"ids": ["a"]}`, revoke); got != 401 {
 		t.Errorf("the call got %d", got)
+	}
+}
+
+func TestATenantKeepsTheCardOfItsOwnResults(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	g.call(alice, putNight, jobLine("a", "1, 2")).is(202)
+	h.fail("a")
+	later := h.activate(3)
+	g.change(grant.MakePrivate(&store.Tokens{}, "fraud", []string{bob}))
+	for _, of := range []string{"?request=a", "?job=night"} {
+		g.call(alice, "GET /v1/models/"+card.Commitment().String()+"/card"+of, "").is(200)
+		g.call(alice, "GET /v1/models/"+later.Commitment().String()+"/card"+of, "").is(404)
+		g.call(alice, "GET /v1/models/"+card.Commitment().String()+"/card"+of+"-other", "").is(404)
+	}
+	c, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Tenant: alice, Token: h.Tenants[alice], Pinned: client.Pins{"fraud": {card.Commitment()}}})
+	h.must(err)
+	defer c.Close()
+	if _, err := c.Wait(t.Context(), client.Submission{ID: "a", ModelName: "fraud", Model: card.Commitment()}); !errors.Is(err, client.ErrFailed) {
+		t.Error("the client does not get the request's outcome:", err)
 	}
 }

@@ -99,7 +99,7 @@ func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmissio
 	card, whole := r.keptList(ctx, &old.JobSubmission)
 	var err error
 	if card == nil {
-		card, err = r.client.Card(ctx, old.Model)
+		card, err = r.client.JobCard(ctx, &old.JobSubmission)
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, fmt.Errorf("%s has it for the version %v, which the network lacks: use another folder", r.Out, old.Model)

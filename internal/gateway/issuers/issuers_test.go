@@ -26,6 +26,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 const named = "https://issuer.invalid"
@@ -198,5 +199,15 @@ func TestATokenWorksWhileAnyOfItsAudiencesDoes(t *testing.T) {
 		add("next", time.Time{})
 		w.table.Merge(store.Tokens{Revoked: map[string]bool{cluster.HashToken("no secret"): true}}, store.Tokens{})
 		w.expect(t, "the same one, by its last audience", token, "acme")
+	})
+}
+
+func TestAWithdrawnKeyStopsWorkingWithinAMinute(t *testing.T) {
+	knownbug.Expect(t, "KN36")
+	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
+		w.expect(t, "the first key's token", sign(first), "acme")
+		w.rotate("second")
+		time.Sleep(time.Minute)
+		w.expect(t, "a withdrawn key's", sign(first), "")
 	})
 }

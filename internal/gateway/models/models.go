@@ -96,9 +96,13 @@ func (h *Handler) Card(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if published, err := h.mayRead(ctx, commitment, h.Lease.Tokens.Limits(c.Tenant)); err != nil {
+	allowed, err := h.mayRead(ctx, commitment, h.Lease.Tokens.Limits(c.Tenant))
+	if err == nil && !allowed {
+		allowed, err = h.hasUsed(ctx, c, commitment)
+	}
+	if err != nil {
 		return err
-	} else if !published {
+	} else if !allowed {
 		return errNoVersion
 	}
 	card, err := h.Catalog.Card(ctx, commitment)
@@ -106,6 +110,20 @@ func (h *Handler) Card(c *call.Call) error {
 		return err
 	}
 	return c.Send(http.StatusOK, "application/json", card.Bytes())
+}
+
+// hasUsed reports whether the query names one of the caller's requests or jobs that has a version. Its receipts hold the card anyway.
+func (h *Handler) hasUsed(ctx context.Context, c *call.Call, version receipt.Digest) (bool, error) {
+	if id, _ := c.Query().Text("request"); receipt.CheckID(id) == nil {
+		status, err := h.Stores.Read(ctx, store.Key{Tenant: c.Tenant, ID: id})
+		return status.Known() && status.Header.Model == version, err
+	}
+	if name, _ := c.Query().Text("job"); receipt.CheckID(name) == nil {
+		if job, err := h.Stores.Job(ctx, store.Key{Tenant: c.Tenant, ID: name}); !errors.Is(err, store.ErrNotFound) {
+			return err == nil && job.Model == version, err
+		}
+	}
+	return false, nil
 }
 
 // mayRead reports whether a version is published under a name that a tenant may use. With no quorum there is no
