@@ -1,34 +1,42 @@
 """The names of a model's columns, which tables are matched by. They come from the caller, from the file, or from a data frame."""
 
 import json
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
+import onnx
+
+from .._frames import _find
 
 Columns = Sequence[str] | Mapping[str, Sequence[str]]
 
 
-def named_samples(samples: Any, inputs: Sequence[str], in_file: str | None, given: Columns | None) -> tuple[dict[str, Any], dict[str, list[str]]]:
+def named_samples(samples: Any, values: Sequence[onnx.ValueInfoProto], in_file: str | None, given: Columns | None) -> tuple[dict[str, Any], dict[str, list[str]]]:
     """Returns the samples of each input, and the names of some inputs' values. A frame's columns are put in the order of the names."""
+    inputs = [value.name for value in values]
     if given is not None and not isinstance(given, Mapping):
         if isinstance(given, str) or len(inputs) != 1:
             raise ValueError("columns must be a list of names for the only input, or map each input's name to such a list")
         given = {inputs[0]: given}
     names = {name: [str(label) for label in labels] for name, labels in (json.loads(in_file or "{}") | dict(given or {})).items()}
     is_frame, arrays = hasattr(samples, "columns"), {}
-    for name in inputs:
-        if name in (samples.columns if is_frame else samples):
-            rows = samples[name]
+    own = _find(list(samples.columns), inputs) if is_frame else {name: name for name in inputs if name in samples}
+    for name, value in zip(inputs, values, strict=True):
+        width = math.prod(d.dim_value for d in value.type.tensor_type.shape.dim[1:])
+        if name in own and (own[name] == name or width == 1):
+            rows = samples[own[name]]
         elif is_frame and (len(inputs) == 1 or name in names):
             rows = samples
         else:
             continue
         # pandas numbers the columns of a frame that was given no names.
         if hasattr(rows, "columns") and not all(isinstance(label, (int, np.integer)) for label in rows.columns):
-            labels = {str(label): label for label in rows.columns}
-            wanted = names.setdefault(name, [str(label) for label in rows.columns])
+            spare = _find(list(rows.columns), ["id"]).values() if len(rows.columns) == width + 1 else []
+            wanted = names.setdefault(name, [str(label) for label in rows.columns if label not in spare])
+            labels = _find(list(dict.fromkeys(rows.columns)), wanted)
             if missing := [label for label in wanted if label not in labels]:
                 raise ValueError(f"the data frame has no column {missing[0]!r}, which is one of the names of {name!r}")
             rows = rows[[labels[label] for label in wanted]]

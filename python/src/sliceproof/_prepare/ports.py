@@ -245,11 +245,12 @@ def _ends_in_card(t: Tensor) -> bool:
     return t.op in ("Softmax", "Sigmoid") and len(t.args) == 1 and t.size <= 1 << 16
 
 
-def as_array(output: Any) -> Array:
-    """Converts an output of ONNX Runtime to an array. A ZipMap gives its values."""
-    return (
-        np.array([list(row.values()) for row in output], np.float32) if isinstance(output, list) else np.asarray(output)
-    )
+def as_array(output: Any, result: Tensor | None = None) -> Array:
+    """Converts an output of ONNX Runtime to an array. A ZipMap gives its values, in the order of its node's labels if that is given."""
+    if not isinstance(output, list):
+        return np.asarray(output)
+    labels = [label for each in result.attributes.values() for label in each] if result and result.op == "ZipMap" else []
+    return np.array([[row[label] for label in labels or row] for row in output], np.float32)
 
 
 def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor]) -> list[int | None]:

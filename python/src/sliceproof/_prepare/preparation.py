@@ -87,7 +87,7 @@ class Preparation:
         outputs = []
         for row in rows:
             feeds = {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in self.feeds(row).items()}
-            ys = map(ports.as_array, runner.run(None, feeds))
+            ys = map(ports.as_array, runner.run(None, feeds), self.results)
             outputs.append(
                 [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes, strict=True)]
             )
