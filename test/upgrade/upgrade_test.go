@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"io"
 	"maps"
 	"os"
 	"regexp"
@@ -13,6 +15,7 @@ import (
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/sys/unix"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/audit"
@@ -164,13 +167,22 @@ func (n *network) startWith(t *testing.T, binary string) {
 // killMigration kills the command once it has announced a step so many times. Package migrate's test stops its compiling at every write.
 func (n *network) killMigration(t *testing.T, step string, times int) {
 	cmd := n.Command(t.Context(), migrate)
-	lines := bufio.NewScanner(e2e.Must(cmd.StderrPipe()))
-	e2e.Check(t, cmd.Start())
+	// This pipe holds one write, so the command can't get far ahead of a test that is starved.
+	var ends [2]int
+	e2e.Check(t, unix.Pipe2(ends[:], unix.O_DIRECT|unix.O_CLOEXEC))
+	e2e.Must(unix.FcntlInt(uintptr(ends[0]), unix.F_SETPIPE_SZ, 1))
+	notes, stderr := os.NewFile(uintptr(ends[0]), "notes"), os.NewFile(uintptr(ends[1]), "stderr")
+	defer notes.Close()
+	cmd.Stderr = stderr
+	e2e.Check(t, errors.Join(cmd.Start(), stderr.Close()))
+	var said strings.Builder
+	lines := bufio.NewScanner(io.TeeReader(notes, &said))
+	lines.Buffer(make([]byte, 1<<20), 1<<20) // since a short read would drop the rest of a write
 	defer cmd.Wait()
 	defer cmd.Process.Kill()
 	for times > 0 {
 		if !lines.Scan() {
-			t.Fatal("the migration ended before it could be killed")
+			t.Fatal("the migration ended before it could be killed:", &said)
 		}
 		if strings.HasPrefix(lines.Text(), step) {
 			times--
