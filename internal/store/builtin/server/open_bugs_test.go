@@ -1,0 +1,73 @@
+package server_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/history"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/e2e"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+func TestAMajorityGoesOnAfterAFullStop(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN38")
+	d := withResults(t, "x")
+	d.kill(d.all()...)
+	d.start(0, 1)
+	d.expectAcceptance("after", 10*time.Second)
+}
+
+func TestACopyOfAClusterGivesNoIDASecondOutcome(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN14")
+	d := layOut(t, 1).begin()
+	d.stop(0)
+	copied := layOut(t, 1)
+	copied.version = d.version
+	copied.edit(0, func(c *cluster.Config) { c.Cluster = d.config("admin").Cluster })
+	copied.wipe(0)
+	check(os.CopyFS(copied.nodes[0].Data, os.DirFS(d.nodes[0].Data)))
+	d.start(0)
+	copied.start(0)
+	d.decide("x", "first")
+	copied.decide("x", "second")
+	copied.expect("x", "first")
+}
+
+func TestTheLedgerKeepsNoJobThatHasEnded(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN37")
+	d := layOut(t, 1).begin()
+	for i := range 10 {
+		must(d.client.Finish(d.ctx, storetest.Lines(d.acceptJob(fmt.Sprint("job-", i)), 1, 2)))
+	}
+	if jobs := must(must(history.Open(d.newBackup())).Contents(false)).Jobs; len(jobs) > 0 {
+		t.Errorf("the state has the records of %d jobs, and none is open", len(jobs))
+	}
+}
+
+func TestAnErasureReachesThePacksThatARestoreGaveUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KN11")
+	d := layOutCold(t, e2e.StartBucket(t), 1, time.Second)
+	backup := d.begin().newBackup()
+	d.decideIn(1, "undone")
+	d.awaitAllCold(0)
+	d.stop(0)
+	check(d.restore(backup, true, 0))
+	d.start(0)
+	d.decideIn(2, "kept")
+	d.awaitAllCold(0)
+	d.setKeyring(1, "some", store.Disposal{Erased: []string{"leaver"}})
+	d.awaitErasure(0)
+	dir := t.TempDir()
+	if check(d.bucket.DownloadFolder(d.ctx, d.config("admin").Cluster, dir)); hasText("leaver's rows", dir) {
+		t.Error("the bucket still has the tenant's rows")
+	}
+}
