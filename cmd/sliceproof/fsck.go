@@ -73,10 +73,10 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var lines, problems []string
 	var unsure []error
 	for _, data := range c.Data {
+		if scope.Named = func() (archive.Inventory, error) { return committedFor(ctx, data) }; answered {
+			scope.Named = func() (archive.Inventory, error) { return admin.Committed(ctx, operator) }
+		}
 		f, err := checkFolder(ctx, data, scope, func(inUse bool) (_ archive.Inventory, err error) {
-			if inUse && len(want.Pieces) > 0 {
-				want.Pieces = stillNamed(ctx, operator, want.Pieces)
-			}
 			if answered || !inUse {
 				return want, nil
 			}
@@ -138,12 +138,6 @@ func checkFolder(ctx context.Context, dir string, scope archive.Scope, wanted fu
 		return history.Fsck(ctx, dir, scope.From)
 	}
 	return admin.FsckAgainst(ctx, dir, scope, wanted)
-}
-
-// stillNamed leaves out the pieces of jobs' lines that have been decided since, which the stores delete.
-func stillNamed(ctx context.Context, operator *cluster.Config, pieces []store.Digest) []store.Digest {
-	now, err := admin.Committed(ctx, operator)
-	return slices.DeleteFunc(pieces, func(piece store.Digest) bool { return err == nil && !slices.Contains(now.Pieces, piece) })
 }
 
 // committedFor asks the cluster as the store whose folder holds data.

@@ -25,6 +25,8 @@ type Scope struct {
 	// Tier is needed if any segment has moved. Each pack is looked for there, but only the newest are read, unless AllPacks is set.
 	Tier     *cold.Tier
 	AllPacks bool
+	// Named, unless it is nil, asks a running cluster what it names now. Its stores delete a job's pieces and a retired version's blobs.
+	Named func() (Inventory, error)
 }
 
 // Check reads the archive in dir, and changes nothing. Every file
@@ -120,7 +122,7 @@ func FindLacking(f *fsck.Findings, dir string, named Inventory) {
 // run checks otherBlobs as well as those of want.
 func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Digest) error {
 	for _, hash := range want.Pieces { // first, as in Copy
-		if _, err := readExactly(c.dir.piece(hash), Item{Hash: hash}); err != nil {
+		if _, err := readExactly(c.dir.piece(hash), Item{Hash: hash}); err != nil && !c.wasDropped(hash, err) {
 			c.Problem("a job's piece: %v", err)
 		}
 	}
@@ -158,7 +160,7 @@ func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Di
 		}
 	}
 	for _, hash := range blobs {
-		if _, err := readExactly(c.dir.blob(hash), Item{Hash: hash}); err != nil {
+		if _, err := readExactly(c.dir.blob(hash), Item{Hash: hash}); err != nil && !c.wasDropped(hash, err) {
 			c.Problem("model blob: %v", err)
 		}
 	}
@@ -181,6 +183,18 @@ type checker struct {
 	// The segments up to expired may be in the index or not. The later ones have indexed IDs.
 	expired uint64
 	indexed int
+}
+
+// wasDropped reports whether a blob or a piece could not be read because the cluster has done with it.
+func (c *checker) wasDropped(hash store.Digest, unread error) bool {
+	if c.Named == nil || !os.IsNotExist(unread) || len(c.Problems) >= fsck.MaxProblems {
+		return false
+	}
+	now, err := c.Named()
+	if err != nil { // so the cluster is not running, and is not waited for again
+		c.Named = nil
+	}
+	return err == nil && !slices.Contains(append(now.Blobs(), now.Pieces...), hash)
 }
 
 // read is a Source.

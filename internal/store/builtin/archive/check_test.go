@@ -166,3 +166,14 @@ func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
 		t.Errorf("after a rewind, found %v: %v", got, err)
 	}
 }
+
+func TestABlobThatIsRetiredDuringACheckIsNoDamage(t *testing.T) {
+	a, heads := filled(t)
+	before := Inventory{Head: heads[3], Files: []store.FileBlobs{{Blobs: []store.Digest{{1}}}}, Pieces: []store.Digest{{2}}}
+	for problems, now := range map[int]Inventory{0: {}, 2: before} {
+		f, err := Check(t.Context(), a.Dir(), before, false, Scope{Named: func() (Inventory, error) { return now, nil }})
+		if err != nil || len(f.Problems) != problems {
+			t.Errorf("it found %+v, and should find %d problems: %v", f, problems, err)
+		}
+	}
+}
