@@ -16,6 +16,12 @@ pod() {
 	tr -d ' \t\n' <"$1/node.json" | sed -n "s/^[^[]*\"addr\":\"$release-\([a-z]*-[0-9]*\)\..*/\1/p"
 }
 
+# held prints a file that a node's Secret has now, with no spaces.
+held() {
+	data=$(kubectl get secret "$release-$(pod "$1")" --namespace "$namespace" --ignore-not-found --output "jsonpath={.data.$2\\.json}") &&
+		printf '%s' "$data" | base64 -d | tr -d ' \t\n'
+}
+
 names=
 for folder in "$1"/gateway-[0-9]* "$1"/scheduler-[0-9]* "$1"/sealer-[0-9]*; do
 	if grep -Eq "\"name\": ?\"${folder##*/}\"" "$1/cluster.json" && [ -n "$(pod "$folder")" ]; then # a revoked node is not listed
@@ -28,8 +34,11 @@ echo "$names" | grep -q scheduler ||
 # The Secrets may have the only copy of the master key. So none is changed if any has seen a step that the folder lacks.
 for name in $names; do
 	folder=$1/$name
-	held=$(kubectl get secret "$release-$(pod "$folder")" --namespace "$namespace" --ignore-not-found --output 'jsonpath={.data.keys\.json}')
-	step=$(printf '%s' "$held" | base64 -d | tr -d ' \t\n' | sed -n 's/.*"steps":\[[^]]*"\([A-Z0-9]*\)"\].*/\1/p')
+	config=$(held "$folder" node)
+	keys=$(held "$folder" keys)
+	node=$(printf '%s' "$config" | sed -n 's/^[^[]*"name":"\([a-z0-9-]*\)".*/\1/p')
+	[ -d "$1/$node" ] || { echo "$1 is an old copy: it lacks $node, which has replaced $name, so no Secret was changed" >&2; exit 1; }
+	step=$(printf '%s' "$keys" | sed -n 's/.*"steps":\[[^]]*"\([A-Z0-9]*\)"\].*/\1/p')
 	[ -z "$step" ] || grep -q "\"$step\"" "$folder/keys.json" ||
 		{ echo "$1 is an old copy: $release-$(pod "$folder") has later keys, so no Secret was changed. See docs/guides/keys.md" >&2; exit 1; }
 done

@@ -48,4 +48,8 @@ func TestANewNodeTakesTheSecretOfARevokedNodesPod(t *testing.T) {
 	if got := strings.Join(strings.Fields(string(said)), " "); err != nil || got != want {
 		t.Errorf("the Secrets are %s: %v", got, err)
 	}
+	said, err = storeSecrets(t, dir, `case $* in get*node*) echo '{"name": "sealer-9"}' | base64 ;; apply*) echo applied ;; esac`, pods)
+	if err == nil || !strings.Contains(string(said), "it lacks sealer-9") || strings.Contains(string(said), "applied") {
+		t.Errorf("a folder from before a pod's node was added ends with %v: %s", err, said)
+	}
 }
