@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func render(t *testing.T, flags string) string {
@@ -78,5 +80,12 @@ func TestTurningOnAutoscalingStopsNoProver(t *testing.T) {
 		if got := render(t, flags+" --kube-apiserver "+api.URL+" --namespace "+space); !strings.Contains(got, want) {
 			t.Errorf("a %s release lacks %q", space, want)
 		}
+	}
+}
+
+func TestASealerHasNoOtherSealersKey(t *testing.T) {
+	knownbug.Expect(t, "KB2")
+	if mounts := strings.Count(render(t, ""), "mountPath: /etc/sliceproof/sliceproof-sealer-"); mounts > 1 {
+		t.Errorf("its pod mounts %d sealers' Secrets", mounts)
 	}
 }
