@@ -8,4 +8,4 @@ An independent test of the scheduler sent the largest bulk job that was accepted
 
 **Test.** `TestAnAcceptedBulkJobOutlastsTheLargestProverOrZone`. `TestABulkJobThatIsDueSoonGoesFirst` demanded the old admission. Its deadlines are now half as long again, and the job must still end in the old time.
 
-**Cost.** With three equal zones, at least a third less bulk work is admitted for a given deadline, and with two provers at least a half. What is admitted runs as fast as before.
+**Cost.** With three equal zones, at least a third less bulk work is admitted for a given deadline, and with two provers at least a half. In one run of two provers with a deadline of 90 s, 28,291 lines fitted where 75,527 had, and beside a light live load 15,483 where 57,357 had. That is less than a standard job gets. What is admitted runs as fast as before.

@@ -70,7 +70,7 @@ func TestOneTenantsWorkKeepsNoOthersLiveRequestsWaiting(t *testing.T) {
 // On the two provers, a live task can't avoid the bulk ones, so those must be paused.
 func TestBulkWorkHardlyMovesLiveWaits(t *testing.T) {
 	t.Parallel()
-	// The machine's median moves by 3 to 6% from one draw of the traffic to the next, so its mean is judged.
+	// The machine's median moves by 3 to 6% from one draw of the traffic to the next, so its mean is judged. Each p99 is judged alone.
 	const draws = 12
 	var p50, p99 float64
 	for seed := range uint64(draws) {
@@ -79,7 +79,7 @@ func TestBulkWorkHardlyMovesLiveWaits(t *testing.T) {
 			s.rand = rand.New(rand.NewPCG(seed, 7))
 		}
 		median, tail := s.addBulkToLive(2000)
-		p50, p99 = p50+median/draws, p99+tail/draws
+		p50, p99 = p50+median/draws, max(p99, tail)
 	}
 	if median, tail := newExchange(t, 2, 2, 8).addBulkToLive(1000); max(p50, median) > 1.05 || max(p99, tail) > 1.1 {
 		t.Error("live work was slowed:", p50, p99, median, tail)
