@@ -80,7 +80,11 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err := checkLast(); err != nil {
 		return err
 	}
-	revoked, err := access.Remembered(c.Dir)
+	held, err := m.Contents(false)
+	if err != nil {
+		return fmt.Errorf("the backup is damaged: %w", err)
+	}
+	revoked, err := access.Remembered(c.Dir, held)
 	if err != nil && !c.AcceptLoss {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}

@@ -83,7 +83,7 @@ func addTenant(
 			l.Tenants[tenant] = drawn
 			delete(l.Unconfirmed, tenant)
 		}
-		err = remember(l, after.Restrictions())
+		err = remember(l, after)
 		token = l.Tenants[tenant]
 		return err
 	})
@@ -96,7 +96,7 @@ func addTenant(
 // checkFolder refuses a folder that disagrees with the stores about a tenant's token. One that a folder has issued is recorded
 // by the tenant's name alone.
 func checkFolder(l *deploy.Layout, known *grant.Ledger, tenant string) error {
-	if slices.Contains(erased(l), tenant) {
+	if slices.Contains(erased(l, known.Tokens), tenant) {
 		return grant.Erased(tenant)
 	}
 	own, unconfirmed := cluster.HashToken(l.Tenants[tenant]), cluster.HashToken(l.Unconfirmed[tenant])
@@ -141,7 +141,7 @@ func revokeTokens(ctx context.Context, dir string, s grant.Subject, errNone erro
 		if entries == nil {
 			return errNone
 		}
-		if err := remember(l, known.Restrictions()); err != nil {
+		if err := remember(l, known.Tokens); err != nil {
 			return err
 		}
 		verdict = revokeFrom(ctx, l, entries)
@@ -160,7 +160,7 @@ func revoke(ctx context.Context, dir string, entries map[string]bool) error {
 
 // revokeFrom is revoke for entries that the layout is to remember, in case the stores lose them.
 func revokeFrom(ctx context.Context, l *deploy.Layout, entries map[string]bool) error {
-	if err := remember(l, store.Tokens{Revoked: entries}); err != nil {
+	if err := remember(l, &store.Tokens{Revoked: entries}); err != nil {
 		return err
 	}
 	return revoke(ctx, l.Dir, entries)

@@ -240,9 +240,39 @@ func TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults(t *testing.T) {
 	if _, err := add(t, c.Dir, "spent", api.LimitsChange{}); err == nil {
 		t.Error("an erased name was given out")
 	}
+	backup := &store.Contents{Cluster: must(deploy.LoadAdmin(c.Dir)).Cluster, Tokens: *must(tellStores(t.Context(), c.Dir, store.Tokens{}))}
+	if erased := new(must(Remembered(c.Dir, backup))).Erased(); !slices.Equal(erased, []string{"spent"}) {
+		t.Errorf("a restore of a backup that has the later tokens would erase %q", erased)
+	}
 	must(0, Remember(t.Context(), c.Dir))
-	if erased := new(must(Remembered(c.Dir))).Erased(); !slices.Equal(erased, []string{"spent"}) {
+	if erased := new(must(Remembered(c.Dir, &store.Contents{}))).Erased(); !slices.Equal(erased, []string{"spent"}) {
 		t.Errorf("a restore would erase %q", erased)
+	}
+}
+
+func TestAGoOnErasesNoTenantThatWasAddedAgain(t *testing.T) {
+	c := start(t)
+	must(tellStores(t.Context(), c.Dir, grant.Issue(grant.First("again"), cluster.HashToken("secret"), "")))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Erased, l.Revoked = []string{"again", "spent"}, store.Erasing("spent")
+		return nil
+	}))
+	must(0, RevokeAgain(t.Context(), c.Dir))
+	if erased := must(tellStores(t.Context(), c.Dir, store.Tokens{})).Erased(); !slices.Equal(erased, []string{"spent"}) {
+		t.Errorf("a scheduler would erase %q", erased)
+	}
+}
+
+func TestARevocationBringsNoUndoneErasureBack(t *testing.T) {
+	c := start(t)
+	must(add(t, c.Dir, "again", api.LimitsChange{}))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Erased = []string{"again"}
+		return nil
+	}))
+	must(0, RevokeTenant(t.Context(), c.Dir, "again"))
+	if _, err := add(t, c.Dir, "again", api.LimitsChange{}); err != nil {
+		t.Error(err)
 	}
 }
 

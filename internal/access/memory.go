@@ -19,10 +19,17 @@ import (
 
 // The operator's folder keeps a copy of the restrictions, for the day when the stores and the gateways have lost theirs.
 
-// erased returns the tenants that a layout has as erased. It leaves out any that has since been given a token, as release 0.2.0 allowed
-// once a restore had undone the erasure. To erase that again would destroy its later results.
-func erased(l *deploy.Layout) []string {
-	return slices.DeleteFunc(slices.Clone(l.Erased), func(tenant string) bool { return l.Tenants[tenant] != "" })
+// erased returns the tenants that a layout has as erased, but for any that has been added again, as release 0.2.0 allowed once a restore
+// had undone the erasure. To erase that again would destroy its later results. The layout revoked all the tokens that an erased
+// tenant had, so any other that is known came later, whether or not it still works.
+func erased(l *deploy.Layout, known *store.Tokens) []string {
+	later := map[string]bool{}
+	for _, g := range grant.All(nil, known) {
+		if !g.IsRevoked(&store.Tokens{Revoked: l.Revoked}) {
+			later[g.Tenant] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(l.Erased), func(tenant string) bool { return later[tenant] || l.Tenants[tenant] != "" })
 }
 
 // remembered returns a layout's copy of the stores' restrictions.
@@ -34,10 +41,11 @@ func remembered(l *deploy.Layout) (t store.Tokens, err error) {
 	return t, err
 }
 
-// remember adds some to those, and drops the tokens that they revoke.
-func remember(l *deploy.Layout, restrictions store.Tokens) error {
+// remember adds those that are known, and drops the tokens that they revoke.
+func remember(l *deploy.Layout, known *store.Tokens) error {
+	l.Erased = erased(l, known) // while a later token can still be told from the others
 	all, err := remembered(l)
-	all.Merge(restrictions)
+	all.Merge(known.Restrictions())
 	maps.DeleteFunc(l.Tenants, func(tenant, token string) bool {
 		return grant.Grant{Token: grant.First(tenant), Hash: cluster.HashToken(token)}.IsRevoked(&all)
 	})
@@ -58,36 +66,59 @@ func Remember(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	all, restrictions := grant.All(nil, known), known.Restrictions()
-	inUse := func(tenant string) bool {
-		return slices.ContainsFunc(all, func(g grant.Grant) bool { return g.Tenant == tenant && !g.IsRevoked(known) && !l.Revoked[g.Hash] })
-	}
-	if has, err := remembered(l); err != nil || new(restrictions.Beyond(has)).Empty() && !slices.ContainsFunc(l.Erased, inUse) {
+	news := known.Restrictions()
+	if has, err := remembered(l); err != nil || new(news.Beyond(has)).Empty() && len(erased(l, known)) == len(l.Erased) {
 		return err
 	}
-	return deploy.Edit(dir, func(latest *deploy.Layout) error {
-		l = latest
-		l.Erased = slices.DeleteFunc(l.Erased, inUse)
-		return remember(l, restrictions)
-	})
+	return deploy.Edit(dir, func(latest *deploy.Layout) error { return remember(latest, known) })
 }
 
-// Remembered returns the restrictions that a cluster's folder has. A store's host with no cluster.json has none.
-func Remembered(dir string) (store.Tokens, error) {
+// loadIfAny returns an empty layout for a store's host that has no cluster.json.
+func loadIfAny(dir string) (*deploy.Layout, error) {
 	l, err := deploy.Load(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return store.Tokens{}, nil
+		return &deploy.Layout{}, nil
 	} else if err != nil {
-		return store.Tokens{}, fmt.Errorf("%w: put it back", err)
+		return nil, fmt.Errorf("%w: put it back", err)
+	}
+	return l, nil
+}
+
+// Remembered returns the restrictions that a cluster's folder adds to a backup.
+func Remembered(dir string, backup *store.Contents) (store.Tokens, error) {
+	l, err := loadIfAny(dir)
+	if err != nil {
+		return store.Tokens{}, err
+	}
+	spent := erased(l, &store.Tokens{})
+	if own := folderOf(backup.Cluster, l); own != nil {
+		spent = erased(&deploy.Layout{Erased: spent, Revoked: own.Revoked}, &backup.Tokens)
 	}
 	all, err := remembered(l)
-	all.Merge(store.Tokens{Revoked: store.Erasing(erased(l)...)})
+	all.Merge(store.Tokens{Revoked: store.Erasing(spent...)})
 	return all, err
 }
 
-// RevokeAgain gives stores that have gone back the Remembered restrictions, and returns once those are in force.
+// folderOf returns the layout that has a cluster's revocations: l, or the one that l was laid out from. It is nil if neither does.
+func folderOf(id string, l *deploy.Layout) *deploy.Layout {
+	if old, err := deploy.LoadAdmin(l.From); l.From != "" && err == nil && old.Cluster == id {
+		from, _ := loadIfAny(l.From)
+		return from
+	}
+	if own, err := deploy.LoadAdmin(l.Dir); err == nil && own.Cluster == id || l.From == "" {
+		return l
+	}
+	return nil
+}
+
+// RevokeAgain gives stores that have gone back the folder's copy of their restrictions, and returns once those are in force.
+// It leaves out Layout.Erased, which may be out of date: the stores may just have lost the token that would show it.
 func RevokeAgain(ctx context.Context, dir string) error {
-	restrictions, err := Remembered(dir)
+	l, err := loadIfAny(dir)
+	if err != nil {
+		return err
+	}
+	restrictions, err := remembered(l)
 	if err != nil || restrictions.Empty() {
 		return err
 	}
