@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -58,6 +60,30 @@ func TestASwitchMustSayWhichItFollows(t *testing.T) {
 	g.call(alice, "GET /v2/models/fraud", "").is(200, second.String())
 	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v", "after": %d}`, first, refusal.After)).is(200)
 	g.call(alice, "GET /v2/models/fraud", "").is(200, first.String())
+}
+
+// A gateway of release 0.2.0 gives the stores a call's nonce as it is.
+func TestASwitchIsMadeOnceByGatewaysOfTwoReleases(t *testing.T) {
+	h := newHarness(t)
+	g, bad, good := h.start(), h.activate(1).Commitment(), h.activate(2).Commitment()
+	const route = "PUT /v1/admin/models/fraud/active"
+	next := func() store.Switch {
+		catalog, err := h.stores.Catalog(t.Context())
+		h.must(err)
+		return store.Switch{Name: "fraud", Model: bad, After: catalog.Active.Last("fraud"), Nonce: "once"}
+	}
+	retry := h.switchTo(bad, `, "nonce": "once"`)
+	h.must(h.stores.Activate(t.Context(), next()))
+	g.call(tokens.Admin, route, h.switchTo(good, "")).is(200)
+	g.call(tokens.Admin, route, retry).is(200)
+	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+good.String())
+
+	atOld := next()
+	atOld.Nonce = api.Version{Commitment: bad, After: &atOld.After, Nonce: "drawn"}.BoundNonce()
+	g.call(tokens.Admin, route, h.switchTo(bad, fmt.Sprintf(`, "nonce": %q`, atOld.Nonce))).is(200)
+	g.call(tokens.Admin, route, h.switchTo(good, "")).is(200)
+	h.must(h.stores.Activate(t.Context(), atOld))
+	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+good.String())
 }
 
 func TestSwitchesThatShareANonceAreEachMade(t *testing.T) {

@@ -6,8 +6,8 @@ An independent test of access found this.
 
 **Cause.** A repeat was told by the name, the version and the nonce alone. A wider canary, another target latency, and going forward after a rollback were taken for repeats too.
 
-**Fix.** The gateway gives the stores the whole body as the nonce, with `after`. So a call is a repeat only if it asks for all the same.
+**Fix.** The gateway adds a hash of the whole body to the nonce, with `after`. So a call is a repeat only if it asks for all the same.
 
 **Test.** `TestSwitchesThatShareANonceAreEachMade`, in `internal/gateway`.
 
-**Cost.** During an upgrade, a repeat that goes to a gateway of the other release gets 409. Our clients then read the number again.
+**Cost.** Its first form caused [VA2](VA2-a-retried-switch-was-made-twice-during-an-upgrade.md).

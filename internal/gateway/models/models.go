@@ -193,7 +193,7 @@ func (h *Handler) Activate(c *call.Call) error {
 	if to.Target, err = h.target(ctx, name, v); err != nil {
 		return err
 	}
-	switch err := h.Stores.Activate(ctx, to); {
+	switch err := h.activate(ctx, to, v.Nonce); {
 	case errors.Is(err, store.ErrNotFound):
 		return problem.New(problem.NotFound, "%v is not a published version of %q, or has been retired", v.Commitment, name)
 	case errors.Is(err, store.ErrSwitched):
@@ -203,6 +203,16 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	h.Log.Info("activated", "model", name, "commitment", v.Commitment)
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
+}
+
+// activate makes a switch, unless a gateway of release 0.2.0 has. That would have given the stores the call's nonce as it came.
+func (h *Handler) activate(ctx context.Context, to store.Switch, nonce string) error {
+	err := h.Stores.Activate(ctx, to)
+	if !errors.Is(err, store.ErrSwitched) || nonce == "" || nonce == to.Nonce {
+		return err
+	}
+	to.Nonce, to.After = nonce, -1 // which follows no switch, so it can succeed only as a repeat
+	return h.Stores.Activate(ctx, to)
 }
 
 // switchFor returns the switch that a body asks for, but for its target. Only the caller knows which switch it has seen last:
@@ -230,7 +240,7 @@ func (h *Handler) switchFor(c *call.Call, name string, v api.Version) (to store.
 	}
 	// A call is a repeat only if it asks for all the same, so two switches that share a nonce are both made.
 	v.Nonce = cmp.Or(v.Nonce, rand.Text())
-	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: string(call.Encode(v))}, nil
+	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: v.BoundNonce()}, nil
 }
 
 // checkRoom refuses a switch after which the provers could not hold all the active versions.

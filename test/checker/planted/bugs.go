@@ -202,10 +202,10 @@ var Bugs = []Bug{{
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
-		{"internal/gateway/models/models.go", "\tswitch err := h.Stores.Activate(ctx, to); {",
+		{"internal/gateway/models/models.go", "\tswitch err := h.activate(ctx, to, v.Nonce); {",
 			"go func(late store.Switch) { for range 3 {" + pause(3000) + "late.Nonce = rand.Text()\n" +
 				"if now, err := h.Catalog.Fresh(context.Background()); err == nil { late.After = now.Active.Last(name) }\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
-				"switch err := h.Stores.Activate(ctx, to); {"},
+				"switch err := h.activate(ctx, to, v.Nonce); {"},
 		importTime("internal/gateway/models/models.go"),
 	},
 }, {
