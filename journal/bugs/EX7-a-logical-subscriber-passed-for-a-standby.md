@@ -10,4 +10,4 @@ An independent test of external storage found it.
 
 **Test.** `TestOnlyAServerThatCanTakeOverCountsAsAStandby`.
 
-**Cost.** A cluster whose role lacks the grant, and whose setting matches a subscriber, stops until one of the two is changed. Without the grant, an archiver that confirms a commit beside a lagging standby is still not noticed.
+**Cost.** A cluster whose role lacks the grant, and whose setting matches a subscriber, stops until one of the two is changed. [VA3](VA3-an-archiver-confirmed-commits-beside-a-standby.md) extends that to archivers.

@@ -6,7 +6,7 @@ An independent reading of the documents collected these admissions.
 
 **Cause.** The nodes asked only the primary. And a child's header is written before its parent is marked, so it may follow a commit that the database then lost.
 
-**Fix.** `init` and `restore` refuse a listed standby that has `fsync` off, or that no commit waits for, as `--replicated-disks` allowed. `status` checks that every 10 s. A child decides between rivals only if it is marked or has a child itself. Otherwise the go-on refuses, and says why.
+**Fix.** `init` and `restore` refuse a listed standby that has `fsync` off, or any at all while `synchronous_standby_names` is empty, as `--replicated-disks` allowed. `status` checks that every 10 s. A child decides between rivals only if it is marked or has a child itself. Otherwise the go-on refuses, and says why.
 
 **Left.** No client can see whether disks are replicated, or whether a bucket syncs: both answer the same either way, until the power fails. Results that a replica of the bucket never got exist nowhere else, unless a backup has them.
 

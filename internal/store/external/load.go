@@ -119,7 +119,11 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 	var held store.Contents
 	var keyrings []store.Keyring
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		held.Head = t.Head
+		backup := fmt.Sprintf("%s %v %d %d %x", c.Cluster, c.Incarnation, c.Term, c.Index, c.Head.Hash)
+		resumes := t.Old == loading && t.Loading == backup
+		if held.Head = t.Head; resumes { // the earlier Load may have taken later lives from the bucket
+			held.Catalog.Lives = nil
+		}
 		if !fitsKeyring(c, only(keyrings)) || !fitsKeyring(c, copied.Keyring) {
 			return errUsed
 		}
@@ -138,7 +142,7 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
 		t.Leader.Served = 0                           // by which the backup's requests were not stamped
-		if backup := fmt.Sprintf("%s %v %d %d %x", c.Cluster, c.Incarnation, c.Term, c.Index, c.Head.Hash); t.Old != loading || t.Loading != backup {
+		if !resumes {
 			t.forgetLog()
 			t.Loading = backup
 		}

@@ -137,3 +137,17 @@ func TestAnInterruptedRestoreGoesOnWhereItStopped(t *testing.T) {
 		t.Errorf("the first segment was read %d times, %d results are counted, or the job is lost", disk.reads, done)
 	}
 }
+
+// The first run has found a version that was published and retired after the backup.
+func TestARestoreThatFailsAtItsEndCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	m, s, ctx := backupOf(t, config), open(t, config), t.Context()
+	check(s.PutFile(ctx, store.Digest{1}, store.CardFile, nil))
+	check(s.PutFile(ctx, store.Digest{1}, store.NameFile("fraud"), nil))
+	emptyDatabase(t, config)
+	if m.Restore(ctx, config.Cluster, external.Loader{Store: open(t, failing(t, config, "incarnations/2"))}, true) == nil {
+		t.Fatal("the first was not cut short")
+	}
+	restoreTo(t, config, m)
+}

@@ -55,6 +55,7 @@ func TestOnlyAServerThatCanTakeOverCountsAsAStandby(t *testing.T) {
 			check(pair.Primary.Set(ctx, "synchronous_standby_names", "invoices, *"))
 			check(put(ctx))
 			check(pair.Primary.Query(ctx, `SET synchronous_commit = local; REVOKE pg_read_all_stats FROM sliceproof`))
+			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) }) // since either may have confirmed it
 			check(pair.Primary.Set(ctx, "synchronous_standby_names", `FIRST 1 ("WalReceiver")`))
 			check(put(ctx))
 		})

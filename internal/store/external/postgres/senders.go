@@ -29,12 +29,12 @@ const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Name', appli
 		'State', sync_state, 'Replays', replay_lsn IS NOT NULL, 'Reached', flush_lsn >= $1::text::pg_lsn)), '[]')
 	FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid))`
 
-// archivers are the names by which PostgreSQL's own tools and Barman's fetch the log.
-var archivers = []string{"pg_receivewal", "pg_basebackup", "barman_receive_wal", "barman_streaming_backup"}
+// archivers are the names by which PostgreSQL's own tools and Barman's fetch the log for good, and copiers those for one base backup.
+var archivers, copiers = []string{"pg_receivewal", "barman_receive_wal"}, []string{"pg_basebackup", "barman_streaming_backup"}
 
 // isStandby takes an archiver for one only if the operator has named it.
 func (s Settings) isStandby(w sender) bool {
-	return !w.Logical && (w.Replays || s.names(w.Name) || !s.seesStandbys && !slices.Contains(archivers, w.Name))
+	return !w.Logical && (w.Replays || s.names(w.Name) || !s.seesStandbys && !slices.Contains(archivers, w.Name) && !slices.Contains(copiers, w.Name))
 }
 
 // checkSenders returns an error if the end of a commit's wait might not mean that a standby has it.
@@ -43,8 +43,9 @@ func (s Settings) checkSenders(senders []sender) error {
 		return errAlone
 	}
 	for _, w := range senders {
-		if w.Logical && !s.seesStandbys && (s.names("*") || s.names(w.Name)) {
-			return fmt.Errorf("%w, since the logical subscriber %q may confirm one: name only standbys in synchronous_standby_names, "+
+		// To stop for a copier would make each new standby an outage.
+		if !s.isStandby(w) && !slices.Contains(copiers, w.Name) && !s.seesStandbys && (s.names("*") || s.names(w.Name)) {
+			return fmt.Errorf("%w, since %q is no standby, and may confirm one: name only standbys in synchronous_standby_names, "+
 				"or grant pg_read_all_stats to the role", ErrUnsafe, w.Name)
 		}
 	}
