@@ -29,11 +29,15 @@ func (v *Vault) HasOutcomes(ctx context.Context, tenant string) (bool, error) {
 }
 
 // KeepErased erases again each tenant that the tokens list as erased, if the log lacks that, until ctx ends.
+// It also gives the tokens each erasure that only the keyring has.
 func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log *slog.Logger) {
 	var done *store.Tokens
 	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		known := tokens()
-		if pause = 100 * time.Millisecond; known == done {
+		if pause = 100 * time.Millisecond; v.listErasures(ctx, known) != nil {
+			pause = 2 * time.Second
+		}
+		if known == done {
 			continue
 		}
 		done = known
@@ -45,6 +49,23 @@ func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log
 			}
 		}
 	}
+}
+
+// listErasures adds the entry of an erasure that was interrupted, or made by release 0.2.0.
+func (v *Vault) listErasures(ctx context.Context, known *store.Tokens) error {
+	ring := v.known()
+	if ring == nil {
+		return nil
+	}
+	all := store.Tokens{Revoked: store.Erasing(ring.Record().Disposal.Erased...)}
+	missing := all.Beyond(*known)
+	if missing.Empty() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	_, err := v.Tokens(ctx, missing)
+	return err
 }
 
 func (v *Vault) eraseAgain(ctx context.Context, tenant string) error {
