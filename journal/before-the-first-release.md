@@ -1,6 +1,6 @@
 # What the reviews changed before 0.1.0
 
-Independent reviews found several hundred bugs. [bugs](bugs) has a page for each that was fixed, and the [known issues](../docs/known-issues.md) are those that are open. These are the changes up to 0e5af0d that a user could notice.
+Independent reviews found several hundred bugs. [bugs](bugs) has a page for each that was fixed, and the [known issues](../README.md#known-issues) are those that are open. These are the changes up to 0e5af0d that a user could notice.
 
 ## Running a cluster
 

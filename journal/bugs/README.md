@@ -1,7 +1,7 @@
 # Bugs
 
 Independent reviews of version 0.1.0, at 09d26a3, found these bugs. Each page says how one showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-Those that are still open are the [known issues](../../docs/known-issues.md).
+Those that are still open are the [known issues](../../README.md#known-issues).
 
 An ID's letter names the review that found the bug.
 
@@ -15,3 +15,16 @@ An ID's letter names the review that found the bug.
 | W | long runs of mixed load | T, L, O | later testers of the core, the clients and the operator's tools |
 | F | faults, before 0.2.0 | B | the rules of 0.2.0 |
 | Q | the features of 0.2.0, used together | R | the long checks, before the release of 0.2.0 |
+
+IDs of two letters are from the tests of 0.2.0, and of the fixes that followed it.
+
+| Letters | Test of | Letters | Test of |
+|---|---|---|---|
+| OP, TO | the operator's tools | MO, IM, RP | `prepare` and the importer |
+| ST, SA, VS | the built-in stores | CL, TL, VC | the clients |
+| EX, XS | PostgreSQL and S3 | ZK | the proofs and cards |
+| AC, AS, VA | access and audits | GW | the gateway |
+| SC, SS | the scheduler | WB | the two pages |
+| RC, TC, VK | the promises, from outside | KB | the chart and the alerts |
+| LD, LV | leads, upgrades and retention | KN | what the project had admitted |
+| MS | other operators like those that were mended | | |
