@@ -111,7 +111,7 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 func (b *Body) Size() int {
 	// An outcome is held as it is stored and as it is decrypted, and has its key in an index and its digest in a tree.
 	// A batch's tree has two digests and an index for each row, even of padding.
-	const perOutcome, perRow = 900, 68
+	const perOutcome, perRow = 900, 76
 	size := 2*len(b.Payload) + perOutcome*(1+len(b.Outcomes)+len(b.Overtaken)) + perRow*b.rows
 	for _, section := range b.Sections {
 		size += len(section) * 9 / 4 // as stored and as decrypted, and the allocator may round each output up by a quarter

@@ -353,7 +353,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "wall-clock-believed", Breaks: history.Retrievable, Shows: "is deleted early", Scene: "deletions.py retention",
 	Story: "Retention takes a segment's age from the wall clocks, which all jump ahead. This one was never real.",
-	Edits: []Edit{{"internal/retention/ages.go", "now.Elapsed-by >= k.Vault.Retention && ", ""}},
+	Edits: []Edit{{"internal/retention/ages.go", "now.Elapsed-by >= k.Vault.Retention", "now.Elapsed >= by"}},
 }, {
 	Name: "expired-outcome-served", Breaks: history.OneOutcome, Shows: "106", Scene: "deletions.py retention",
 	Story: "A gateway serves what it has cached of an ID that has expired. This one was never real.",
