@@ -28,3 +28,13 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 | RC, TC, VK | the promises, from outside | KB | the chart and the alerts |
 | LD, LV | leads, upgrades and retention | KN | what the project had admitted |
 | MS | other operators like those that were mended | | |
+
+## What the fixes of 0.2.1 cost
+
+72850567 and 9d6bb76c ran in turn, three times each, on 32 cores of an AMD EPYC: `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`.
+No request was refused, late or wrong. The host was shared, and held up the last run most. Later fixes, the average hour and PostgreSQL have not been timed.
+
+| | Core-seconds a result | p99, in seconds |
+|---|---|---|
+| 72850567 | 0.0443, 0.0361, 0.0380 | 7.3, 5.2, 6.3 |
+| 9d6bb76c | 0.0364, 0.0355, 0.0442 | 4.6, 4.5, 13.5 |
