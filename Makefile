@@ -125,7 +125,12 @@ ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
 	$(MAKE) -k -j1 check-race check-floods check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
-		check-faults check-drills check-promises
+		check-faults check-drills check-promises check-histories
+
+# Random histories of backups, restores, upgrades, keys and old disks.
+HISTORIES ?= 40
+check-histories: servers .venv/installed
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 8 ./test/histories -seed $(SEED) -seeds $(HISTORIES)
 
 # Runs a command of the checker in a new folder, which is kept only if it fails.
 checker = dir=$$(mktemp -d) && { SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PYTHONPATH=$(CURDIR)/python/src \
