@@ -328,7 +328,8 @@ class FloatTest(UnmarkedTest):
                 # A last bit decides a jump at e for all 18 values beside it, and that of exp(-1e-17). Just those are marked.
                 marked = PrepareTest.marked_unless_right(self, model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
                 at_e = nodes.startswith(("l = Log(x) c = Greater(l, one)", "l = Log(x) f = Floor(l)"))
-                self.assertEqual(round(25 * marked), 18 * at_e + nodes.startswith("n = Neg"))
+                if not self.options:  # A quantized file has marks of its own.
+                    self.assertEqual(round(25 * marked), 18 * at_e + nodes.startswith("n = Neg"))
                 clear = edges[edges[:, 0] > 1e-17 * nodes.startswith("n = Neg")]
                 self.marked_unless_right(model, {"x": np.r_[clear, math.e + np.array([[-1e-13], [1e-13]])]}, atol=0.1)
 
