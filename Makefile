@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-computing test-lint test-short test-race check models bench-models check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -59,11 +59,15 @@ WITNESS := .cache/witness
 RUFF := .cache/ruff/bin/ruff
 TSC := .cache/typescript/node_modules/.bin/tsc
 
-# The first step installs what the stages need, and compiles what they would each compile. The stages then run side by side.
+# The first step installs what the stages need, and compiles what they would each compile.
+# The tests of services then have the machine to themselves, a few packages at a time, since each starts many clusters at once.
 test:
 	$(MAKE) -j system-packages .venv/installed $(RUFF) $(WITNESS)/litewitness compiled
 	$(MAKE) npm $(TSC)
-	$(MAKE) -j -k test-services test-race test-computing test-lint
+	$(MAKE) -j1 -k test-services test-others
+
+test-others:
+	$(MAKE) -j -k test-race test-computing test-lint
 
 $(WITNESS)/litewitness:
 	GOBIN=$(CURDIR)/$(@D) go install $(addprefix filippo.io/torchwood/cmd/,witnessctl@v0.9.0 litewitness@v0.9.0)
@@ -76,7 +80,7 @@ compiled: build
 COMPUTING := /(internal/(importer|model|proof|tensor|zk|scheduler/plan|store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
 GO_TEST := SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
 test-services:
-	$(GO_TEST) -p 14 $(addprefix ./internal/,store/builtin/server store/external scheduler) $(addprefix ./test/,checker users routine jobs storage) \
+	$(GO_TEST) -p 4 $(addprefix ./internal/,store/external store/builtin/server scheduler) $(addprefix ./test/,checker users routine jobs storage) \
 		$$(go list ./... | grep -Ev '$(COMPUTING)')
 test-computing:
 	nice env $(GO_TEST) ./internal/importer ./test/python ./internal/scheduler/plan ./internal/proof $$(go list ./... | grep -E '$(COMPUTING)')
@@ -93,7 +97,7 @@ test-short:
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
 SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
 test-race: cc
-	CGO_ENABLED=1 go test -race -timeout 80m -p 8 $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
+	CGO_ENABLED=1 go test -race -timeout 80m -p 4 $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
 # The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out.
 # The tests in internal/zk/kerneltest show that they share no mutable state. It must see every package
 # that has a lock or a goroutine, or it reports races that are none. Too many tests at once run out of patience.
