@@ -34,3 +34,11 @@ Most of the ten minutes was one Python script, which ran inside a test of a clus
 A process for each Python test would balance better, but each takes seconds to import its libraries. The tests reset their generator, so their data does not depend on the order.
 
 `go test` used to repeat a cached pass of the end-to-end tests after a change to a package that only the built program imports. `test/e2e` now reads the source's folders, which makes them part of the cache's key.
+
+## With the tests of 0.2.1
+
+All stages side by side, with fourteen packages of services at once, gave 32 cores a load of 480. The run took 16 minutes, and some twenty tests failed, nearly all by a node's timeout.
+PostgreSQL took ten cores in one sample, probably in the watch for a standby, which spins until it sees a commit wait. The services now run alone, four packages at a time, and the other stages follow.
+
+These failed only in such starved runs, and were not traced further: `TestAFailingDiskDoesNotLetTwoStaleLogsStart`, whose go-on lost a race with a round of the stores; `TestARestoreNeedsNoMemoryForEachResult`; `TestCallsWithNoBodiesHoldUpNoDownload`;
+and `TestAGatewayThatIsCutOffDoesNotKeepItsCallersWaiting`, which hung under the race detector.

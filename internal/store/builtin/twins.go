@@ -7,8 +7,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -19,9 +21,13 @@ var (
 	PurgeCall   = rpc.Method[None, None]{Path: "/store/purge", Callers: []cluster.Role{cluster.Admin}, MaxRequest: 16}
 )
 
+// PutTwin waits for a majority until ctx ends, since stores that have just started may stop voting for a moment.
 func (c *Client) PutTwin(ctx context.Context, twin []byte) error {
-	_, err := onEach(ctx, c, PutTwinCall, &twin)
-	return err
+	for {
+		if _, err := onEach(ctx, c, PutTwinCall, &twin); err == nil || !process.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 func (c *Client) Purge(ctx context.Context) ([]string, error) {
