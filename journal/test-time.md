@@ -40,5 +40,5 @@ A process for each Python test would balance better, but each takes seconds to i
 All stages side by side, with fourteen packages of services at once, gave 32 cores a load of 480. The run took 16 minutes, and some twenty tests failed, nearly all by a node's timeout.
 PostgreSQL took ten cores in one sample, probably in the watch for a standby, which spins until it sees a commit wait. The services now run alone, four packages at a time, and the other stages follow.
 
-These failed only in such starved runs, and were not traced further: `TestAFailingDiskDoesNotLetTwoStaleLogsStart`, whose go-on lost a race with a round of the stores; `TestARestoreNeedsNoMemoryForEachResult`; `TestCallsWithNoBodiesHoldUpNoDownload`;
+These failed only in such starved runs, and were not traced further: `TestAFailingDiskDoesNotLetTwoStaleLogsStart`, whose go-on lost a race with a round of the stores; `TestCallsWithNoBodiesHoldUpNoDownload`;
 and `TestAGatewayThatIsCutOffDoesNotKeepItsCallersWaiting`, which hung under the race detector.

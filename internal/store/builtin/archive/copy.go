@@ -199,7 +199,7 @@ func (c *Copy) copySegment(ctx context.Context, number uint64, d store.Disposal)
 	if err != nil {
 		return none, fmt.Errorf("segment %d: %w", number, err)
 	}
-	if data, _ = d.Thin(data); partsLeft(had.data) > partsLeft(data) {
+	if data, _ = d.Thin(data); had.Number > 0 && partsLeft(had.data) > partsLeft(data) {
 		return old, nil
 	}
 	if old.waits {
