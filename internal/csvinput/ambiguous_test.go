@@ -105,3 +105,12 @@ func TestNoIDIsDroppedAndNoIndexIsAValue(t *testing.T) {
 		t.Errorf("beside a named index: %v", err)
 	}
 }
+
+func TestARowOfASumAndAnAverageIsRefused(t *testing.T) {
+	try(t, Options{}, map[string]trial{
+		"with no label":     {pair, "amount,age\n15,20\n25,30\n35,43\n75,31\n", "refused: line 5"},
+		"rounded":           {pair, "amount,age\n15,0\n25,30\n35,43\n75,24.33\n", "refused: line 5"},
+		"a constant column": {pair, "amount,age\n1,7\n1,7\n1,7\n3,7\n", "[1 7] [1 7] [1 7] [3 7]"},
+		"gaps were filled":  {pair, "amount,age\n1,2\n3,6\n5,7\n3,5\n", "[1 2] [3 6] [5 7] [3 5]"},
+	})
+}

@@ -74,10 +74,17 @@ type sums struct {
 // A sum is of a column's numbers that are neither missing nor 0.
 type sum struct {
 	value, largest float64
-	terms          int
+	terms, zeros   int
 }
 
-// An agreement counts the terms whose sums a row has. It is zero unless the row has nothing but those sums and gaps.
+// varies is false of a column with one value throughout, in which every claim has the mean.
+func (c sum) varies() bool { return math.Abs(c.value) < (1-1e-6)*c.largest*float64(c.terms+c.zeros) }
+
+// isMean allows for a spreadsheet that shows two decimals.
+func (c sum) isMean(v float64) bool { return math.Abs(v-c.value/float64(c.terms+c.zeros)) <= 0.005 }
+
+// An agreement counts the terms whose sums a row has. It is zero unless the row has nothing but those sums, means and gaps.
+// A mean alone shows nothing: a claim has one wherever a gap was filled.
 type agreement struct {
 	terms   int
 	several int // leaves out a lone term, which is only a value that is repeated
@@ -111,8 +118,10 @@ func (s *sums) firstIsTotal() bool { return compare(s.first, s.rest).telling >= 
 
 func addTo(columns []sum, values []float64) {
 	for i, v := range values {
-		if c := &columns[i]; v != 0 && !math.IsNaN(v) {
-			*c = sum{c.value + v, max(c.largest, math.Abs(v)), c.terms + 1}
+		if c := &columns[i]; v == 0 {
+			c.zeros++
+		} else if !math.IsNaN(v) {
+			*c = sum{c.value + v, max(c.largest, math.Abs(v)), c.terms + 1, c.zeros}
 		}
 	}
 }
@@ -121,6 +130,9 @@ func compare(values []float64, columns []sum) (a agreement) {
 	for i, v := range values {
 		c := columns[i]
 		if math.Abs(v-c.value) > 1e-9*math.Abs(v) {
+			if c.isMean(v) && c.varies() {
+				continue
+			}
 			return agreement{}
 		}
 		if v == 0 || math.IsNaN(v) {
