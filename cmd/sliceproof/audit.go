@@ -258,6 +258,9 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	if r.Acceptances > 0 {
 		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
 	}
+	if r.DeletedAcceptances > 0 {
+		fmt.Fprintf(&text, "\nAcceptances that can't be checked, since the log records a later erasure or expiry: %d.", r.DeletedAcceptances)
+	}
 	for _, s := range r.Switches {
 		fmt.Fprintf(&text, "\nAt %s, %s was switched to %v for %s.", s.Time.Format(time.RFC3339), s.Name, s.Commitment, cmp.Or(strings.Join(s.Tenants, ", "), "all"))
 	}
@@ -278,6 +281,9 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	}
 	if r.Segments.Last > 0 {
 		fmt.Fprintf(&text, "\nSegments read: %d to %d.", r.Segments.First, r.Segments.Last)
+	}
+	if r.Segments.First > 1 {
+		text.WriteString(" Whether one of their IDs also has an earlier outcome was not checked: for that, leave out --from.")
 	}
 	if r.Checkpoint != "" {
 		fmt.Fprintf(&text, "\nKeep the lines below in a file, for the next audit's --checkpoint.\n%s", strings.TrimSuffix(r.Checkpoint, "\n"))

@@ -40,6 +40,8 @@ type Report struct {
 	Repeats int `json:"repeats,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
+	// DeletedAcceptances counts those that can't be checked, because the log records an erasure or an expiry that covers them.
+	DeletedAcceptances int `json:"deleted_acceptances,omitempty"`
 	// Erased counts the outcomes of the period whose keys the operator has destroyed.
 	Erased int `json:"erased"`
 	// ErasedTenants have such outcomes. Only they can confirm that they are no longer served.

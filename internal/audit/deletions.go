@@ -14,14 +14,15 @@ import (
 
 // deletions is given the segments in order.
 type deletions struct {
-	keyless, erased map[string]bool  // the tenants that have no key, and those of which the log says so
-	unreadable      store.Position   // the last segment whose period has no key
-	expired         store.Position   // as the log says
-	times           map[uint64]int64 // of the segments that have not expired
+	keyless    map[string]bool      // the tenants that have no key
+	erased     map[string]time.Time // when the log last said so of each
+	unreadable store.Position       // the last segment whose period has no key
+	expired    store.Position       // as the log says
+	times      map[uint64]int64     // of the segments that have not expired
 }
 
 func newDeletions() *deletions {
-	return &deletions{keyless: map[string]bool{}, erased: map[string]bool{}, times: map[uint64]int64{}}
+	return &deletions{keyless: map[string]bool{}, erased: map[string]time.Time{}, times: map[uint64]int64{}}
 }
 
 func (d *deletions) extend(report *Report, number uint64, f findings) {
@@ -40,7 +41,9 @@ func (d *deletions) takeNotices(report *Report, number uint64, f findings) {
 	for _, record := range f.notices {
 		switch notice := logproof.ParseNotice(record).(type) {
 		case logproof.Erasure:
-			d.erased[notice.Tenant] = true
+			if f.time.After(d.erased[notice.Tenant]) {
+				d.erased[notice.Tenant] = f.time
+			}
 		case logproof.Expiry:
 			said = notice
 		case logproof.Switch:
@@ -77,7 +80,7 @@ func (d *deletions) expire(report *Report, number uint64, f findings, notice log
 // unexplained describes what can't be read, and has had no notice so far.
 func (d *deletions) unexplained() (problems []string) {
 	for _, tenant := range slices.Sorted(maps.Keys(d.keyless)) {
-		if !d.erased[tenant] {
+		if d.erased[tenant].IsZero() {
 			problems = append(problems, fmt.Sprintf("the key of %q is gone, and the log records no erasure of it", tenant))
 		}
 	}
@@ -87,13 +90,11 @@ func (d *deletions) unexplained() (problems []string) {
 	return problems
 }
 
-// excuse says why the outcomes of what a tenant sent at some time can't be checked, or else is empty.
-func (d *deletions) excuse(tenant string, accepted time.Time) string {
-	switch until := time.Unix(0, d.expired.Time); {
-	case d.erased[tenant]:
-		return "the tenant has been erased"
-	case d.expired.Segment > 0 && !accepted.After(until):
-		return "outcomes have expired up to " + until.UTC().Format(time.RFC3339)
-	}
-	return ""
+// excuses reports whether the log records a deletion that may have taken the outcomes of what a tenant sent at some time.
+func (d *deletions) excuses(tenant string, accepted time.Time) bool {
+	return !d.erased[tenant].IsZero() && accepted.Before(d.erased[tenant].Add(clockSkew)) ||
+		d.expired.Segment > 0 && !accepted.After(time.Unix(0, d.expired.Time))
 }
+
+// clockSkew is how far the clocks of nodes that work may differ.
+const clockSkew = 10 * time.Second

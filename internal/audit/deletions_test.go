@@ -44,10 +44,31 @@ func TestNoExpiryCanPassInSilence(t *testing.T) {
 		if r := expect(t, "", h.Decide(april, expiry(time.Hour)), kept); r.Erased != 2 || r.Expired != 2 || r.Retention != 3600 {
 			t.Errorf("the report is %+v", r)
 		}
-		for want, accepted := range map[string]time.Time{"can no longer be checked, since outcomes have expired": march, "has no outcome": april} {
-			expect(t, want, h, Log{Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a", Time: accepted}}})
-		}
+		expectExcusedUntil(t, h, march, april)
 	}
+}
+
+// expectExcusedUntil gives an audit the acceptances of a request and of a job, from before a deletion and from after it.
+func expectExcusedUntil(t *testing.T, h *logtest.History, before, after time.Time) {
+	for _, accepted := range []func(time.Time) Log{
+		func(at time.Time) Log {
+			return Log{Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a", Time: at}}}
+		},
+		func(at time.Time) Log {
+			return Log{Jobs: []logproof.JobAcceptance{{Tenant: "acme", Job: "j", Lines: 1, Time: at}}}
+		},
+	} {
+		if r := expect(t, "", h, accepted(before)); r.DeletedAcceptances != 1 || r.Acceptances != 0 {
+			t.Errorf("the report is %+v", r)
+		}
+		expect(t, "no outcome", h, accepted(after))
+	}
+}
+
+func TestAnErasureExcusesOnlyEarlierAcceptances(t *testing.T) {
+	h := logtest.New().Fail(march, "acme", "a").Decide(april, body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "acme"}.Record(logproof.Nonce{})}})
+	h.Ring = h.Ring.WithoutTenant("acme")
+	expectExcusedUntil(t, h, march, april.Add(time.Minute))
 }
 
 // Anyone can make a twin for any hash, and put any leaf among its padding.
@@ -72,5 +93,5 @@ func TestATwinIsHeldToItsSegment(t *testing.T) {
 	h.Ring = h.Ring.WithoutTenant("acme")
 	expect(t, "", h, kept)
 	expect(t, "add a checkpoint", h, Log{Heads: kept.Heads})
-	expect(t, "since the tenant has been erased", h, Log{Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a"}}})
+	expectExcusedUntil(t, h, march, april.Add(time.Minute))
 }

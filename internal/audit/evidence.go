@@ -78,17 +78,14 @@ func (p promises) meet(report *Report, number uint64, h store.Header) {
 	})
 }
 
-// cannotCheck ends the report of an acceptance whose outcome the log may have had.
-const cannotCheck = "can no longer be checked, since %s, as the log records: leave its acceptance out"
-
 // reportUnmet reports every acceptance that has no outcome, even a recent one or one from before a restore. The
 // report gives its time, so that the reader can judge.
 func (p promises) reportUnmet(report *Report, all []logproof.Acceptance, deleted *deletions) {
 	for _, accepted := range all {
 		for _, a := range p[keyOf(accepted)][:min(1, len(p[keyOf(accepted)]))] {
-			switch excuse := deleted.excuse(a.Tenant, a.Time); {
-			case excuse != "":
-				report.problem("request %q of %q "+cannotCheck, a.ID, a.Tenant, excuse)
+			switch {
+			case deleted.excuses(a.Tenant, a.Time):
+				report.DeletedAcceptances++
 			case a.broken > deleted.expired.Segment:
 				report.problem("segment %d: request %q of %q has an outcome for another input or model than was accepted", a.broken, a.ID, a.Tenant)
 			default:

@@ -82,8 +82,9 @@ func (p jobPromises) expire(until store.Position) {
 func (p jobPromises) reportUnmet(report *Report, all []logproof.JobAcceptance, deleted *deletions) {
 	for _, accepted := range all {
 		for _, a := range p[jobKeyOf(accepted)] {
-			if excuse := deleted.excuse(a.Tenant, a.Time); excuse != "" {
-				a.broken = fmt.Sprintf("job %q of %q "+cannotCheck, a.Job, a.Tenant, excuse)
+			if deleted.excuses(a.Tenant, a.Time) {
+				report.DeletedAcceptances++
+				continue
 			}
 			if a.broken != "" {
 				report.problem("%s", a.broken)

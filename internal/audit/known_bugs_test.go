@@ -2,7 +2,6 @@ package audit
 
 import (
 	"testing"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
@@ -15,13 +14,6 @@ import (
 func TestAPeriodsAuditFindsAnIDOfAnEarlierPeriod(t *testing.T) {
 	knownbug.Expect(t, "KN10")
 	serving(hourly(3).Fail(hour(3), "acme", "0")).expect(t, "has an outcome in segment 1", Log{From: hour(2), Until: hour(4)})
-}
-
-func TestAnAcceptanceThatHasExpiredFailsNoAudit(t *testing.T) {
-	knownbug.Expect(t, "AC16")
-	h := logtest.New().Fail(march, "acme", "a").Decide(april, expiry(time.Hour))
-	h.Ring = h.Ring.WithoutPeriods(april.UnixNano(), 0)
-	expect(t, "", h, Log{Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a", Time: march}}})
 }
 
 func TestAnErasureHidesNoOtherTenantsOldOutcome(t *testing.T) {
