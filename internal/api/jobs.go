@@ -24,9 +24,14 @@ type Job struct {
 	Deadline        time.Time      `json:"deadline"`
 	Cancelled       bool           `json:"cancelled,omitempty"`
 	Counts          Counts         `json:"counts"`
+	// More repeats HeaderMore.
+	More bool `json:"more,omitempty"`
 	// Acceptance is in a submission's 202, and wherever it is asked for. It is a signed logproof.JobAcceptance.
 	Acceptance string `json:"acceptance,omitempty"`
 }
+
+// HeaderMore is "true" on a job whose input goes on in another. Whoever lacks that input can then tell a part from the whole.
+const HeaderMore = "Sliceproof-More"
 
 // Counts are of a job's lines.
 type Counts struct {

@@ -164,6 +164,9 @@ func Describe(j *store.JobStatus) api.Job {
 		ID: j.Key.ID, Status: api.Done, Model: j.ModelName, ModelCommitment: j.Model, ServiceClass: j.Class,
 		Accepted: j.Accepted.UTC(), Deadline: j.Due.UTC(), Cancelled: j.Cancelled, Counts: api.Counts{Total: j.Lines, Done: j.Done, Failed: j.Failed},
 	}
+	if details, err := intake.DetailsOf(j); err == nil {
+		described.More = details.More
+	}
 	if j.Open() {
 		described.Status = api.Pending
 	}

@@ -72,7 +72,7 @@ func (in *Intake) RefuseEarly(ctx context.Context, tenant string, o Outline) err
 		return nil
 	}
 	err = cmp.Or(err, error(refusal))
-	in.Observe(ctx, tenant, store.Status{}, err)
+	in.Observe(ctx, tenant, 1, store.Status{}, err)
 	return err
 }
 

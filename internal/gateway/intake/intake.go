@@ -49,7 +49,7 @@ type Intake struct {
 	// Released returns a request's final status, if that is known without the stores.
 	Released func(store.Key) (store.Status, bool)
 	// Observe is told what became of each submission.
-	Observe func(ctx context.Context, tenant string, status store.Status, err error)
+	Observe func(ctx context.Context, tenant string, requests int, status store.Status, err error)
 	// CountClass is told how many requests were given room, and how many found none.
 	CountClass func(_ service.Class, accepted, busy int)
 
@@ -112,7 +112,7 @@ func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, rece
 	if err == nil && !s.matches(status) {
 		err = errConflict
 	}
-	in.Observe(ctx, s.header.Key.Tenant, status, err)
+	in.Observe(ctx, s.header.Key.Tenant, 1, status, err)
 	if err != nil {
 		return store.Status{}, nil, err
 	}
@@ -137,7 +137,7 @@ func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error
 	defer cancel()
 	_, err := in.refuseIfNew(ctx, key, errNoRoom)
 	err = cmp.Or(err, ifKnown)
-	in.Observe(ctx, key.Tenant, store.Status{}, err)
+	in.Observe(ctx, key.Tenant, 1, store.Status{}, err)
 	return err
 }
 

@@ -35,6 +35,7 @@ type Job struct {
 	Class       service.Class
 	Deadline    time.Time // of a bulk job; zero for the default
 	Commitments []receipt.Digest
+	More        bool // as api.HeaderMore says
 
 	Body io.Reader
 	// Parse reads one line, and must not keep it.
@@ -52,6 +53,7 @@ type JobDetails struct {
 	Fingerprint store.Digest
 	// Digest is the lines' logproof.LinesDigest.
 	Digest store.Digest
+	More   bool `cbor:",omitzero"`
 }
 
 // DetailsOf reads an accepted job's.
@@ -63,7 +65,7 @@ const defaultBulkTime = 24 * time.Hour
 // SubmitJob records j, or finds that it was recorded before.
 func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatus, err error) {
 	u := &upload{in: in, Job: j}
-	defer func() { in.Observe(ctx, j.Key.Tenant, store.Status{Fresh: u.accepted}, err) }()
+	defer func() { in.Observe(ctx, j.Key.Tenant, max(1, u.lines), store.Status{Fresh: u.accepted}, err) }()
 	// The version is read first. If the job is then unknown, it was new when that version was active, so a refusal may rest on it.
 	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()

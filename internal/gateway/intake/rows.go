@@ -104,7 +104,7 @@ func (in *Intake) RefuseCall(ctx context.Context, s *Submission) error {
 	if err == nil {
 		return in.RefuseUnread(ctx, s.header.Key, errKnown)
 	}
-	in.Observe(ctx, s.header.Key.Tenant, store.Status{}, err)
+	in.Observe(ctx, s.header.Key.Tenant, max(1, min(s.rows, limit.MaxRows)), store.Status{}, err)
 	return err
 }
 

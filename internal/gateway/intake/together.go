@@ -31,7 +31,7 @@ type Accepted struct {
 func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) ([]Accepted, error) {
 	if len(rows) > 1 {
 		if err := in.acceptRows(ctx, id, rows, checkKnown); err != nil {
-			in.Observe(ctx, rows[0].header.Key.Tenant, store.Status{}, err)
+			in.Observe(ctx, rows[0].header.Key.Tenant, len(rows), store.Status{}, err)
 			return nil, err
 		}
 	}

@@ -103,7 +103,7 @@ func (u *upload) read(ctx context.Context) error {
 	if u.lines == 0 {
 		return problem.New(problem.Invalid, "body: it has no line")
 	}
-	u.details = JobDetails{store.Digest(u.fingerprint.Sum(nil)), u.digest.Sum()}
+	u.details = JobDetails{store.Digest(u.fingerprint.Sum(nil)), u.digest.Sum(), u.More}
 	if u.span.Count > 0 {
 		u.send(ctx)
 	}

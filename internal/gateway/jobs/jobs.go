@@ -38,6 +38,10 @@ func (h *Handler) Put(c *call.Call) (err error) {
 	q := c.Query()
 	j, withAcceptance := readJob(q), q.Flag("acceptance")
 	j.Key.ID, j.Parse = c.R.PathValue("job"), call.ParseRequest
+	more := cmp.Or(c.R.Header.Get(api.HeaderMore), "false")
+	if j.More = more == "true"; !j.More && more != "false" {
+		q.Refuse(api.HeaderMore, "must be true or false")
+	}
 	j.Body, err = c.StreamBody(api.MaxJobBytes, jobfile.ErrTooLarge)
 	if err := cmp.Or(c.CheckTenant(), q.Err(), err); err != nil {
 		return err

@@ -11,13 +11,15 @@ const (
 	activitySteps = 120
 )
 
-// answers counts submissions by what became of them, as the metrics name it.
+// answers counts requests by what became of them, as the metrics name it.
 type answers map[string]int
 
 // An Activity is the recent submissions at one gateway, or at several.
 type Activity struct {
 	Load    [activitySteps]answers `json:"load"` // the newest step first
 	Tenants map[string]answers     `json:"tenants"`
+	// Partial says that some gateway's counts are missing, or begin within those ten minutes.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // NewActivity returns an empty Activity.
@@ -38,6 +40,7 @@ func (a *Activity) tenant(name string) answers {
 
 // Add adds another gateway's activity to a.
 func (a *Activity) Add(other *Activity) {
+	a.Partial = a.Partial || other.Partial
 	for i, step := range other.Load {
 		for answer, n := range step {
 			a.Load[i][answer] += n
@@ -52,6 +55,7 @@ func (a *Activity) Add(other *Activity) {
 
 // A recorder keeps this gateway's own activity. The zero value is ready.
 type recorder struct {
+	began time.Time
 	mu    sync.Mutex
 	steps [activitySteps]struct {
 		number int64 // since 1970
@@ -63,7 +67,7 @@ type tenantAnswer struct{ tenant, answer string }
 
 func stepAt(t time.Time) int64 { return t.UnixNano() / int64(activityStep) }
 
-func (r *recorder) record(now time.Time, tenant, answer string) {
+func (r *recorder) record(now time.Time, tenant, answer string, requests int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	number := stepAt(now)
@@ -71,13 +75,14 @@ func (r *recorder) record(now time.Time, tenant, answer string) {
 	if step.number != number {
 		step.number, step.counts = number, map[tenantAnswer]int{}
 	}
-	step.counts[tenantAnswer{tenant, answer}]++
+	step.counts[tenantAnswer{tenant, answer}] += requests
 }
 
 func (r *recorder) activity(now time.Time) *Activity {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := NewActivity()
+	a.Partial = time.Since(r.began) < activitySteps*activityStep
 	for _, step := range r.steps {
 		if age := stepAt(now) - step.number; age >= 0 && age < activitySteps {
 			for key, n := range step.counts {

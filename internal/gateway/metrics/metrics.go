@@ -44,7 +44,7 @@ type Metrics struct {
 
 // New registers a gateway's metrics in totals.
 func New(totals *prometheus.Registry, resources *caller.Resources, reader *results.Reader, log *slog.Logger) *Metrics {
-	m := &Metrics{totals: totals, byTenant: prometheus.NewRegistry(), log: log}
+	m := &Metrics{totals: totals, byTenant: prometheus.NewRegistry(), log: log, recent: recorder{began: time.Now()}}
 	auto := promauto.With(totals)
 	m.calls = auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_calls_total", Help: "HTTP calls answered.",
@@ -93,8 +93,8 @@ const StatusHungUp = 499
 // HungUp reports whether a call's caller has left.
 func HungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
-// ObserveSubmission counts a well-formed submission by what became of it.
-func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, status store.Status, err error) {
+// ObserveSubmission counts a well-formed submission by what became of it. The operator's page counts its requests, as far as they were read.
+func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, requests int, status store.Status, err error) {
 	answer := "accepted"
 	if err != nil {
 		switch problem.Explain(err).Kind {
@@ -115,7 +115,7 @@ func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, status s
 	}
 	m.submissions.WithLabelValues(answer).Inc()
 	m.tenantSubmissions.WithLabelValues(tenant, answer).Inc()
-	m.recent.record(time.Now(), tenant, answer)
+	m.recent.record(time.Now(), tenant, answer, requests)
 }
 
 // CountClass counts the requests of a class that were given room, and those that found none.

@@ -3,6 +3,7 @@ package pages
 
 import (
 	"net/http"
+	"path"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
@@ -22,6 +23,12 @@ func Verify(c *call.Call) error {
 		return problem.New(problem.NotFound, "%v", err)
 	}
 	return send(c, page)
+}
+
+// WithoutSlash leads to a page from its address with a slash at the end. It does so by a relative address, which holds below a proxy's prefix too.
+func WithoutSlash(c *call.Call) error {
+	c.W.Header().Set("Location", "../"+path.Base(c.R.URL.Path))
+	return c.Send(http.StatusPermanentRedirect, "text/plain", nil)
 }
 
 func send(c *call.Call, page []byte) error {

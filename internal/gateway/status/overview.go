@@ -67,6 +67,8 @@ func (h *Handler) Overview(c *call.Call) (err error) {
 		o.Gateways = append(o.Gateways, gatewayView{gateways[i].Name, a != nil})
 		if a != nil {
 			o.Add(a)
+		} else {
+			o.Partial = true
 		}
 	}
 	return c.SendJSON(http.StatusOK, o)
