@@ -1,6 +1,7 @@
 package users
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -70,6 +71,13 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	page.await("#nodes", "prover-3\tnot heard from", "sealer-2\tunreachable")
 
 	page.await("#versions", "active for insurer-02", "retired")
+	page.await("#tenants", "Some counts may be missing")
+	phone := openTab(t, n.Layout.Gateways[0]+"/admin/", n.Layout.Gateways[0]+"/", 360)
+	phone.await("#login", "Admin token")
+	phone.enter("#token", n.Layout.AdminToken)
+	phone.do(chromedp.Click("#login button"))
+	phone.await("#versions", "retired")
+	phone.evaluate(`const all = document.documentElement; if (all.scrollWidth > all.clientWidth) throw new Error("the page is wider than a phone")`)
 	page.await("#summary .good", "ready")
 	page.evaluate(`getSelection().selectAllChildren(document.querySelector("#summary .dot"))`)
 	killAll(cluster.Scheduler, 0)
@@ -88,4 +96,33 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	page.do(chromedp.Click("#login button"))
 	page.await("#trouble", "The gateway says")
 	page.await("#login", "Admin token")
+}
+
+func TestTheLivePageCountsAJobsLines(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetwork(t)
+	var published struct{ Commitment string }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 1 --width 4 --requests claims.jsonl --count 5")
+	n.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 1 --activate --dir cluster")
+	n.Run(t, 0, nil, "submit claims.jsonl --job night --name fraud --out night --dir cluster --tenant insurer-01 --model", published.Commitment)
+	var overview struct{ Tenants map[string]map[string]int }
+	_, body := n.Call(n.Layout.AdminToken, "GET", n.Layout.Gateways[0]+"/v1/admin/overview", "")
+	if e2e.Check(t, json.Unmarshal(body, &overview)); overview.Tenants["insurer-01"]["accepted"] != 5 {
+		t.Errorf("the counts are %v", overview.Tenants)
+	}
+}
+
+func TestTheVerifierPageSaysWhatIsWrongWithItsFiles(t *testing.T) {
+	t.Parallel()
+	u := &users{Network: &e2e.Network{Dir: t.TempDir()}}
+	u.Run(t, 0, nil, "page")
+	page := openTab(t, "file://"+u.Path("verify.html"), "file://", 900)
+	page.drop(u.write(t, "night.receipts.jsonl.zst", []byte("\x28\xb5\x2f\xfd")))
+	page.await("#verdict", "sliceproof extract")
+	page.drop(u.write(t, "a.json", nil))
+	page.await("#verdict", "Now add the receipt")
+	page.drop(u.Dir)
+	page.await("#verdict", "sliceproof audit")
+	page.drop(u.Path("a.json"), u.write(t, "b.json", nil))
+	page.await("#verdict", "One request file")
 }

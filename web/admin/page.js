@@ -5,6 +5,7 @@ const seconds = (s) => `${count(s)} s`;
 const hoursSince = (time) => Math.max(0, Date.now() - Date.parse(time)) / 3.6e6;
 const dot = (state, text) => html("span", { class: `dot ${state}` }, text);
 const quiet = (text) => html("p", { class: "quiet small" }, text);
+const partialCounts = () => quiet("Some counts may be missing: a gateway does not answer, or started less than ten minutes ago.");
 const short = (commitment) => html("code", { title: commitment }, commitment.slice(0, 12));
 
 function table(headings, rows, ifNone) {
@@ -44,7 +45,7 @@ const panels = {
     ];
   },
 
-  load: ({ load }) => loadChart(load),
+  load: ({ load, partial }) => [loadChart(load), partial && partialCounts()],
   latency: ({ status, scheduler }) => latencyChart(scheduler?.latencies ?? [], status.target_latency_seconds, status.deadline_seconds),
   waiting: ({ status }) => table(["Requests", "Waiting for"], status.waiting.map((w) => [count(w.requests), w.for]),
     status.scheduler ? "None." : "Unknown, since no scheduler answers."),
@@ -100,14 +101,14 @@ const panels = {
       distinct("zone").map((zone) => [zone || "none", ...distinct("role").map((role) => cell(zone, role))]));
   },
 
-  tenants({ tenants }) {
+  tenants({ tenants, partial }) {
     const refusals = ["busy", "unavailable", "invalid", "conflict"];
     const refused = ([, answers]) => sum(refusals, (answer) => answers[answer] ?? 0);
     const cell = (n) => (n ? count(n) : html("span", { class: "quiet" }, "–"));
-    return table(["Tenant", "Accepted", "Busy", "Unavailable", "Invalid", "Conflict"],
+    return [table(["Tenant", "Accepted", "Busy", "Unavailable", "Invalid", "Conflict"],
       Object.entries(tenants).sort((a, b) => refused(b) - refused(a)).map(([name, answers]) =>
         [name, ...["accepted", ...refusals].map((answer) => cell(answers[answer]))]),
-      "No tenant has submitted anything.");
+      partial ? "None are known." : "No tenant has submitted anything."), partial && partialCounts()];
   },
 
   versions: ({ status, scheduler }) => table(["Model", "Commitment", "State", "Queued", "Capacity a second"],

@@ -27,7 +27,7 @@ function tree(tasks) {
   const leafWidth = Math.min(48, (0.8 * (width - left)) / leaves.length);
 
   return svg("svg", { viewBox: `0 0 ${width} ${(top + 1) * row}`, role: "img" },
-    [[0, "forward pass"], [1, "slices, ends"], [2, "joins"], [top, "stack"]].map(([level, label]) =>
+    [[0, "forward pass"], [1, "slices, ends"], [2, "joins"], [top, "stack"]].filter(([level], i) => i === 3 || level < top).map(([level, label]) =>
       svg("text", { x: 0, y: y(level) + 4 }, label)),
     nodes.map((t) => (t.children ?? []).map((child) => {
       const from = places.get(t.index), to = places.get(child);

@@ -15,7 +15,7 @@ const verdicts = {
     "The proof holds for the model that the receipt itself names. Anyone can make such a receipt, with a model of their own. " +
     "Enter the commitment that you expect, above."],
   "false": ["bad", "Rejected: the proof does not hold",
-    "The receipt was altered, damaged or forged. Don't rely on anything in it."],
+    "The receipt was cut short, altered, damaged or forged. Don't rely on anything in it."],
   "other-model": ["bad", "Rejected: it is for another model",
     "The receipt does not come from the model whose commitment you entered. It may be from another version."],
   "other-request": ["bad", "Rejected: it is for another claim",
@@ -30,6 +30,11 @@ const verdicts = {
   "bad-commitment": ["warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."],
   "bad-request": ["warn", "The request file can't be read", "It should be one request in JSON, with its salt. The command sliceproof salt makes that from a table, or a file of many."],
   "too-many": ["warn", "One receipt at a time", "To check a folder of them, use the command sliceproof audit."],
+  "too-many-others": ["warn", "One request file and one inclusion file at a time", "Add those that belong to the receipt."],
+  "no-receipt": ["warn", "Now add the receipt", "Its name usually ends in .receipt."],
+  "bulk": ["warn", "That is a folder or a list, and not one receipt",
+    "To check all of a folder's receipts, use the command sliceproof audit. To take one out, use sliceproof extract."],
+  "mistyped-log-key": ["warn", "That is not a log's key", "Copy all of it, as the operator gave it."],
   "broken": ["warn", "The check could not be run", "That says nothing about the receipt. Reload, or try a newer browser."],
 };
 
@@ -39,7 +44,9 @@ const bytesOf = async (file) => new Uint8Array(await file.slice(0, maxBytes).arr
 
 let receipt = null, request = null, inclusion = null, latest = 0;
 
-function choose(files) {
+function choose(files, hasFolder = false) {
+  const isList = (file) => /(^|\.)receipts\.jsonl(\.zst)?$/i.test(file.name);
+  if (hasFolder || files.some(isList)) return refuse("bulk");
   const isRequest = (file) => /\.(jsonl?|csv|tsv|parquet)$/i.test(file.name);
   const isInclusion = (file) => /\.(tlog-proof|inclusion)$/i.test(file.name);
   const requests = files.filter(isRequest), inclusions = files.filter(isInclusion);
@@ -48,12 +55,15 @@ function choose(files) {
   // forget it, the verdict could be green for a claim that was never checked.
   request = requests[0] ?? request;
   inclusion = inclusions[0] ?? inclusion;
-  if (receipts.length > 1 || requests.length > 1 || inclusions.length > 1) {
-    receipt = null;
-    return check().then(() => show({ kind: "too-many" }));
-  }
+  if (receipts.length > 1) return refuse("too-many");
+  if (requests.length > 1 || inclusions.length > 1) return refuse("too-many-others");
   receipt = receipts[0] ?? receipt;
   return check();
+}
+
+function refuse(kind) {
+  receipt = null;
+  return check().then(() => show({ kind }));
 }
 
 async function check() {
@@ -63,7 +73,7 @@ async function check() {
   $("log").hidden = $("remove-inclusion").hidden = !inclusion;
   $("verdict").className = "";
   $("verdict").replaceChildren(receipt ? "Checking…" : "");
-  if (!receipt) return;
+  if (!receipt) return (request || inclusion) && show({ kind: "no-receipt" });
   const start = performance.now();
   let verdict;
   try {
@@ -74,6 +84,7 @@ async function check() {
     const tenant = $("tenant").value;
     if (tenant && verdict.result && verdict.result.tenant !== tenant) verdict = { kind: "other-tenant", detail: `it is for ${ascii(verdict.result.tenant)}` };
     if (verdict.kind === "other-request" && verdict.unsalted) verdict.kind = "no-salt";
+    if (verdict.kind === "bad-log-key" && $("log-key").value.trim()) verdict.kind = "mistyped-log-key";
   } catch (error) {
     verdict = { kind: "broken", detail: String(error) };
   }
@@ -168,6 +179,6 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
     $("drop").classList.toggle("over", type === "dragover");
-    if (type === "drop") choose([...event.dataTransfer.files]);
+    if (type === "drop") choose([...event.dataTransfer.files], [...event.dataTransfer.items].some((item) => item.webkitGetAsEntry()?.isDirectory));
   });
 }
