@@ -30,6 +30,8 @@ type Job struct {
 	// ServiceClass is "standard", which is the default, or "bulk". A bulk job is due by its Deadline, by default in 24 hours.
 	ServiceClass string
 	Deadline     time.Time
+	// More says that the caller's input goes on in another job. The job's status repeats it.
+	More bool
 	// Requests have different IDs. In its receipt, and for its salt, each has the ID "JOB/ID".
 	Requests []*receipt.Request
 }
@@ -159,7 +161,7 @@ func (c *Client) putJob(ctx context.Context, job Job, body []byte) (s *JobSubmis
 	if !job.Deadline.IsZero() {
 		query.Set("deadline", job.Deadline.UTC().Format(time.RFC3339))
 	}
-	err := c.send(ctx, call{path: jobPath(job.ID) + "?" + query.Encode(), contentType: "application/jsonl", body: body, upload: true, extraTime: recordTime, check: func(a *answer) (err error) {
+	err := c.send(ctx, call{path: jobPath(job.ID) + "?" + query.Encode(), contentType: "application/jsonl", body: body, more: job.More, upload: true, extraTime: recordTime, check: func(a *answer) (err error) {
 		s, err = c.checking().confirmJob(ctx, job, a)
 		return err
 	}})

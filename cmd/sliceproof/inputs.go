@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -21,6 +23,8 @@ func init() {
 
 type inputsCmd struct {
 	Commitments []receipt.Digest `arg:"" help:"The version. Any others must take the same inputs."`
+	// Out is for the Python package, and is that of the submit which follows.
+	Out string `hidden:""`
 	tenantFlags
 }
 
@@ -29,8 +33,8 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	versions, err := fetchVersions(ctx, config, c.Commitments)
-	if err := cmp.Or(err, versions.unlike); err != nil {
+	versions, err := fetchVersions(ctx, config, c.Commitments, c.Out)
+	if err != nil {
 		return err
 	}
 	inputs := versions.card.Inputs
@@ -41,18 +45,22 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 // tableVersions are the pinned versions to which a table may be sent. A request has its values in the order of one
 // card's columns, so a version that has them in another order would give it a wrong score.
 type tableVersions struct {
-	card   *receipt.Card    // that of the first version that has been published
-	alike  []receipt.Digest // those that are known to take the same inputs, by the same names
-	unlike error            // set if some version is known not to
+	card  *receipt.Card    // that of the folder's reader, or else of the first version that has been published
+	alike []receipt.Digest // those that are known to take the same inputs, by the same names
 }
 
-func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.Digest) (v tableVersions, _ error) {
+func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.Digest, out string) (v tableVersions, _ error) {
 	network, err := client.New(config)
 	if err != nil {
 		return v, err
 	}
 	defer network.Close()
 	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
+	// A run that has begun can't change its pins, from which its IDs may be derived.
+	begun := out != "" && receiptdir.Begun(out)
+	if reader, ok := submit.Reader(out, pinned); ok && begun {
+		pinned = slices.Insert(slices.DeleteFunc(slices.Clone(pinned), func(d receipt.Digest) bool { return d == reader }), 0, reader)
+	}
 	var unpublished error
 	for _, version := range pinned {
 		card, err := network.Card(ctx, version)
@@ -63,8 +71,8 @@ func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.D
 			return v, clientError(err)
 		case v.card == nil || slices.Equal(sorted(v.card), sorted(card)):
 			v.card, v.alike = cmp.Or(v.card, card), append(v.alike, version)
-		default:
-			v.unlike = fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", v.alike[0], version)
+		case !begun:
+			return v, fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", v.alike[0], version)
 		}
 	}
 	if v.card == nil {

@@ -40,14 +40,14 @@ type (
 )
 
 func (c *jobStatusCmd) Run(ctx context.Context, con *console) error {
-	return c.callEach(ctx, con, (*client.Client).JobStatus)
+	return c.callEach(ctx, con, true, (*client.Client).JobStatus)
 }
 
 func (c *jobCancelCmd) Run(ctx context.Context, con *console) error {
-	return c.callEach(ctx, con, (*client.Client).CancelJob)
+	return c.callEach(ctx, con, false, (*client.Client).CancelJob)
 }
 
-func (f jobFlags) callEach(ctx context.Context, con *console, call func(*client.Client, context.Context, string) (client.JobStatus, error)) error {
+func (f jobFlags) callEach(ctx context.Context, con *console, mustBeWhole bool, call func(*client.Client, context.Context, string) (client.JobStatus, error)) error {
 	config, err := f.clientConfig("")
 	if err != nil {
 		return usageError(err)
@@ -67,6 +67,9 @@ func (f jobFlags) callEach(ctx context.Context, con *console, call func(*client.
 		if job.Status != api.Done {
 			status = api.Pending
 		}
+	}
+	if err := submit.CheckLast(string(f.Name), jobs[len(jobs)-1]); err != nil && status == api.Done && mustBeWhole {
+		return err
 	}
 	con.result(map[string]any{"status": status, "counts": sum, "jobs": jobs},
 		"%s is %s: of %d lines, %d are done and %d have failed", f.Name, status, sum.Total, sum.Done, sum.Failed)

@@ -16,7 +16,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/csvinput"
-	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -119,16 +118,12 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		if len(config.Pinned[c.Name]) == 0 {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
-		versions, err := fetchVersions(ctx, *config, config.Pinned[c.Name])
+		versions, err := fetchVersions(ctx, *config, config.Pinned[c.Name], c.Out)
 		if ctx.Err() != nil {
 			return errSubmitInterrupted
 		}
 		if err != nil {
 			return err
-		}
-		// A job that has begun can't change its pins, from which its IDs may be derived.
-		if !receiptdir.Begun(c.Out) && versions.unlike != nil {
-			return versions.unlike
 		}
 		job.Input, job.Only = input, versions.alike
 		job.Table = func(file io.Reader, yield func(int, *receipt.Request) error) error {

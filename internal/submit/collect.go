@@ -18,9 +18,9 @@ import (
 const collectors = 4
 
 // runJobs sends the input, if there is one, and collects the results.
-func (r *run) runJobs(ctx context.Context, in *input, found []sentJob) error {
+func (r *run) runJobs(ctx context.Context, found []sentJob) error {
 	if r.Detach {
-		return r.sendJobs(ctx, in, func(sentJob) {})
+		return r.sendJobs(ctx, r.input, func(sentJob) {})
 	}
 	const mostOpen = 1 << 12 // is more than the network lets a tenant have
 	jobs, parts := make(chan sentJob, max(mostOpen, len(found))), make(chan *part, collectors-1)
@@ -32,10 +32,10 @@ func (r *run) runJobs(ctx context.Context, in *input, found []sentJob) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(jobs)
-		if in == nil {
+		if r.input == nil {
 			return nil
 		}
-		return r.sendJobs(ctx, in, func(job sentJob) { offer(ctx, jobs, job) })
+		return r.sendJobs(ctx, r.input, func(job sentJob) { offer(ctx, jobs, job) })
 	})
 	var begun []*part
 	group.Go(func() error {

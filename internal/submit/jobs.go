@@ -6,6 +6,7 @@ package submit
 // In one folder a job's name stands for the same claims for ever, even once a retention or a restore has freed it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (r *run) sendJobs(ctx context.Context, in *input, accepted func(sentJob)) e
 	}
 	number, bytes := 0, 0
 	send := func(more bool) error {
-		job.ID = jobID(r.Name, number)
+		job.ID, job.More = jobID(r.Name, number), more
 		s, err := r.sendJob(ctx, job)
 		if errors.Is(err, client.ErrConflict) {
 			return fmt.Errorf("the job %s has been sent before with other claims, another model or another salt key: give the same ones, or another name", job.ID)
@@ -96,7 +97,8 @@ func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmissio
 	if !known {
 		return r.client.SubmitJob(ctx, job)
 	}
-	card, whole := r.keptList(ctx, &old.JobSubmission)
+	card, kept := r.keptList(ctx, &old.JobSubmission)
+	whole := card != nil && kept == old.Lines
 	var err error
 	if card == nil {
 		card, err = r.client.JobCard(ctx, &old.JobSubmission)
@@ -118,24 +120,22 @@ func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmissio
 	return r.client.SubmitJob(ctx, job)
 }
 
-// keptList returns the card of the folder's receipts of a job, or nil, and whether each line has one. They are verified when they are collected.
-func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *receipt.Card, whole bool) {
-	folder, lines := r.folder.Reader(), 0
+// keptList returns the card of the folder's receipts of a job, or nil, and counts them. They are verified when they are collected.
+func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *receipt.Card, receipts int) {
+	folder := r.folder.Reader()
 	for e, err := range folder.Packed(listName(job)) {
 		if err != nil {
-			return card, false
+			break
 		}
-		if lines++; lines > 1 {
+		if receipts++; receipts > 1 {
 			continue
 		}
 		file, _ := folder.Receipt(ctx, e)
-		first, err := receipt.ParseUnverified(file)
-		if err != nil || first.Card.Commitment() != job.Model {
-			return nil, false
+		if first, err := receipt.ParseUnverified(file); err == nil && first.Card.Commitment() == job.Model {
+			card = first.Card
 		}
-		card = first.Card
 	}
-	return card, lines == job.Lines
+	return card, receipts
 }
 
 // keepJob adds a job to JobsFile, and returns it as it is there. That leaves out its lines, which would fill the memory.
@@ -192,7 +192,7 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 	defer c.Close()
 	var last time.Time
 	next := 0
-	return EachJob(ctx, c, r.Name, func(id string) (sentJob, error) {
+	found, err := EachJob(ctx, c, r.Name, func(id string) (sentJob, error) {
 		if id != r.Name && id != jobID(r.Name, next) {
 			return sentJob{}, fmt.Errorf("%s has expired, so only a part is left: fetch each of the others by its own name, such as %s", jobID(r.Name, next), id)
 		}
@@ -207,6 +207,19 @@ func (r *run) askForJobs(ctx context.Context) ([]sentJob, error) {
 		last, next = accepted.Time, next+1
 		return sentJob{JobSubmission: *s}, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.JobStatus(ctx, found[len(found)-1].ID)
+	return found, cmp.Or(err, CheckLast(r.Name, status))
+}
+
+// CheckLast is given the last job that the network has of a name. It returns an error if the input was to go on.
+func CheckLast(name string, last client.JobStatus) error {
+	if last.More && last.ID != name {
+		return fmt.Errorf("only the first part of the input of %s has been sent, up to the job %s: submit it again, to resume", name, last.ID)
+	}
+	return nil
 }
 
 // clockSkew is more than two gateways' clocks can differ by.

@@ -23,7 +23,8 @@ import (
 type part struct {
 	run   *run
 	job   *client.JobSubmission
-	first int // is the index of its first line in the input
+	first int                   // is the index of its first line in the input
+	tied  *client.JobSubmission // is nil, or the job with its requests
 	// news gets a value when some lines have passed, and is closed when all have.
 	news chan struct{}
 
@@ -48,14 +49,38 @@ func (p *part) collect(ctx context.Context) (err error) {
 		return err
 	}
 	if p.reread(ctx) != nil {
-		kept := p.summary.Verified
-		err = p.download(ctx, kept)
+		_, kept := r.keptList(ctx, p.job)
+		if err = p.download(ctx, kept); errors.Is(err, errNeedsInput) && r.input != nil {
+			if err = p.tie(ctx); err == nil {
+				err = p.download(ctx, kept)
+			}
+		}
 		for again := 0; again < len(r.Config.Gateways) && errors.Is(err, client.ErrOtherLines); again++ {
 			err = p.download(ctx, kept)
 		}
 	}
 	if err == nil {
 		close(p.news)
+	}
+	return err
+}
+
+// tie has each line checked against its request. Otherwise only their digest is, which takes far less memory.
+func (p *part) tie(ctx context.Context) error {
+	r := p.run
+	job := client.Job{ID: p.job.ID, Model: r.Model, ServiceClass: r.ServiceClass}
+	card, err := r.client.JobCard(ctx, p.job)
+	if err != nil {
+		return err
+	}
+	err = r.input.each(func(index int, request *receipt.Request) error {
+		if index >= p.first && len(job.Requests) < p.job.Lines {
+			job.Requests = append(job.Requests, request)
+		}
+		return ctx.Err()
+	})
+	if err == nil {
+		p.tied, err = r.client.MatchJob(job, *p.job, card)
 	}
 	return err
 }
@@ -123,7 +148,7 @@ func (p *part) reread(ctx context.Context) error {
 // fetch reports the outcomes that the network sends, which must have at least so many results as the folder has kept.
 func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item) error) error {
 	r := p.run
-	for page, err := range r.client.Outcomes(ctx, p.job) {
+	for page, err := range r.client.Outcomes(ctx, cmp.Or(p.tied, p.job)) {
 		if errors.Is(err, client.ErrExpired) && p.summary.Verified > 0 && p.summary.Verified+len(p.summary.Refusals) == p.job.Lines {
 			if err := p.checkRemainder(kept, err); err != nil {
 				return err
@@ -148,16 +173,18 @@ func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item)
 	return r.saveCheckpoint()
 }
 
-// checkRemainder returns nil if the lines that have not expired may stand for the job. Each has been checked against the input, if the run has that.
+// checkRemainder returns nil if the lines that have not expired may stand for the job.
 func (p *part) checkRemainder(kept int, expiry error) error {
 	switch r := p.run; {
 	case p.summary.Verified < max(kept, r.scoredLines[p.job.ID]): // they would replace results that the network no longer has
 		return expiry
-	case r.Input == nil && !r.summary.Untied:
-		return fmt.Errorf("%w: some lines have expired, so only the input can show that the others are yours. Run submit again with it", client.ErrExpired)
+	case p.tied == nil && !r.summary.Untied:
+		return errNeedsInput
 	}
 	return nil
 }
+
+var errNeedsInput = fmt.Errorf("%w: some lines have expired, so only the input can show that the others are yours. Run submit again with it", client.ErrExpired)
 
 // report counts the next outcomes, and writes their lines.
 func (p *part) report(page []client.Outcome, resumed bool) error {

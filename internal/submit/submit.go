@@ -64,6 +64,7 @@ type Job struct {
 	// Model names the model of the requests that don't.
 	Model string
 	// Only, if not empty, are the only pinned versions of Model that may score the input. Unlike the pins, it changes no derived ID.
+	// The input was read by the first one's card.
 	Only []receipt.Digest
 	// Out is the folder of receipts. Neither claims nor salts are written to it.
 	Out string
@@ -114,6 +115,7 @@ type Summary struct {
 
 type run struct {
 	Job
+	input       *input // nil if the results are only collected
 	client      *client.Client
 	folder      *receiptdir.Writer
 	verifier    receipt.Verifier
@@ -155,7 +157,7 @@ func (r *run) run(ctx context.Context) (err error) {
 			return err
 		}
 		defer input.close()
-		r.summary.Requests = input.count
+		r.input, r.summary.Requests = input, input.count
 	}
 	if err := r.openFolder(ctx, input); err != nil {
 		return err
@@ -168,6 +170,9 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	if err := cmp.Or(r.checkOldResults(input), r.checkOldScores()); err != nil {
+		return err
+	}
+	if err := r.markReader(); err != nil {
 		return err
 	}
 	if r.acceptances, err = readAcceptances(r.Out); err != nil {
@@ -195,7 +200,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	}
 	defer r.client.Close()
 	if r.Name != "" {
-		return r.runJobs(ctx, input, found)
+		return r.runJobs(ctx, found)
 	}
 	r.lines = make([]Line, input.count)
 	group, scoring := errgroup.WithContext(ctx)

@@ -6,8 +6,10 @@ An independent test of the clients found it.
 
 **Cause.** A run counted as begun only once its folder had a result.
 
-**Fix.** It counts once the folder has been opened. Python's data frames are still refused, since `model inputs` knows no folder.
+**Fix.** It counts once the folder has been opened. Python's data frames follow the same rule, if the call has a folder.
 
-**Test.** `TestUsers/ColumnsByName`.
+A sibling: if the next version was pinned first, its card read the table once it was published, and the claims got new IDs. A folder now keeps to the version that it first read by.
+
+**Test.** `TestUsers/ColumnsByName`, and `test_a_frame_is_resumed_once_a_pinned_version_with_other_columns_is_published`.
 
 **Cost.** None.

@@ -14,6 +14,7 @@ from unittest import mock
 
 import numpy as np
 import onnxruntime
+import pandas as pd
 
 import sliceproof
 
@@ -76,6 +77,15 @@ class TestClient(unittest.TestCase):
             after = dataclasses.replace(client, commitments=pins).score({"claim": x[:3]})
             self.assertEqual(set(after.commitments), {inactive})
             self.assertNotEqual(after["score"].tolist(), before["score"].tolist())
+
+    def test_a_frame_is_resumed_once_a_pinned_version_with_other_columns_is_published(self) -> None:
+        frame = pd.DataFrame(x[:3]).add_prefix("c")
+        following = sliceproof.commit(onnx, slices=1, columns=frame.columns[::-1])
+        both, folder = dataclasses.replace(client, commitments=[following, commitment]), self.enterContext(tempfile.TemporaryDirectory())
+        before = both.score(frame, receipts=folder, columns_in_order=True)
+        publish = ["model", "publish", onnx, "--name=fraud", "--slices=1", f"--columns={','.join(frame.columns[::-1])}", f"--dir={cluster}"]
+        self.assertEqual(sliceproof._program.run(publish, {}).get("commitment"), following)
+        self.assertEqual(both.score(frame, receipts=folder, columns_in_order=True).ids, before.ids)
 
     def test_claims_are_salted_by_default(self):
         with tempfile.TemporaryDirectory() as folder:

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,9 +25,13 @@ func TestAJobsExpiredLinesHideNoOthers(t *testing.T) {
 	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 2 --requests claims.jsonl --count 5")
 	n.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 1 --activate --dir cluster")
 	var expired atomic.Int32 // counts the job's first lines
+	var shifted atomic.Bool
 	gateway := httputil.NewSingleHostReverseProxy(e2e.Must(url.Parse(n.Layout.Gateways[0])))
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Get("from") != "0" {
+			if shifted.Load() {
+				r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "from=2", "from=1", 1)
+			}
 			gateway.ServeHTTP(w, r)
 			return
 		}
@@ -49,7 +55,17 @@ func TestAJobsExpiredLinesHideNoOthers(t *testing.T) {
 	expect(submit, "sent", "2 of 5 requests have no result", 3)
 	expect("fetch", "sent", "Run submit again", 3)
 	expect("fetch --no-receipts", "other", "2 of 5 requests have no result", 3)
+	shifted.Store(true)
+	n.Refused(t, "another request's", submit, "--out shifted", as)
+	shifted.Store(false)
 	expired.Store(3)
 	expect(submit, "sent", "its retention has deleted", 3)
 	expect("fetch --no-receipts", "other", "its retention has deleted", 3)
+	// The receipts are kept too, though no file of results counts them, and they lack what this run asks for.
+	e2e.Check(t, os.Remove(n.Path("sent/results.jsonl")))
+	n.Refused(t, "its retention has deleted", submit, "--out sent --log-key", n.Layout.LogKeys(), as)
+	var audited struct{ Verified int }
+	if n.Run(t, 0, &audited, "audit sent --model", published.Commitment); audited.Verified != 3 {
+		t.Errorf("%d receipts are left", audited.Verified)
+	}
 }

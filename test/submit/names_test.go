@@ -21,7 +21,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A nightly is a tenant that sends small tables as jobs.
@@ -43,7 +42,6 @@ func startNightly(t *testing.T) nightly {
 
 func TestNoFolderFetchesAPartOfAFileWithoutAnError(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "KN9")
 	n := startNightly(t)
 	e2e.Check(t, os.WriteFile(n.Path("long.csv"), []byte("a,b\n"+strings.Repeat("1,0\n", client.MaxJobLines+1)), 0o600))
 	n.Run(t, 1, nil, "submit long.csv --detach --service-class bulk", n.job("long"), n.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
@@ -53,7 +51,13 @@ func TestNoFolderFetchesAPartOfAFileWithoutAnError(t *testing.T) {
 		}
 		return second
 	}))
-	n.Run(t, 1, nil, "fetch --job long --out elsewhere --no-receipts --model", n.version, n.through(t))
+	n.Refused(t, "only the first part", "fetch --job long --out elsewhere --no-receipts --model", n.version, n.through(t))
+	n.Run(t, 0, nil, "job cancel long", n.through(t))
+	e2e.Eventually(t, func() bool {
+		said, _ := n.Command(t.Context(), "job status long", n.through(t)).CombinedOutput()
+		return !bytes.Contains(said, []byte("pending"))
+	})
+	n.Refused(t, "only the first part", "job status long", n.through(t))
 }
 
 func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {

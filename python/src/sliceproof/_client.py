@@ -94,7 +94,7 @@ class Client:
             with open_folder(receipts, accept_new_log) as folder:
                 return folder.scores(self._call(["submit", "-", *flags, *folder.flags], progress, requests), stacklevel=7)
 
-        return self._send(attempt, write_requests, inputs, ids, salts, columns_in_order, service_class)
+        return self._send(attempt, write_requests, inputs, ids, salts, columns_in_order, service_class, receipts)
 
     # The switches are those of score, which says why they are off and when to turn them on.
     def submit(
@@ -123,7 +123,7 @@ class Client:
                 answer = self._call(["submit", "-", "--format=arrays", f"--job={job}", "--detach", *due, *flags, *folder.flags], progress, requests)
                 return Job(self, job, receipts, folder.jobs.read_text(encoding="utf-8"), answer.get("saturated", {}))
 
-        return self._send(attempt, write_pages, inputs, ids, salts, columns_in_order, service_class)
+        return self._send(attempt, write_pages, inputs, ids, salts, columns_in_order, service_class, receipts)
 
     def job(self, name: str, *, receipts: str | os.PathLike[str] | None = None) -> "Job":
         """Returns a job that was submitted earlier. Only the folder that ``submit`` was given ties its scores to the rows that were sent."""
@@ -138,8 +138,9 @@ class Client:
         salts: Sequence[bytes] | None,
         columns_in_order: bool,
         service_class: str | None,
+        receipts: str | os.PathLike[str] | None,
     ) -> T:
-        described = cache(self._describe)
+        described = cache(lambda: self._describe(receipts))
         arrays, count = check_inputs(inputs, self.doubles, lambda: described()["inputs"], columns_in_order)
         ids = frame_ids(inputs, ids, lambda: described()["inputs"])
         # Inputs that were read by a card may go only to the versions that are known to read them alike.
@@ -170,9 +171,10 @@ class Client:
             raise Error(answer["error"])
         return bytes.fromhex(answer["salt"])
 
-    def _describe(self) -> dict[str, Any]:
+    def _describe(self, receipts: str | os.PathLike[str] | None) -> dict[str, Any]:
         """Asks the network for the "inputs" of the pinned versions, which must be the same, and for the "versions" that it has."""
-        return self._call(["model", "inputs", *_several(self.commitments)], False)
+        folder = [] if receipts is None else [f"--out={os.fspath(receipts)}"]
+        return self._call(["model", "inputs", *folder, *_several(self.commitments)], False)
 
     def _flags(self) -> list[str]:
         flags = [f"--name={self.model}"]
