@@ -23,7 +23,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Fsck fsckCmd `cmd:"" group:"operators" help:"Check stores' data from end to end. Changes nothing."`
+		Fsck fsckCmd `cmd:"" group:"operators" help:"Check stores' data from end to end. On external storage it also repairs the bucket's markers, and deletes erased or expired rows that have come back."`
 	}{})
 }
 

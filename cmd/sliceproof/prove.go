@@ -25,7 +25,7 @@ func init() {
 type proveCmd struct {
 	modelFile
 	Tenant   string `required:"" help:"Whose requests they are."`
-	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line, or a .csv file. One without an ID gets its receipt's number."`
+	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line, or a .csv, .tsv or .parquet file. One without an ID gets its receipt's number."`
 	Out      string `required:"" placeholder:"DIR" help:"Where each <line number from 0>.receipt goes."`
 	Batch    int    `placeholder:"N" help:"Prove at most so many requests together. Smaller batches take less memory, and more time a request."`
 	tableFlags

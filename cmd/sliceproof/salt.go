@@ -25,7 +25,7 @@ type saltCmd struct {
 	ID      string `arg:"" help:"The request's ID."`
 	Tenant  string `required:"" help:"Your name."`
 	Request string `placeholder:"R.json" help:"Print this request file with the ID and the salt added, for verify --request."`
-	Receipt string `placeholder:"FILE" help:"The request's receipt. --request may then be all that was submitted, a .csv file too, and the claim is found in it."`
+	Receipt string `placeholder:"FILE" help:"The request's receipt. --request may then be all that was submitted, a table too, and the claim is found in it."`
 	saltKeyFlag
 }
 
