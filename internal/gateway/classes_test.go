@@ -77,3 +77,17 @@ func TestAnActivationThatDoesNotFitChangesNothing(t *testing.T) {
 	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(old.Commitment(), "")).is(422, "no room for 1")
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 }
+
+// A prover is lost after a switch whose answer the caller never got.
+func TestASwitchThatWasMadeIsNotRefusedForRoom(t *testing.T) {
+	h := newHarness(t)
+	g, old, next := h.start(), h.activate(1), h.activate(2)
+	const activate = "PUT /v1/admin/models/fraud/active"
+	made := h.switchTo(old.Commitment(), `, "nonce": "n"`)
+	g.call(tokens.Admin, activate, made).is(200)
+	h.network.full.Store(true)
+	g.call(tokens.Admin, activate, made).is(200)
+	g.call(tokens.Admin, activate, h.switchTo(old.Commitment(), "")).is(200)
+	g.call(tokens.Admin, activate, h.switchTo(next.Commitment(), `, "tenants": ["insurer-01"]`)).is(422)
+	g.call(tokens.Admin, activate, fmt.Sprintf(`{"commitment": "%v", "after": 0}`, next.Commitment())).is(409)
+}

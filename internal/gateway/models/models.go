@@ -254,10 +254,24 @@ func (h *Handler) checkRoom(c *call.Call, to store.Switch) error {
 	after := store.Active{}
 	maps.Copy(after, fresh.Active)
 	after.Apply(to, math.MaxInt64)
+	// A switch that follows an earlier one than the last is a repeat or a conflict, and the stores tell which.
+	if to.After < fresh.Active.Last(to.Name) || keepsVersions(fresh.Active, after) && keepsVersions(after, fresh.Active) {
+		return nil
+	}
 	if why := h.Provers.WhyNoRoom(c.Context(), fresh.Active.Models(), after.Models()); why != "" {
 		return problem.New(problem.Unprovable, "not activated: %s", why)
 	}
 	return nil
+}
+
+// keepsVersions reports whether b gives the same model as a to each of a's slots.
+func keepsVersions(a, b store.Active) bool {
+	for slot, version := range a {
+		if b.For(store.ParseSlot(slot)).Model != version.Model {
+			return false
+		}
+	}
+	return true
 }
 
 // target returns a name's target latency after a switch.
