@@ -33,6 +33,12 @@ type job struct {
 	store.JobStatus
 	planned queue.Job                         // with its times on the planner's clock
 	loaded  map[store.Digest][]*store.Request // by piece, the lines that have no outcome
+	failed  map[store.Digest]int              // by piece, the reads that have failed
+}
+
+// inTurn lists its pieces with those that have failed last, so that a lost one holds up no other.
+func (j *job) inTurn() []store.Piece {
+	return slices.SortedStableFunc(slices.Values(j.Pieces), func(a, b store.Piece) int { return j.failed[a.Hash] - j.failed[b.Hash] })
 }
 
 // unloaded counts a piece's lines that have no outcome, and are not loaded.
@@ -61,7 +67,7 @@ func (f *feeder) apply(p *plan.Planner, now, agreed time.Time, news *store.JobNe
 			for _, piece := range status.Pieces {
 				planned.InputBytes = max(planned.InputBytes, piece.Bytes/max(1, piece.Count))
 			}
-			f.jobs[key] = &job{planned: planned, loaded: map[store.Digest][]*store.Request{}}
+			f.jobs[key] = &job{planned: planned, loaded: map[store.Digest][]*store.Request{}, failed: map[store.Digest]int{}}
 		}
 		j := f.jobs[key]
 		j.JobStatus = status
@@ -125,7 +131,7 @@ func (f *feeder) feed(c command.Feed) {
 	ended := queue.Job{Key: c.Job}
 	if j := f.jobs[c.Job]; j != nil {
 		ended = j.planned
-		for _, piece := range j.Pieces {
+		for _, piece := range j.inTurn() {
 			if lines := j.unloaded(piece); lines > 0 && len(loads) < piecesAtOnce && (c.Lines > 0 || loads == nil) {
 				loads, c.Lines = append(loads, load{job: j.Job, piece: piece}), c.Lines-lines
 			}
@@ -174,7 +180,11 @@ func (f *feeder) read(ctx context.Context, loads []load) error {
 func (f *feeder) accept(p *plan.Planner, now time.Time, loads []load) {
 	for _, l := range loads {
 		j := f.jobs[planKey(l.job.Key)]
-		if j == nil || j.Upload != l.job.Upload || l.lines == nil {
+		if j == nil || j.Upload != l.job.Upload {
+			continue
+		}
+		if l.lines == nil {
+			j.failed[l.piece.Hash]++
 			continue
 		}
 		open := j.loaded[l.piece.Hash]

@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -186,4 +188,47 @@ func TestABatchThatIsGivenUpLeavesNoRecord(t *testing.T) {
 	r.eventually("the batch is recorded", func() bool { return recorded.Load() > 0 })
 	must(r.store.Finish(t.Context(), store.Finish{Outcomes: failures(requests)}))
 	r.eventually("its record is dropped", func() bool { return dropped.Load() > 0 })
+}
+
+// A lossyStore lacks some pieces.
+type lossyStore struct {
+	store.Store
+	lost []store.Piece
+}
+
+func (s lossyStore) Piece(ctx context.Context, tenant string, hash store.Digest) ([]byte, error) {
+	if slices.ContainsFunc(s.lost, func(p store.Piece) bool { return p.Hash == hash }) {
+		return nil, store.ErrUnavailable
+	}
+	return s.Store.Piece(ctx, tenant, hash)
+}
+
+// cancelWithLostPieces cancels a job whose first six lines are lost, and waits until its other four have failed.
+func cancelWithLostPieces(t *testing.T) *store.JobStatus {
+	r := newRig(t, roomy)
+	r.stop("scheduler-1")
+	job := must(r.store.CancelJob(t.Context(), r.acceptJob(2, 1, 1, 1, 1, 2, 2)))
+	r.wrap = func(s store.Store) store.Store { return lossyStore{s, job.Pieces[:5]} }
+	r.startCandidate("scheduler-2")
+	r.eventually("the lines that can be read have failed", func() bool {
+		if r.log.count("can't read a job's lines") > 60 {
+			t.Fatal("only the lost pieces are tried")
+		}
+		job = must(r.store.Job(t.Context(), job.Key))
+		return job.Failed >= 4
+	})
+	return job
+}
+
+func TestALostPieceHoldsUpNoOtherOfItsJob(t *testing.T) {
+	t.Parallel()
+	cancelWithLostPieces(t)
+}
+
+func TestACancelledJobEndsThoughAPieceIsLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "SA13")
+	if job := cancelWithLostPieces(t); job.Open() {
+		t.Errorf("%d of its %d lines have failed", job.Failed, job.Lines)
+	}
 }

@@ -39,7 +39,7 @@ func (p *Planner) SetJob(now time.Time, job queue.Job) {
 
 // Fed answers the command Feed. The lines that could be loaded have just been given to Accept.
 func (p *Planner) Fed(now time.Time, job queue.Job) {
-	p.requests.Fed(job)
+	p.requests.Fed(now, job)
 	p.SetJob(now, job)
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -201,4 +202,36 @@ func TestAVersionThatFitsNoProverIsNotActivated(t *testing.T) {
 	s.expect(strings.Contains(s.planner.WhyNoRoom(fits, tooLarge), "smallest batch needs"), "it should be refused, with what it needs")
 	s.expect(s.planner.WhyNoRoom(tooLarge, slices.Concat(fits, tooLarge)) == "", "it should stop no other switch")
 	s.expect(s.planner.WhyNoRoom(slices.Concat(tooLarge, fits), tooLarge) != "", "its canary should not be promoted")
+}
+
+// The only prover can hold one of the two versions.
+func TestAJobThatCannotBeReadKeepsNoVersionOut(t *testing.T) {
+	for class, within := range map[service.Class]time.Duration{service.Standard: deadline, service.Bulk: 3 * time.Minute} {
+		t.Run(class.String(), func(t *testing.T) {
+			s := newCluster(t, 1, prompt, separate(1, 4))
+			s.provers[0].forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 150<<20, 150<<20 }
+			s.mustPublish(scorer(0), scorer(1))
+			s.steadily(time.Minute, 1)
+			lost := s.mustSubmitJob(0, class, 1000, within)
+			lost.unreadable = true
+			s.steadily(time.Minute, 0, 1)
+			s.expectDoneInTime(s.submitJob(1, s.models[1], service.Bulk, 20_000, 10*time.Minute), s.idle)
+			s.idle((clock.FailMark + 1) * deadline)
+			lost.unreadable = false
+			if s.steadily(2*deadline, 0, 1); lost.ended.IsZero() || s.failed > 0 {
+				t.Errorf("once its piece was back, %d lines had an outcome, and %d failed", lost.decided, s.failed)
+			}
+		})
+	}
+}
+
+func TestAJobThatCannotBeReadTakesNoHeadroom(t *testing.T) {
+	s := newExchange(t, 0, 3, 4)
+	ask := service.Ask{Tenant: "0", Job: "all", Model: s.models[0].digest, Class: service.Standard, Count: 1_000_000, Within: deadline}
+	most := s.planner.AdmitJob(s.now, ask).Busy.Fit * 9 / 10
+	s.mustSubmitJob(0, service.Standard, most, deadline).unreadable = true
+	s.idle(deadline)
+	if s.trade(deadline, 100, 0); sum(s.refused) > 0 || s.quantile(0.99) > 2*prompt.Target.Seconds() {
+		t.Error("live work was refused or slow:", s)
+	}
 }

@@ -163,7 +163,7 @@ func (c *Catalog) reviseLoads(changed bool) {
 	})
 	c.place(slices.DeleteFunc(slices.Clone(c.Versions), func(v *Version) bool { return v.Shape == nil }))
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
-		if v.busy() || len(v.holders) > 0 || len(c.fleet.Live()) == 0 && v.Shape != nil || c.clock.Since(v.Wanted) <= forgetAfter {
+		if v.busy() || v.Queue.Unreadable() > 0 || len(v.holders) > 0 || len(c.fleet.Live()) == 0 && v.Shape != nil || c.clock.Since(v.Wanted) <= forgetAfter {
 			return false
 		}
 		c.requests.Forget(v.Model)

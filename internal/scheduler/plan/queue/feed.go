@@ -40,6 +40,8 @@ const (
 	urgentBytes = 32 << 20
 	// SlowRead is how long other jobs wait for a read.
 	SlowRead = 5 * time.Second
+	// A job is unreadable once its reads have failed for unreadableAfter.
+	unreadableAfter = 10 * time.Second
 	// MinRequestBytes is the memory of a small request: its header, and its share of the proofs that wait to be joined.
 	MinRequestBytes = 2 << 10
 )
@@ -180,7 +182,9 @@ func (t *Table) Feeds(now time.Time, rows map[*Queue]int) (feeds []Feed) {
 	}
 	for _, j := range t.jobs.hungry(rows, s.slow) {
 		wanted := j.Unloaded
-		if !j.failing {
+		if j.unreadable {
+			wanted = 1
+		} else if !j.failing {
 			wanted = min(wanted, j.lacks-s.loading[&j.queue.lanes[j.Lane]])
 		}
 		if wanted <= 0 {
@@ -219,7 +223,7 @@ func (s *jobs) hungry(rows map[*Queue]int, slow map[string]bool) (list []hungryJ
 			if h.lacks = rows[j.queue] - lane.Len(); j.Lane != Bulk || j.urgent {
 				h.lacks = rows[j.queue] - lane.dueBy(s.next(j))
 			}
-			if h.lacks <= 0 {
+			if h.lacks <= 0 && !j.unreadable { // whose version may be loaded only once a read has succeeded
 				continue
 			}
 			if h.place = s.next(j); slow[j.Key.Tenant] {
@@ -247,9 +251,23 @@ func (t *Table) Roomy(lane Lane) bool {
 func (t *Table) Starved() bool { return t.jobs.supply.starved }
 
 // Fed says that a job's lines have been added, or could not be. SetJob must follow.
-func (t *Table) Fed(job Job) {
-	if j := t.jobs.byKey[job.Key]; j != nil && j.read != nil {
-		j.read, j.lastRead, j.stuck = nil, j.read.began, job.Unloaded >= j.Unloaded
+func (t *Table) Fed(now time.Time, job Job) {
+	j := t.jobs.byKey[job.Key]
+	if j == nil || j.read == nil {
+		return
+	}
+	if !j.stuck {
+		j.stuckSince = j.read.began
+	}
+	j.read, j.lastRead, j.stuck = nil, j.read.began, job.Unloaded >= j.Unloaded
+	if j.stuck {
+		t.jobs.setUnreadable(j, now.Sub(j.stuckSince) >= unreadableAfter)
+	} else if j.unreadable {
+		// An outage may have ended, and the other jobs must have their room back before it is given away.
+		for _, other := range t.jobs.list {
+			other.stuckSince = now
+			t.jobs.setUnreadable(other, false)
+		}
 	}
 }
 

@@ -45,12 +45,18 @@ type OpenJob struct {
 	read     *read
 	lastRead time.Time
 	stuck    bool
+	// unreadable says that its reads have long failed, since stuckSince. Its unloaded lines then count for nothing.
+	unreadable bool
+	stuckSince time.Time
 }
 
-// Left counts the job's lines that are yet to be proved.
+// Left counts the job's lines that are yet to be proved, and can be.
 func (j *OpenJob) Left() (unloaded, loaded int) {
-	if j.failing {
+	switch {
+	case j.failing:
 		return 0, 0
+	case j.unreadable:
+		return 0, j.loaded
 	}
 	return j.Unloaded, j.loaded
 }
@@ -84,7 +90,7 @@ func (t *Table) Jobs() []*OpenJob { return t.jobs.list }
 
 // BulkDueBy reports whether any bulk job is due by the given time.
 func (t *Table) BulkDueBy(by time.Time) bool {
-	i := slices.IndexFunc(t.jobs.list, func(j *OpenJob) bool { return j.Lane == Bulk })
+	i := slices.IndexFunc(t.jobs.list, func(j *OpenJob) bool { return j.Lane == Bulk && !j.unreadable })
 	return i >= 0 && !t.jobs.list[i].Due.After(by)
 }
 
@@ -108,8 +114,19 @@ func (t *Table) SetJob(job Job) {
 }
 
 func (s *jobs) addUnloaded(j *OpenJob, lines int) {
-	j.queue.hold(j.Key.Tenant, j.Class, lines)
+	if j.unreadable {
+		j.queue.unreadable += lines
+	} else {
+		j.queue.hold(j.Key.Tenant, j.Class, lines)
+	}
 	j.Unloaded, s.unloaded = j.Unloaded+lines, s.unloaded+lines
+}
+
+func (s *jobs) setUnreadable(j *OpenJob, unreadable bool) {
+	lines := j.Unloaded
+	s.addUnloaded(j, -lines)
+	j.unreadable = unreadable
+	s.addUnloaded(j, lines)
 }
 
 // Reserve counts a job that has been admitted as open, until the given time or until SetJob tells of it.
