@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -234,4 +235,62 @@ func TestAJobThatCannotBeReadTakesNoHeadroom(t *testing.T) {
 	if s.trade(deadline, 100, 0); sum(s.refused) > 0 || s.quantile(0.99) > 2*prompt.Target.Seconds() {
 		t.Error("live work was refused or slow:", s)
 	}
+}
+
+// The job is accepted in an idle cluster. No tenant then floods, but together they ask for more than it leaves.
+func TestAnAcceptedBulkJobIsOnTimeThoughLiveWorkFillsTheCluster(t *testing.T) {
+	for _, c := range []struct {
+		provers int
+		rate    float64
+	}{{1, 20}, {1, 100}, {1, 1000}, {3, 1350}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := newExchange(t, 0, c.provers, 4)
+			s.expectDoneInTime(s.fillWithBulk(6*time.Minute), func(d time.Duration) { s.trade(d, c.rate, 0) })
+			t.Log(s.waitsOf(service.Live), s)
+			if s.drain(); s.waitsOf(service.Live).slowest > deadline.Seconds() {
+				t.Error("live work was late:", s)
+			}
+		})
+	}
+}
+
+func TestAnAcceptedBulkJobOutlastsAZoneThatIsLostAfterAFlood(t *testing.T) {
+	for _, class := range []service.Class{service.Live, service.Standard} {
+		t.Run(class.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newExchange(t, 0, 3, 4)
+			j := s.fillWithBulk(10 * time.Minute)
+			s.expectDoneInTime(j, func(d time.Duration) {
+				for range d / step {
+					for range s.arrivals(3000) {
+						s.submitAs(1, s.models[0], class, 0)
+					}
+					s.advance()
+				}
+				if j.Due.Sub(s.now) < 5*time.Minute {
+					s.kill(s.provers[0])
+				}
+			})
+		})
+	}
+}
+
+func TestSmallBulkJobsThatAreDueSoonHaveNoLiveWorkRefused(t *testing.T) {
+	t.Parallel()
+	s := newExchange(t, 0, 8, 4)
+	for i := range time.Duration(200) {
+		s.submitJob(0, s.models[0], service.Bulk, 10, (2+i%20)*time.Second)
+		s.trade(time.Second, 400, 0)
+	}
+	if s.keptPromises(); len(s.jobs) < 50 {
+		t.Error("jobs accepted:", len(s.jobs))
+	}
+}
+
+func TestASmallBulkJobIsOnTimeThoughLiveWorkFillsTheCluster(t *testing.T) {
+	t.Parallel()
+	s := newExchange(t, 0, 3, 4)
+	j := s.mustSubmitJob(0, service.Bulk, 3000, time.Minute)
+	s.expectDoneInTime(j, func(d time.Duration) { s.trade(d, 6000, 0) })
 }

@@ -11,9 +11,18 @@ import (
 // come out of what an overloaded cluster delivers.
 const passingShare = 0.15
 
+// frugalShare is half of what a bulk job with no slack leaves to other work.
+const frugalShare = (1 - clock.LateMark) / 2
+
 // A pacer limits batches' fixed costs and padding to a share of the provers' time, and to a share of the sealers'
-// and the stores'. Each batch adds to some debts, which time pays off. The fields are the times at which they will be paid.
-type pacer struct{ provers, stores, passing time.Time }
+// and the stores'. Each batch adds to some debts, which time pays off. The times are when they will be paid.
+type pacer struct {
+	provers, stores, passing time.Time
+	frugal                   bool
+}
+
+// SetFrugal says whether fixed costs must keep to frugalShare. Live batches then grow, and miss the target, so that fewer requests are refused.
+func (c *Batcher) SetFrugal(frugal bool) { c.pacer.frugal = frugal }
 
 // An overhead is the seconds that a batch takes of the provers beyond its requests' rows, and of the sealers or the stores.
 type overhead struct{ provers, stores float64 }
@@ -36,7 +45,11 @@ func (c *pacer) allowsPassing(now time.Time, target time.Duration) bool {
 // charge adds a batch to the debts. Earlier debt beyond the target latency is forgiven: it comes
 // from batches that had to close whatever the pacer said.
 func (c *pacer) charge(now time.Time, target time.Duration, o overhead) {
-	borrow(&c.provers, now, target, o.provers/capacity.MaxFixedShare)
+	share := capacity.MaxFixedShare
+	if c.frugal {
+		share = frugalShare
+	}
+	borrow(&c.provers, now, target, o.provers/share)
 	borrow(&c.stores, now, target, o.stores/capacity.MaxStoringShare)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -28,8 +29,8 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	return &admission.Verdict{Admitted: permit != nil, Busy: busy}
 }
 
-// leastSpare is the smallest part of the fleet that admission expects to be left with.
-const leastSpare = 1.0 / 9
+// kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
+func kept(menu *capacity.Menu) float64 { return max(menu.Bulk.Pool.Spare, 1.0/9) }
 
 // admitBulk counts only on the provers that would outlast the largest zone or prover.
 // It leaves the last of the room to the tenants that have no bulk work yet.
@@ -41,7 +42,7 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 		}
 	}
 	menu := v.Menu.Short()
-	ahead, behind, kept := h.batcher.Backlog(v).Total, math.Inf(1), max(menu.Bulk.Pool.Spare, leastSpare)
+	ahead, behind, kept := h.batcher.Backlog(v).Total, math.Inf(1), kept(menu)
 	h.eachBulk(v.Team, func(j *queue.OpenJob, work float64) {
 		if j.Due.After(due) {
 			behind = min(behind, h.spare(clock.DueMark, j.Due, kept)-work)
@@ -63,13 +64,41 @@ func (h *Headroom) spare(mark float64, due time.Time, kept float64) float64 {
 	return mark * due.Sub(h.clock.Now).Seconds() * h.batcher.LeftForBulk(kept)
 }
 
-// bulkSlack is how much more work could pass the bulk jobs, besides the live load, and leave them all on time.
-// Nothing is refused for the sake of a job that the whole cluster could no longer finish in time.
-func (h *Headroom) bulkSlack() float64 {
-	slack, share := math.Inf(1), clock.LateMark*(1-h.batcher.PeakLiveLoad())
+// A bulkSlack is how many more seconds of work could pass the bulk jobs, and leave them all on time.
+type bulkSlack struct {
+	// besideLive allows for live work to go on as it has, and afterLoss for the loss of the largest zone or prover too.
+	besideLive, afterLoss float64
+	// alone allows for neither. The heavier tenants must stop sooner, at aloneHeavy.
+	alone, aloneHeavy float64
+	// short says that a job has no slack beside live work, and needs most of the cluster's time.
+	short bool
+}
+
+// BulkIsShort reports whether live work will soon be refused for the sake of a bulk job, unless it takes less time.
+func (h *Headroom) BulkIsShort() bool { return h.bulkSlack(false).short }
+
+// bulkSlack leaves out the jobs that the whole cluster could no longer finish in time, so nothing is refused for their sake.
+func (h *Headroom) bulkSlack(forJob bool) bulkSlack {
+	slack, notLive := bulkSlack{besideLive: math.Inf(1), afterLoss: math.Inf(1), alone: math.Inf(1), aloneHeavy: math.Inf(1)}, 1-h.batcher.PeakLiveLoad()
 	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
-		if left, menu := j.Due.Sub(h.clock.Now).Seconds(), h.catalog.Version(j.Model).Menu; work < left && menu != nil {
-			slack = min(slack, share*left-work-menu.Short().Steady.Tail)
+		left, v := j.Due.Sub(h.clock.Now).Seconds(), h.catalog.Version(j.Model)
+		if h.work.Halted(v) {
+			return
+		}
+		menu := v.Menu.Short()
+		unloaded, loaded := j.Left()
+		if work-menu.Price()*float64(loaded) >= left || left <= 0 { // its loaded lines may be nearly done
+			return
+		}
+		// A mark's slack shrinks with the time that is left. So a job also keeps, to its end, as much as a request is admitted with.
+		cushion := (1 - clock.LateMark) * min(j.Due.Sub(j.Accepted), h.clock.Deadline).Seconds()
+		needs := work + menu.Cover(unloaded+loaded).Tail + cushion
+		with := func(share float64) float64 { return clock.LateMark*share*left - needs }
+		slack.besideLive = min(slack.besideLive, with(notLive))
+		slack.afterLoss = min(slack.afterLoss, with(min(notLive, kept(menu))))
+		if forJob || j.Guarded {
+			slack.alone, slack.aloneHeavy = min(slack.alone, with(1)+cushion/2), min(slack.aloneHeavy, with(1)+cushion/4)
+			slack.short = slack.short || with(notLive) < 0 && work > clock.AdmitMark*left
 		}
 	})
 	return slack
@@ -92,11 +121,14 @@ func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work fl
 	}
 }
 
-// FindUrgent finds the bulk jobs that could be late if the tenants took equal turns.
+// FindUrgent finds the bulk jobs that could be late if the tenants took equal turns, and those that live work could make late.
 func (h *Headroom) FindUrgent() {
 	own, all, loaded := map[string]float64{}, 0.0, 0.0
 	upTo := map[*queue.OpenJob]float64{} // its tenant's work up to its end
 	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
+		if work > h.clock.Target.Seconds() {
+			j.Guard()
+		}
 		_, lines := j.Left()
 		loaded += float64(lines) * h.catalog.Version(j.Model).BulkPrice // which have their places already
 		own[j.Key.Tenant] += work - all

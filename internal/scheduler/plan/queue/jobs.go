@@ -31,6 +31,9 @@ type OpenJob struct {
 	Place time.Time
 	// Pressing says that it is a bulk job which can wait no longer for its version to be loaded.
 	Pressing bool
+	// Guarded says that light live work may be refused for its sake. A small bulk job needs only the gaps between
+	// live batches, unless those are backed up.
+	Guarded bool
 
 	queue  *Queue
 	lines  []*request // the loaded ones, and some that are gone
@@ -63,6 +66,9 @@ func (j *OpenJob) Left() (unloaded, loaded int) {
 
 // Press sets Pressing, for good.
 func (j *OpenJob) Press() { j.Pressing = true }
+
+// Guard sets Guarded, for good.
+func (j *OpenJob) Guard() { j.Guarded = true }
 
 // started counts the job's lines that are in batches.
 func (j *OpenJob) started() (lines int) {
