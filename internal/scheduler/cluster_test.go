@@ -84,6 +84,8 @@ type rig struct {
 
 	// within is how soon the requests that the rig accepts are due.
 	within time.Duration
+	// stampedAt is the least served time by which they are stamped.
+	stampedAt time.Duration
 	// wrap, if it is set, stands between the store and each candidate that starts.
 	wrap func(store.Store) store.Store
 
@@ -138,6 +140,13 @@ func newRig(t testing.TB, deadline time.Duration) *rig {
 }
 
 func newRigFor(t testing.TB, plan deploy.Plan) *rig {
+	r := newRigWithNoScheduler(t, plan)
+	r.startCandidate("scheduler-1")
+	r.eventually("there is a scheduler", func() bool { return r.gateway.Status().Scheduler == "scheduler-1" })
+	return r
+}
+
+func newRigWithNoScheduler(t testing.TB, plan deploy.Plan) *rig {
 	r := &rig{
 		TB: t, Cluster: storetest.Start(t, plan),
 		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
@@ -159,8 +168,6 @@ func newRigFor(t testing.TB, plan deploy.Plan) *rig {
 	r.publish("fraud", demo())
 	r.gateway = r.startGateway("gateway-1")
 	r.startSealer("sealer-1")
-	r.startCandidate("scheduler-1")
-	r.eventually("there is a scheduler", func() bool { return r.gateway.Status().Scheduler == "scheduler-1" })
 	return r
 }
 
@@ -292,7 +299,7 @@ func (r *rig) acceptAt(n int, accepted time.Time) []store.Request {
 func (r *rig) acceptFor(name string, n int, accepted time.Time) []store.Request {
 	card, active := r.models[name].manifest.Card(), must(r.store.Catalog(r.Context())).Active[name]
 	requests := make([]store.Request, n)
-	expires := r.served() + clock.FailMark*r.Config("scheduler-1").Deadline.Duration
+	expires := max(r.served(), r.stampedAt) + clock.FailMark*r.Config("scheduler-1").Deadline.Duration
 	var wg sync.WaitGroup
 	for i := range requests {
 		q := &requests[i]
