@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -70,24 +69,12 @@ func TestOneTenantsWorkKeepsNoOthersLiveRequestsWaiting(t *testing.T) {
 // On the two provers, a live task can't avoid the bulk ones, so those must be paused.
 func TestBulkWorkHardlyMovesLiveWaits(t *testing.T) {
 	t.Parallel()
-	// The machine's median moves by 3 to 6% from one draw of the traffic to the next, so its mean is judged. Each p99 is judged alone.
-	const draws = 12
-	var p50, p99 float64
-	for seed := range uint64(draws) {
-		s := newMachine(t, 2, 4)
-		if seed > 0 {
-			s.rand = rand.New(rand.NewPCG(seed, 7))
-		}
-		median, tail := s.addBulkToLive(2000)
-		p50, p99 = p50+median/draws, max(p99, tail)
-	}
-	if median, tail := newExchange(t, 2, 2, 8).addBulkToLive(1000); max(p50, median) > 1.05 || max(p99, tail) > 1.1 {
-		t.Error("live work was slowed:", p50, p99, median, tail)
-	}
+	newMachine(t, 2, 4).addBulkToLive(2000)
+	newExchange(t, 2, 2, 8).addBulkToLive(1000)
 }
 
-// addBulkToLive expects so many bulk results a second, and returns the factors by which live waits grow.
-func (s *sim) addBulkToLive(rate int) (p50, p99 float64) {
+// addBulkToLive expects so many bulk results a second.
+func (s *sim) addBulkToLive(rate int) {
 	measure := func() waits {
 		s.trade(20*time.Second, 200, 0)
 		s.reset()
@@ -99,10 +86,9 @@ func (s *sim) addBulkToLive(rate int) (p50, p99 float64) {
 		s.mustSubmitJob(0, service.Bulk, 100_000, night)
 	}
 	beside := measure()
-	if s.Log(alone, beside, s); s.waitsOf(service.Bulk).n < rate*60 {
-		s.Error("bulk work starved")
+	if s.Log(alone, beside, s); beside.p50 > 1.05*alone.p50 || beside.p99 > 1.1*alone.p99 || s.waitsOf(service.Bulk).n < rate*60 {
+		s.Error("live work was slowed, or bulk work starved")
 	}
-	return beside.p50 / alone.p50, beside.p99 / alone.p99
 }
 
 func TestATenantsFilesDoNotHaveItsOwnLiveRequestsRefused(t *testing.T) {

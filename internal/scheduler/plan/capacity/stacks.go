@@ -28,8 +28,8 @@ type stacks struct {
 	versions int
 	// sealers is how many seals can be made at once.
 	sealers float64
-	// busy is the predicted core-seconds of the batches that have lately closed in a second.
-	busy float64
+	// busy is the predicted core-seconds of the batches that have lately closed in a second. notBulk leaves out the bulk ones.
+	busy, notBulk float64
 }
 
 // StackSizes are all the sizes that there are.
@@ -49,13 +49,15 @@ func (m *Meter) LimitStacks(memory int64, seconds float64, versions int) {
 	}
 }
 
-// SetBusy says how many predicted core-seconds of batches have lately closed in a second.
-func (m *Meter) SetBusy(cores float64) { m.busy = cores }
+// SetBusy says how many predicted core-seconds of batches have lately closed in a second, and how many of those were not bulk.
+func (m *Meter) SetBusy(cores, notBulk float64) { m.busy, m.notBulk = cores, notBulk }
 
 // Headway is how long after one stack urgent members wait for company.
-func (m *Meter) Headway() time.Duration {
+func (m *Meter) Headway() time.Duration { return m.headway(m.busy) }
+
+func (m *Meter) headway(busy float64) time.Duration {
 	fixed := m.sizes[0].Stack.CoreSeconds + m.sizes[0].Seal.CoreSeconds
-	return time.Duration(float64(timetable.MaxHeadway) / max(1, headwayShare*m.busy*timetable.MaxHeadway.Seconds()/fixed))
+	return time.Duration(float64(timetable.MaxHeadway) / max(1, headwayShare*busy*timetable.MaxHeadway.Seconds()/fixed))
 }
 
 // costsOf returns those by which one of a version's tasks is measured.

@@ -100,6 +100,9 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	}
 	b := w.add(v, f.Class, members, keepUntil)
 	w.closed.Add(w.clock.Now, f.Class.CoreSeconds())
+	if b.Service != service.Bulk {
+		w.notBulk.Add(w.clock.Now, f.Class.CoreSeconds())
+	}
 	if b.Service == service.Live {
 		w.live.Add(w.clock.Now, float64(b.Requests))
 	}

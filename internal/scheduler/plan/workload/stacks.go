@@ -42,7 +42,7 @@ func (w *Workload) limitStacks() {
 			inUse++
 		}
 	}
-	w.meter.SetBusy(w.closed.At(w.clock.Now))
+	w.meter.SetBusy(w.closed.At(w.clock.Now), w.notBulk.At(w.clock.Now))
 	w.meter.LimitStacks(memory[len(memory)/2], stackShare*w.clock.Target.Seconds(), inUse)
 }
 
