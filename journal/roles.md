@@ -47,6 +47,6 @@ but its tasks in flight are done again, so the aim of 1 s is not met.
 ## What remains
 
 - **The probes of the bucket stay**, and [a part of S86](bugs/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md).
-- A scheduler that is starved of processor time, but ticks within 10 s, keeps its office. It no longer seals, so it needs far less.
+- A scheduler that is starved of processor time, but ticks within 10 s, kept its office, until [KN24](bugs/KN24-a-starved-scheduler-kept-its-office.md) was fixed.
 
 Zones, added nodes and a quicker handover [came later](routine-change.md).

@@ -1,18 +1,26 @@
-# KN28. Later live work can make a bulk job late
+# KN28. Later live work could make a bulk job late
 
-An audit of what the project had admitted listed this. **It is still open.**
+An audit of what the project had admitted listed this. In simulation an idle cluster took the largest job that it would, due in six minutes, and forty tenants then began to send live requests.
 
-**Cause.** Live requests that are within their tenants' shares are never refused for the sake of a bulk job, and always go first.
+**Cause.** Live requests within their tenants' shares were never refused for the sake of a bulk job. And a flood could spend the room that admission had left for a lost zone.
 
-**Tried.** [Admission now leaves room for a lost zone](SC3-bulk-jobs-had-no-room-for-a-lost-prover.md), and live work may grow into that room. In simulation an idle cluster took
-the largest job that it would, due in six minutes, and forty tenants then began to send live requests:
+**Fix.** Later work gives way in four steps (`plan/headroom/jobs.go`). A flood is refused once the job could not outlast a lost zone. Standard work is refused once the job has no slack beside live work.
+When the job needs two thirds of the cluster, live batches grow, so that their fixed costs fall. Last, live requests are answered busy, as far as the job needs.
 
-| Provers | The job was on time beside | It was late beside |
-|---|---|---|
-| 1 | 20 a second, 53% of the cluster's time | 100 a second, 67% |
-| 3 | 600 a second, 71% | 900 a second, an overload |
-| 8 | 2,400 a second, 69% | 3,600 a second, an overload |
+| Provers | Live requests a second | Lines on time before | Now | Live requests refused now |
+|---|---|---|---|---|
+| 1 | 20 | 83% | all | 3% |
+| 1 | 100 | 58% | all | 12% |
+| 3 | 600 | all | all | none |
+| 3 | 1,350, an overload | 34% | all | 35% |
 
-**Left.** Only refusing light tenants' live requests could keep the job's deadline then. That was not built, since one tenant's large job could have all the others' refused for hours.
+**What failed.**
 
-**Test.** `TestAnAcceptedBulkJobIsOnTimeThoughLiveWorkFillsTheCluster`, which is expected to fail.
+- Giving a job up once its work exceeded its time. That counted a nearly finished batch in full, so jobs were given up in their last minute.
+- Refusals alone, with no larger batches. The first two rows then had 23% and 44% refused.
+- A slack of 14% of the time left, and no more. It vanishes at the end, and the last lines were late.
+- Refusing live work for every job. Jobs of ten lines with tight deadlines then had 0.5% of the brief's load refused. Now a job is guarded only once it, with the backlog before it, has exceeded the target latency.
+
+**Test.** `TestAnAcceptedBulkJobIsOnTimeThoughLiveWorkFillsTheCluster`, `TestAnAcceptedBulkJobOutlastsAZoneThatIsLostAfterAFlood` and `TestSmallBulkJobsThatAreDueSoonHaveNoLiveWorkRefused`.
+
+**Cost.** Bulk jobs that fill an idle cluster can have other tenants' live work slowed, and then refused, until their deadline. With three equal zones that takes a live load of about half of the cluster, over the jobs' whole time.

@@ -1,0 +1,15 @@
+# SA13. The lines of a lost piece can't be cancelled
+
+We found this by reading the scheduler. **It is still open.** If every copy of a job's piece is lost, its lines stay pending after a cancellation, and the tenant's erasure waits for them.
+
+**Cause.** A failure names its line's ID and input commitment, and only the piece has those.
+
+| Way out | Why not |
+|---|---|
+| Fail the lines by their numbers alone | The job's acceptance has one hash of all its IDs and commitments. An audit could never match it, and would accuse an honest cluster |
+| Have the scheduler mark the job as lost | Nothing tells it a lost piece from one whose stores are away. It would give up accepted work during an outage |
+| Keep the IDs in the ledger too | That is the cost which [jobs](../jobs.md) exist to avoid |
+
+So giving the job up is left to an operator, as other losses are. Meanwhile it [takes no room](SA11-a-job-that-could-not-be-read-kept-its-room.md), and [its other lines end](SA12-a-lost-piece-held-up-the-rest-of-its-job.md).
+
+**Test.** `TestACancelledJobEndsThoughAPieceIsLost`, which is expected to fail.
