@@ -1,6 +1,5 @@
 """Models that prepare could read rightly for their samples, and wrongly for some requests."""
 
-import unittest
 from typing import Any
 
 import numpy as np
@@ -170,7 +169,21 @@ class MisreadingsTest(test_fidelity.FidelityTest):
             graph = model(f"(float[N, 4] x) => (float[N, 4] y) {{ s = Sigmoid(x) {nodes} }}", last=[1], tiny=1e-7)
             self.assertEqual(self.marks(graph, x=gain * normal(100, 4)), [])
 
-    @unittest.expectedFailure  # VC9
+    def test_equal_results_of_unequal_values_are_right_or_marked(self) -> None:
+        a, b = f32(random.uniform(8, 18, (2, 300, 1)))
+        a[:9] = b[:9] = normal(9, 1)
+        for nodes in ["p = Sigmoid(a) q = Sigmoid(b)", "p = Tanh(a) q = Tanh(b)", "l = Log(a) m = Log(b) p = Neg(l) q = Neg(m)"]:
+            for test in ("Greater", "Equal"):
+                with self.subTest(nodes, test=test):
+                    marked = self.marks(model(TWO % f"{nodes} c = {test}(p, q) y = Cast<to = 1>(c)"), a=a, b=b)
+                    self.assertGreaterEqual(min(marked, default=9), 9)
+
+    def test_a_jump_in_the_tail_of_a_function_is_right_or_marked(self) -> None:
+        for nodes in ["s = Sigmoid(x) c = Less(s, tiny)", "s = Sigmoid(x) c = Greater(s, one)", "s = Tanh(x) c = Greater(s, one)"]:
+            with self.subTest(nodes):
+                self.marks(model(ONE % f"{nodes} y = Cast<to = 1>(c)", tiny=1e-7, one=1.0), x=column(0, 1, *np.linspace(-19, 19, 2000)))
+
     def test_the_greatest_of_sigmoids_that_are_nearly_1_is_right_or_marked(self) -> None:
         graph = model("(float[N, 4] x) => (int64[N, 1] y) { s = Sigmoid(x) y = ArgMax<axis = 1>(s) }")
         self.marks(graph, x=np.r_[normal(2, 4), f32(random.uniform(8, 20, (300, 4)))])
+        self.assertEqual(self.marks(graph, x=np.r_[4 * normal(100, 4), f32([[0, 3, 3, 1], [5, 30, 40, 20]])]), [])

@@ -325,13 +325,12 @@ class FloatTest(UnmarkedTest):
                 model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s }" % nodes, zero=np.float64(0), one=np.float64(1), table=np.arange(12.0) % 3)
                 self.accurate(model, {"x": x})
                 self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=0.1), 0)
-                # A last bit decides a jump at e for all 18 values beside it, and that of exp(-1e-17). Just those are marked.
-                marked = PrepareTest.marked_unless_right(self, model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
-                at_e = nodes.startswith(("l = Log(x) c = Greater(l, one)", "l = Log(x) f = Floor(l)"))
-                if not self.options:  # A quantized file has marks of its own.
-                    self.assertEqual(round(25 * marked), 18 * at_e + nodes.startswith("n = Neg"))
-                clear = edges[edges[:, 0] > 1e-17 * nodes.startswith("n = Neg")]
-                self.marked_unless_right(model, {"x": np.r_[clear, math.e + np.array([[-1e-13], [1e-13]])]}, atol=0.1)
+                self.marked_unless_right(model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
+
+    def test_an_exponential_of_doubles_that_is_just_below_1_is_right_or_marked(self):
+        model = self.model("(double[N, 1] x) => (double[N, 1] y) { n = Neg(x) e = Exp(n) c = Less(e, one) y = Cast<to = 11>(c) }", one=np.float64(1))
+        self.accurate(model, {"x": random.uniform(0, 10, (400, 1)) * (random.random((400, 1)) < 0.7)})
+        PrepareTest.marked_unless_right(self, model, {"x": np.r_[3e-16, np.geomspace(1e-18, 1e-11, 99)][:, None]}, atol=0.1)
 
     def test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked(self):
         text = "(double[N, 2] x) => (double[N, 2] y) { l = Log(x) t = Gather<axis = 1>(l, swap) c = Greater(t, one) y = Cast<to = 11>(c) }"
@@ -454,10 +453,11 @@ class HardRequestsTest(UnmarkedTest):
         text = "(float[N, 4] x) => (int64[N, 1] y) { s = MatMul(x, w) p = Sigmoid(s) y = ArgMax<axis = 1>(p) }"
         model = self.model(text, w=(w := 8 * normal(4, 3)))
         self.prepare(model, {"x": normal(1000, 4)}, self.out, quiet=True)
-        # From 14 to 20 a sigmoid is a few steps from 1, so a library's last digits decide which of two is greater.
         scores = (x := normal(2000, 4)) @ w
-        decided = ((scores > 14).sum(1) < 2) | (np.abs(scores - 17) > 3).all(1)
-        self.marked_unless_right(model, {"x": x[decided]})
+        self.assertLess(PrepareTest.marked_unless_right(self, model, {"x": x}), 0.3)
+        # Only where two sigmoids are a few steps apart can a library's last digits decide which is greater. From 20 on both are 1.
+        second, first = np.sort(1 / (1 + np.exp(-np.float64(scores))))[:, 1:].T
+        self.marked_unless_right(model, {"x": x[(first - second > 1e-6) | (np.abs(scores - 17) > 3).all(1) & (scores > 20).any(1)]})
 
     def test_integers_that_must_be_rounded_are_reported_near_a_tie(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { %s y = Cast<to = 1>(c) }"

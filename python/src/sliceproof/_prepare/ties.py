@@ -3,6 +3,9 @@
 Each such function's result gets a least and a greatest value that hold ours and ONNX Runtime's. Rounding keeps the order of
 numbers, so the same nodes, run on those bounds, bound whatever follows. A jump that is the same at all of them is the model's.
 A product of matrices ends the bounds, since the order of its terms is nobody's to know.
+
+Any engine gives equal results for equal operands, so those tie everywhere. A bounded value's pedigree tells them from
+results that are equal only here: it is the same formula, with the inexact functions left out.
 """
 
 import functools
@@ -20,7 +23,7 @@ Bounds = tuple[Value, Value]
 
 _UNIT = 2.0**-23  # of float32's last place
 _LOG_UNIT, _EXP_UNIT = 2.0**-50, 1.8e-13  # what stands for it in the card's series for doubles
-_JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves"}
+_JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves", "ArgMax"}
 # These grow with each of their operands.
 _RISING = g.MOVES | {"Concat", "Add", "Max", "Min", "Where", "Sqrt", "Single", "Widened", "Present"}
 _RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Features"}
@@ -32,22 +35,49 @@ _ERRORS = {
     "Sigmoid": (0, 3),
     **dict.fromkeys(("Sin", "Cos", "Tan", "Elu", "Selu", "Celu", "Gelu", "Mish"), (10, 3)),
 }
-_RANGES = {"Sigmoid": (0, 1), **dict.fromkeys(("Tanh", "Erf", "Sin", "Cos"), (-1, 1))}
+# ONNX Runtime's Sigmoid and Tanh can pass 1, just before the operands from which they are 1 for every engine.
+_RANGES = {"Sigmoid": (0, 2), **dict.fromkeys(("Erf", "Sin", "Cos"), (-1, 1))}
+_FLAT = {"Sigmoid": 18, "Tanh": 10}
+_CHOICES = {"Max", "Min", "ReduceMax"}
 
 
 def guards(results: Sequence[Tensor]) -> list[Tensor]:
     bounds: dict[Tensor, Bounds] = {}
     features: dict[Tensor, Bounds] = {}  # of trees. Only the splits on a request's way count, so their ranks have no guards
-    found = []
-    for t in g.ancestors([t for t in g.ancestors(results) if t.op in _JUMPS]):
+    pedigrees: dict[Tensor, Value] = {}
+    tensors, found = g.ancestors(results), []
+    counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
+    for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
         is_near = any(x in bounds for x in t.tensors)
-        if t.op in _JUMPS and (is_near or t.op == "Leaves"):
+        if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
             fault = f"{t.origin} is so near a jump that the last bits of an earlier function decide it"
-            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds), False, fault)
+            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds, pedigrees), False, fault)
         if _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow"}:
             double = _is_fine(t) if _is_inexact(t) else t.double
             (features if t.op == "Features" else bounds)[t] = g.noted(functools.partial(_bounds, t, bounds), double, t.origin)
+            pedigrees[t] = g.noted(functools.partial(_pedigree, t, pedigrees), double, t.origin)
     return found
+
+
+def _is_clamp(t: Tensor) -> bool:
+    """Whether t chooses between the two values that it compares. That is no jump."""
+
+    def same(a: Value, b: Value) -> bool:
+        return a is b if isinstance(a, Tensor) or isinstance(b, Tensor) else np.array_equal(a, b)
+
+    if t.op != "Where" or not isinstance(test := t.args[0], Tensor) or test.op not in ("Less", "AtMost"):
+        return False
+    return any(all(map(same, sides, t.args[1:])) for sides in (test.args, test.args[::-1]))
+
+
+def _pedigree(t: Tensor, pedigrees: Mapping[Tensor, Value]) -> Value:
+    operands = [pedigrees.get(x, x) if isinstance(x, Tensor) else x for x in t.args]
+    if _is_inexact(t):  # Each function has a gain of its own.
+        return mul(functools.reduce(lambda a, b: add(a, mul(b, np.pi)), operands), 0.9 ** (1 + [*_ERRORS, "Pow", "Half"].index(t.op)))
+    if t.op not in _CHOICES:
+        return operands[0] if t.op == "Sqrt" else _on(t, pedigrees)
+    is_chosen = apply("Equal", t, t.args[0])
+    return _on(t, {t.source: where(is_chosen, operands[0], -np.inf)}) if t.op == "ReduceMax" else where(is_chosen, *operands)
 
 
 def _is_inexact(t: Tensor) -> bool:
@@ -98,8 +128,12 @@ def _error(t: Tensor) -> Value:
     if t.op != "Pow":
         relative, absolute = _ERRORS[t.op]
         error = add(mul(size, relative * unit), absolute * unit)
-        if t.op == "Sigmoid":  # Far out in its tail, ONNX Runtime's is only noise, and ours is the function's.
-            error = apply("Min", error, mul(size, 2.0**-8))
+        if t.op in _FLAT and not t.double:
+            error = where(less(apply("Abs", x) if t.op == "Tanh" else x, _FLAT[t.op]), error, 0)
+        if t.op == "Log" and _is_fine(t):  # Engines agree on which side of 1 the logarithm of each double lies.
+            error = apply("Min", error, mul(apply("Abs", sub(t, 1)), 0.25))
+        if t.op == "Exp":  # So small an operand gives 1.
+            return where(less(apply("Abs", x), 2.0**-55), 0, error)
         return error if t.op == "Softplus" else where(apply("Equal", x, 0), 0, error)
     p, logarithm = t.args[1], apply("Min", apply("Abs", apply("Log", size)), 750)
     is_exact = add(mul(mul(is_whole(x), is_whole(p)), less(logarithm, np.log(g.EXACT))), add(apply("Equal", x, 1), apply("Equal", p, 0)))
@@ -107,12 +141,27 @@ def _error(t: Tensor) -> Value:
     return where(less(0, is_exact), 0, mul(mul(size, unit), units))
 
 
-def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> list[Value]:
+def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds], pedigrees: Mapping[Tensor, Value]) -> list[Value]:
     """Returns the guards of a jump. A NaN passes them, since it is one for every engine."""
-    counts: Value = np.ones(())
-    if len(t.tensors) == 2 and all(x in bounds for x in t.tensors):  # If those are equal they are one value, as in p == max(p).
-        counts = sub(1, apply("Equal", *t.tensors))
-    return [sub(1, mul(less(*_extremes(sides)), counts)) for sides in _sides(t, bounds)]
+    if t.op == "ArgMax":
+        return [_unrivalled(t.source, bounds[t.source], pedigrees[t.source])]
+    if len(t.tensors) != 2 or not all(x in bounds for x in t.tensors):
+        return [sub(1, less(*_extremes(sides))) for sides in _sides(t, bounds)]
+    tests = g.noted(lambda: [apply("Equal", *t.tensors), apply("Equal", *(pedigrees[x] for x in t.tensors))], t.double, t.origin)
+    # One value is at its least on both sides, or at its greatest, as in p == max(p).
+    return [sub(1, where(mul(*tests), less(*_extremes([*sides[:2], sides[-1]])), less(*_extremes(sides)))) for sides in _sides(t, bounds)]
+
+
+def _unrivalled(x: Tensor, bounds: Bounds, pedigree: Value) -> Value:
+    """Is 1 if all the values that could be a row's greatest are one value, or are exact."""
+    low, high = bounds
+    is_out = less(high, g.reduce("ReduceMax", low, [-1]))
+
+    def greatest(y: Value) -> Value:
+        return g.reduce("ReduceMax", where(is_out, -np.inf, y), [-1])
+
+    differ = add(*(less(mul(greatest(mul(y, -1)), -1), greatest(y)) for y in (x, pedigree)))
+    return sub(1, less(0, mul(differ, greatest(less(low, high)))))
 
 
 def _sides(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Iterator[list[Value]]:
