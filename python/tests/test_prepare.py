@@ -35,6 +35,7 @@ random = np.random.default_rng(0)
 onnxruntime.set_default_logger_severity(3)  # it would warn of every constant that a model doesn't use
 
 QUANTIZED = {"bits": "auto", "tolerance": 0.05}
+ON_TIES = random.normal(size=(1000, 3)) * 10.0 ** random.integers(-6, -1, (1000, 1))  # steps from a tie, some far below float32's
 
 
 def normal(*shape):
@@ -494,6 +495,8 @@ class HardRequestsTest(UnmarkedTest):
                 x[:, :1] = np.arctanh((near - np.tanh(x[:, 1:]) @ w[1:]) / 3)
                 self.marked_unless_right(model, {"x": x}, atol=0.01)
                 self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
+                x[:, :1] = np.arctanh((tie + ON_TIES[:, :1] - np.tanh(x[:, 1:]) @ w[1:]) / 3)
+                PrepareTest.marked_unless_right(self, model, {"x": x}, atol=0.01)
 
     def test_a_class_is_reported_if_it_nearly_ties(self):
         text = "(float[N, 4] x) => (%s y) { h = Tanh(x) s = MatMul(h, w) %s }"
@@ -509,6 +512,7 @@ class HardRequestsTest(UnmarkedTest):
                 near = 0.3 + self.offsets(3)
                 self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
                 self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01)
+                PrepareTest.marked_unless_right(self, model, {"x": np.float32(np.arctanh((0.3 + ON_TIES) @ np.linalg.pinv(w)))}, atol=0.01)
 
     def test_a_jump_that_is_small_beside_the_samples_is_reported(self):
         text = "(float[N, 3] x) => (float[N, 1] y) { s = ReduceSum(x, axis) c = Greater(s, k) y = Where(c, s, zero) }"

@@ -2,7 +2,7 @@
 
 Each such function's result gets a least and a greatest value that hold ours and ONNX Runtime's. Rounding keeps the order of
 numbers, so the same nodes, run on those bounds, bound whatever follows. A jump that is the same at all of them is the model's.
-A product of matrices ends the bounds, since the order of its terms is nobody's to know.
+A product of matrices ends the bounds, which would grow with each layer. The last one gets new ones, for the order of its terms.
 
 Any engine gives equal results for equal operands, so those tie everywhere. A bounded value's pedigree tells them from
 results that are equal only here: it is the same formula, with the inexact functions left out.
@@ -26,13 +26,13 @@ _LOG_UNIT, _EXP_UNIT = 2.0**-50, 1.8e-13  # what stands for it in the card's ser
 _JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves", "ArgMax"}
 # These grow with each of their operands.
 _RISING = g.MOVES | {"Concat", "Add", "Max", "Min", "Where", "Sqrt", "Single", "Widened", "Present"}
-_RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Features"}
+_RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Dropped", "Features"}
 _EXACT = {"Mul", "Div", "Abs", "Nonzero", "LeakyRelu", "PRelu", "HardSigmoid", "HardSwish", "Softsign", "ThresholdedRelu", "Remainder"}
 # How far two engines may differ in a function: in units of its result's last place, and of that of 1.
-_ERRORS = {
+_ERRORS: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("Log", "Exp"), (5, 0)),
     **dict.fromkeys(("Tanh", "Erf", "Atan", "Sinh", "Cosh", "Softplus"), (10, 0)),
-    "Sigmoid": (0, 3),
+    "Sigmoid": (0, 2.5),
     **dict.fromkeys(("Sin", "Cos", "Tan", "Elu", "Selu", "Celu", "Gelu", "Mish"), (10, 3)),
 }
 # ONNX Runtime's Sigmoid and Tanh can pass 1, just before the operands from which they are 1 for every engine.
@@ -47,16 +47,36 @@ def guards(results: Sequence[Tensor]) -> list[Tensor]:
     pedigrees: dict[Tensor, Value] = {}
     tensors, found = g.ancestors(results), []
     counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
+    layers = [t for t in tensors if _is_layer(t)]
+    summed = set(layers) - set(g.ancestors([t.source for t in layers]))  # the last layers, and then what they bound
     for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
-        is_near = any(x in bounds for x in t.tensors)
+        is_near, is_summed = any(x in bounds for x in t.tensors), not summed.isdisjoint(t.tensors)
         if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
             fault = f"{t.origin} is so near a jump that the last bits of an earlier function decide it"
-            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds, pedigrees), False, fault)
-        if _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow"}:
+            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds, pedigrees, is_summed), False, fault)
+        if t in summed:
+            low, high, pedigrees[t] = g.noted(functools.partial(_of_layer, t), False, t.origin)
+            bounds[t] = low, high
+        elif _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow", "Softmax"}:
+            summed.update([t] * is_summed)
             double = _is_fine(t) if _is_inexact(t) else t.double
             (features if t.op == "Features" else bounds)[t] = g.noted(functools.partial(_bounds, t, bounds), double, t.origin)
             pedigrees[t] = g.noted(functools.partial(_pedigree, t, pedigrees), double, t.origin)
     return found
+
+
+def _is_layer(t: Tensor) -> bool:
+    """Whether t is a product by trained weights. Round ones, as a scorecard has, give ties on which engines agree."""
+    return t.op == "MatMul" and not t.double and not isinstance(w := t.args[1], Tensor) and w.ndim == 2 and bool((w * 1024 % 1).any())
+
+
+def _of_layer(t: Tensor) -> list[Value]:
+    """Returns a layer's bounds and its pedigree. They hold the usual error several times over. The worst would mark ordinary requests."""
+    weights = np.asarray(t.args[1])
+    greatest = g.reduce("ReduceMax", mul(apply("Abs", t.source), np.abs(weights).max(1)), [-1])
+    error = mul(add(mul(greatest, 3), apply("Abs", t)), np.sqrt(len(weights)) * _UNIT / 2)
+    columns = np.random.default_rng(0).random(len(weights)) @ weights
+    return [sub(t, error), add(t, error), mul(greatest, columns)]
 
 
 def _is_clamp(t: Tensor) -> bool:
@@ -75,7 +95,7 @@ def _pedigree(t: Tensor, pedigrees: Mapping[Tensor, Value]) -> Value:
     if _is_inexact(t):  # Each function has a gain of its own.
         return mul(functools.reduce(lambda a, b: add(a, mul(b, np.pi)), operands), 0.9 ** (1 + [*_ERRORS, "Pow", "Half"].index(t.op)))
     if t.op not in _CHOICES:
-        return operands[0] if t.op == "Sqrt" else _on(t, pedigrees)
+        return operands[0] if t.op in ("Sqrt", "Softmax") else _on(t, pedigrees)
     is_chosen = apply("Equal", t, t.args[0])
     return _on(t, {t.source: where(is_chosen, operands[0], -np.inf)}) if t.op == "ReduceMax" else where(is_chosen, *operands)
 
@@ -113,6 +133,9 @@ def _bounds(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Bounds:
     if t.op in _RISING or (gain > 0).all() or (gain < 0).all():
         low, high = (_on(t, {x: bounds[x][end] for x in t.tensors if x in bounds}) for end in (0, 1))
         return (high, low) if (gain < 0).all() else (low, high)
+    if t.op == "Softmax":
+        shift = mul(t, add(g.reduce("ReduceMax", apply("Present", sub(*bounds[t.source][::-1])), [-1]), 4 * _UNIT))
+        return sub(t, shift), add(t, shift)
     if t.op == "Half":  # ONNX Runtime may leave the rounding out.
         return _extremes([*_corners(t, bounds), *bounds.get(t.source, [t.source])])
     least, greatest = _extremes(_corners(t, bounds))
@@ -141,10 +164,12 @@ def _error(t: Tensor) -> Value:
     return where(less(0, is_exact), 0, mul(mul(size, unit), units))
 
 
-def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds], pedigrees: Mapping[Tensor, Value]) -> list[Value]:
+def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds], pedigrees: Mapping[Tensor, Value], is_summed: bool) -> list[Value]:
     """Returns the guards of a jump. A NaN passes them, since it is one for every engine."""
     if t.op == "ArgMax":
         return [_unrivalled(t.source, bounds[t.source], pedigrees[t.source])]
+    if is_summed and t.op in ("Floor", "Ceil", "Round"):  # A price's last cent is little more than the layer's own error.
+        return [sub(1, mul(less(*_extremes(_corners(t, bounds))), less(sub(*bounds[t.source][::-1]), 2.0**-10)))]
     if len(t.tensors) != 2 or not all(x in bounds for x in t.tensors):
         return [sub(1, less(*_extremes(sides))) for sides in _sides(t, bounds)]
     tests = g.noted(lambda: [apply("Equal", *t.tensors), apply("Equal", *(pedigrees[x] for x in t.tensors))], t.double, t.origin)
