@@ -1,7 +1,9 @@
 """Compares each test model's constants with its card. It has its own rule of what is secret, which shares nothing with the importer's."""
 
+import re
 import warnings
 from collections.abc import Iterator
+from functools import partialmethod
 from pathlib import Path
 from typing import Any
 
@@ -67,26 +69,14 @@ class SecrecyTest(test_fidelity.FidelityTest):
                     self.assertNotIn("would show", str(refusal))
         self.assertGreater(taken, 40)
 
-    def exports(self, pattern: str, **options: Any) -> None:
-        paths = [path for path in test_fidelity.ZOO.glob(pattern) if options or path.stem != "doubles-sklearn"]
-        self.assertGreater(len(paths), 10)
-        for path in paths:
-            with self.subTest(path.stem):
-                sliceproof.prepare(path, {name: x[:40] for name, x in np.load(path.with_suffix(".npz")).items()}, self.out, quiet=True, **options)
-                self.assertEqual(self.shown(path, self.out), set())
+    def export(self, path: Path, **options: Any) -> None:
+        sliceproof.prepare(path, {name: x[:40] for name, x in np.load(path.with_suffix(".npz")).items()}, self.out, quiet=True, **options)
+        self.assertEqual(self.shown(path, self.out), set())
 
-    def test_exports_in_floats(self) -> None:
-        self.exports("*.onnx")
-
-    def test_quantized_exports(self) -> None:
-        self.exports("*.onnx", bits=16, tolerance=np.inf)
-
-    def test_hard_cases(self) -> None:
-        for name, case in CASES.items():
-            with self.subTest(name):
-                graph, draw, _ = case()
-                self.prepare(graph, draw(100))
-                self.assertEqual(self.shown(self.source, self.out), set())
+    def hard_case(self, name: str) -> None:
+        graph, draw, _ = CASES[name]()
+        self.prepare(graph, draw(100))
+        self.assertEqual(self.shown(self.source, self.out), set())
 
     def test_a_learned_step_before_trees_is_refused_until_it_is_prepared(self) -> None:
         x = normal(100, 4)
@@ -130,3 +120,14 @@ class SecrecyTest(test_fidelity.FidelityTest):
         for bits in (None, 16):
             self.prepare(to_onnx(pipeline, x[:1]), {"X": x}, bits=bits)
             self.assertFalse(np.isin(f32(pipeline[0].encodings_[0]), f32(numbers(sliceproof.inspect(self.out, slices=1)["inputs"]))).any())
+
+
+# Each model is a test of its own, so that several processes can share them.
+_EXPORTED = list(test_fidelity.ZOO.glob("*.onnx"))
+assert len(_EXPORTED) > 10
+for _path in _EXPORTED:
+    setattr(SecrecyTest, f"test_quantized_export_{_path.stem}", partialmethod(SecrecyTest.export, _path, bits=16, tolerance=np.inf))
+    if _path.stem != "doubles-sklearn":
+        setattr(SecrecyTest, f"test_export_in_floats_{_path.stem}", partialmethod(SecrecyTest.export, _path))
+for _name in CASES:
+    setattr(SecrecyTest, "test_hard_case_" + re.sub(r"\W", "_", _name), partialmethod(SecrecyTest.hard_case, _name))
