@@ -1,6 +1,6 @@
 # KN6: Quantized models gave wrong scores with no mark
 
-**Who found it.** The guide admitted it, and an independent test showed it. **It is only partly fixed.**
+**Who found it.** The guide admitted it, and an independent test showed it.
 
 **How it showed.** With `bits="auto"`, a sigmoid of the difference of two amounts was over 0.1 off for 235 of 400 requests near the tie, and none was marked.
 
@@ -10,8 +10,16 @@
 
 Refusing without marks came first, and refused five of the tests' models, an exported attention among them. Bringing back 0.1.0's estimates was not tried, since [each of their fixes had opened another bug](../prepare-in-floats.md).
 
-**What is left.** A class is not marked at a tie. A score that is small beside the samples' range can be wrong by much of its own size. The search gives a large model only 40 requests, and skips a file that was quantized already.
+That left 25 of the 68 tests failing, for three reasons.
 
-**Test.** `test_quantized_marks.py` runs the 68 tests of hard requests with `bits=` again. 42 failed before, and 25 still do. Those are marked as expected to fail.
+- *Jumps.* A search needs luck to find one, and none is needed: every comparison, rounding or `ArgMax` of a rounded value is wrong somewhere. `jumps.py` now marks each, within twice the greatest error that its operand shows. The flat rows of the search give the errors that add up.
+- *Small scores.* They were measured by a range that a few large samples had made. They are now measured by their own size. The search also tries the samples themselves, other flags and bytes, and inputs that are nearly equal.
+- *No mark will do.* Quantizing only saves cost, so a small model that misses the tolerance in any score is kept in floats. So is any model that `bits="auto"` would mark in over 1% of its samples.
 
-**Cost.** Up to 1,000 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value.
+Keeping every small model in floats would have passed the tests too, and mended no large one.
+
+**What is left.** A large model's score may be off by ten times the tolerance, as a share of the range. The margins are measured, and not proved. The search gives a very large model only 60 requests, and tries only the samples of a file that was quantized already.
+
+**Test.** `test_quantized_marks.py` runs the 68 tests of hard requests with `bits=` again. 42 failed before, and none does. Its `JumpsTest` holds ordinary classifiers to 16 bits and under 1% of marks.
+
+**Cost.** Up to 1,500 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value, and an `ArgMax` three. With `bits="auto"`, 6 of the tests' 39 exports are now kept in floats, and so is a language model that ends in an `ArgMax`.

@@ -6,8 +6,8 @@
 
 **Cause.** MO3's bounds took the two operands to be independent, and gave a tiny sigmoid an error greater than itself.
 
-**Fix.** Two bounded operands that are equal count as one value. A sigmoid's error is at most 1/256 of it.
+**Fix.** Two bounded operands count as one value if they come of equal operands, and a choice between the two values that are compared is no jump. The first fix was looser, and caused [MS4](MS4-equal-sigmoids-of-unequal-values-were-not-marked.md).
 
 **Test.** `test_a_jump_that_no_engine_could_move_is_not_marked`.
 
-**Cost.** Below 10^-4, a jump follows the true sigmoid, where ONNX Runtime's own error may decide otherwise.
+**Cost.** None.

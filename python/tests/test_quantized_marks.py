@@ -1,44 +1,18 @@
 """Runs test_prepare's hard models and requests with bits="auto". Each must be right, be marked, or be refused."""
 
 import contextlib
-import unittest
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
+
 import sliceproof
 import test_prepare
+from test_prepare import ON_TIES, normal
 
 # These are about what only a file in floats does.
 OF_FLOATS = {"test_a_power_or_a_logarithm_of_doubles_is_reported_near_a_jump"}
-# KN6: these still have a class, or a score, that is further off than they allow and has no mark.
-OPEN = {
-    "test_a_branch_that_is_the_same_for_all_samples_is_right_or_reported",
-    "test_a_capped_gap_of_wide_integers_is_compared_rightly_or_reported",
-    "test_a_capped_ratio_of_small_amounts_is_right_or_marked",
-    "test_a_class_is_reported_if_it_nearly_ties",
-    "test_a_computed_float_is_reported_near_a_jump",
-    "test_a_factor_that_is_lost_in_a_minority_of_the_samples_is_reported",
-    "test_a_factor_that_is_lost_in_a_product_of_matrices_is_reported",
-    "test_a_factor_that_rounding_has_lost_is_reported_once_the_other_is_not_zero",
-    "test_a_few_large_samples_leave_ordinary_scores_accurate_where_most_are_zero",
-    "test_a_flat_row_is_reported_though_the_samples_show_the_errors_of_no_other",
-    "test_a_jump_that_is_small_beside_the_samples_is_reported",
-    "test_a_minority_of_small_samples_is_scored_rightly_or_reported",
-    "test_a_minority_of_small_samples_keeps_its_digits",
-    "test_a_normalization_reports_just_the_rows_that_it_would_get_wrong",
-    "test_a_rule_is_not_excused_by_a_class_that_the_samples_have_anyway",
-    "test_a_tie_of_sigmoids_that_have_saturated_is_reported",
-    "test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump",
-    "test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes",
-    "test_integers_that_must_be_rounded_are_reported_near_a_tie",
-    "test_rounding_errors_that_add_up_are_reported_behind_a_softmax_or_a_maximum",
-    "test_rounding_errors_that_add_up_are_reported_where_the_margin_is_an_estimate",
-    "test_rows_in_which_a_large_input_is_zero_are_scored_rightly_or_reported",
-    "test_rows_in_which_large_inputs_cancel_are_scored_rightly_or_reported",
-    "test_rows_that_are_hidden_entirely_are_not_reported_if_the_samples_show_no_harm",
-    "test_two_jumps_at_one_place_are_reported",
-}
 
 
 class QuantizedMarksTest(test_prepare.PrepareTest):
@@ -59,12 +33,29 @@ class QuantizedMarksTest(test_prepare.PrepareTest):
             yield
 
 
+class JumpsTest(test_prepare.PrepareTest):
+    def test_an_ordinary_classifier_stays_quantized_and_marks_only_near_ties(self) -> None:
+        w = np.eye(4, 3, dtype=np.float32) + normal(4, 3) / 10
+        for nodes in ["y = ArgMax<axis = 1>(s)", "p = Softmax(s) y = ArgMax<axis = 1>(p)", "m = ReduceMax(s, last) c = Greater(m, k) y = Cast<to = 7>(c)"]:
+            for bits in ("auto", 16):
+                with self.subTest(nodes, bits=bits):
+                    model = self.model(f"(float[N, 4] x) => (int64[N, K] y) {{ h = Tanh(x) s = MatMul(h, w) {nodes} }}", w=w, k=np.float32(0.3), last=[1])
+                    self.assertEqual(self.prepare(model, {"x": normal(800, 4)}, self.out, bits=bits, quiet=True).bits, 16)
+                    self.marked_unless_right(model, {"x": np.float32(np.arctanh((0.3 + ON_TIES) @ np.linalg.pinv(w)))})
+                    self.assertLess(self.marked_unless_right(model, {"x": normal(3000, 4)}), 0.01)
+
+    def test_a_band_that_the_card_computes_is_marked_on_its_edge(self) -> None:
+        model = self.model("(float[N, 1] x) => (float[N, 1] y) { l = Log(x) e = Div(l, ln) y = Floor(e) }", ln=np.float32(np.log(10)))
+        self.assertEqual(self.prepare(model, {"x": np.exp(8 + 2 * normal(200, 1))}, self.out, bits=16, quiet=True).bits, 16)
+        self.assertEqual([self.marked_unless_right(model, {"x": np.float32([[x]])}) for x in (9999, 10_000, 10_001)], [0, 1, 0])
+
+
 def _quantized(test: Callable[[Any], None]) -> Callable[[QuantizedMarksTest], None]:
     def run(self: QuantizedMarksTest) -> None:
         with warnings.catch_warnings(action="ignore"), self.subTest():
             test(self)
 
-    return unittest.expectedFailure(run) if test.__name__ in OPEN else run
+    return run
 
 
 for _name, _test in (vars(test_prepare.FloatTest) | vars(test_prepare.HardRequestsTest)).items():

@@ -13,6 +13,7 @@ import onnx
 
 from .graph import Array
 from .preparation import Preparation, Rejected
+from .report import MAX_COLUMNS
 from .writer import session
 
 Request = list[Array]  # a tensor for each input
@@ -26,32 +27,37 @@ _MAX_CONFIRMED = 256
 class Miss:
     output: str
     share: float  # of its range
-    proved: float
-    expected: float
+    proved: str
+    expected: str
 
     def __str__(self) -> str:
-        return f"{self.output}: a request within the samples' ranges gets {self.proved:.4g} with no mark, where the float model gives {self.expected:.4g}"
+        return f"{self.output}: a request within the samples' ranges gets {self.proved} with no mark, where the float model gives {self.expected}"
 
 
 class Probe:
     def __init__(self, p: Preparation, rows: Array, expected: list[Array], count: int) -> None:
         """Makes about count requests, given the float model's outputs for some samples."""
         self._p, self._rows, self._random = p, rows, np.random.default_rng(0)
-        # A class may differ at a tie, and the tolerance says how often.
         self._outputs = [i for i, y in enumerate(expected) if y.dtype.kind == "f"]
-        self._ends = [(np.fmin.reduce(x.samples), np.fmax.reduce(x.samples)) if x.samples.dtype.kind == "f" else None for x in p.inputs]
-        # A float that is whole in every sample may be a count or a category, and has no values in between.
+        self._ends = [(np.fmin.reduce(x.samples), np.fmax.reduce(x.samples)) if x.samples.dtype.kind in "fi" and x.samples.itemsize > 1 else None for x in p.inputs]
+        # A float that is whole in every sample may be a count or a category, and stays whole.
         self._smooth = [(np.nan_to_num(x.samples) % 1 != 0).any(0) if ends else None for x, ends in zip(p.inputs, self._ends, strict=True)]
-        self._ranges = {i: _range(expected[i]) for i in self._outputs}
+        self._ranges = {i: _scale(expected[i]) for i in self._outputs}
         self._tried: list[tuple[Request, list[Array]]] = []
-        for _ in range(count // (2 * _HALVINGS) * bool(self._outputs)):
+        self._tried += [([x.samples[row, ...] for x in p.inputs], [y[k : k + 1] for y in expected]) for k, row in enumerate(rows[: count // 2])]
+        for _ in range(count // (2 * _HALVINGS)):
+            self._try(self._with_other_bytes(self._mixed()))
             self._close_in(self._mixed(), self._mixed())
             for request in self._shrunk(self._mixed()):
                 self._try(request)
         self._ranges = {i: max(self._ranges[i], min(_range(np.array([y[i] for _, y in self._tried])), 1)) for i in self._outputs}
 
-    def worst(self, path: Path, tolerance: float) -> Miss | None:
-        """Returns the worst of a file's misses. ONNX Runtime runs the file to find them, and sliceproof confirms them."""
+    @property
+    def requests(self) -> list[Request]:
+        return [request for request, _ in self._tried] or [[x.samples[row, ...] for x in self._p.inputs] for row in self._rows]
+
+    def worst(self, path: Path, limit: float) -> Miss | None:
+        """Returns the worst of a file's misses by over some share. ONNX Runtime runs the file to find them, and sliceproof confirms them."""
         if not self._tried:
             return None
         p, runner = self._p.on([request for request, _ in self._tried]), session(onnx.load(path))
@@ -61,8 +67,8 @@ class Probe:
                 shares.append(self._miss(p.run(runner, np.array([row])), expected).share)
             except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. The card refuses such a request.
                 shares.append(0)
-        suspects = self._random.permutation(np.flatnonzero(np.array(shares) > WRONG * tolerance))[:_MAX_CONFIRMED]
-        return max((miss for miss in self._confirmed(p, path, suspects) if miss.share > WRONG * tolerance), key=lambda miss: miss.share, default=None)
+        suspects = self._random.permutation(np.flatnonzero(np.array(shares) > limit))[:_MAX_CONFIRMED]
+        return max((miss for miss in self._confirmed(p, path, suspects) if miss.share > limit), key=lambda miss: miss.share, default=None)
 
     def _confirmed(self, p: Preparation, path: Path, rows: Array) -> Iterator[Miss]:
         try:
@@ -76,12 +82,17 @@ class Probe:
 
     def _miss(self, outputs: list[Array], expected: list[Array]) -> Miss:
         misses = []
-        for i in self._outputs:
+        for i in range(len(expected)):
+            if i not in self._outputs:
+                got, wanted = outputs[i].astype(expected[i].dtype).astype(str).ravel(), expected[i].astype(str).ravel()
+                at = (got != wanted).argmax()
+                misses.append(Miss(self._p.outputs[i].name, float(got[at] != wanted[at]), got[at], wanted[at]))
+                continue
             got, wanted = (y[i].ravel().astype(np.float64) for y in (outputs, expected))
             # A score beyond the samples' is held to its own size.
             shares = np.nan_to_num(np.abs(got - wanted) / np.maximum(np.abs(wanted), self._ranges[i] or 1), nan=np.inf)
             at = shares.argmax()
-            misses.append(Miss(self._p.outputs[i].name, shares[at], got[at], wanted[at]))
+            misses.append(Miss(self._p.outputs[i].name, shares[at], f"{got[at]:.4g}", f"{wanted[at]:.4g}"))
         return max(misses, key=lambda miss: miss.share)
 
     def _try(self, request: Request) -> list[Array] | None:
@@ -100,9 +111,13 @@ class Probe:
         a, b = self._random.choice(self._rows, 2)
         return [np.where(self._random.random(x.tensor.shape) < 0.5, x.samples[a, ...], x.samples[b, ...]) for x in self._p.inputs]
 
+    def _with_other_bytes(self, request: Request) -> Request:
+        """Nothing reports a flag or a byte that is beyond the samples'."""
+        return [x ^ self._random.integers(0, 2 if x.dtype == bool else 4, x.shape).astype(x.dtype) if x.itemsize == 1 else x for x in request]
+
     def _between(self, a: Request, b: Request, share: float) -> Request:
         return [
-            np.where(smooth, np.clip(x + share * (y - x), *ends), x).astype(x.dtype) if ends and smooth is not None else x
+            np.where(smooth, z := np.clip(x + share * (y - x), *ends), np.rint(z)).astype(x.dtype) if ends and smooth is not None else x
             for x, y, ends, smooth in zip(a, b, self._ends, self._smooth, strict=True)
         ]
 
@@ -119,10 +134,19 @@ class Probe:
                 a, of_a = middle, of_middle
 
     def _shrunk(self, request: Request) -> Iterator[Request]:
-        """Brings a request ever nearer to zero, and to one whose rows are flat."""
+        """Brings a request ever nearer to zero, to one whose rows are flat, and to one whose inputs are equal."""
         flat = [x.mean(-1, keepdims=True) if x.dtype.kind == "f" and x.ndim else x for x in request]
-        for goal in ([np.zeros_like(x) for x in request], flat):
+        model = request[self._random.integers(len(request))]
+        equal = [model if (x.shape, x.dtype) == (model.shape, model.dtype) else x for x in request]
+        for goal in [[np.zeros_like(x) for x in request], flat] + [equal] * (len(request) > 1):
             yield from (self._between(request, goal, 1 - 4.0**-k) for k in range(1, 8))
+
+
+def _scale(y: Array) -> float:
+    """Returns the size by which a small score's error is measured. That is the samples' range, unless it dwarfs many of them."""
+    sizes = np.abs(y[np.isfinite(y) & (y != 0)])
+    small = float(np.quantile(sizes, 0.04)) if sizes.size and y[0].size <= MAX_COLUMNS else np.inf
+    return max(small, min(_range(y), 1)) if small < _range(y) / 1000 else _range(y)
 
 
 def _range(y: Array) -> float:

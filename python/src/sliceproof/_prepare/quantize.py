@@ -21,7 +21,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from onnx import TensorProto
 
-from . import algebra, digits, outlying, steep
+from . import algebra, digits, jumps, outlying, steep
 from . import graph as g
 from . import guards
 from .calibrate import MAX_STANDARDIZED, Statistics
@@ -50,6 +50,7 @@ class Precision:
     reach: float = math.inf  # how many times larger the extremes may make a range
     utmost: bool = False  # whether weights have two digits, which doubles the file, and codes that are never negative are uint16
     doubt: int = 0  # how many codes a value may be off. Where that would decide the next, steep.py marks the result
+    margins: tuple[int, ...] | None = None  # of the jumps, in the order in which they are written. With none, they are not looked for
 
 
 class Inexact(g.Unsupported):
@@ -66,8 +67,11 @@ class Quantizer(Coder):
         self.exact = set(exact)  # the results that are of no use if they are a unit off
         self.statistics = {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.noise, self.utmost = 1 << precision.bits, precision.noise, precision.utmost
-        self.doubt = precision.doubt
+        self.doubt, self._finds_jumps = precision.doubt, precision.margins is not None
+        self.jumps: list[jumps.Jump] = []
         self.tensors = g.ancestors(results)
+        deciding = [t.source for t in self.tensors if t.op in ("ArgMax", "Embed")] + [t.base for t in self.tensors if t.op in g.JUMPS]
+        self._decisive = set(g.ancestors([*exact, *deciding]))  # the least change of these can make a large one
         self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
         self._largest = max(t.size for t in self.tensors)
         self._guards: set[Tensor] = set()
@@ -262,8 +266,6 @@ class Quantizer(Coder):
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
-                if self.doubt and not self.is_exact(t.source, codes := self._fine(t.source)):
-                    steep.mark_ties(self, t, codes, self.doubt)
                 return self.writer.node("Cast", self.argmax(t), to=TensorProto.FLOAT)
         return self._product(t) if t.base is t else self.function(t, self._compared(t) or self._operand(t))
 
@@ -272,8 +274,12 @@ class Quantizer(Coder):
             return self.floats(t.base)
         codes = self._around_edges(t) or self._fine(t.base)
         guards.check_table(t, np.arange(codes.lo, codes.hi + 1) * codes.scale, self.is_exact(t.base, codes))
-        if self.doubt and t not in self._guards and not self.is_exact(t.base, codes):
-            steep.mark_slopes(self, t, codes, self.doubt, self.range(t, FINE))
+        if t not in self._guards and not self.is_exact(t.base, codes):
+            if self.doubt:
+                steep.mark_slopes(self, t, codes, self.doubt, self.range(t, FINE))
+            if self._finds_jumps and t in self.readers and algebra.jumps(t):
+                if (edges := jumps.edges(t, codes, _edges(t) or [], t not in self._decisive)).any():
+                    self.jumps.append(jumps.Jump(t.base, codes, edges))
         return self.values(codes)
 
     def _around_edges(self, t: Tensor) -> Codes | None:
@@ -404,6 +410,9 @@ class Quantizer(Coder):
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
         name = self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
         self.writer.inexact.discard(name)
+        if self._finds_jumps and x.shape[-1] > 1 and not (x.integer and whole and self.floats(x) not in self.writer.inexact):
+            if not self.is_exact(x, codes := self.output(x)):
+                self.jumps.append(jumps.Jump(x, codes))
         return name
 
     def unrounded(self, t: Tensor) -> str | None:

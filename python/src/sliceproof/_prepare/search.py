@@ -14,13 +14,13 @@ from pathlib import Path
 import numpy as np
 import onnx
 
-from . import guards, ports, quantized
+from . import floats, guards, jumps, ports, quantized
 from .algebra import affine
 from .calibrate import Statistics, calibrate
 from .extremes import find_extremes
-from .graph import EXACT, INEXACT, MOVES, Array, Tensor, Unsupported, ancestors
+from .graph import EXACT, INEXACT, JUMPS, MOVES, Array, Tensor, Unsupported, ancestors
 from .preparation import Preparation, Proved, Rejected
-from .probe import Probe
+from .probe import WRONG, Miss, Probe, Request
 from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_OF_ORIGINAL_SPREAD, Accuracy, Report, misses
 from .writer import session
@@ -35,6 +35,7 @@ _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
 _SOME_REACH = 16
+_FEW_MARKS = 0.01  # the share of the samples that may be marked near jumps and slopes
 _DOUBTS = 0, 1, 4, 16, 64  # Each marks more results than the one before. The first that will do is taken _ROOM times
 
 
@@ -62,6 +63,7 @@ class Quantizing:
             raise Unsupported(f"{INEXACT}. Or a sample overflows an integer's type, gives a Binarizer a NaN, or is over 2^20 times the divisor of a Mod")
         # A mask may hide whole rows in ordinary requests, such as those of padding. Their errors are measured like any other.
         self.guards = [guard for guard in p.guards if guard not in broken]
+        self.is_unguarded = bool(broken)
         self.guards += [guards.whole(x.tensor) for x in p.inputs if x.samples.dtype.kind == "f" and x.tensor.integer and x.tensor in used]
 
     def expected(self, rows: Array) -> list[Array]:
@@ -76,6 +78,18 @@ class Quantizing:
         return statistics
 
     def written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
+        q, outputs = self._quantized(statistics, precision)
+        for jump, margin in zip(q.jumps, precision.margins or (), strict=True):
+            jump.mark(q, margin)
+        return q.writer.model([x.declared for x in self.p.inputs], outputs)
+
+    def with_margins(self, statistics: dict[Tensor, Statistics], precision: Precision, requests: list[Request]) -> Precision:
+        if not any(t.op in JUMPS | {"ArgMax"} and not t.raw for t in ancestors(self.numeric)):
+            return precision
+        q, _ = self._quantized(statistics, replace(precision, margins=()))
+        return replace(precision, margins=jumps.margins(q.writer, q.jumps, {x.tensor: x.declared for x in self.p.inputs}, requests)) if q.jumps else precision
+
+    def _quantized(self, statistics: dict[Tensor, Statistics], precision: Precision) -> tuple[Quantizer, list[onnx.ValueInfoProto]]:
         q = Quantizer(self.numeric, self.exact, statistics, precision)
         with _deep_recursion(len(statistics)):
             outputs = [
@@ -84,7 +98,7 @@ class Quantizing:
             ]
             for guard in self.guards:
                 q.guard(guard)
-        return q.writer.model([x.declared for x in self.p.inputs], outputs)
+        return q, outputs
 
 
 @contextmanager
@@ -168,8 +182,12 @@ def _choose(
     return plain, plain
 
 
-def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int | None, tolerance: float, say: Callable[[str], None]) -> Report:
-    """Saves a file with so many bits, or with the fewest that will do. It raises Unsupported if that is not accurate."""
+def prepare(
+    p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int | None, tolerance: float, say: Callable[[str], None], in_floats: Callable[[], Report | None]
+) -> Report:
+    """Saves a file with so many bits, or with the fewest that will do. It raises Unsupported if that is not accurate.
+
+    A small model is held to the tolerance in every score, since in_floats can save it at little cost if it misses that."""
     model = Quantizing(p)
     shuffled = np.random.default_rng(0).permutation(p.rows)
     values = sum(t.size for t in ancestors(model.numeric))
@@ -194,6 +212,18 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
     precisions = [Precision(bits)] if bits else [each for each in _MARGINS if not each.utmost or weights <= _MANY_WEIGHTS]
     risks = [_label_risk(t) if y.dtype.kind == "f" and t.ndim > 1 else 1 for t, y in zip(model.numeric, expected, strict=True)]
     probe = Probe(p, trial, expected, np.clip(2**26 // values, 40, 1000) * bool(p.original and not model.was_quantized))
+
+    def marking(precision: Precision) -> tuple[Precision, Miss | None]:
+        """Returns a precision with the marks that it needs, and any miss that is left."""
+        precision = model.with_margins(statistics, precision, probe.requests)
+        for codes in _DOUBTS:
+            if not (miss := probe.worst(save(written(replace(precision, doubt=codes))), WRONG * tolerance)):
+                break
+        return replace(precision, doubt=_ROOM * codes), miss
+
+    def marked(precision: Precision) -> float:
+        return float(p.proved(save(written(precision)), trial[:500]).marked.mean())
+
     while True:
         # The utmost precision is dear, so a margin alone calls for it only if labels are at risk.
         worthwhile = [each for each in precisions if not each.utmost or max(risks) > 1] or precisions
@@ -207,11 +237,28 @@ def prepare(p: Preparation, save: Callable[[onnx.ModelProto], Path], bits: int |
             proved = p.proved(save(written(precision := plain)), held_out)
         measured = p.accuracies(truly, proved.outputs, held_out)
         precisions = precisions[precisions.index(replace(precision, reach=math.inf)) + 1 :]
-        for codes in [] if (missed := misses(measured, tolerance)) else _DOUBTS:
-            if not (miss := probe.worst(save(written(replace(precision, doubt=codes))), tolerance)):
-                if codes:
-                    proved = p.proved(save(written(precision := replace(precision, doubt=_ROOM * codes))), held_out)
+        if not (missed := misses(measured, tolerance)):
+            if tolerance >= 1:  # No answer is too wrong.
                 return _report(model, precision, proved, measured, len(calibration), held_out, tolerance)
+            is_small = floats.would_be_cheap(proved.row_cost) and weights <= _FEW_WEIGHTS
+            try:
+                guarded, miss = marking(precision)
+                is_noisy = not miss and guarded != precision and marked(guarded) - marked(precision) > _FEW_MARKS
+            except Unsupported:  # The marks may pass one of the importer's limits.
+                if report := in_floats():
+                    return report
+                raise
+            if precision.bits < 16 and precisions and (miss or is_noisy):
+                continue
+            if is_noisy and not is_small and (finest := [each for each in precisions if not each.utmost][-1:]):
+                precisions = finest
+                continue
+            is_weak = is_small and (miss or is_noisy or model.is_unguarded or probe.worst(save(written(guarded)), tolerance))
+            if (is_weak or is_noisy and not bits) and (report := in_floats()):
+                return report
+            if not miss:
+                proved = p.proved(save(written(guarded)), held_out) if guarded != precision or is_small else proved
+                return _report(model, guarded, proved, p.accuracies(truly, proved.outputs, held_out), len(calibration), held_out, tolerance)
             missed = [str(miss)]
         if not precisions:
             raise Unsupported(_refusal(missed, precision, bits, proved))
@@ -241,10 +288,10 @@ def _report(
         notes.append("Their weights have two digits each, which doubles the file.")
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
-    if precision.doubt:
+    if near := bool(precision.doubt or precision.margins):
         notes.append("A result is marked if it is so near a jump or a steep slope that rounding decides it.")
     if proved.marked.any():
-        notes.append(f"In {proved.marked.sum()} of those a value was beyond its calibrated range{', or near a jump' * bool(precision.doubt)}, and so saturated.")
+        notes.append(f"In {proved.marked.sum()} of those a value was beyond its calibrated range{', or near a jump' * near}, and so saturated.")
     if model.was_quantized:
         notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
     # The graph is prepare's own reading of the file, so only the file itself can show a fault in that.

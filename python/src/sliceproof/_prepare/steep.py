@@ -1,4 +1,4 @@
-"""Marking the results of a quantized model that a rounding decides. Each function takes a node, the codes of its operand, and how many codes those may be off."""
+"""Marking the results of a quantized model that a rounding decides. A doubt is how many codes a node's operand may be off."""
 
 import math
 from dataclasses import replace
@@ -7,10 +7,10 @@ import numpy as np
 from onnx import TensorProto
 
 from .codes import Coder, Codes
-from .graph import Tensor
+from .graph import Array, Tensor
 from .writer import Program, integers
 
-_FAR = 0.05  # of a value's range: the change that marks a result
+FAR = 0.05  # of a value's range: the change that marks a result
 
 
 def mark_slopes(c: Coder, t: Tensor, codes: Codes, doubt: int, ends: tuple[float, float]) -> None:
@@ -19,25 +19,29 @@ def mark_slopes(c: Coder, t: Tensor, codes: Codes, doubt: int, ends: tuple[float
     (y,) = Program([t], [t.base], 1).run({t.base: grid * codes.scale})
     below, own, above = (y.ravel()[k * doubt :][: codes.levels].astype(np.float64) for k in range(3))
     with np.errstate(invalid="ignore"):
-        is_steep = np.maximum(abs(below - own), abs(above - own)) > (0.5 if t.integer else _FAR * (ends[1] - ends[0]))
-    if is_steep.any():
+        is_steep = np.maximum(abs(below - own), abs(above - own)) > (0.5 if t.integer else FAR * (ends[1] - ends[0]))
+    mark_codes(c, codes, is_steep)
+
+
+def mark_codes(c: Coder, codes: Codes, is_marked: Array) -> None:
+    if is_marked.any():
         place = c.clipped(c.apply("Sub", c.integers(codes), codes.lo), Codes("", 1, 0, codes.levels - 1))
-        flags = c.writer.node("Gather", is_steep.astype(np.int16), c.writer.node("Cast", place.name, to=TensorProto.INT64))
+        flags = c.writer.node("Gather", is_marked.astype(np.int16), c.writer.node("Cast", place.name, to=TensorProto.INT64))
         c.mark(c.values(Codes(flags, 1, 0, 1)))
 
 
 def mark_flat_rows(c: Coder, t: Tensor, codes: Codes, doubt: int) -> None:
     """Is for a normalization, which enlarges the errors of a row whose values are nearly equal, unless its epsilon is greater."""
-    least = doubt / _FAR
+    least = doubt / FAR
     if math.sqrt(t.attributes["epsilon"]) < least * codes.scale:
         low, high = _extreme(c, "ReduceMin", codes), _extreme(c, "ReduceMax", codes)
         c.mark(c.values(_exceeds(c, high, low, least)), 0)
 
 
-def mark_ties(c: Coder, t: Tensor, codes: Codes, doubt: int) -> None:
-    """Is for an ArgMax that the model goes on to compute with."""
+def mark_ties(c: Coder, count: int, codes: Codes, doubt: int) -> None:
+    """Is for an ArgMax of so many values."""
     beaten = _exceeds(c, _extreme(c, "ReduceMax", codes), codes, doubt)
-    c.mark(c.apply("Sub", c.writer.node("ReduceSum", c.values(beaten), integers(-1)), t.source.shape[-1] - 2), 0)
+    c.mark(c.apply("Sub", c.writer.node("ReduceSum", c.values(beaten), integers(-1)), count - 2), 0)
 
 
 def _extreme(c: Coder, op: str, codes: Codes) -> Codes:

@@ -168,6 +168,8 @@ def _steady(t: Tensor, bounds: Mapping[Tensor, Bounds], pedigrees: Mapping[Tenso
     """Returns the guards of a jump. A NaN passes them, since it is one for every engine."""
     if t.op == "ArgMax":
         return [_unrivalled(t.source, bounds[t.source], pedigrees[t.source])]
+    if any(not isinstance(c, Tensor) and np.isinf(c).all() for c in t.args):
+        return []
     if is_summed and t.op in ("Floor", "Ceil", "Round"):  # A price's last cent is little more than the layer's own error.
         return [sub(1, mul(less(*_extremes(_corners(t, bounds))), less(sub(*bounds[t.source][::-1]), 2.0**-10)))]
     if len(t.tensors) != 2 or not all(x in bounds for x in t.tensors):
