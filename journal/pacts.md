@@ -7,7 +7,7 @@
 |---|---|
 | Trust a note of a clean stop | Not built. The note may be from an old disk too, and a crash leaves none |
 | Take the absent store out of Raft's members | Not built. An old disk brings back an old list. And three of five would then commit on two, which may both lose their disks |
-| Promises that expire | Not built. It would end the price below, but a machine whose clock stops while it is paused could then lose confirmed data |
+| Promises that expire | Not built at first, since a machine whose clock stops while it is paused could then lose confirmed data. [Added later](#promises-that-lapse), with a second clock |
 | Take a refused connection as proof that a guarantor is dead | Not built. A firewall or a proxy refuses them too |
 | **Promises in memory, which only their holder releases** | Chosen |
 
@@ -40,5 +40,21 @@ A silent zone costs more because each survey waits 2 s for it. The archives were
 
 No rule can go on both when a survivor restarts and when the absent store returns in its place, since each would have to assume that the other had not. So a silent store is left in for 30 s.
 
-An older test met that price. It pauses a store for 2,500 writes, kills another, and resumes the first. On crowded cores the writes took 90 s, a pact was made, and the two waited.
-Its stores now wait an hour before they shut a silent one out, and another test checks that a promise holds. A second reader checked that change.
+An older test met that price, and was changed to avoid it. That hid [KN17](bugs/KN17-a-live-majority-waits-after-a-pause.md), and the change has been undone.
+
+## Promises that lapse
+
+A and B have shut C out, and A then hears no more from B. If A goes on with C, B must no longer vouch for A's restart. No message passes between them, so only time or a third party can settle it.
+
+| Option | Outcome |
+|---|---|
+| Take a refused connection to B as its release | Not built. A firewall that rejects calls would lose a confirmed request |
+| Make no pact for a store that is only silent | Not built. It needs no clock, but a lost zone is usually silent, and any crash would then stop work until the zone is back |
+| Let a gateway hold the release | Not built. It needs no clock and sets no limit. But stores would depend on gateways, and a zone often takes its gateway with it |
+| Keep the log's position in the host's memory, to tell a crash from an old disk | Not built. It helps only until the host restarts, and an earlier release that ran meanwhile would not update it |
+| **A promise lapses 30 s after its last renewal, and its holder gives it up after 25 s** | Chosen |
+
+The holder reads the other store's wall clock in each renewal, and again before it vouches. So a clock that stood still is not enough to lose anything. The other's must also have been set back by the same time, to within 25 s, and that store must have lost its disk.
+
+A lapse would gain nothing if the absent stores have stopped, or if the store that promises is about to stop. Those promises are made for good.
+What remains is a crash beside a silent zone. A supervisor restarts a process within 25 s, but a host may take longer to boot, and work then waits for the zone.

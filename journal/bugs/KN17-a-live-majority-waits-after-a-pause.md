@@ -1,20 +1,16 @@
-# KN17. A live majority waits after a long pause
+# KN17. A live majority waited after a long pause
 
-**Found by** an independent test of what the project's own pages admitted. It is still open.
+**Found by** an independent test of what the project's own pages admitted.
 
 **How it showed.** Store C was paused for 40 s. B was then lost, and C woke. A and C ran with all their data, and accepted nothing.
 
-**Cause.** After 30 s, A and B had made [a pact](../pacts.md) to shut C out, and only B can release A from it.
+**Cause.** After 30 s, A and B had made a pact to shut C out, and only B could release A from it.
 
-**Why it stays.** Suppose that A and C went on without B, which may only be cut off. They confirm a request. C falls silent again, A returns with an empty disk, and B reaches A.
-B has now seen just what it would if A had only restarted, and promise 6 has it go on then. That would lose the request, with one disk lost. So one of the two cases must wait.
+**Fix.** [A promise lapses](../pacts.md#promises-that-lapse) 30 s after its holder last renewed it. The holder has given it up by then.
 
-| Option | Outcome |
-|---|---|
-| Take a refused connection to B as its release | A firewall that rejects calls gives the story above |
-| Let B's guarantee expire | A's restart must then fit in that time, and safety rests on B's clock |
-| Make no pact for a store that is only silent | This case would go on. But a lost zone is usually silent, so any crash would then stop work until it is back |
+**Test.** `TestAStoreThatWakesGoesOnWithTheLastOfAPact`, on three stores and on five. `TestAGuarantorVouchesForNoPromiseThatHasLapsed` loses a result if the holder keeps it.
+`TestAStoreThatLagsCatchesUpWhileAnotherIsDown` no longer avoids a pact.
 
-`status` names the way out: start B, or an empty store in its place.
+**Cost.** Work stops for 30 s in this scene. While a zone is silent, a store that crashes must be back within 25 s, or work waits for the zone. Pacts now need clocks that run at about the right rate, as leases do.
 
-**Test.** `TestAStoreThatWakesGoesOnWithTheLastOfAPact` is expected to fail. `TestAPromiseHoldsWhileItsGuarantorIsCutOff` is the story above, and the model loses an entry if a store leaves a pact unasked.
+**What is left.** A promise to a store of 0.2.0 never lapses. Nor does one about a store whose host refuses calls, which is taken to have stopped.

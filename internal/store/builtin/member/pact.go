@@ -1,6 +1,6 @@
 package member
 
-// This file makes the calls of a recovery.Pact, and chooses when. No choice of time bears on safety.
+// This file makes the calls of a recovery.Pact, and chooses when. No choice of time here bears on safety.
 
 import (
 	"context"
@@ -27,7 +27,11 @@ var (
 )
 
 // A PromiseRequest has the arguments of recovery.Pact.Promise.
-type PromiseRequest struct{ To, Out recovery.Set }
+type PromiseRequest struct {
+	To, Out recovery.Set
+	// Renews says that the promise may lapse. Release 0.2.0 leaves it false.
+	Renews bool
+}
 
 var (
 	errShutOut   = errors.New("a pact shuts that store out")
@@ -35,7 +39,7 @@ var (
 )
 
 // LongSilence is how long a store that may still be voting is left in. A pact has a price: if that store returns after one
-// of the pact has gone, it is not taken back until that one returns too. A store that has stopped would need it anyway.
+// of the pact has gone, it is taken back only after PromiseTerm. A store that has stopped would need the one that has gone anyway.
 // Only tests change it.
 var LongSilence = 30 * time.Second
 
@@ -45,13 +49,20 @@ const pactTime = 10 * time.Second
 type lockedPact struct {
 	proposing sync.Mutex
 
-	mu   sync.Mutex
-	pact recovery.Pact
+	mu       sync.Mutex
+	pact     recovery.Pact
+	renewals recovery.Renewals
+	asked    [recovery.MaxStores]time.Time // when each store last asked for a promise that may lapse, or for its renewal
+	stopped  recovery.Set                  // those whose hosts refused the last call
+	stopping bool                          // this process will leave no pact any more
 }
 
 func (l *lockedPact) do(f func(*recovery.Pact)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.renewals.Overdue(time.Now()) {
+		l.pact.Release()
+	}
 	f(&l.pact)
 }
 
@@ -77,7 +88,7 @@ func (m *Member) keepPact(ctx context.Context) {
 		if pact.Out() == 0 && !silent.LeavesBareMajority(m.Peers.Count) {
 			continue
 		}
-		reports, stopped := m.Peers.Ask(ctx, m.report)
+		reports, stopped := m.ask(ctx)
 		if recovery.Returned(m.Peers.Self, pact.Out(), reports) {
 			m.leavePact(ctx)
 		} else if pact.Spares() == 0 && recovery.Silent(reports) == silent && silent&^(away|stopped) == 0 {
@@ -86,18 +97,30 @@ func (m *Member) keepPact(ctx context.Context) {
 	}
 }
 
+// ask is peers.Set.Ask, and notes which stores have stopped.
+func (m *Member) ask(ctx context.Context) (reports []*recovery.Report, stopped recovery.Set) {
+	reports, stopped = m.Peers.Ask(ctx, m.report)
+	m.pact.do(func(*recovery.Pact) { m.pact.stopped = stopped })
+	return reports, stopped
+}
+
 // Guarantee answers GuaranteeCall.
 func (m *Member) Guarantee(ctx context.Context, out recovery.Set) (none builtin.None, _ error) {
 	m.pact.proposing.Lock()
 	defer m.pact.proposing.Unlock()
-	if m.Pact().Spares() == out {
-		return none, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, pactTime)
 	defer cancel()
+	if m.Pact().Spares() == out {
+		return none, m.getRenewals(ctx, out)
+	}
 	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
 		proposed := out.LeavesBareMajority(m.Peers.Count)
-		if m.pact.do(func(p *recovery.Pact) { proposed = proposed && p.Propose(out) }); !proposed {
+		m.pact.do(func(p *recovery.Pact) {
+			if proposed = proposed && p.Propose(out); proposed {
+				m.expectRenewals(out)
+			}
+		})
+		if !proposed {
 			return none, errNoPromise
 		}
 		if err := m.getPromises(ctx, out); err != nil {
@@ -116,7 +139,7 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 	first := map[string]recovery.Nonce{}
 	for pass := range 2 {
 		for _, peer := range m.others(^out) {
-			nonce, err := PromiseCall.Call(ctx, m.Peers, peer, &PromiseRequest{To: 1 << m.Peers.Self, Out: out})
+			nonce, err := PromiseCall.Call(ctx, m.Peers, peer, &PromiseRequest{To: 1 << m.Peers.Self, Out: out, Renews: true})
 			if err != nil {
 				return err
 			}
@@ -125,6 +148,12 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 			}
 			first[peer.Name] = *nonce
 		}
+		if pass == 0 { // the second then shows that these renew the same promises
+			m.pact.do(func(*recovery.Pact) { m.expectRenewals(out) })
+			if err := m.getRenewals(ctx, out); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -132,11 +161,18 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 // Promise answers PromiseCall. It refuses to shut out a store that it can reach.
 func (m *Member) Promise(ctx context.Context, r PromiseRequest) (nonce recovery.Nonce, _ error) {
 	if m.Pact().Out() != r.Out {
-		if reports, _ := m.Peers.Ask(ctx, m.report); recovery.Silent(reports) != r.Out || !reports[m.Peers.Self].Led || ctx.Err() != nil {
+		if reports, _ := m.ask(ctx); recovery.Silent(reports) != r.Out || !reports[m.Peers.Self].Led || ctx.Err() != nil {
 			return 0, errNoPromise
 		}
 	}
-	if m.pact.do(func(p *recovery.Pact) { nonce = p.Promise(r.To, r.Out, freshNonce()) }); nonce == 0 {
+	m.pact.do(func(p *recovery.Pact) {
+		var asked time.Time
+		if nonce = p.Promise(r.To, r.Out, freshNonce()); r.Renews {
+			asked = time.Now()
+		}
+		m.pact.noteAsked(r.To, asked)
+	})
+	if nonce == 0 {
 		return 0, errNoPromise
 	}
 	return nonce, nil
@@ -146,12 +182,12 @@ func (m *Member) leavePact(ctx context.Context) {
 	if m.settled.Load() == nil {
 		return
 	}
-	asking, cancel := context.WithTimeout(ctx, pactTime)
-	defer cancel()
 	var owed recovery.Set
 	m.pact.do(func(p *recovery.Pact) { owed = p.Withdraw() })
-	for _, peer := range m.others(owed) {
-		if _, err := ReleaseCall.Call(asking, m.Peers, peer, &builtin.None{}); err != nil {
+	for i, peer := range m.others(owed) {
+		asking, cancel := context.WithTimeout(ctx, m.untilLapse(i))
+		_, err := ReleaseCall.Call(asking, m.Peers, peer, &builtin.None{})
+		if cancel(); err != nil && m.untilLapse(i) > 0 {
 			m.explain(ctx, "taking back the stores that were away", errors.New("this store has promised "+peer.Name+
 				" to go on without them: start that one, with an empty disk if its own is lost"))
 			return
@@ -186,11 +222,12 @@ func (m *Member) leaveGuarantors() {
 	}
 }
 
-// others lists the stores of a set, but for this one.
-func (m *Member) others(set recovery.Set) (others []cluster.Peer) {
+// others returns the stores of a set by their indexes, but for this one.
+func (m *Member) others(set recovery.Set) map[int]cluster.Peer {
+	others := map[int]cluster.Peer{}
 	for i, peer := range m.Peers.Stores() {
 		if set.Has(i) && i != m.Peers.Self {
-			others = append(others, peer)
+			others[i] = peer
 		}
 	}
 	return others

@@ -36,6 +36,7 @@ func (m *Member) Run(ctx context.Context) error {
 		m.shutDown()
 	}()
 	beside.Go(func() { m.keepPact(ctx) })
+	beside.Go(func() { m.keepRenewing(ctx) })
 	// A copy is made beside this loop, since it may take long, and surveys must go on.
 	failures := 0 // in a row
 	startCopy := func(doing string, copy func(context.Context, cluster.Peer) error, donor int) {
@@ -165,6 +166,7 @@ func (m *Member) readLogAgain() {
 }
 
 func (m *Member) shutDown() {
+	m.pact.do(func(*recovery.Pact) { m.pact.stopping = true })
 	m.leaveGuarantors()
 	if v := m.running.Load(); v != nil {
 		v.HandOver()

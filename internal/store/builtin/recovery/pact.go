@@ -41,7 +41,7 @@ type Pact struct {
 	owed  Set   // the stores that have had its promise
 	nonce Nonce // names the unbroken time in which it has kept them
 
-	proposing, guarantor, leaving bool
+	proposing, guarantor, leaving, forGood bool
 }
 
 // Out returns the stores with which this one must have no Raft traffic.
@@ -81,13 +81,19 @@ func (p *Pact) Promise(to, out Set, fresh Nonce) Nonce {
 	return p.nonce
 }
 
+// Bind keeps this store's promises from lapsing, for as long as it is in the pact.
+func (p *Pact) Bind() { p.forGood = p.out != 0 }
+
+// ForGood reports whether Bind has been called.
+func (p Pact) ForGood() bool { return p.forGood }
+
 // Conclude makes this store a guarantor, unless it has released another since Propose.
 func (p *Pact) Conclude() { p.guarantor, p.proposing = p.guarantor || p.proposing, false }
 
 // Release frees the others from their promises to this store.
 func (p *Pact) Release() { p.guarantor, p.proposing = false, false }
 
-// Withdraw begins to take the absent stores back. It returns those that must Release this one before it calls Leave.
+// Withdraw begins to take the absent stores back. It returns those that must Release this one, or let its promise lapse, before it calls Leave.
 func (p *Pact) Withdraw() (owed Set) {
 	p.leaving = true
 	return p.owed

@@ -146,9 +146,7 @@ func TestAGroupThatIsSentAgainEntersTheLogOnce(t *testing.T) {
 // Nobody could vouch for it as for one that joins, and nobody need: it has forgotten nothing.
 func TestAStoreThatLagsCatchesUpWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3)
-	d.longSilence = "1h" // so that the sleep ends before a pact, however slow the machine is
-	d.begin()
+	d := layOut(t, 3).begin()
 	leader := d.leader()
 	asleep, third := (leader+1)%3, (leader+2)%3
 	requests := []store.Request{request(0, d.version), request(1, d.version), request(2, d.version)}

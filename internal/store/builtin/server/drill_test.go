@@ -48,6 +48,9 @@ func TestMain(m *testing.M) {
 	if silence := os.Getenv("SLICEPROOF_TEST_SILENCE"); silence != "" {
 		member.LongSilence = must(time.ParseDuration(silence))
 	}
+	if term := os.Getenv("SLICEPROOF_TEST_TERM"); term != "" {
+		member.PromiseTerm = must(time.ParseDuration(term))
+	}
 	debug.SetMemoryLimit(server.HeapLimit)
 	process.RelaxTimers()
 	if dir := os.Getenv("SLICEPROOF_TEST_PROFILES"); dir != "" {
@@ -72,8 +75,8 @@ type drill struct {
 	network *network // nil unless the stores were wired through one
 	// smallDisks says that the drill may fill them.
 	smallDisks bool
-	// longSilence, unless it is empty, is the stores' member.LongSilence.
-	longSilence string
+	// Unless they are empty, these are the stores' member.LongSilence and member.PromiseTerm.
+	longSilence, promiseTerm string
 }
 
 // layOut starts nothing.
@@ -132,7 +135,7 @@ func (d *drill) start(stores ...int) {
 	for _, i := range stores {
 		log := must(os.OpenFile(d.nodes[i].LogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 		cmd := exec.Command(must(os.Executable()))
-		cmd.Env, cmd.Stderr = append(os.Environ(), "SLICEPROOF_TEST_STORE="+d.nodes[i].Config, "SLICEPROOF_TEST_SILENCE="+d.longSilence), log
+		cmd.Env, cmd.Stderr = append(os.Environ(), "SLICEPROOF_TEST_STORE="+d.nodes[i].Config, "SLICEPROOF_TEST_SILENCE="+d.longSilence, "SLICEPROOF_TEST_TERM="+d.promiseTerm), log
 		must(cmd.StdinPipe())
 		check(storetest.Spawn(cmd))
 		log.Close()

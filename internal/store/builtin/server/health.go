@@ -92,7 +92,7 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 	return h, nil
 }
 
-// unopened stands in for a store that can't open its files. It says why, releases the others from a pact, and answers nothing else.
+// unopened stands in for a store that can't open its files. It says why, takes its part in a pact, and answers nothing else.
 func unopened(name string, fault error) http.Handler {
 	if !errors.Is(fault, kv.ErrDisk) {
 		fault = fmt.Errorf("%w: %w", kv.ErrDisk, fault)
@@ -102,6 +102,9 @@ func unopened(name string, fault error) http.Handler {
 		return &store.StoreHealth{Name: name, Phase: store.Waiting, Detail: fault.Error()}, nil
 	})
 	member.ReleaseCall.Handle(mux, func(_ context.Context, _ pki.Identity, none *builtin.None) (*builtin.None, error) { return none, nil })
+	member.RenewCall.Handle(mux, func(context.Context, pki.Identity, *recovery.Set) (*recovery.Renewal, error) {
+		return &recovery.Renewal{Clock: time.Now().UnixNano(), ForGood: true}, nil
+	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { rpc.Refuse(w, errors.New(fault.Error())) })
 	return mux
 }

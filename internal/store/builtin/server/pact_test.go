@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func (d *drill) awaitGuarantors(stores ...int) {
@@ -72,8 +71,9 @@ func TestEachSurvivorRestartsWhileAZoneIsAway(t *testing.T) {
 // Store 1 must commit nothing with store 2, or the guarantor would vouch for a round that lacks it.
 func TestAPromiseHoldsWhileItsGuarantorIsCutOff(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).wire().begin()
-	l := d.load()
+	d := layOut(t, 3).wire()
+	d.promiseTerm = "1h"
+	l := d.begin().load()
 	d.cutOff(2)
 	d.awaitGuarantors(0, 1)
 	d.part(0, 1)
@@ -103,12 +103,60 @@ func TestACleanStopLeavesTheOthersFreeToGoOn(t *testing.T) {
 
 func TestAStoreThatWakesGoesOnWithTheLastOfAPact(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "KN17")
-	d := layOut(t, 3)
-	d.longSilence = "1s"
-	d.begin().pause(2)
+	for stores, asleep := range map[int][]int{3: {2}, 5: {3, 4}} {
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, stores)
+			d.longSilence, d.promiseTerm = "1s", "6s"
+			d.begin().pause(asleep...)
+			d.awaitGuarantors(d.all()[:asleep[0]]...)
+			d.decide("before", "a result")
+			d.kill(1)
+			d.resume(asleep...)
+			d.expectAcceptance("after", time.Minute)
+			d.expect("before", "a result")
+		})
+	}
+}
+
+// Stores 1 and 2 go on without the guarantor. It then meets store 1 with an empty disk, as it would after a plain restart.
+func TestAGuarantorVouchesForNoPromiseThatHasLapsed(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire()
+	d.longSilence, d.promiseTerm = "1s", "6s"
+	d.begin().cutOff(2)
 	d.awaitGuarantors(0, 1)
-	d.kill(1)
-	d.resume(2)
-	d.expectAcceptance("after", 15*time.Second)
+	d.part(0, 1)
+	d.part(0, 2)
+	d.reconnect(2)
+	d.decide("meanwhile", "a result")
+	d.cutOff(2)
+	d.wipe(1)
+	d.start(1)
+	d.network.parted.Clear()
+	d.await("store 1 has heard from store 0", func(h store.Health) bool {
+		return h.Stores[1].Quorum || strings.Contains(h.Stores[1].Detail, "no answer from store-3,")
+	})
+	d.expectWaiting()
+	d.reconnect(2)
+	d.awaitRedundant()
+	d.expect("meanwhile", "a result")
+}
+
+func TestAGuaranteeOutlastsItsTermIfNoPromiseCanHaveLapsed(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*drill){
+		"the zone has stopped": func(d *drill) { d.kill(2); d.awaitGuarantors(0, 1); d.kill(1) },
+		"a clean stop":         func(d *drill) { d.pause(2); d.awaitGuarantors(0, 1); d.stop(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, 3)
+			d.longSilence, d.promiseTerm = "1s", "6s"
+			leave(d.begin())
+			time.Sleep(7 * time.Second)
+			d.start(1)
+			d.expectAcceptance("after", time.Minute)
+		})
+	}
 }
