@@ -59,7 +59,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
 	if !m.gate.Open(nonce) {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	// This store's own keyring may be from before the others went back, and a round must not take it for a later one.
 	if err := m.Syncer.SetKeyring(committed.Keyring); err != nil {

@@ -96,7 +96,7 @@ func (m *Member) writeFrozen(out *snapshotWriter, nonce recovery.Nonce) error {
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
 	if !m.gate.Holds(nonce) {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	return m.Disk.WriteSnapshot(out)
 }
