@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -56,6 +57,16 @@ func (d *Disk) Download(snapshot io.Reader) (*Seed, error) {
 		_, err := state.LoadSnapshot(db, snapshot)
 		return err
 	})
+}
+
+// Promised is Disk.Promised for a seed that has not been installed.
+func (s *Seed) Promised() (*store.Contents, error) {
+	view, err := state.NewView(s.db.DB)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return view.ContentsAfter(nil)
 }
 
 // Discard deletes a seed, unless it has been installed.
