@@ -10,6 +10,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -82,6 +87,33 @@ func TestAKeyringStrandsNoRequestOfTheFirstRelease(t *testing.T) {
 			} else if _, err := os.Stat(n.Path("cluster/store-1/data/moved-to-external-storage")); err == nil {
 				t.Error("0.1.0 can't run the stores")
 			}
+		})
+	}
+}
+
+func TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration(t *testing.T) {
+	t.Parallel()
+	for kind := range exits {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := unpack(t, kind, "open")
+			for _, program := range []string{e2e.Release(t, "0.2.0"), e2e.Binary()} {
+				n.stop(t)
+				n.Program = program
+				n.startWith(t, program)
+				n.call(t, "GET", "/v1/jobs/none", "")
+			}
+			gateway := e2e.Must(cluster.LoadConfig(n.Path("cluster/gateway-1/node.json")))
+			stores, closeStores, err := connect.Store(gateway, e2e.Must(rpc.LoadCredentials(gateway)))
+			e2e.Check(t, err)
+			defer closeStores()
+			r := e2e.Must(store.Listing(t.Context(), stores)).Accepted[0]
+			r.Header.Key.ID = "another"
+			version := e2e.Must(stores.Catalog(t.Context())).Active[r.Header.ModelName]
+			r.Header.Model = version.Model
+			storetest.AcceptPatiently(t.Context(), vault.New(stores, vault.NoMaster), r, version)
+			n.stop(t)
+			checkFirstReleaseIsShutOut(t, n.Network)
 		})
 	}
 }

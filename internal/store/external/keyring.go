@@ -63,6 +63,9 @@ func (s *ledger) Keyring(ctx context.Context, next store.Keyring) (store.Keyring
 	if err == nil && differs() {
 		err = s.mendCopy(ctx, seen, current, copied)
 	}
+	if err == nil && current.Serial > 0 && !seen.fenced() {
+		err = s.fenceIfEncrypted(ctx, seen.Head)
+	}
 	if err == nil && current.Serial > 1 && seen.Rewritten != current.Serial {
 		s.rewriteKeyring(ctx)
 	}

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +50,7 @@ type Disk struct {
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
 	fenced      atomic.Bool
+	fencing     sync.Mutex
 	notebook    notebook
 	memTable    uint64
 	log         *slog.Logger

@@ -17,9 +17,22 @@ It stops 0.2.0 too. To go back to 0.2.0, stop the store and delete this folder.
 
 // fence shuts release 0.1.0 out, if a state that the disk holds or is about to hold calls for that.
 func (d *Disk) fence(view *state.View) error {
-	if ring, err := view.Keyring(); err != nil || !ring.Fences(int(view.Meta.Open)) {
+	ring, err := view.Keyring()
+	if err != nil || ring.Serial == 0 {
 		return err
 	}
+	if !ring.Fences(int(view.Meta.Open)) {
+		if encrypted, err := view.HasEncryptedRequest(); !encrypted {
+			return err
+		}
+	}
+	return d.Fence()
+}
+
+// Fence shuts release 0.1.0 out. It is safe to call at any time.
+func (d *Disk) Fence() error {
+	d.fencing.Lock()
+	defer d.fencing.Unlock()
 	dir := filepath.Join(filepath.Dir(d.dir), movedName)
 	if note := filepath.Join(dir, "README"); !exists(note) {
 		if err := durable.MakeDir(dir); err != nil {
