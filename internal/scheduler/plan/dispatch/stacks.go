@@ -31,7 +31,7 @@ func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 	members := make([]timetable.Member, len(joins))
 	for i, t := range joins {
 		members[i] = timetable.Member{
-			Units: t.Batch.Class.Units, Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
+			Units: t.Batch.Class.Units, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests), Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
 			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}

@@ -27,6 +27,8 @@ const (
 // A Member is a batch that lacks only its last join.
 type Member struct {
 	Units int
+	// Bytes bounds what it adds to its stack's segment.
+	Bytes int
 	// Ready is when it became a member. If its stack leaves by LeaveBy, it should be on time.
 	Ready, LeaveBy time.Time
 	// Again says that a stack of its own has failed or is late, and Alone that the fault may well be its own.
@@ -131,11 +133,12 @@ func (t *Timetable) partial(now time.Time, members []Member, urgent, patient []i
 
 func (m Member) leaveBy() time.Time { return earlier(m.LeaveBy, m.Ready.Add(MaxWait)) }
 
-// fill takes the first of the waiting members, and each of the others in turn that still fits in so many units.
+// fill takes the first of the waiting members, and each of the others in turn that still fits in so many units, and in one segment.
 func (t *Timetable) fill(members []Member, waiting []int, units int) (s Stack) {
+	bytes := 0
 	for _, i := range waiting {
-		if s.units == 0 || s.units+members[i].Units <= units {
-			s.Members, s.units = append(s.Members, i), s.units+members[i].Units
+		if m := members[i]; s.units == 0 || s.units+m.Units <= units && bytes+m.Bytes <= shape.MaxStackBytes {
+			s.Members, s.units, bytes = append(s.Members, i), s.units+m.Units, bytes+m.Bytes
 		}
 	}
 	s.Size = t.sizes.For(s.units)

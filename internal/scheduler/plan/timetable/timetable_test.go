@@ -3,11 +3,13 @@ package timetable
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 var (
@@ -118,5 +120,16 @@ func TestEveryMemberLeavesOnceInAStackThatHoldsIt(t *testing.T) {
 				t.Fatal("a member waits for company that never comes")
 			}
 		}
+	}
+}
+
+func TestAStackOfTheLargestBatchesFitsInASegment(t *testing.T) {
+	const rows, outputs = 4096, 16 << 10
+	wide := urgent(4)
+	wide.Bytes = (&shape.Model{RowBytes: outputs}).StoredBytes(rows)
+	stack := New(sizes).Pack(now, slices.Repeat([]Member{wide}, 5), time.Time{}, 32)[0]
+	f := store.Finish{Sections: slices.Repeat([][]byte{make([]byte, rows*outputs)}, len(stack.Members))}
+	if _, err := f.Body(); err != nil {
+		t.Error(err)
 	}
 }
