@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // withoutFirstSegment is storage that has lost it.
@@ -21,8 +22,8 @@ func (s withoutFirstSegment) Segment(ctx context.Context, number uint64) (*store
 	return s.Store.Segment(ctx, number)
 }
 
-// waitPastALostSegment has Alice wait for her outcome in the second, when the first has one of some tenant.
-func waitPastALostSegment(t *testing.T, tenant string) {
+// pastALostSegment has an outcome of Alice's in the second, and one of some tenant in the first.
+func pastALostSegment(t *testing.T, tenant string) *front {
 	h := newHarness(t)
 	h.wrapStores = func(s store.Store) store.Store { return withoutFirstSegment{s} }
 	g, _ := h.start(), h.activate(2)
@@ -32,19 +33,37 @@ func waitPastALostSegment(t *testing.T, tenant string) {
 	h.must(err)
 	h.decide(body.Draft{Failures: []body.Failure{{Request: &store.Request{Header: lost.Header}, Reason: "too late"}}})
 	h.fail("a")
-	for after := uint64(0); !t.Failed(); {
-		d := g.call(alice, "POST /v1/receipts?wait=1", fmt.Sprintf(`{"ids": ["a"], "after": %d}`, after)).decisions()
+	h.must(g.results.AskHead(t.Context()))
+	return g
+}
+
+// waitPastALostSegment returns the cursor that comes with Alice's outcome.
+func waitPastALostSegment(t *testing.T, tenant, ids string) (after uint64) {
+	for g := pastALostSegment(t, tenant); !t.Failed(); {
+		d := g.call(alice, "POST /v1/receipts?wait=1", fmt.Sprintf(`{"ids": [%s], "after": %d}`, ids, after)).decisions()
 		if after = d.After; len(d.Outcomes) > 0 {
-			return
+			break
 		} else if after >= 2 {
 			t.Fatal("the wait has passed its outcome")
 		}
 	}
+	return after
 }
 
-func TestAWaitPassesAnotherTenantsLostSegment(t *testing.T) { waitPastALostSegment(t, bob) }
+func TestAWaitPassesAnotherTenantsLostSegment(t *testing.T) { waitPastALostSegment(t, bob, `"a"`) }
 
-func TestAWaitPassesItsOwnTenantsLostSegment(t *testing.T) {
-	knownbug.Expect(t, "GW6")
-	waitPastALostSegment(t, alice)
+func TestAWaitPassesItsOwnTenantsLostSegment(t *testing.T) { waitPastALostSegment(t, alice, `"a"`) }
+
+func TestALostOutcomeHidesNoOtherFromItsWait(t *testing.T) {
+	if after := waitPastALostSegment(t, alice, `"a", "lost"`); after != 0 {
+		t.Errorf("the cursor is %d, and so has passed the lost outcome", after)
+	}
+}
+
+func TestAListingNamesTheWayPastALostSegment(t *testing.T) {
+	g := pastALostSegment(t, alice)
+	past := regexp.MustCompile(`after=[\w-]+`).FindString(g.call(alice, "GET /v1/requests", "").is(503).body)
+	if page := g.call(alice, "GET /v1/requests?"+past, "").is(200).body; !strings.Contains(page, `"id":"a"`) {
+		t.Errorf("the next page is %s", page)
+	}
 }

@@ -97,27 +97,38 @@ func (v *Vault) Read(ctx context.Context, key store.Key) (store.Status, error) {
 	return untilUnexpired(ctx, func() (store.Status, error) { return v.tryRead(ctx, key) })
 }
 
-func (v *Vault) tryRead(ctx context.Context, key store.Key) (status store.Status, _ error) {
+func (v *Vault) tryRead(ctx context.Context, key store.Key) (store.Status, error) {
+	status, plain, err := v.readStored(ctx, key)
+	if err != nil || plain && status.State == store.Open {
+		return status, err
+	}
+	return v.showStatus(ctx, key, status)
+}
+
+// SegmentOf returns the number of the one that decides a request, or 0. It does not read that segment.
+func (v *Vault) SegmentOf(ctx context.Context, key store.Key) (uint64, error) {
+	status, _, err := v.readStored(ctx, key)
+	return status.Segment, err
+}
+
+// readStored returns what the stores say of a request, and whether they were asked for its ID in the clear.
+func (v *Vault) readStored(ctx context.Context, key store.Key) (status store.Status, plain bool, _ error) {
 	ring, err := v.readingRing(ctx)
 	if err != nil {
-		return status, err
+		return status, false, err
 	}
 	if ring != nil {
 		own, err := keyOf(ring, key.Tenant)
 		if err != nil {
-			return status, err
+			return status, false, err
 		}
 		hashed, _ := own.hash(key)
-		if status, err = v.Store.Read(ctx, hashed); err != nil {
-			return status, err
+		if status, err = v.Store.Read(ctx, hashed); err != nil || status.Known() || !ring.Record().PlainIDs {
+			return status, false, err
 		}
 	}
-	if !status.Known() && (ring == nil || ring.Record().PlainIDs) {
-		if status, err = v.Store.Read(ctx, key); err != nil || status.State == store.Open {
-			return status, err
-		}
-	}
-	return v.showStatus(ctx, key, status)
+	status, err = v.Store.Read(ctx, key)
+	return status, true, err
 }
 
 // showStatus completes what the stores have said of a request.

@@ -8,8 +8,9 @@ An independent test of the gateway found it.
 
 **Fix.** It then asks the stores' index for the tenant's next segment, and goes on from there.
 
-**Left.** The owner's own waits and its listing still stop at the lost segment. Its later results can be read by their IDs.
+The owner's own waits and listing stopped there too. A wait now asks the index where its IDs are. If one is in the lost segment, the others still come, and the cursor stays before it.
+A listing must not leave outcomes out in silence, so it still answers 503. That answer now names the cursor that passes them.
 
-**Test.** `TestAWaitPassesAnotherTenantsLostSegment`. `TestAWaitPassesItsOwnTenantsLostSegment` is marked as expected to fail.
+**Test.** `TestAWaitPassesAnotherTenantsLostSegment`, `TestAWaitPassesItsOwnTenantsLostSegment`, `TestALostOutcomeHidesNoOtherFromItsWait` and `TestAListingNamesTheWayPastALostSegment`.
 
 **Cost.** The call that meets the lost segment takes 8 s.

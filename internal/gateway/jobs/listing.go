@@ -133,7 +133,11 @@ func (p *page) addSegment(position store.Position) error {
 	ctx, cancel := p.call.StoreContext()
 	defer cancel()
 	segment, err := p.Results.Body(ctx, p.call.Tenant, position.Segment)
-	if err != nil {
+	if err != nil && problem.Explain(err).Kind == problem.Unavailable { // only the caller may decide that its list need not be whole
+		past := cursor{Incarnation: p.at.Incarnation, Position: position}
+		past.Segment++
+		return errors.Join(problem.New(problem.Unavailable, "your next outcomes can't be read now; ask again, or leave them out with after=%s", past), err)
+	} else if err != nil {
 		return err
 	}
 	rows, err := segment.Rows(p.call.Tenant)

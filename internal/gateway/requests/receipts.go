@@ -103,7 +103,7 @@ func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statu
 	err := h.gather(ctx, c, &a, statuses)
 	after, until := segment, segment+results.MaxSearch
 	if len(a.outcomes) < len(statuses) {
-		after--
+		after = min(after, statuses[0].Segment-1)
 	}
 	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(ids) {
 		segment, statuses, err = h.Results.Search(ctx, c.Tenant, ids, segment, until)

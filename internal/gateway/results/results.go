@@ -27,6 +27,8 @@ type Config struct {
 	Stores store.Store
 	// Open is the vault's.
 	Open func(context.Context, *store.Segment) (*body.Body, error)
+	// SegmentOf is the vault's, or nil if no wait is to pass a segment that can't be read.
+	SegmentOf func(context.Context, store.Key) (uint64, error)
 	// Retention is the vault too, or nil if nothing expires.
 	Retention Retention
 	Catalog   *catalog.Catalog
@@ -51,6 +53,7 @@ type Reader struct {
 	Config
 
 	segments  *cache.Cache[uint64, *segment] // by number
+	slow      atomic.Pointer[storedRead]     // the one that has outlasted its callers
 	outlines  outlines
 	holding   *semaphore.Weighted // counts the bytes of each Hold
 	released  released

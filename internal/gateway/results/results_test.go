@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -115,6 +116,32 @@ func TestCallersShareAReadingOfTheHead(t *testing.T) {
 		callers.Wait()
 		if stores.calls.Load() > 2 || r.Head() != 7 {
 			t.Errorf("%d readings gave the head %d", stores.calls.Load(), r.Head())
+		}
+	})
+}
+
+// slowSegments take a minute each.
+type slowSegments struct{ emptySegments }
+
+func (s slowSegments) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	if !process.Sleep(ctx, time.Minute) {
+		return nil, ctx.Err()
+	}
+	return s.emptySegments.Segment(ctx, number)
+}
+
+func TestASegmentThatTakesLongerThanAnyCallIsStillRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewReader(Config{Open: inTheClear, Stores: slowSegments{}})
+		for number, pause := range map[uint64]time.Duration{1: 0, 2: 2 * time.Minute} {
+			for start := time.Now(); ; time.Sleep(pause) {
+				began := time.Now()
+				if _, err := r.Body(t.Context(), "alice", number); err == nil {
+					break
+				} else if time.Since(began) > limit.StoreTime || time.Since(start) > 2*time.Minute {
+					t.Fatalf("after %v, a call ends in %v: %v", time.Since(start), time.Since(began), err)
+				}
+			}
 		}
 	})
 }

@@ -63,7 +63,7 @@ func (r *Reader) readThroughCache(ctx context.Context, number uint64) (*segment,
 }
 
 func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int, error) {
-	stored, err := r.Stores.Segment(ctx, number)
+	stored, err := r.readStored(ctx, number)
 	if err != nil {
 		return nil, 0, err
 	}

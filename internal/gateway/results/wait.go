@@ -14,6 +14,11 @@ func (r *Reader) WaitAny(
 	ctx context.Context, tenant string, ids []string, after uint64, until time.Time,
 ) (_ uint64, statuses []store.Status, err error) {
 	after, err = r.waitFor(ctx, tenant, deciding(tenant, ids, &statuses), after, until)
+	if err != nil {
+		if passed, later, ok := r.passUnread(ctx, tenant, ids, after); ok {
+			return passed, later, nil
+		}
+	}
 	return after, statuses, err
 }
 

@@ -1,0 +1,15 @@
+# TC6. A segment that took over 8 s was never read
+
+**Found by** an independent test of the core, with a slow bucket.
+
+**How it showed.** A segment of 17 MB took 12 s to come. Its results got 503 at every try.
+
+**Cause.** A gateway gave each read the 8 s that a caller waits, and the next call began again.
+
+**Fix.** One read at a time goes on after its callers have had their 503, for up to 256 s, and leaves its segment in the cache. A longer limit for all reads would let four lost segments stop every other.
+
+**Test.** `TestASegmentThatTakesLongerThanAnyCallIsStillRead`.
+
+**Cost.** Memory for one more segment.
+
+**What is left.** A bucket that sends no byte for 10 s still counts as down.
