@@ -89,7 +89,7 @@ func (out Outside) segment(ctx context.Context, number uint64) (*fetched, error)
 		return nil, err
 	}
 	s, err := store.ParseSegment(d.Segment)
-	return &fetched{s, func() (*body.Body, error) { return d.Open(s) }, d.Notices}, err
+	return &fetched{s, func() (*body.Body, error) { return d.Open(s) }, d.Notices, d.ErasedRow}, err
 }
 
 // File returns a version's card, which is the only file that an audit reads.

@@ -263,3 +263,14 @@ func TestFromOutsideATwinComesAsItsOriginal(t *testing.T) {
 	payload[len(payload)-1]++ // which is of the original
 	serving(h).expect(t, "its original is withheld", Log{})
 }
+
+func TestATwinPassesOnceTheTenantOfAnOvertakenRowIsErased(t *testing.T) {
+	batch := receipt.Batch{Rows: 1, Entries: []receipt.Entry{{Tenant: "leaver", ID: "a"}}}
+	h := logtest.New().Add(march, batch.Bytes(), failureOf("acme", "a"))
+	h.Segments[0] = must(twin.Make(t.Context(), vault.NewKeys(h, vault.NoMaster), 0, h.Segments[0], nil))
+	h.Ring = h.Ring.WithoutTenant("leaver")
+	serving(h).expect(t, "records no erasure", Log{})
+	h.Decide(april, body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "leaver"}.Record(logproof.Nonce{})}})
+	serving(h).expect(t, "", Log{})
+	expect(t, "", h, Log{})
+}

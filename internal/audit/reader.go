@@ -96,7 +96,8 @@ type reader struct {
 type fetched struct {
 	*store.Segment
 	open      func() (*body.Body, error)
-	explained []uint64 // as in findings
+	explained []uint64       // as in findings
+	erasedRow body.ErasedRow // as in a body.Disclosure
 }
 
 // newReader leaves fetch and keys to the caller.
@@ -208,10 +209,13 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 	}
 	f.notices, f.expiry = s.Notices, s.Expiry
 	if f.unbound = s.Twin() && len(rows) < len(s.Outcomes); s.Twin() && !f.unbound {
-		if r.outside() {
-			return errors.New("it is said to be of release 0.1.0, and its original is withheld")
+		err := errors.New("it is said to be of release 0.1.0, and its original is withheld")
+		if !r.outside() {
+			err = twin.Check(ctx, r.keys, b, r.card)
 		}
-		if err := twin.Check(ctx, r.keys, b, r.card); err != nil {
+		if errors.As(err, &s.erasedRow); s.erasedRow != "" {
+			f.unbound, f.keyless = true, append(f.keyless, string(s.erasedRow))
+		} else if err != nil {
 			return err
 		}
 	}

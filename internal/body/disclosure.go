@@ -13,6 +13,8 @@ type Disclosure struct {
 	// Keys are those of its sections, by tenant. Each is a hash of the segment's seed, and so opens no other.
 	Keys    map[string]keyring.Key
 	Expired bool
+	// ErasedRow, unless it is empty, says why a twin does not come as its original.
+	ErasedRow ErasedRow `cbor:",omitempty"`
 	// Notices are the numbers of the segments that say why any key is missing.
 	Notices []uint64
 }
@@ -23,12 +25,14 @@ func Disclose(s *store.Segment, ring *keyring.Ring) (*Disclosure, error) {
 	if err != nil {
 		return nil, err
 	}
+	d := &Disclosure{Keys: map[string]keyring.Key{}}
 	if s.Twin() {
 		if original, err := b.Original(ring); err == nil {
 			s = original
+		} else if errors.As(err, &d.ErasedRow) {
+			d.Notices = append(d.Notices, ring.Record().Notices[string(d.ErasedRow)])
 		}
 	}
-	d := &Disclosure{Keys: map[string]keyring.Key{}}
 	if d.Segment, _ = s.Encode(); s.Format1 {
 		return d, nil
 	}

@@ -13,8 +13,9 @@ import (
 type payload struct {
 	Seal    []byte
 	Batches []batch
-	// Original is only in a twin. See twin.go.
-	Original []byte `cbor:",omitempty"`
+	// These are only in a twin. See twin.go.
+	Original []byte   `cbor:",omitempty"`
+	Unlisted []string `cbor:",omitempty"`
 }
 
 type batch struct {

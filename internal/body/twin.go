@@ -23,8 +23,10 @@ import (
 type original struct{ Before, After []byte }
 
 // MakeTwin returns that of a segment of format 1, for a vault. It takes the card of its results, the records of its leaves, and each
-// request's position among those. The same ring and generation give the same bytes.
-func (b *Body) MakeTwin(ring *keyring.Ring, generation uint32, card *receipt.Card, records [][]byte, positions map[store.Key]uint32) (*store.Segment, error) {
+// request's position among those. The original also needs the keys of the unlisted tenants. The same arguments give the same bytes.
+func (b *Body) MakeTwin(
+	ring *keyring.Ring, generation uint32, card *receipt.Card, records [][]byte, positions map[store.Key]uint32, unlisted []string,
+) (*store.Segment, error) {
 	data, head := b.Encode()
 	s := &store.Segment{Number: b.Number, Parent: b.Parent, Time: b.Time, Clock: b.Clock, Incarnation: b.Incarnation, Was: head.Hash}
 	s.Period = store.Period{Generation: generation, Time: max(1, ring.Period(b.Time).Time)}
@@ -36,7 +38,7 @@ func (b *Body) MakeTwin(ring *keyring.Ring, generation uint32, card *receipt.Car
 	for _, record := range records {
 		s.Dense = append(s.Dense, tlog.RecordHash(record))
 	}
-	t := twinning{twin: s, records: records, positions: positions}
+	t := twinning{twin: s, records: records, positions: positions, payload: payload{Unlisted: unlisted}}
 	if len(b.batches) > 0 {
 		if t.tree, err = b.Tree(&Row{}, card); err != nil {
 			return nil, err
@@ -53,7 +55,7 @@ func (b *Body) MakeTwin(ring *keyring.Ring, generation uint32, card *receipt.Car
 		}
 		s.Sections = append(s.Sections, key.Derive(forRows, nil).EncryptOnce(nil, codec.Marshal(own)))
 	}
-	key, err := originalKey(ring, s, b.Tenants)
+	key, err := originalKey(ring, s, slices.Concat(b.Tenants, unlisted))
 	before, after, _ := bytes.Cut(data, t.payload.Seal)
 	t.payload.Original = key.EncryptOnce(nil, codec.Marshal(original{before, after}))
 	s.Payload, s.Root = codec.Marshal(t.payload), s.Leaves().Root()
@@ -97,10 +99,42 @@ func originalKey(ring *keyring.Ring, s *store.Segment, tenants []string) (keyrin
 	return key.Derive("original", s.Seed[:]), err
 }
 
-// Original returns the segment that a twin says it was made of. Nothing in it has been verified.
+// Unlisted returns the tenants that have rows in a segment of format 1, and no outcome, since those rows were overtaken.
+// Its twin names them too, unless release 0.2.0 made it.
+func (b *Body) Unlisted() (tenants []string) {
+	if !b.Format1 {
+		var p payload
+		codec.Unmarshal(b.Payload, &p) // which Open has checked
+		return p.Unlisted
+	}
+	if batch, err := receipt.ParseBatch(b.Payload); err == nil {
+		for _, e := range batch.Entries {
+			if b.tenants[e.Tenant] == nil && !slices.Contains(tenants, e.Tenant) {
+				tenants = append(tenants, e.Tenant)
+			}
+		}
+	}
+	return tenants
+}
+
+// An ErasedRow is the error of a twin whose original has a row of this unlisted tenant, which has been erased.
+type ErasedRow string
+
+func (e ErasedRow) Error() string { return fmt.Sprintf("a row of %q has been erased", string(e)) }
+
+func (b *Body) checkUnlisted(ring *keyring.Ring) error {
+	for _, tenant := range b.Unlisted() {
+		if _, err := ring.Tenant(tenant); err != nil {
+			return ErasedRow(tenant)
+		}
+	}
+	return nil
+}
+
+// Original returns the segment that a twin says it was made of, unless that has a row of an erased tenant. Nothing in it has been verified.
 func (b *Body) Original(ring *keyring.Ring) (*store.Segment, error) {
-	key, err := originalKey(ring, b.Segment, b.Tenants)
-	if err != nil {
+	key, err := originalKey(ring, b.Segment, slices.Concat(b.Tenants, b.Unlisted()))
+	if err := cmp.Or(b.checkUnlisted(ring), err); err != nil {
 		return nil, err
 	}
 	var p payload
@@ -110,5 +144,13 @@ func (b *Body) Original(ring *keyring.Ring) (*store.Segment, error) {
 	if err := cmp.Or(badPayload, err, codec.Unmarshal(data, &o)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return store.ParseSegment(slices.Concat(o.Before, p.Seal, o.After))
+	s, err := store.ParseSegment(slices.Concat(o.Before, p.Seal, o.After))
+	if err != nil || !s.Format1 {
+		return s, err
+	}
+	old, _ := Open(s, nil) // which can't fail in that format
+	if err := old.checkUnlisted(ring); err != nil {
+		return nil, err
+	}
+	return s, nil
 }

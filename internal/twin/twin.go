@@ -9,8 +9,8 @@ package twin
 // notice, and no outcome whose leaf is not in its tree. An audit then can't tell whose its other leaves were, or how many were
 // padding.
 //
-// A tenant whose only row in the original was overtaken is none of the twin's. That row outlasts the tenant's erasure, until the
-// segment expires.
+// A tenant whose only row in the original was overtaken has no outcome in the twin, but the original needs its key too. In a twin
+// that release 0.2.0 made it does not, so that row outlasts the tenant's erasure. It is only withheld from then on.
 
 import (
 	"bytes"
@@ -28,6 +28,10 @@ import (
 
 // Make returns the twin of a segment of format 1, in a generation. It is the same each time.
 func Make(ctx context.Context, keys *vault.Keys, generation uint32, old *store.Segment, cards translog.Cards) (*store.Segment, error) {
+	return makeTwin(ctx, keys, generation, old, cards, true)
+}
+
+func makeTwin(ctx context.Context, keys *vault.Keys, generation uint32, old *store.Segment, cards translog.Cards, withUnlisted bool) (*store.Segment, error) {
 	ring, noRing := keys.RingWith(ctx, generation)
 	block, noCard := translog.NewBlock(ctx, old, cards)
 	b, err := keys.Open(ctx, old)
@@ -39,7 +43,11 @@ func Make(ctx context.Context, keys *vault.Keys, generation uint32, old *store.S
 		return nil, err
 	}
 	records, positions := block.Records()
-	s, err := b.MakeTwin(ring, generation, card, records, positions)
+	var unlisted []string
+	if withUnlisted {
+		unlisted = b.Unlisted()
+	}
+	s, err := b.MakeTwin(ring, generation, card, records, positions, unlisted)
 	for i := 0; err == nil && i < len(s.Outcomes); i++ {
 		err = keys.Hide(ctx, &s.Outcomes[i])
 	}
@@ -49,7 +57,8 @@ func Make(ctx context.Context, keys *vault.Keys, generation uint32, old *store.S
 // ErrFalse rejects a twin that was not made of the segment whose hash it has.
 var ErrFalse = errors.New("it is not the encryption of the segment that it stands for")
 
-// Check ties a twin to its hash, by making it again. That needs the keys of all its tenants, so it may return keyring.ErrErased or store.ErrExpired.
+// Check ties a twin to its hash, by making it again. That needs the keys of all its tenants, so it may return keyring.ErrErased,
+// a body.ErasedRow or store.ErrExpired.
 func Check(ctx context.Context, keys *vault.Keys, b *body.Body, cards translog.Cards) error {
 	if b.Expired() {
 		return store.ErrExpired
@@ -62,7 +71,7 @@ func Check(ctx context.Context, keys *vault.Keys, b *body.Body, cards translog.C
 	if err != nil || !old.Format1 {
 		return cmp.Or(err, ErrFalse)
 	}
-	again, err := Make(ctx, keys, b.Period.Generation, old, cards)
+	again, err := makeTwin(ctx, keys, b.Period.Generation, old, cards, b.Unlisted() != nil)
 	if err != nil {
 		return err
 	}
