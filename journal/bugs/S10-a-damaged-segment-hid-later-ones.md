@@ -17,3 +17,6 @@ One more thing is left, and has no safe fix. Nothing new is accepted until the f
 **Test.** `TestADamagedSegmentHidesNoLaterOne`, `TestTwoDamagedSegmentsHideNoneBetweenThem` and `TestADamagedSegmentOfAnotherHistoryVouchesForNothing` in `internal/store/builtin/server`, and `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` and `TestTwoMissingSegmentsHideNoneBetweenThem` are expected to fail.
 
 **Cost.** None.
+
+**In 0.2.1.** A plain kill took up to 256 segments from the index, so one damaged file among those was enough. An only store now saves its index after each segment, and less often as that grows past 50,000 outcomes.
+`TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment` shows it. What is left takes the loss of both a file and its entries in the index.

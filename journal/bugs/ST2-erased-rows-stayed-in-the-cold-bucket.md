@@ -12,4 +12,4 @@
 
 **Cost.** One listing for each hundred segments that are thinned.
 
-**What is left.** Packs that end in a segment which a restore or a go-on has undone are not thinned, since another cluster may share the bucket.
+**What is left.** Packs that end in a segment which a restore or a go-on has undone were left until [KN11](KN11-erased-rows-stayed-in-stray-packs-and-twins.md).

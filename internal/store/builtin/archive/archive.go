@@ -31,6 +31,9 @@ var ErrMissing error = &rpc.Error{Code: "missing", Message: "not in this store's
 // An Archive is safe for concurrent use, except that only one goroutine may call
 // Advance, Mend and Close.
 type Archive struct {
+	// Only, which may be set before Advance, says that no other store has the segments.
+	Only bool
+
 	dir folder
 	log *slog.Logger
 
@@ -48,7 +51,9 @@ type Archive struct {
 
 	keyring atomic.Pointer[store.Keyring] // as it was last saved
 	wrong   wrongForms
-	aging   sync.Mutex // held while a segment is given the form that the keyring calls for
+	aging   sync.Mutex  // held while a segment is given the form that the keyring calls for
+	strays  strays      // which need that lock
+	entered atomic.Bool // a new incarnation, since those were listed
 
 	tier    *cold.Tier // may be nil
 	filing  sync.Mutex
@@ -350,6 +355,10 @@ func (a *Archive) advanceTo(k kept) error {
 	m := progress{k.Head(), a.progress.Outcomes + uint64(len(e.Keys))}
 	if err := a.index.add(k.Heading, e, m); err != nil {
 		return err
+	}
+	// An only store can't index a damaged segment again after a crash. So it saves the index as often as that is cheap.
+	if a.Only && k.Number%(1+m.Outcomes/outcomesPerFlush) == 0 {
+		a.index.db.AsyncFlush() // or else a later one does
 	}
 	a.mayMove(k.Number)
 	defer a.noteForm(k)

@@ -31,6 +31,7 @@ func (a *Archive) Enter(h History, aside string) (moved int, err error) {
 	own := a.Keyring()
 	_, neverThinned := os.Stat(a.dir.join(thinnedFile))
 	undone := !h.Keyring.Disposal.Covers(own.Disposal) || own.Serial == 0 && neverThinned == nil
+	a.entered.Store(true)
 	if undone || h.OtherTwins {
 		a.aging.Lock()
 		defer a.aging.Unlock()

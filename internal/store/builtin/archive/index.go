@@ -48,6 +48,9 @@ func (e *entry) UnmarshalCBOR(data []byte) error {
 // flushEvery bounds the segments to be read again after a crash.
 const flushEvery = 256
 
+// A flush costs more as the index grows. An only store lets one more segment pass between two for each outcomesPerFlush that it has.
+const outcomesPerFlush = 50_000
+
 var progressKey = []byte("m")
 
 func hashKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte("s"), number) }

@@ -56,12 +56,13 @@ func (a *Archive) Thin(ctx context.Context, committed Inventory) (more bool, err
 		return more, err
 	}
 	first := a.wrong.takeFull()
-	if t.again = first > 0; t.again {
-		if err = t.thin(ctx, first, t.stepEnd(first)); err != nil {
-			a.thinAgain(first)
-		}
+	if t.again = first > 0; !t.again {
+		return t.thinStray(ctx)
 	}
-	return t.again, err
+	if err = t.thin(ctx, first, t.stepEnd(first)); err != nil {
+		a.thinAgain(first)
+	}
+	return true, err
 }
 
 // step goes no further than the end of a hundred.
@@ -163,25 +164,25 @@ func (t thinning) thinPacks(ctx context.Context, hundred uint64, packs map[cold.
 	listed, err := t.archive.tier.List(ctx, hundred)
 	for _, p := range listed {
 		if own, _ := t.archive.Find(p.Last.Number); err == nil && own == p.Last && packs[p] == nil {
-			err = t.thinPack(ctx, p, nil)
+			_, err = t.thinPack(ctx, p, nil)
 		}
 	}
 	for p, stubs := range packs {
 		if err == nil {
-			err = t.thinPack(ctx, p, stubs)
+			_, err = t.thinPack(ctx, p, stubs)
 		}
 	}
 	return err
 }
 
-// thinPack writes a pack over itself, unless another store has, and then makes some of its stubs again.
-func (t thinning) thinPack(ctx context.Context, p cold.Pack, stubs []Stub) error {
+// thinPack writes a pack over itself, unless another store has, and then makes some of its stubs again. It returns the segments as it found them.
+func (t thinning) thinPack(ctx context.Context, p cold.Pack, stubs []Stub) ([][]byte, error) {
 	a := t.archive
 	segments, err := a.tier.ReadPack(ctx, p)
 	if errors.Is(err, store.ErrColdLost) { // which Probe reports. The stubs stay too full, so the scrub comes back to them
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	thinner := make([][]byte, len(segments))
 	for i := range segments {
@@ -201,9 +202,9 @@ func (t thinning) thinPack(ctx context.Context, p cold.Pack, stubs []Stub) error
 		stubs[i], err = newStub(thinner[stubs[i].Number-p.First], p)
 	}
 	if err != nil || len(stubs) == 0 {
-		return err
+		return segments, err
 	}
-	return a.replace(stubs[len(stubs)-1].Head(), func() error { return a.dir.leave(stubs) })
+	return segments, a.replace(stubs[len(stubs)-1].Head(), func() error { return a.dir.leave(stubs) })
 }
 
 func (a *Archive) forget(ctx context.Context, expired []expiry) error {

@@ -131,18 +131,23 @@ func (t *Tier) Read(ctx context.Context, p Pack, segment store.Head) ([]byte, er
 
 // List returns the packs in a segment's hundred, of whatever history.
 func (t *Tier) List(ctx context.Context, number uint64) (packs []Pack, _ error) {
-	err := t.watch(func() error {
-		for name, err := range t.objects.List(ctx, prefix(number), "") {
-			if err != nil {
-				return err
-			}
-			if p, ok := parseName(name); ok {
-				packs = append(packs, p)
-			}
-		}
-		return nil
-	})
+	err := t.watch(func() error { return t.each(ctx, prefix(number), func(p Pack) { packs = append(packs, p) }) })
 	return packs, err
+}
+
+// Each calls f with every pack in the bucket.
+func (t *Tier) Each(ctx context.Context, f func(Pack)) error { return t.each(ctx, "packs/", f) }
+
+func (t *Tier) each(ctx context.Context, prefix string, f func(Pack)) error {
+	for name, err := range t.objects.List(ctx, prefix, "") {
+		if err != nil {
+			return err
+		}
+		if p, ok := parseName(name); ok {
+			f(p)
+		}
+	}
+	return nil
 }
 
 // Find is Read for a segment whose pack is not known. It returns nil if it gets none.

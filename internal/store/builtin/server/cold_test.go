@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -218,4 +219,30 @@ func packsAreThinned(t *testing.T, d coldDrill) {
 		eventually(t, "the packs are at rest", func() bool { dir = t.TempDir(); return d.bucket.DownloadFolder(d.ctx, own, dir) == nil })
 		return []string{dir}
 	})
+}
+
+func TestAnErasureReachesThePacksThatARestoreGaveUp(t *testing.T) {
+	t.Parallel()
+	d := layOutCold(t, e2e.StartBucket(t), 1, time.Second)
+	backup := d.begin().newBackup()
+	d.decideIn(1, "undone")
+	d.awaitAllCold(0)
+	d.stop(0)
+	check(d.restore(backup, true, 0))
+	d.start(0)
+	d.decideIn(2, "kept")
+	d.awaitAllCold(0)
+	d.setKeyring(1, "some", store.Disposal{Erased: []string{"leaver"}})
+	d.awaitErasure(0)
+	has := func(text string) bool {
+		dir := t.TempDir()
+		check(d.bucket.DownloadFolder(d.ctx, d.config("admin").Cluster, dir))
+		return hasText(text, dir)
+	}
+	eventually(t, "the bucket has lost the tenant's rows", func() bool { return !has("leaver's rows") })
+	if !has("stayer's rows of 1") {
+		t.Error("the pack has lost more than that")
+	}
+	d.setKeyring(2, "others", store.Disposal{Erased: []string{"leaver"}, Before: math.MaxInt64})
+	eventually(t, "the rest has expired", func() bool { return !has("stayer's rows of 1") })
 }

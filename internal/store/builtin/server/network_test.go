@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -24,6 +25,8 @@ type network struct {
 	held sync.Map
 	// parted has the pairs of names between which Raft is held back too.
 	parted sync.Map
+	// resets counts the times that all connections were to end, and lose what had been held back.
+	resets atomic.Int64
 }
 
 // wire puts the stores, which must not have started, behind a network.
@@ -89,13 +92,16 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	if err != nil {
 		return
 	}
-	pair := [2]string{from, to}
+	pair, resets := [2]string{from, to}, n.resets.Load()
 	pump := func(dst, src net.Conn) {
 		defer dst.Close()
 		for buffer := make([]byte, 32<<10); ; {
 			size, err := src.Read(buffer)
 			for n.has(&n.cut, from) || n.has(&n.cut, to) || n.has(&n.parted, pair) || state.NegotiatedProtocol == "h2" && n.has(&n.held, pair) {
 				time.Sleep(20 * time.Millisecond)
+			}
+			if n.resets.Load() != resets {
+				return
 			}
 			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
 				return

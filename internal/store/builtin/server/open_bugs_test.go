@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/test/e2e"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -49,25 +47,5 @@ func TestTheLedgerKeepsNoJobThatHasEnded(t *testing.T) {
 	}
 	if jobs := must(must(history.Open(d.newBackup())).Contents(false)).Jobs; len(jobs) > 0 {
 		t.Errorf("the state has the records of %d jobs, and none is open", len(jobs))
-	}
-}
-
-func TestAnErasureReachesThePacksThatARestoreGaveUp(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "KN11")
-	d := layOutCold(t, e2e.StartBucket(t), 1, time.Second)
-	backup := d.begin().newBackup()
-	d.decideIn(1, "undone")
-	d.awaitAllCold(0)
-	d.stop(0)
-	check(d.restore(backup, true, 0))
-	d.start(0)
-	d.decideIn(2, "kept")
-	d.awaitAllCold(0)
-	d.setKeyring(1, "some", store.Disposal{Erased: []string{"leaver"}})
-	d.awaitErasure(0)
-	dir := t.TempDir()
-	if check(d.bucket.DownloadFolder(d.ctx, d.config("admin").Cluster, dir)); hasText("leaver's rows", dir) {
-		t.Error("the bucket still has the tenant's rows")
 	}
 }

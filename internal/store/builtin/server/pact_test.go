@@ -132,6 +132,7 @@ func TestAGuarantorVouchesForNoPromiseThatHasLapsed(t *testing.T) {
 	d.decide("meanwhile", "a result")
 	d.cutOff(2)
 	d.wipe(1)
+	d.network.resets.Add(1) // or its call for a release would still arrive
 	d.start(1)
 	d.network.parted.Clear()
 	d.await("store 1 has heard from store 0", func(h store.Health) bool {
