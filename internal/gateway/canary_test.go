@@ -86,6 +86,20 @@ func TestASwitchIsMadeOnceByGatewaysOfTwoReleases(t *testing.T) {
 	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+good.String())
 }
 
+func TestASwitchIsNoRepeatOfAnotherThatRelease020MadeWithItsNonce(t *testing.T) {
+	h := newHarness(t)
+	g, next, old := h.start(), h.activate(1).Commitment(), h.activate(2).Commitment()
+	const route, nonce, canary = "PUT /v1/admin/models/fraud/active", `, "nonce": "release-42"`, `, "tenants": ["insurer-01"]`
+	catalog, err := h.stores.Catalog(t.Context())
+	h.must(err)
+	repeat, promotion, slower := h.switchTo(next, nonce+canary), h.switchTo(next, nonce), h.switchTo(next, nonce+canary+`, "target_latency_seconds": 2`)
+	h.must(h.stores.Activate(t.Context(), store.Switch{Name: "fraud", Model: next, Tenants: []string{alice}, After: catalog.Active.Last("fraud"), Nonce: "release-42"}))
+	g.call(tokens.Admin, route, promotion).is(409)
+	g.call(tokens.Admin, route, slower).is(409)
+	g.call(tokens.Admin, route, repeat).is(200)
+	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+old.String())
+}
+
 func TestSwitchesThatShareANonceAreEachMade(t *testing.T) {
 	h := newHarness(t)
 	g, next, old := h.start(), h.activate(1).Commitment().String(), h.activate(2).Commitment().String()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -125,14 +126,20 @@ func (v *Vault) destroy(ctx context.Context, subject string, without func(*keyri
 
 // lastNotice searches back from the log's end, to which the notice has just been added.
 func (v *Vault) lastNotice(ctx context.Context, subject string) (uint64, error) {
-	isIt := func(record []byte) bool {
-		notice := logproof.ParseNotice(record)
-		erasure, isErasure := notice.(logproof.Erasure)
-		_, isExpiry := notice.(logproof.Expiry)
-		return isErasure && erasure.Tenant == subject || isExpiry && subject == store.OfExpiry
-	}
-	left, err := v.Head(ctx)
-	for left > 0 && err == nil {
+	return v.searchNotices(ctx, math.MaxUint64, func(record []byte) bool { return announces(record, subject) })
+}
+
+func announces(record []byte, subject string) bool {
+	notice := logproof.ParseNotice(record)
+	erasure, isErasure := notice.(logproof.Erasure)
+	_, isExpiry := notice.(logproof.Expiry)
+	return isErasure && erasure.Tenant == subject || isExpiry && subject == store.OfExpiry
+}
+
+// searchNotices returns the last segment with some notice, or 0 if that is not among about so many at the log's end.
+func (v *Vault) searchNotices(ctx context.Context, most uint64, isIt func(record []byte) bool) (uint64, error) {
+	head, err := v.Head(ctx)
+	for left := head; left > 0 && head-left < most && err == nil; {
 		count := min(left, store.MaxHeadings)
 		left -= count
 		var headings []store.Heading

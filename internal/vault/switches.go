@@ -36,6 +36,18 @@ func (v *Vault) Activate(ctx context.Context, s store.Switch) error {
 	return logAll()
 }
 
+// SwitchAfter returns the first of a name's recent switches that came after another. Its Since is 0 if there is none.
+func (v *Vault) SwitchAfter(ctx context.Context, name string, after int64) (first logproof.Switch, _ error) {
+	const recentSegments = 1 << 14
+	_, err := v.searchNotices(ctx, recentSegments, func(record []byte) bool {
+		if s, ok := logproof.ParseNotice(record).(logproof.Switch); ok && s.Name == name && s.Since > after && (first.Since == 0 || s.Since <= first.Since) {
+			first = s
+		}
+		return false // since a notice that is repeated may be out of order
+	})
+	return first, err
+}
+
 // KeepSwitchesLogged stands in for a gateway that was killed between a switch and its notice, until ctx ends.
 func (v *Vault) KeepSwitchesLogged(ctx context.Context) {
 	const period = 15 * time.Second

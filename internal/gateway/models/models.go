@@ -1,7 +1,7 @@
 // Package models answers the calls that list, publish and activate models.
 //
 // It promises that a version is listed only after a batch of it has been proved, and that a tenant sees only the
-// models that it may use. It may import call and catalog, but no other handlers.
+// models that it may use. It may import call, catalog and vault, but no other handlers.
 package models
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -41,7 +42,7 @@ type Provers interface {
 
 // Config is what a Handler needs.
 type Config struct {
-	Stores  store.Store
+	Stores  *vault.Vault
 	Catalog *catalog.Catalog
 	Provers Provers
 	Lease   *lease.Holder
@@ -211,8 +212,25 @@ func (h *Handler) activate(ctx context.Context, to store.Switch, nonce string) e
 	if !errors.Is(err, store.ErrSwitched) || nonce == "" || nonce == to.Nonce {
 		return err
 	}
-	to.Nonce, to.After = nonce, -1 // which follows no switch, so it can succeed only as a repeat
-	return h.Stores.Activate(ctx, to)
+	repeat := to
+	repeat.Nonce, repeat.After = nonce, -1 // which follows no switch, so it can succeed only as a repeat
+	if err := h.Stores.Activate(ctx, repeat); err != nil {
+		return err
+	}
+	// That release took any switch with the nonce and the version for the same. The log says what it made.
+	made, err := h.Stores.SwitchAfter(ctx, to.Name, to.After)
+	if err != nil {
+		return err
+	}
+	fresh, err := h.Catalog.Fresh(ctx)
+	if err != nil {
+		return err
+	}
+	hasOtherTarget := func(v store.Version) bool { return v.Since == made.Since && v.Target != to.Target }
+	if made.Model != to.Model || !slices.Equal(made.Tenants, to.Tenants) || slices.ContainsFunc(slices.Collect(maps.Values(fresh.Active)), hasOtherTarget) {
+		return store.ErrSwitched
+	}
+	return nil
 }
 
 // switchFor returns the switch that a body asks for, but for its target. Only the caller knows which switch it has seen last:
