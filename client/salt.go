@@ -1,10 +1,7 @@
 package client
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
@@ -27,20 +25,11 @@ type SaltKey [32]byte
 // Salt returns the salt of a tenant's request. A length here is four bytes, the least first:
 //
 //	HMAC-SHA-256(key, "sliceproof salt v1\n" ‖ length ‖ tenant ‖ length ‖ id)
-func (k *SaltKey) Salt(tenant, id string) []byte { return k.derive("salt", tenant, id) }
+func (k *SaltKey) Salt(tenant, id string) []byte { return api.Salt(*k, tenant, id) }
 
 // ID returns a request ID that is a function of the texts, and reveals nothing of them.
 func (k *SaltKey) ID(texts ...string) string {
-	return hex.EncodeToString(k.derive("id", texts...)[:12])
-}
-
-func (k *SaltKey) derive(purpose string, texts ...string) []byte {
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write([]byte("sliceproof " + purpose + " v1\n"))
-	for _, text := range texts {
-		mac.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...))
-	}
-	return mac.Sum(nil)
+	return hex.EncodeToString(api.Derive(*k, "id", texts...)[:12])
 }
 
 // DefaultSaltKeyFile returns the file that SLICEPROOF_SALT_KEY names, or else

@@ -150,7 +150,11 @@ func (r *Receipt) checkRequest(request *Request, expectedID string) (Saturations
 		return nil, fmt.Errorf("the request does not fit the model: %w", err)
 	}
 	if claim.Commitment() != r.Entry.InputCommitment {
-		return nil, errors.New("its input or salt is not the request's")
+		advice := ""
+		if len(request.Salt) == 0 {
+			advice = ", which has no salt: if a client or a gateway added one, put that in with sliceproof salt"
+		}
+		return nil, errors.New("its input or salt is not the request's" + advice)
 	}
 	return claim.Saturated, nil
 }

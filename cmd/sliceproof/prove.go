@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -28,6 +30,8 @@ type proveCmd struct {
 	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line, or a .csv, .tsv or .parquet file. One without an ID gets its receipt's number."`
 	Out      string `required:"" placeholder:"DIR" help:"Where each <line number from 0>.receipt goes."`
 	Batch    int    `placeholder:"N" help:"Prove at most so many requests together. Smaller batches take less memory, and more time a request."`
+	noSaltFlag
+	saltKeyFlag
 	tableFlags
 }
 
@@ -43,7 +47,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Read the requests first, so that a bad one is refused before the slow compilation.
-	lines, err := c.readRequests(c.Requests, receipt.PortsCard(m.Inputs, m.Outputs))
+	lines, err := c.readRequests(c.Requests, receipt.PortsCard(m.Inputs, m.Outputs), c.salter(con))
 	if err != nil {
 		return err
 	}
@@ -112,6 +116,32 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(result, "%v", result.Commitment)
 	return nil
+}
+
+// salter derives salts as submit does. It opens the key only once a request needs it.
+func (c *proveCmd) salter(con *console) func(id string) ([]byte, error) {
+	if c.NoSalt {
+		return nil
+	}
+	open := sync.OnceValues(func() (*client.SaltKey, error) {
+		path, err := c.saltKeyFile()
+		if err != nil {
+			return nil, err
+		}
+		_, absent := os.Stat(path)
+		key, err := client.OpenSaltKey(path)
+		if err == nil && absent != nil {
+			con.note("made the salt key %s\nBack it up: without it, claims can't be tied to their receipts.", path)
+		}
+		return key, err
+	})
+	return func(id string) ([]byte, error) {
+		key, err := open()
+		if err != nil {
+			return nil, fmt.Errorf("a request has no salt, and there is no salt key: %w; give --salt-key or --no-salt", err)
+		}
+		return key.Salt(c.Tenant, id), nil
+	}
 }
 
 func repeatedID(lines []requestLine) (id string, found bool) {

@@ -28,19 +28,25 @@ type lineError struct {
 	error
 }
 
-// readRequests quantizes the requests of a table, or of a file that has one on each line.
-func (f tableFlags) readRequests(path string, card *receipt.Card) (lines []requestLine, _ error) {
+// readRequests quantizes the requests of a table, or of a file that has one on each line. If salt is not nil, it gives one to each that has none.
+func (f tableFlags) readRequests(path string, card *receipt.Card, salt func(id string) ([]byte, error)) (lines []requestLine, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	add := func(number, line int, request *receipt.Request) error {
+	add := func(number, line int, request *receipt.Request) (err error) {
+		id := cmp.Or(request.ID, strconv.Itoa(number))
+		if salt != nil && len(request.Salt) == 0 {
+			if request.Salt, err = salt(id); err != nil {
+				return err
+			}
+		}
 		claim, err := card.Quantize(request)
 		if err != nil {
 			return &lineError{line, err}
 		}
-		lines = append(lines, requestLine{number, cmp.Or(request.ID, strconv.Itoa(number)), claim})
+		lines = append(lines, requestLine{number, id, claim})
 		return nil
 	}
 	if csvinput.Named(path) {

@@ -17,7 +17,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Salt saltCmd `cmd:"" group:"tenants" help:"Show the salt that submit gave a request, so that its receipt can be tied to the claim."`
+		Salt saltCmd `cmd:"" group:"tenants" help:"Show the salt that submit, prove or a gateway gave a request, so that its receipt can be tied to the claim."`
 	}{})
 }
 
@@ -132,6 +132,12 @@ func withSalt(request *receipt.Request, salt []byte) *receipt.Request {
 		request.Salt = salt
 	}
 	return request
+}
+
+type noSaltFlag struct {
+	// NoSalt leaves no key to back up; any gain in speed was not measured. It is off because a receipt then confirms a guess of its
+	// claim. Turn it on for claims that are public. See journal/clients.md, "Salts".
+	NoSalt bool `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
 }
 
 type saltKeyFlag struct {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -28,6 +29,7 @@ func TestScripts(t *testing.T) {
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("XDG_CACHE_HOME", t.TempDir())
+			env.Setenv("SLICEPROOF_SALT_KEY", filepath.Join(t.TempDir(), "salt.key"))
 			// Ports that init chose would be anybody's once it had ended, whenever the cluster is down.
 			port, err := deploy.FreeBlock()
 			env.Setenv("PORT", strconv.Itoa(port))

@@ -39,9 +39,7 @@ type submitCmd struct {
 	Deadline     time.Time `placeholder:"TIME" help:"When a bulk job is due, in RFC 3339. The default is in 24 hours."`
 
 	resultFlags
-	// NoSalt leaves no key to back up; any gain in speed was not measured. It is off because a receipt then confirms a guess of its
-	// claim. Turn it on for claims that are public. See journal/clients.md, "Salts".
-	NoSalt bool `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
+	noSaltFlag
 	saltKeyFlag
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 	WaitLimit time.Duration `default:"2h" help:"Give up once an accepted request has had no outcome for this long. 0 waits for ever, as a bulk job does."`

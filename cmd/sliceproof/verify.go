@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -34,6 +35,7 @@ type verifyCmd struct {
 	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
 	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records, and after commas any retired ones."`
 	Inputs          bool            `hidden:"" help:"Print the inputs that the receipt's model takes, as model inputs does, for the Python package."`
+	saltKeyFlag
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
@@ -46,9 +48,9 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	result, err := receipt.Verify(file, expect)
+	result, err := c.verify(con, file, expect)
 	if err != nil {
-		return fmt.Errorf("%s is rejected: %w", c.File, err)
+		return err
 	}
 	if c.Inputs {
 		r, err := receipt.ParseUnverified(file)
@@ -91,6 +93,29 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
 	con.noteSaturated([]string{result.ID}, map[string]receipt.Saturations{result.ID: result.Saturated})
 	return nil
+}
+
+// verify gives a request that has no salt the one from the user's salt key, if the receipt is for that.
+func (c *verifyCmd) verify(con *console, file []byte, expect receipt.Expect) (*receipt.Result, error) {
+	result, err := receipt.Verify(file, expect)
+	if errors.Is(err, receipt.ErrMismatch) && expect.Request != nil && len(expect.Request.Salt) == 0 {
+		path, _ := c.saltKeyFile()
+		key, unread := client.ReadSaltKey(path)
+		if unread != nil && c.SaltKey != "" {
+			return nil, unread
+		}
+		if r, malformed := receipt.ParseUnverified(file); unread == nil && malformed == nil {
+			expect.Request.Salt = key.Salt(r.Entry.Tenant, r.Entry.ID)
+			if result, err := receipt.Verify(file, expect); err == nil {
+				con.note("note: the request's salt comes from %s. For anyone else to check it, add that with sliceproof salt", path)
+				return result, nil
+			}
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is rejected: %w", c.File, err)
+	}
+	return result, nil
 }
 
 // checkInclusion returns nil if there is no inclusion file to check.

@@ -3,27 +3,12 @@ package gateway
 import (
 	"errors"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
-	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
-
-func TestARequestWithNoSaltConfirmsNoGuess(t *testing.T) {
-	knownbug.Expect(t, "KN16")
-	h := newHarness(t)
-	g, card := h.start(), h.activate(2)
-	request, err := receipt.ParseRequest([]byte(claim("1, 2")))
-	h.must(err)
-	guess, err := card.Quantize(request)
-	h.must(err)
-	if strings.Contains(g.call(alice, "PUT /v1/requests/a", claim("1, 2")).body, guess.Commitment().String()) {
-		t.Error("its input commitment is that of the guess")
-	}
-}
 
 func TestAGatewayWithNoLeaseShowsARetiredAdminsTokenNothing(t *testing.T) {
 	knownbug.Expect(t, "U14")

@@ -38,6 +38,7 @@ func TestEveryGatewayGivesTheSameLog(t *testing.T) {
 	result := g.call(alice, "GET /v1/requests/a/inclusion", "").is(200).body
 	failure := g.call(alice, "GET /v1/requests/b/inclusion", "").is(200).body
 	request, _ := receipt.ParseRequest([]byte(claim("1, 2")))
+	request.Salt = g.saltOf("a")
 	_, err = key.VerifyReceipt([]byte(result), []byte(g.call(alice, "GET /v1/requests/a/receipt", "").body), new(request.Fingerprint()))
 	h.must(err)
 	in, err := logproof.ParseInclusion([]byte(failure))

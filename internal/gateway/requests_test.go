@@ -35,6 +35,7 @@ func TestARequestFromAcceptanceToItsReceipt(t *testing.T) {
 	waiting := g.begin("GET /v1/requests/a?wait=600", "")
 	b := h.finish(card, nil, "a")
 	request, _ := receipt.ParseRequest([]byte(claim("0.5, -1, 2")))
+	request.Salt = g.saltOf("a")
 	quantized, _ := card.Quantize(request)
 	// Outcomes are kept for good, so this encoding is frozen.
 	outcome := fmt.Sprintf(`{"id":"a","status":"done","model_commitment":"%v","input_commitment":"%v","outputs":[`+

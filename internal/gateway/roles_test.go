@@ -22,7 +22,7 @@ import (
 var mayCall = map[string][]string{
 	"tenant": {
 		"PUT /v1/requests/{id}", "GET /v1/requests/{id}", "GET /v1/requests/{id}/receipt", "GET /v1/requests/{id}/proof",
-		"GET /v1/requests/{id}/inclusion", "POST /v1/receipts", "POST /v1/known", "GET /v1/requests",
+		"GET /v1/requests/{id}/inclusion", "POST /v1/receipts", "POST /v1/known", "GET /v1/salt-key", "GET /v1/requests",
 		"GET /v1/jobs", "PUT /v1/jobs/{job}", "GET /v1/jobs/{job}", "POST /v1/jobs/{job}/cancel", "GET /v1/jobs/{job}/results",
 		"GET /v1/jobs/{job}/requests/{id}", "GET /v1/jobs/{job}/requests/{id}/receipt", "GET /v1/jobs/{job}/requests/{id}/proof",
 		"GET /v1/jobs/{job}/requests/{id}/inclusion",

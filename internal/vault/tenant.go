@@ -28,6 +28,16 @@ func keyOf(ring *keyring.Ring, tenant string) (tenantKey, error) {
 	return tenantKey{key, ring}, err
 }
 
+// SaltKey returns the key from which gateways derive a tenant's salts. It lasts as long as the tenant's IDs do.
+func (v *Vault) SaltKey(ctx context.Context, tenant string) (key keyring.Key, _ error) {
+	ring, err := v.WritingRing(ctx)
+	if err != nil {
+		return key, err
+	}
+	own, err := keyOf(ring, tenant)
+	return own.Derive("salt key", nil), err
+}
+
 // keyIn is keyOf for a caller that has met something of a generation.
 func (k *Keys) keyIn(ctx context.Context, generation uint32, tenant string) (tenantKey, error) {
 	ring, err := k.RingWith(ctx, generation)

@@ -41,7 +41,11 @@ type tenant struct {
 
 // insist asks the gateways in turn while the work is pending, or they are busy or away. Any other answer must have the wanted code.
 func (c *tenant) insist(want int, method, path, body string) string {
-	for turn, start := 0, time.Now(); ; turn++ {
+	return c.insistFrom(0, want, method, path, body)
+}
+
+func (c *tenant) insistFrom(gateway, want int, method, path, body string) string {
+	for turn, start := gateway, time.Now(); ; turn++ {
 		code, answer := c.Call(c.Layout.Tenants["insurer-01"], method, c.Layout.Gateways[turn%2]+"/v1/"+path, body)
 		if slices.Contains([]int{0, 202, 429, 503}, code) && time.Since(start) < e2e.Patience && !c.t.Failed() {
 			time.Sleep(100 * time.Millisecond)
@@ -61,12 +65,16 @@ func claim(id string, value int) string {
 func (c *tenant) sendRequest(id string) {
 	c.answers.Store("requests/"+id, c.insist(200, "PUT", "requests/"+id+"?wait=5", claim(id, 1)))
 	c.answers.Store("requests/"+id+"/receipt", c.insist(200, "GET", "requests/"+id+"/receipt", ""))
+	if first, _ := c.answers.Load("requests/" + id); c.insistFrom(1, 200, "PUT", "requests/"+id, claim(id, 1)) != first {
+		c.t.Errorf("%s has another outcome when it is sent again", id)
+	}
 	c.scored.Add(1)
 }
 
 func (c *tenant) sendJob(name string) {
 	c.insist(200, "PUT", "jobs/"+name+"?model=fraud&wait=5", claim("a", 1)+claim("b", 0))
 	c.answers.Store("jobs/"+name+"/results", c.insist(200, "GET", "jobs/"+name+"/results", ""))
+	c.insistFrom(1, 200, "PUT", "jobs/"+name+"?model=fraud", claim("a", 1)+claim("b", 0))
 	c.scored.Add(2)
 }
 
@@ -101,6 +109,16 @@ func (c *tenant) checkAnswers() {
 	}
 }
 
+// checkSalted requires that it takes the gateways' salt key to tie a new request to its receipt.
+func (c *tenant) checkSalted(model string) {
+	c.sendRequest("salted")
+	write(c.t, c.Path("salted.json"), []byte(claim("salted", 1)))
+	write(c.t, c.Path("salted.receipt"), []byte(c.insist(200, "GET", "requests/salted/receipt", "")))
+	write(c.t, c.Path("gateways.key"), []byte(c.insist(200, "GET", "salt-key", "")))
+	c.Run(c.t, 1, nil, "verify salted.receipt --request salted.json --model", model)
+	c.Run(c.t, 0, nil, "verify salted.receipt --request salted.json --salt-key gateways.key --model", model)
+}
+
 func TestAnUpgradeFromTheOldestReleaseRollsUnderLoad(t *testing.T) {
 	onBothStorages(t, func(t *testing.T, storage string) {
 		key := t.TempDir() + "/master.key"
@@ -127,6 +145,7 @@ func TestAnUpgradeFromTheOldestReleaseRollsUnderLoad(t *testing.T) {
 			e2e.Check(t, n.Start(gateway.Name))
 		}
 		c.checkAnswers()
+		c.checkSalted(old)
 		var report audit.Report
 		if n.Run(t, 0, &report, "audit --dir cluster --checkpoint checkpoint --model", models); report.Verified != int(c.scored.Load()) {
 			t.Errorf("the tenant has %d results, and the audit says %+v", c.scored.Load(), report)

@@ -31,6 +31,9 @@ type Caller struct {
 	Tenant string        // or another holder, as package tokens names it; empty without a valid token
 	Wait   time.Duration // how long it may wait for an outcome
 
+	// OwnSalts says that it chooses its requests' salts, and may choose none.
+	OwnSalts bool
+
 	// NeedsNoLease is for the operator, who must be able to see why there is none.
 	NeedsNoLease bool
 

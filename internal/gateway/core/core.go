@@ -37,6 +37,7 @@ func New(in *intake.Intake, reader *results.Reader, signer Signer) *Core {
 type Request struct {
 	Status    store.Status
 	Saturated receipt.Saturations // the inputs that its version clamps
+	Salt      []byte              // if the gateways have added it
 	Outcome   api.Outcome         // once it has been awaited
 }
 
@@ -57,6 +58,14 @@ func admit(c *caller.Caller) error {
 		return caller.ErrNotTenant
 	}
 	return c.Admit(0, 0)
+}
+
+// SaltKey returns the key of the salts that the gateways add to the caller's requests.
+func (co *Core) SaltKey(c *caller.Caller) (key [32]byte, _ error) {
+	if err := admit(c); err != nil {
+		return key, err
+	}
+	return co.intake.Salter.Key(c.Context(), c.Tenant)
 }
 
 // readOutcomes first charges the call for them, by the versions that they were given in the end, and for so many more bytes.

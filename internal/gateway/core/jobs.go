@@ -45,6 +45,7 @@ func shown(job *store.JobStatus, err error) (*store.JobStatus, error) {
 
 // SubmitJob records a job as its body streams in, or finds that it was recorded before. It then waits as FindJob does.
 func (co *Core) SubmitJob(c *caller.Caller, j *Job) (_ *store.JobStatus, err error) {
+	j.OwnSalts = c.OwnSalts
 	if j.Key, err = ownJob(c, j.Key.ID); err != nil {
 		return nil, err
 	}

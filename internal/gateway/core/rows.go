@@ -62,7 +62,7 @@ func (co *Core) SubmitRows(c *caller.Caller, format Format) (*Rows, error) {
 		return co.checkAccepted(c, rows.pins, known)
 	})
 	for _, a := range accepted {
-		rows.Requests = append(rows.Requests, &Request{Status: a.Status, Saturated: a.Saturated})
+		rows.Requests = append(rows.Requests, &Request{Status: a.Status, Saturated: a.Saturated, Salt: a.Salt})
 	}
 	return rows, err
 }
@@ -88,7 +88,7 @@ func (co *Core) divide(c *caller.Caller, rows *Rows, format Format) ([]*intake.S
 			t.ID = cmp.Or(t.ID, rand.Text())
 			rows.ID, rows.pins, kept = t.ID, t.Pins, t.KeptBytes
 			whole = intake.NewSubmission(c.Tenant, t.Request, &c.BodyCharge)
-			whole.Drawn = drawn
+			whole.Drawn, whole.OwnSalts = drawn, c.OwnSalts
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package inference
 // This file is the Open Inference Protocol's infer call. Each of its rows is a request of its own.
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -115,16 +116,20 @@ func sameKind(a, b receipt.Tensor) bool {
 
 // describeRows returns an answer's parameters. The protocol allows no list there, so commas join the rows' values.
 func describeRows(rows []*core.Request) map[string]string {
-	var ids, models, inputs, receipts, saturated []string
+	var ids, models, inputs, receipts, salts, saturated []string
 	for i, r := range rows {
 		o := r.Outcome
 		ids, receipts = append(ids, o.ID), append(receipts, "/v1/requests/"+o.ID+"/receipt")
 		models, inputs = append(models, o.ModelCommitment.String()), append(inputs, o.InputCommitment.String())
+		salts = append(salts, hex.EncodeToString(r.Salt))
 		if len(r.Saturated)+len(o.Saturated) > 0 {
 			saturated = append(saturated, fmt.Sprint(i))
 		}
 	}
 	parameters := map[string]string{"model_commitment": join(models), "input_commitment": join(inputs), "receipt": join(receipts)}
+	if slices.Max(salts) != "" {
+		parameters["salt"] = join(salts)
+	}
 	if len(rows) > 1 {
 		parameters["ids"], parameters["saturated_rows"] = join(ids), join(saturated)
 	} else if len(saturated) > 0 {

@@ -2,7 +2,7 @@
 // the values, asks the scheduler for room, and has the stores record it.
 //
 // It promises that a request is accepted only once it is durable, and that a resubmission is recognised
-// before it can be refused. It may import catalog and rates.
+// before it can be refused. It may import catalog, rates and salts.
 package intake
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/gateway/rates"
+	"github.com/sliceproof/sliceproof/internal/gateway/salts"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -39,6 +40,7 @@ type Intake struct {
 	Catalog *catalog.Catalog
 	Clock   *wallclock.Clock
 	Rates   *rates.Limiter
+	Salter  *salts.Salter
 	Limits  func(tenant string) tokens.Limits
 	// Admit returns no permit if the requests could not be proved in time.
 	Admit func(context.Context, service.Ask) (service.Permit, service.Busy)
@@ -64,8 +66,11 @@ type Submission struct {
 	Crowded bool
 	// Drawn says that the gateway has just drawn the ID at random, so no earlier call had it.
 	Drawn bool
+	// OwnSalts says that its sender chooses its salts, so that it gets none from the gateways.
+	OwnSalts bool
 
-	header  store.Header     // without the version and the input commitment
+	header  store.Header // as it came, without the version and the input commitment
+	salting salting
 	request *receipt.Request // nil once its values have been let go
 	charge  *quota.Charge    // for request
 	unpaid  bool             // whether the charge had no room to grow to that
@@ -122,7 +127,7 @@ func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, rece
 
 // matches reports whether s is the request that was accepted under its ID.
 func (s *Submission) matches(status store.Status) bool {
-	return status.Header.Fingerprint == s.header.Fingerprint && status.Header.ModelName == s.header.ModelName
+	return (status.Header.Fingerprint == s.header.Fingerprint || s.AddedSalt(status) != nil) && status.Header.ModelName == s.header.ModelName
 }
 
 func (s *Submission) dropValues() {
@@ -148,6 +153,9 @@ func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error
 // cached version being active, or on the ID being new.
 func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, error) {
 	key := s.header.Key
+	if err := in.salt(ctx, s); err != nil {
+		return store.Status{}, err
+	}
 	if s.known.Known() {
 		return s.known, nil
 	}
@@ -291,12 +299,12 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 			return store.Request{}, p
 		}
 	}
-	claim, err := card.Quantize(s.request)
+	claim, err := card.Quantize(s.salting.asNew(s.request))
 	if err != nil {
 		return store.Request{}, problem.Malformed(err)
 	}
 	s.quantizedBy, s.saturated = version.Model, claim.Saturated
-	header.Model, header.InputCommitment = version.Model, claim.Commitment()
+	header.Model, header.InputCommitment, header.Fingerprint = version.Model, claim.Commitment(), claim.Fingerprint()
 	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Trace: tracing.Parent(ctx)}, nil
 }
 

@@ -36,6 +36,7 @@ type Job struct {
 	Deadline    time.Time // of a bulk job; zero for the default
 	Commitments []receipt.Digest
 	More        bool // as api.HeaderMore says
+	OwnSalts    bool // as in a Submission
 
 	Body io.Reader
 	// Parse reads one line, and must not keep it.
@@ -97,7 +98,7 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 		return nil, err
 	}
 	first, err := DetailsOf(status)
-	if err == nil && (status.ModelName != j.ModelName || first.Fingerprint != u.details.Fingerprint) {
+	if err == nil && (status.ModelName != j.ModelName || first.Fingerprint != u.details.Fingerprint && first.Fingerprint != store.Digest(u.other.Sum(nil))) {
 		err = errJobConflict
 	}
 	return status, err

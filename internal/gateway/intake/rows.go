@@ -47,16 +47,25 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		return nil, 0, in.RefuseCall(ctx, s)
 	}
 	for i := range n {
-		r := row(s.request, i, n)
-		if err := receipt.CheckID(r.ID); err != nil {
+		r, err := in.rowOf(ctx, s, i)
+		if err != nil {
+			return nil, 0, err
+		}
+		if err := receipt.CheckID(r.request.ID); err != nil {
 			return nil, 0, problem.Malformed(fmt.Errorf("row %d: %w", i, err))
 		}
-		rows = append(rows, &Submission{
-			Check: s.Check, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge), label: fmt.Sprint("row ", i),
-		})
+		rows = append(rows, r)
 	}
 	s.request = nil
 	return rows, outputs, nil
+}
+
+func (in *Intake) rowOf(ctx context.Context, s *Submission, i int) (*Submission, error) {
+	r := row(s.request, i, s.rows)
+	one := &Submission{
+		Check: s.Check, OwnSalts: s.OwnSalts, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge), label: fmt.Sprint("row ", i),
+	}
+	return one, in.salt(ctx, one)
 }
 
 // TakesRows reports whether a graph's first dimension is a batch. If not, it takes its whole tensors as one request.
@@ -113,7 +122,13 @@ func (in *Intake) RefuseCall(ctx context.Context, s *Submission) error {
 // batch dimension. It asks the stores, since a refusal must not rest on a version that is gone.
 func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Card, resent bool, _ error) {
 	name := s.header.ModelName
-	firstRow := Submission{header: newHeader(s.header.Key.Tenant, row(s.request, 0, s.rows))}
+	firstRow, err := in.rowOf(ctx, s, 0)
+	if err == nil {
+		err = in.salt(ctx, s)
+	}
+	if err != nil {
+		return nil, false, err
+	}
 	version := in.Catalog.Guess(name, s.header.Key.Tenant)
 	for {
 		first, err := in.Stores.Read(ctx, firstRow.header.Key)

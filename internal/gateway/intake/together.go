@@ -24,6 +24,7 @@ const RowsAtOnce = 32
 type Accepted struct {
 	Status    store.Status
 	Saturated receipt.Saturations
+	Salt      []byte // as AddedSalt returns it
 }
 
 // SubmitRows submits the rows of the call with the given ID. The new ones are recorded in one commit, or none is.
@@ -38,6 +39,7 @@ func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission,
 	accepted := make([]Accepted, len(rows))
 	return accepted, EachRow(len(rows), func(i int) (err error) {
 		accepted[i].Status, accepted[i].Saturated, err = in.Submit(ctx, rows[i])
+		accepted[i].Salt = rows[i].AddedSalt(accepted[i].Status)
 		return err
 	})
 }

@@ -37,6 +37,7 @@ type upload struct {
 	lines       int
 	ids         map[string]int // their lines' numbers
 	fingerprint hash.Hash
+	other       hash.Hash // is to the lines' other fingerprints what that is to their own
 	digest      logproof.LinesDigest
 	details     JobDetails // once all has been read
 
@@ -46,6 +47,12 @@ type upload struct {
 	sending  []*sending // oldest first
 	pieces   []store.Piece
 	accepted bool
+}
+
+// A parsedLine also has the fingerprint that it would have had, had the gateways added its salt or not done so.
+type parsedLine struct {
+	store.Request
+	other store.Digest
 }
 
 // A sending is a piece on its way to the stores.
@@ -86,10 +93,11 @@ func (u *upload) close(ctx context.Context) {
 
 // read returns once every line has been checked, and every piece is durable.
 func (u *upload) read(ctx context.Context) error {
-	u.ids, u.fingerprint = map[string]int{}, sha256.New()
-	file := jobfile.Reader[store.Request]{
-		Parse: u.parse, Complete: u.commit, LineBytes: lineBytes, Charge: u.Charge, Parsing: u.Parsing,
-		Take: func(line jobfile.Line, r *store.Request) error { return u.take(ctx, line, r) },
+	u.ids, u.fingerprint, u.other = map[string]int{}, sha256.New(), sha256.New()
+	file := jobfile.Reader[parsedLine]{
+		Parse:    func(text []byte) (parsedLine, error) { return u.parse(ctx, text) },
+		Complete: u.commit, LineBytes: lineBytes, Charge: u.Charge, Parsing: u.Parsing,
+		Take: func(line jobfile.Line, r *parsedLine) error { return u.take(ctx, line, r) },
 	}
 	if u.card != nil {
 		file.LineBytes += receipt.Width(u.card.Inputs)
@@ -111,7 +119,7 @@ func (u *upload) read(ctx context.Context) error {
 }
 
 // parse is called on several cores at once.
-func (u *upload) parse(text []byte) (line store.Request, _ error) {
+func (u *upload) parse(ctx context.Context, text []byte) (line parsedLine, _ error) {
 	r, err := u.Parse(text)
 	if err != nil {
 		return line, err
@@ -119,6 +127,14 @@ func (u *upload) parse(text []byte) (line store.Request, _ error) {
 	if err := u.checkLine(r); err != nil {
 		return line, err
 	}
+	salting, err := u.in.saltingOf(ctx, store.Key{Tenant: u.Key.Tenant, ID: receipt.LineID(u.Key.ID, r.ID)}, r, u.OwnSalts)
+	if err != nil {
+		return line, err
+	}
+	if line.other = salting.salted; salting.add {
+		line.other = r.Fingerprint()
+	}
+	r = salting.asNew(r)
 	if line.Header.Key.ID = r.ID; u.card == nil {
 		line.Header.Fingerprint = r.Fingerprint()
 		return line, nil
@@ -135,7 +151,7 @@ func (u *upload) parse(text []byte) (line store.Request, _ error) {
 }
 
 // commit gives some lines their input commitments.
-func (u *upload) commit(lines []store.Request) {
+func (u *upload) commit(lines []parsedLine) {
 	if u.card == nil {
 		return
 	}
@@ -149,17 +165,19 @@ func (u *upload) commit(lines []store.Request) {
 }
 
 // take is given the lines in order.
-func (u *upload) take(ctx context.Context, line jobfile.Line, r *store.Request) error {
+func (u *upload) take(ctx context.Context, line jobfile.Line, r *parsedLine) error {
 	id := r.Header.Key.ID
 	if first, taken := u.ids[id]; taken {
 		return problem.New(problem.Invalid, "id: %q is that of line %d too", id, first).WithCode("repeated_id")
 	}
 	u.ids[id], u.lines = line.Number, u.lines+1
 	u.fingerprint.Write(append(append([]byte(id), ' '), r.Header.Fingerprint[:]...))
+	other := cmp.Or(r.other, r.Header.Fingerprint)
+	u.other.Write(append(append([]byte(id), ' '), other[:]...))
 	before := len(u.piece)
 	if u.card != nil {
 		u.digest.Add(id, r.Header.InputCommitment)
-		u.piece = store.AppendLine(u.piece, r)
+		u.piece = store.AppendLine(u.piece, &r.Request)
 		u.span.Count++
 	}
 	for !u.Charge.Grow(idBytes+len(id)+pieceCopies*(len(u.piece)-before), quota.Submission) {

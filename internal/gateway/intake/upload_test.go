@@ -48,6 +48,7 @@ func TestAnUploadOutlastsALineThatTakesMinutes(t *testing.T) {
 			}
 		}()
 		u := &upload{in: &Intake{Stores: &sweeping{}}, card: cardOfOneValue(t), Job: &Job{
+			OwnSalts:  true,
 			ModelName: "m", Body: body, Parse: receipt.ParseRequest, CheckToken: func() error { return nil },
 			Charge: new(quota.NewBudget(1<<30, 1).Charge("alice")), Parsing: semaphore.NewWeighted(1 << 20),
 		}}

@@ -1,6 +1,8 @@
 package requests
 
 import (
+	"encoding/hex"
+	"net/http"
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -20,6 +22,9 @@ func (h *Handler) Put(c *call.Call) error {
 		return err
 	}
 	c.NoteSaturated(r.Saturated)
+	if r.Salt != nil {
+		c.W.Header().Set(api.HeaderSalt, hex.EncodeToString(r.Salt))
+	}
 	err = h.Core.Await(c.Caller, r)
 	if r.Outcome.Status == api.Pending {
 		c.W.Header().Set(api.HeaderAfter, strconv.FormatUint(r.After, 10))
@@ -28,6 +33,15 @@ func (h *Handler) Put(c *call.Call) error {
 		return err
 	}
 	return sendOutcome(c, r.Outcome)
+}
+
+// SaltKey sends the key of the salts that the gateways add, as a client's file has it.
+func (h *Handler) SaltKey(c *call.Call) error {
+	key, err := h.Core.SaltKey(c.Caller)
+	if err != nil {
+		return err
+	}
+	return c.Send(http.StatusOK, "text/plain; charset=utf-8", append(hex.AppendEncode(nil, key[:]), '\n'))
 }
 
 func parseRequest(body []byte, id string) (*receipt.Request, error) {

@@ -123,7 +123,7 @@ func (c *Clients) Prepare(ctx context.Context) error {
 func (c *Clients) score(ctx context.Context, version int, requests string) error {
 	onnx, v := c.onnx(version), &c.setup.Versions[version]
 	out := onnx + ".receipts"
-	prove := append([]string{"prove", onnx, "--tenant=checker", "--requests", requests, "--out", out}, c.model.cut(version)...)
+	prove := append([]string{"prove", onnx, "--tenant=checker", "--no-salt", "--requests", requests, "--out", out}, c.model.cut(version)...)
 	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, prove...); err != nil {
 		return err
 	}

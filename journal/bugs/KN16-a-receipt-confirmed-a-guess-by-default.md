@@ -1,0 +1,14 @@
+# KN16. By default, a receipt confirmed a guess of its claim
+
+The project had admitted this, and a review of the known issues listed it.
+
+**How it showed.** A bare `PUT`, an `infer`, a job's line sent with `curl`, and `prove` had no salt. Whoever held the receipt could try claims against its input commitment, with `verify --request`.
+
+**Cause.** Only the clients added salts.
+
+**Fix.** `prove` salts from the user's salt key, as `submit` does. A gateway salts any request that has none, from a key that it derives from the tenant's own. [The design](../gateway-salts.md) has the options.
+
+**Tests.** Those in `internal/gateway/salt_test.go`, `TestAnUpgradeFromTheOldestReleaseRollsUnderLoad` in `test/upgrade`, and `prove.txtar`.
+
+**Cost.** A program that sends no salt, and checks its receipts against its requests, must now take the salt from the answer, or fetch the salt key. No fix can spare it that: if the request alone is enough for the check, so is a guess.
+A bare request is hashed three times in place of two. Each gateway asks the others for their releases every 2 s.

@@ -1,0 +1,23 @@
+# Salts for requests that have none
+
+A receipt of a request with no salt confirmed a guess of its claim ([KN16](bugs/KN16-a-receipt-confirmed-a-guess-by-default.md)). That was the default for `curl` and for every client of the Open Inference Protocol.
+A fix had to keep four things: a request that is sent again gets the same bytes, its sender can check that the receipt is for its input, old receipts verify, and upgrades roll.
+
+| Option | Why not |
+|---|---|
+| Refuse a request with no salt | It stops every sender that only wants scores, and `tritonclient` would need more than a token |
+| Draw a salt at random, and store it | Headers and segments have no room for it, so 0.2.0 could not carry it. It would also expire with the outcome, while the receipt is kept for ten years |
+| Salt the input commitment, and keep the bare fingerprint | Gateways of 0.2.0 would know a repeat. But an inclusion file has the fingerprint, and would confirm the guess |
+| **Derive it from the tenant's key and the ID** | Chosen. Nothing new is stored, and no format changes |
+
+The tenant's key already hashes its IDs, so it outlasts new master keys, restores and moves, and ends with an erasure. The gateways derive a salt key from it, and use that exactly as a client uses its own.
+We first meant to add a call for each ID's salt. A job would have needed 100,000 of those, and `sliceproof salt` could not have used them. One call for the key serves all.
+
+A request with no salt matches a known ID with either fingerprint. So what 0.2.0 accepted may be sent again, and the answer then names no salt.
+
+A gateway of 0.2.0 would call a salted request's repeat a conflict. So no salt is added while another gateway names that release. A marker in the stores would be exact, but somebody would have to set it, and the default would stay open.
+If a gateway of 0.2.0 starts among upgraded ones, it answers 409 to the repeat of a request that they have salted. No ID gets a second outcome.
+
+Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. Every release of them sends `Sliceproof-Tenant`, so that header turns the gateways' salt off.
+
+The operator can derive these salts, and so can still confirm a guess. A sender that minds gives its own.
