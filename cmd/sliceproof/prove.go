@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -47,12 +47,16 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Read the requests first, so that a bad one is refused before the slow compilation.
-	lines, err := c.readRequests(c.Requests, receipt.PortsCard(m.Inputs, m.Outputs), c.salter(con))
+	ports := receipt.PortsCard(m.Inputs, m.Outputs)
+	lines, err := c.readRequests(c.Requests, ports, !c.NoSalt)
 	if err != nil {
 		return err
 	}
 	if id, found := repeatedID(lines); found {
 		return fmt.Errorf("%s: two requests have the ID %q", c.Requests, id)
+	}
+	if err := c.addSalts(con, ports, lines); err != nil {
+		return err
 	}
 	if err := durable.MakeDir(c.Out); err != nil {
 		return err
@@ -118,30 +122,29 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-// salter derives salts as submit does. It opens the key only once a request needs it.
-func (c *proveCmd) salter(con *console) func(id string) ([]byte, error) {
-	if c.NoSalt {
+// addSalts derives them as submit does.
+func (c *proveCmd) addSalts(con *console, card *receipt.Card, lines []requestLine) error {
+	if !slices.ContainsFunc(lines, func(line requestLine) bool { return line.bare != nil }) {
 		return nil
 	}
-	open := sync.OnceValues(func() (*client.SaltKey, error) {
-		path, err := c.saltKeyFile()
-		if err != nil {
-			return nil, err
-		}
-		_, absent := os.Stat(path)
-		key, err := client.OpenSaltKey(path)
-		if err == nil && absent != nil {
-			con.note("made the salt key %s\nBack it up: without it, claims can't be tied to their receipts.", path)
-		}
-		return key, err
-	})
-	return func(id string) ([]byte, error) {
-		key, err := open()
-		if err != nil {
-			return nil, fmt.Errorf("a request has no salt, and there is no salt key: %w; give --salt-key or --no-salt", err)
-		}
-		return key.Salt(c.Tenant, id), nil
+	path, err := c.saltKeyFile()
+	if err != nil {
+		return usageError(err)
 	}
+	_, absent := os.Stat(path)
+	key, err := client.OpenSaltKey(path)
+	if err != nil {
+		return fmt.Errorf("the salt key: %w; give --salt-key or --no-salt", err)
+	} else if absent != nil {
+		con.note("made the salt key %s\nBack it up: without it, claims can't be tied to their receipts.", path)
+	}
+	for i := 0; i < len(lines) && err == nil; i++ {
+		if request := lines[i].bare; request != nil {
+			request.Salt, lines[i].bare = key.Salt(c.Tenant, lines[i].id), nil
+			lines[i].claim, err = card.Quantize(request)
+		}
+	}
+	return err
 }
 
 func repeatedID(lines []requestLine) (id string, found bool) {

@@ -20,6 +20,7 @@ type requestLine struct {
 	number int // from 0: its line, or in a table its row
 	id     string
 	claim  receipt.Claim
+	bare   *receipt.Request // if it has no salt, and is to be given one
 }
 
 // A lineError refuses the request on a line, counted from 1 as editors do.
@@ -28,25 +29,22 @@ type lineError struct {
 	error
 }
 
-// readRequests quantizes the requests of a table, or of a file that has one on each line. If salt is not nil, it gives one to each that has none.
-func (f tableFlags) readRequests(path string, card *receipt.Card, salt func(id string) ([]byte, error)) (lines []requestLine, _ error) {
+// readRequests quantizes the requests of a table, or of a file that has one on each line.
+func (f tableFlags) readRequests(path string, card *receipt.Card, keepBare bool) (lines []requestLine, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	add := func(number, line int, request *receipt.Request) (err error) {
-		id := cmp.Or(request.ID, strconv.Itoa(number))
-		if salt != nil && len(request.Salt) == 0 {
-			if request.Salt, err = salt(id); err != nil {
-				return err
-			}
-		}
+	add := func(number, line int, request *receipt.Request) error {
 		claim, err := card.Quantize(request)
 		if err != nil {
 			return &lineError{line, err}
 		}
-		lines = append(lines, requestLine{number, id, claim})
+		lines = append(lines, requestLine{number: number, id: cmp.Or(request.ID, strconv.Itoa(number)), claim: claim})
+		if keepBare && len(request.Salt) == 0 {
+			lines[len(lines)-1].bare = request
+		}
 		return nil
 	}
 	if csvinput.Named(path) {

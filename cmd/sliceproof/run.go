@@ -38,7 +38,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	card := receipt.PortsCard(m.Inputs, m.Outputs)
-	lines, err := c.readRequests(c.Requests, card, nil)
+	lines, err := c.readRequests(c.Requests, card, false)
 	if err != nil {
 		return err
 	}
