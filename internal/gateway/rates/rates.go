@@ -7,6 +7,7 @@ package rates
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -59,13 +60,15 @@ type Limiter struct {
 	taken map[string][]slot // by tenant, oldest first
 	// full is until when a tenant is known to have no slot, so that a flood is not passed on.
 	full map[string]time.Time
+	// owed is until when a tenant's rate is used up by the lone requests that came while no job counted. Its next job counts from then.
+	owed map[string]time.Time
 }
 
 // New returns the named gateway's Limiter. counter returns a gateway's name, or "".
 func New(self string, gateways func() []cluster.Peer, dialer rpc.Dialer, counter func() string) *Limiter {
 	return &Limiter{
 		self: self, gateways: gateways, dialer: dialer, counter: counter,
-		taken: map[string][]slot{}, full: map[string]time.Time{},
+		taken: map[string][]slot{}, full: map[string]time.Time{}, owed: map[string]time.Time{},
 	}
 }
 
@@ -96,15 +99,17 @@ func (l *Limiter) Refund(ctx context.Context, tenant string, ticket Ticket, rate
 }
 
 // TakeJob counts a job's lines, which no one second could hold. The tenant may then submit no other job for as long as they
-// would take at its rate. Its lone requests are counted apart, so that a file holds up no live work. A refusal has a wait.
+// would take at what its lone requests leave of its rate. So a file holds up no live work, and both share one rate. A refusal has a wait.
 func (l *Limiter) TakeJob(ctx context.Context, tenant string, rate, lines int) (refund func(), wait time.Duration) {
 	if rate == 0 {
 		return func() {}, 0
 	}
-	r := request{Ticket: Ticket(rand.Uint64()), Tenant: tenant + "\njobs", Rate: 1, Count: 1, Lines: lines, Pace: rate}
+	r := request{Ticket: Ticket(rand.Uint64()), Tenant: jobsOf(tenant), Rate: 1, Count: 1, Lines: lines, Pace: rate}
 	r.Longer = longer(lines, rate)
 	return func() { l.Refund(ctx, r.Tenant, r.Ticket, 1, 1) }, l.forward(ctx, r)
 }
+
+func jobsOf(tenant string) string { return tenant + "\njobs" }
 
 // longer is how much longer than a second so many lines take at a rate.
 func longer(lines, rate int) time.Duration {
@@ -163,12 +168,17 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 				for taken[start].ticket != r.Ticket {
 					start++
 				}
+				l.delayJobs(r, taken[start].taken, start-end)
 				taken = slices.Delete(taken, start, end)
 				break
 			}
 		}
 	case len(taken)+r.Count <= r.Rate:
+		owed := max(l.owed[r.Tenant].Sub(now), 0)
+		r.Longer, r.Lines = r.Longer+owed, r.Lines+int(math.Ceil(owed.Seconds()*float64(r.Pace)))
+		delete(l.owed, r.Tenant)
 		taken = append(taken, slices.Repeat([]slot{{now.Add(r.Longer), r.Ticket, r.Lines, now}}, r.Count)...)
+		l.delayJobs(r, now, r.Count)
 	case r.Count > r.Rate:
 		wait = time.Second
 	default:
@@ -176,4 +186,14 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 	}
 	l.taken[r.Tenant] = taken
 	return wait
+}
+
+// delayJobs has a tenant's jobs pay for n of its lone requests, which were taken at some time.
+func (l *Limiter) delayJobs(r request, at time.Time, n int) {
+	account, cost := jobsOf(r.Tenant), time.Duration(n)*time.Second/time.Duration(r.Rate)
+	if jobs := l.taken[account]; len(jobs) > 0 && !at.Before(jobs[0].taken) && at.Sub(jobs[0].since) < time.Second {
+		jobs[0].lines, jobs[0].since = jobs[0].lines+n, jobs[0].since.Add(cost)
+	} else {
+		l.owed[account] = time.Now().Add(max(time.Until(l.owed[account]), 0) + cost)
+	}
 }

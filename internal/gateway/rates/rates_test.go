@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestNoSecondHasMoreThanTheRate(t *testing.T) {
@@ -89,7 +88,6 @@ func TestAJobsLinesCountAtARaisedRate(t *testing.T) {
 }
 
 func TestJobsAndLoneRequestsShareTheRate(t *testing.T) {
-	knownbug.Expect(t, "KN32")
 	synctest.Test(t, func(t *testing.T) {
 		l, taken := New("a", nil, nil, func() string { return "a" }), 0
 		for range 1000 {
@@ -101,8 +99,33 @@ func TestJobsAndLoneRequestsShareTheRate(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
-		if taken > 200 {
+		if taken > 200+1 { // the first job comes before the lone requests have used the rate, and must hold none of them up
 			t.Error(taken, "were taken in 10 s")
 		}
 	})
+}
+
+func TestJobsGetWhatLoneRequestsLeaveOfTheRate(t *testing.T) {
+	const rate, seconds = 20, 100
+	for _, lines := range []int{1, 5, 19, 100} {
+		for _, burst := range []int{10, rate} {
+			synctest.Test(t, func(t *testing.T) {
+				l, lone, all := New("a", nil, nil, func() string { return "a" }), 0, 0
+				for step := range 100 * seconds {
+					for i := 0; i < burst && step%100 == 0; i++ {
+						if _, ok := l.Take(t.Context(), "acme", rate, 1); ok {
+							lone++
+						}
+					}
+					if _, wait := l.TakeJob(t.Context(), "acme", rate, lines); wait == 0 {
+						all += lines
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				if all += lone; lone != burst*seconds || all > rate*(seconds+1)+lines || all < rate*seconds*9/10 {
+					t.Errorf("with jobs of %d lines and bursts of %d, %d lone requests were taken, and %d in all", lines, burst, lone, all)
+				}
+			})
+		}
+	}
 }
