@@ -26,7 +26,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 const named = "https://issuer.invalid"
@@ -129,9 +128,9 @@ func TestOnlyTheNamedClaimsUnderTheIssuersKeyPass(t *testing.T) {
 		}
 		w.expect(t, "another's signature", sign(newKey("first")), "")
 		w.expect(t, "an expired token", sign(key, "exp", time.Now().Unix()), "")
-		brief, lasting := sign(key, "exp", time.Now().Add(time.Minute).Unix()), sign(key)
+		brief, lasting := sign(key, "exp", time.Now().Add(renewAfter/2).Unix()), sign(key)
 		w.expect(t, "a good token", brief, "acme")
-		time.Sleep(time.Minute)
+		time.Sleep(renewAfter / 2)
 		w.expect(t, "one that has expired since", brief, "")
 		w.expect(t, "a good token", lasting, "acme")
 		w.table.Merge(store.Tokens{Revoked: map[string]bool{cluster.HashToken("no secret"): true}}, store.Tokens{})
@@ -203,7 +202,6 @@ func TestATokenWorksWhileAnyOfItsAudiencesDoes(t *testing.T) {
 }
 
 func TestAWithdrawnKeyStopsWorkingWithinAMinute(t *testing.T) {
-	knownbug.Expect(t, "KN36")
 	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
 		w.expect(t, "the first key's token", sign(first), "acme")
 		w.rotate("second")

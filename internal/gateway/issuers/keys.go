@@ -24,7 +24,7 @@ import (
 const (
 	// An issuer's keys are fetched again once they are renewAfter old, and are then good for as long again. So one that it has
 	// withdrawn soon stops working. While it can't be reached they are kept for outageTime.
-	renewAfter, outageTime = 5 * time.Minute, time.Hour
+	renewAfter, outageTime = 30 * time.Second, time.Hour
 	// Up to maxWaiting calls may wait for patience for a fetch. They are strangers' until then.
 	maxWaiting, patience = 256, 5 * time.Second
 	maxDocument          = 1 << 20
