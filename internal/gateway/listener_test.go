@@ -18,7 +18,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // deafRequests opens streams as an HTTP/2 client that will take no byte of any answer's body.
@@ -220,7 +219,6 @@ func TestAPipelinedCallsBodyIsNotTakenForAHead(t *testing.T) {
 }
 
 func TestACallerMayCloseItsSendingHalf(t *testing.T) {
-	knownbug.ByChance(t, "GW5")
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	for i := range 20 {

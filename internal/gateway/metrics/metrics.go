@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/caller"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -91,7 +92,7 @@ func (m *Metrics) ObserveCall(name string, status int, took time.Duration) {
 const StatusHungUp = 499
 
 // HungUp reports whether a call's caller has left.
-func HungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
+func HungUp(ctx context.Context) bool { return errors.Is(limit.Callers(ctx).Err(), context.Canceled) }
 
 // ObserveSubmission counts a well-formed submission by what became of it. The operator's page counts its requests, as far as they were read.
 func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, requests int, status store.Status, err error) {

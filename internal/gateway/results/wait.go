@@ -50,6 +50,8 @@ func (r *Reader) waitFor(ctx context.Context, tenant string, sought match, after
 			return after, nil
 		case <-r.stopping(ctx):
 			return after, nil
+		case <-limit.Callers(ctx).Done():
+			return after, nil
 		case <-ctx.Done():
 			return after, nil
 		}
@@ -111,6 +113,8 @@ func (r *Reader) Await(ctx context.Context, status store.Status, after uint64, u
 func (r *Reader) mayWait(ctx context.Context, until time.Time) bool {
 	select {
 	case <-r.stopping(ctx):
+		return false
+	case <-limit.Callers(ctx).Done():
 		return false
 	default:
 		return ctx.Err() == nil && time.Now().Before(until)
