@@ -426,6 +426,17 @@ func TestAGatewayWithAWrongClockSaysSoAndTakesNoNewWork(t *testing.T) {
 type hopelessStores struct {
 	store.Store
 	ended chan error
+	lease *atomic.Pointer[store.Lease]
+}
+
+// Confirm repeats the first lease. Without one, a call would be refused before it reached the stores.
+func (s hopelessStores) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
+	if lease := s.lease.Load(); lease != nil {
+		return lease, nil
+	}
+	lease, err := s.Store.Confirm(ctx, seen)
+	s.lease.CompareAndSwap(nil, lease)
+	return lease, err
 }
 
 func (s hopelessStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
@@ -444,7 +455,7 @@ func (s hopelessStores) Keyring(ctx context.Context, next store.Keyring) (store.
 func TestAGatewayThatIsCutOffDoesNotKeepItsCallersWaiting(t *testing.T) {
 	h := newHarness(t)
 	ended := make(chan error, 1)
-	h.wrapStores = func(s store.Store) store.Store { return hopelessStores{s, ended} }
+	h.wrapStores = func(s store.Store) store.Store { return hopelessStores{s, ended, new(atomic.Pointer[store.Lease])} }
 	g := h.start()
 	h.StopStore("store-1")
 	// The first calls may begin before the gateway knows.
