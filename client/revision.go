@@ -21,6 +21,9 @@ func makeChange[T any](ctx context.Context, c *Client, kind, name string, change
 			return reply, err
 		}
 		reply, err = callJSON(ctx, c, following(change, last.Revision), isIt)
+		if refusal, ok := errors.AsType[*Error](err); ok && refusal.revision != "" { // as when only a gateway of that release was asked for one
+			reply, err = callJSON(ctx, c, following(change, refusal.revision), isIt)
+		}
 		if refusal, ok := errors.AsType[*Error](err); ok && strings.HasPrefix(refusal.Detail, "revision: is no parameter") {
 			return callJSON(ctx, c, change, isIt) // during an upgrade, one gateway may give a revision that another doesn't know
 		}

@@ -23,6 +23,8 @@ type (
 	ListedToken = api.ListedToken
 	// A LimitsChange keeps whichever of a tenant's limits is nil.
 	LimitsChange = api.LimitsChange
+	// Restrictions are all that takes access away in a cluster.
+	Restrictions = api.Restrictions
 )
 
 // newSecret draws one here, so that no gateway or proxy sees it before its holder sends it.
@@ -73,6 +75,11 @@ func (c *Client) RevokeTenant(ctx context.Context, name string) error {
 func (c *Client) EraseTenant(ctx context.Context, name string) error {
 	_, err := c.callNamed(ctx, http.MethodDelete, "/v1/admin/tenants/%s?accept_loss=true", name, nil)
 	return err
+}
+
+// Restrictions returns every revocation, erasure and limit.
+func (c *Client) Restrictions(ctx context.Context) (Restrictions, error) {
+	return callJSON(ctx, c, call{method: http.MethodGet, path: "/v1/admin/restrictions"}, func(r Restrictions) bool { return r.Cluster != "" })
 }
 
 // changeTime is how long a gateway may wait for the other gateways and the stores to have a change.

@@ -69,6 +69,9 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err := upload(ctx, admin, c.Name, onnx, manifest, options...); err != nil {
 		return clientError(err)
 	}
+	if c.Tenants != nil {
+		keepRestrictions(ctx, con, admin)
+	}
 	card := manifest.Card()
 	commitment, state := card.Commitment(), "published"
 	if c.Activate {

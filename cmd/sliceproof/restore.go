@@ -124,7 +124,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	}
 	if when := m.Time.Format(time.RFC3339); isOwn {
 		con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free. "+
-			"Revocations, erasures and limits stay, if this folder, the old data or a gateway's disk has them.", when)
+			"Revocations, erasures and limits stay, if you made them on this machine, or if this folder, the old data or a gateway's disk has them.", when)
 		if tokens != nil {
 			working := access.Working(c.Dir, tokens)
 			result["tokens"] = working

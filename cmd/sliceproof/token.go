@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -107,7 +108,7 @@ func (c *listTokensCmd) Run(ctx context.Context, con *console) error {
 type revokeTokenCmd struct{ tokenArgs }
 
 func (c *revokeTokenCmd) Run(ctx context.Context, con *console) error {
-	if err := c.revoke(ctx, c.Name, access.RevokeToken, (*client.Client).RevokeToken); err != nil {
+	if err := c.revoke(ctx, con, c.Name, access.RevokeToken, (*client.Client).RevokeToken); err != nil {
 		return err
 	}
 	con.result(map[string]any{"name": c.Name}, "Revoked %s. No gateway takes it again.", c.Name)
@@ -116,7 +117,8 @@ func (c *revokeTokenCmd) Run(ctx context.Context, con *console) error {
 
 // revoke goes straight to the stores if it has the folder, which then remembers the revocation too.
 func (f clusterFlags) revoke(
-	ctx context.Context, name string, inFolder func(ctx context.Context, dir, name string) error, atGateway func(*client.Client, context.Context, string) error,
+	ctx context.Context, con *console, name string,
+	inFolder func(ctx context.Context, dir, name string) error, atGateway func(*client.Client, context.Context, string) error,
 ) error {
 	admin, err := f.admin()
 	switch {
@@ -127,5 +129,20 @@ func (f clusterFlags) revoke(
 	case f.Dir != "":
 		return accessError(inFolder(ctx, f.Dir, name))
 	}
-	return clientError(atGateway(admin, ctx, name))
+	if err := atGateway(admin, ctx, name); err != nil {
+		return clientError(err)
+	}
+	keepRestrictions(ctx, con, admin)
+	return nil
+}
+
+// keepRestrictions follows a change that took access away through a gateway, so that it outlasts the loss of every node's disk.
+func keepRestrictions(ctx context.Context, con *console, admin *client.Client) {
+	restrictions, err := admin.Restrictions(ctx)
+	if err == nil {
+		err = access.Keep(restrictions)
+	}
+	if err != nil && !errors.Is(err, &client.Error{Status: http.StatusForbidden}) { // as a model's owner is
+		con.note("warning: the change was made, but this machine has no copy of it for a restore, so take a backup: %v", err)
+	}
 }

@@ -84,7 +84,7 @@ func loadIfAny(dir string) (*deploy.Layout, error) {
 	return l, nil
 }
 
-// Remembered returns the restrictions that a cluster's folder adds to a backup.
+// Remembered returns the restrictions that a cluster's folder, and the user's, add to a backup.
 func Remembered(dir string, backup *store.Contents) (store.Tokens, error) {
 	l, err := loadIfAny(dir)
 	if err != nil {
@@ -96,7 +96,9 @@ func Remembered(dir string, backup *store.Contents) (store.Tokens, error) {
 	}
 	all, err := remembered(l)
 	all.Merge(store.Tokens{Revoked: store.Erasing(spent...)})
-	return all, err
+	users, unread := kept(backup.Cluster)
+	all.Merge(users)
+	return all, cmp.Or(err, unread)
 }
 
 // folderOf returns the layout that has a cluster's revocations: l, or the one that l was laid out from. It is nil if neither does.
@@ -111,7 +113,7 @@ func folderOf(id string, l *deploy.Layout) *deploy.Layout {
 	return nil
 }
 
-// RevokeAgain gives stores that have gone back the folder's copy of their restrictions, and returns once those are in force.
+// RevokeAgain gives stores that have gone back the folder's and the user's copies of their restrictions, and returns once those are in force.
 // It leaves out Layout.Erased, which may be out of date: the stores may just have lost the token that would show it.
 func RevokeAgain(ctx context.Context, dir string) error {
 	l, err := loadIfAny(dir)
@@ -119,13 +121,19 @@ func RevokeAgain(ctx context.Context, dir string) error {
 		return err
 	}
 	restrictions, err := remembered(l)
+	var unread error
+	if own, absent := deploy.LoadAdmin(dir); absent == nil {
+		var users store.Tokens
+		users, unread = kept(own.Cluster)
+		restrictions.Merge(users)
+	}
 	if err != nil || restrictions.Empty() {
-		return err
+		return cmp.Or(err, unread)
 	}
 	if _, err := tellStores(ctx, dir, restrictions); err != nil {
 		return err
 	}
-	return waitOut(ctx, store.LeaseEnd)
+	return cmp.Or(waitOut(ctx, store.LeaseEnd), unread)
 }
 
 // Working names the tokens that work in a cluster whose stores have some changes.

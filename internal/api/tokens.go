@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // A Role says which calls a token may make.
 type Role string
@@ -61,4 +64,11 @@ type AddedTenant struct {
 	// Issued is false if the tenant had a token, and so got no other.
 	Issued bool   `json:"issued"`
 	Secret string `json:"token,omitempty"`
+}
+
+// Restrictions are all that takes access away in a cluster. They hold no secret.
+type Restrictions struct {
+	Cluster string `json:"cluster"`
+	// Record is a store.Tokens, and is only for a restore.
+	Record json.RawMessage `json:"record"`
 }

@@ -46,9 +46,6 @@ func TestEveryCallRefusesAParameterThatItWouldIgnore(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
 	for _, rt := range g.handlers.routes() {
-		if rt.access == nil {
-			continue
-		}
 		who := alice
 		if strings.Contains(rt.access.String(), "admin") {
 			who = tokens.Admin

@@ -27,7 +27,8 @@ import (
 )
 
 // holding returns an admin's client whose proxy keeps a copy of each change, and a function that delivers those again.
-// With passing false, the proxy also refuses them, and so the client gives up.
+// With passing false, the proxy also refuses them, and so the client gives up. Each but a restriction is also delivered as a script
+// might have sent it, with no revision.
 func (f *front) holding(passing bool) (_ *client.Client, deliver func()) {
 	held := make(chan func(), 100)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.addr})
@@ -40,7 +41,14 @@ func (f *front) holding(passing bool) (_ *client.Client, deliver func()) {
 			forward.ServeHTTP(w, again)
 		}
 		if r.Method != http.MethodGet {
-			held <- func() { send(httptest.NewRecorder()) }
+			held <- func() {
+				send(httptest.NewRecorder())
+				if query := r.URL.Query(); r.Method != http.MethodDelete && !bytes.Contains(body, []byte(`"rate"`)) { // which would only restrict
+					query.Del("revision")
+					r.URL.RawQuery = query.Encode()
+					send(httptest.NewRecorder())
+				}
+			}
 		}
 		if r.Method == http.MethodGet || passing {
 			send(w)
@@ -74,6 +82,7 @@ func TestACallThatWasHeldUpUndoesNoLaterChange(t *testing.T) {
 			_, key, _ := note.GenerateKey(rand.Reader, "witness.invalid")
 			early, deliver := g.holding(passing)
 			early.Publish(ctx, "fraud", manifest.Bytes(), onnx, client.PrivateTo(alice, bob))
+			early.Publish(ctx, "fraud", manifest.Bytes(), onnx)
 			early.AddTenant(ctx, alice, client.LimitsChange{Models: &[]string{"fraud"}})
 			early.AddTenant(ctx, bob, client.LimitsChange{Rate: new(5)})
 			early.AddToken(ctx, client.Token{Name: "second", Role: api.Tenant, Tenant: bob})
@@ -89,7 +98,7 @@ func TestACallThatWasHeldUpUndoesNoLaterChange(t *testing.T) {
 			done(admin.AddWitness(ctx, "https://witness.invalid", key))
 			done(admin.RemoveWitness(ctx, "https://witness.invalid"))
 			h.must(errors.Join(admin.RevokeTenant(ctx, bob), admin.RevokeToken(ctx, "reused")))
-			g.addToken("reused", `{"role": "auditor"}`)
+			done(admin.AddToken(ctx, client.Token{Name: "reused", Role: api.Auditor}))
 
 			state := func() string {
 				g.change(store.Tokens{})

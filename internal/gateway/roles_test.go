@@ -41,7 +41,7 @@ var mayCall = map[string][]string{
 	},
 	"admin": {
 		"GET /v1/admin/status", "GET /v1/admin/overview", "PUT /v1/admin/witnesses", "DELETE /v1/admin/witnesses",
-		"GET /v1/admin/tokens", "PUT /v1/admin/tokens/{name}", "GET /v1/admin/revisions/account",
+		"GET /v1/admin/tokens", "GET /v1/admin/restrictions", "PUT /v1/admin/tokens/{name}", "GET /v1/admin/revisions/account",
 		"DELETE /v1/admin/tokens/{name}", "PUT /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}/tokens",
 	},
 	"nobody tenant owner auditor admin": {

@@ -67,3 +67,17 @@ func Private(known *store.Tokens) map[string][]string {
 	}
 	return private
 }
+
+// Loosens reports whether a change's limits allow anything that the known ones don't.
+func Loosens(known *store.Tokens, change store.Tokens) bool {
+	higher := func(now, next int) bool { return now > 0 && (next == 0 || next > now) }
+	wider := func(now, next []string) bool {
+		return len(now) > 0 && (len(next) == 0 || slices.ContainsFunc(next, func(name string) bool { return !slices.Contains(now, name) }))
+	}
+	for key, next := range change.Limits {
+		if now := known.Limits[key]; higher(now.Rate, next.Rate) || higher(now.LiveRate, next.LiveRate) || wider(now.Models, next.Models) || wider(now.Tenants, next.Tenants) {
+			return true
+		}
+	}
+	return false
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -59,10 +60,19 @@ func Missed(lost []Grant, later map[string]bool) map[string]bool {
 	return Hashes(lost, func(g Grant) bool { return subjects[OfToken(g.Name)] || subjects[OfTenant(g.Tenant)] })
 }
 
-// notes counts the revocations of the tenant and of the tokens that have a name.
-func (l *Ledger) notes(name string) (count int) {
+// Readmits reports whether a new token has the name and role of one that was revoked, or a tenant that has been.
+func (l *Ledger) Readmits(t api.Token) bool {
+	isShutOut := func(s Subject) bool {
+		had := slices.ContainsFunc(l.All, func(g Grant) bool { return s.Covers(g) && g.Role == t.Role })
+		return had && !slices.ContainsFunc(l.All, func(g Grant) bool { return s.Covers(g) && !g.IsRevoked(l.Tokens) })
+	}
+	return isShutOut(OfToken(t.Name)) || isShutOut(OfTenant(t.Tenant)) || l.notes(OfTenant(t.Tenant)) > 0
+}
+
+// notes counts the revocations of some subjects.
+func (l *Ledger) notes(of ...Subject) (count int) {
 	for entry := range l.Revoked {
-		if s := subjectOf(entry); s == OfTenant(name) || s == OfToken(name) {
+		if slices.Contains(of, subjectOf(entry)) {
 			count++
 		}
 	}
@@ -77,7 +87,7 @@ func (l *Ledger) State(name string) string {
 			entries[entry] = true
 		}
 	}
-	state := fmt.Appendln(nil, l.Limits[name].Serial, l.notes(name))
+	state := fmt.Appendln(nil, l.Limits[name].Serial, l.notes(OfTenant(name), OfToken(name)))
 	for _, entry := range slices.Sorted(maps.Keys(entries)) {
 		state = fmt.Appendln(state, entry, l.Revoked[entry])
 	}

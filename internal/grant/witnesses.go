@@ -47,3 +47,13 @@ func Witnesses(known *store.Tokens, roots []string) (all []Witness) {
 	}
 	return all
 }
+
+// WasRemoved reports whether a witness with some URL has been removed, or given another key.
+func WasRemoved(known *store.Tokens, url string) bool {
+	for entry := range known.Revoked {
+		if w := (Witness{}); strings.HasPrefix(entry, witnessEntry) && json.Unmarshal([]byte(known.Issued[entry]), &w) == nil && w.URL == url {
+			return true
+		}
+	}
+	return false
+}

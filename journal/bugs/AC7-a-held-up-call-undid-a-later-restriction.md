@@ -8,6 +8,8 @@ An independent test of access found this.
 
 **Fix.** The client first gets a revision of the model or the account, and sends it with every attempt. The gateway refuses the call if that has changed. A publication also builds on what it found before its upload. [restrictions.md](../restrictions.md) has the options.
 
-**Test.** `TestACallThatWasHeldUpUndoesNoLaterChange`, in `internal/gateway`, with repeated and abandoned calls.
+A call with no revision may only add or restrict. One that would give anything back gets 400, with a revision to send. To require one of every call would have stopped each script that only publishes or adds a tenant, and might have held up a revocation.
 
-**Cost.** One more round trip for each command. A plain HTTP call without a revision, or a gateway of 0.2.0, is not covered.
+**Test.** `TestACallThatWasHeldUpUndoesNoLaterChange`, in `internal/gateway`, with repeated and abandoned calls, each with and without its revision.
+
+**Cost.** One more round trip for each command. The commands of 0.2.0 can no longer loosen anything. A gateway of 0.2.0 checks nothing, and a late call with no revision can still take access away.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/test/e2e"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
@@ -54,6 +55,7 @@ func TestARestoreGivesNoAccessBack(t *testing.T) {
 				e.Run(t, 0, nil, change, "--gateway", e.Layout.Gateways[0])
 			}
 			e2e.Check(t, e.Close())
+			e.forget(t)
 			e.wipe(t, cluster.Gateway, cluster.Scheduler)
 			e2e.Check(t, errors.Join(os.RemoveAll(e.Path("cluster/store-1/data")), os.RemoveAll(e.Path("cluster/store-3/data"))))
 			if s != nil {
@@ -108,7 +110,22 @@ func TestARevocationCoversATokenThatOnlyAStoppedNodeRemembers(t *testing.T) {
 
 func TestARevocationOutlastsEveryDiskThatHadIt(t *testing.T) {
 	t.Parallel()
+	revokeAndLoseAllDisks(t, false)
+}
+
+func TestARevocationOutlastsTheMachineThatMadeItToo(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "KN4")
+	revokeAndLoseAllDisks(t, true)
+}
+
+// forget deletes the copy of the restrictions that the commands keep for their user.
+func (e encrypted) forget(t *testing.T) {
+	id := e2e.Must(deploy.LoadAdmin(e.Path("cluster"))).Cluster
+	e2e.Check(t, os.Remove(filepath.Join(e2e.Must(os.UserConfigDir()), "sliceproof", "restrictions", id+".json")))
+}
+
+func revokeAndLoseAllDisks(t *testing.T, usersToo bool) {
 	var e encrypted
 	e.Network = e2e.StartNetwork(t)
 	e.Run(t, 0, nil, "backup --dir cluster --out last")
@@ -116,6 +133,9 @@ func TestARevocationOutlastsEveryDiskThatHadIt(t *testing.T) {
 	e.Run(t, 0, nil, "tenant revoke insurer-01 --gateway", e.Layout.Gateways[0])
 	e2e.Check(t, e.Close())
 	e.wipe(t, cluster.Store, cluster.Gateway, cluster.Scheduler)
+	if usersToo {
+		e.forget(t)
+	}
 	e.Run(t, 0, nil, "restore last --dir cluster --accept-loss")
 	e.StartAll(t)
 	e.answer(t, "insurer-01", 401, "GET", "models", "")

@@ -90,6 +90,15 @@ func (h *Handler) List(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, map[string]any{"tokens": listed})
 }
 
+// Restrictions sends them, for an operator to keep outside the cluster.
+func (h *Handler) Restrictions(c *call.Call) error {
+	known, err := h.Lease.Change(c.Context(), store.Tokens{})
+	if err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, api.Restrictions{Cluster: h.Lease.Node.Cluster, Record: call.Encode(known.Restrictions())})
+}
+
 // Add issues a named token.
 func (h *Handler) Add(c *call.Call) error {
 	var asked api.NewToken
@@ -143,6 +152,11 @@ func (h *Handler) issue(c *call.Call, l *grant.Ledger, t api.Token, hash string)
 	change, err := l.Add(t, hash, root)
 	if err != nil {
 		return refusal(err)
+	}
+	if l.Readmits(t) {
+		if err := c.NeedRevision(l.State(cmp.Or(t.Tenant, t.Name))); err != nil {
+			return err
+		}
 	}
 	after, err := h.change(c, change)
 	if err != nil {

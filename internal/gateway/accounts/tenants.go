@@ -36,6 +36,11 @@ func (h *Handler) AddTenant(c *call.Call) error {
 	if err != nil {
 		return refusal(err)
 	}
+	if grant.Loosens(l.Tokens, limits) || !token.Empty() && l.Readmits(t) {
+		if err := c.NeedRevision(l.State(name)); err != nil {
+			return err
+		}
+	}
 	// The limits come first, so that the token never works without them.
 	if after, err := h.change(c, limits); err != nil {
 		return err

@@ -39,6 +39,9 @@ func (h *Handler) ChangeWitness(c *call.Call) error {
 		change = grant.AddWitness(w.URL, w.Key, root)
 	}
 	l, err := h.read(c, "")
+	if err == nil && !change.Empty() && grant.WasRemoved(l.Tokens, w.URL) {
+		err = c.NeedRevision(l.State(""))
+	}
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,11 @@ func digest(text string) string {
 	return hex.EncodeToString(sum[:10])
 }
 
+func revisionOf(state string) string { return digest(state) + digest(rand.Text()) }
+
 // SendRevision answers with that of a state.
 func (c *Call) SendRevision(state string) error {
-	return c.SendJSON(http.StatusOK, api.Revision{Revision: digest(state) + digest(rand.Text())})
+	return c.SendJSON(http.StatusOK, api.Revision{Revision: revisionOf(state)})
 }
 
 // ErrOvertaken refuses a call whose revision is out of date.
@@ -39,4 +41,16 @@ func (c *Call) CheckRevision(state string) error {
 // ChangeID is the same in every attempt that has one revision, and is otherwise new.
 func (c *Call) ChangeID() string {
 	return digest(cmp.Or(c.query.values.Get("revision"), rand.Text()))
+}
+
+// NeedRevision is for a change that would give back what has been taken away. Without a revision it might be older than that.
+func (c *Call) NeedRevision(state string) error {
+	if _, given := c.query.Text("revision"); given {
+		return nil
+	}
+	revision := revisionOf(state)
+	refusal := problem.New(problem.Invalid,
+		"revision: missing; this call would undo a restriction, so it must show that it came later: upgrade your client, or add ?revision=%s", revision)
+	refusal.Revision = revision
+	return refusal
 }

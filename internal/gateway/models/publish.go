@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -34,11 +35,14 @@ func (h *Handler) Publish(c *call.Call) error {
 		return err
 	}
 	seen, err := h.begin(c, name)
+	if err == nil && tenants != nil && grant.Loosens(seen.tokens, grant.MakePrivate(seen.tokens, name, tenants)) {
+		err = c.NeedRevision(seen.state)
+	}
 	if err != nil {
 		return err
 	}
 	http.NewResponseController(c.W).SetReadDeadline(time.Now().Add(limit.UploadTime))
-	stored, err := h.storeVersion(c, sealer, seen.catalog)
+	stored, err := h.storeVersion(c, sealer, name, seen)
 	if err != nil {
 		return err
 	}
@@ -90,7 +94,7 @@ type storedVersion struct {
 
 // storeVersion makes an upload durable. Of a version that has been published before it stores only the files that
 // can't be read, as after a go-on that lost some.
-func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, seen *store.Catalog) (v storedVersion, _ error) {
+func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, seen start) (v storedVersion, _ error) {
 	select {
 	case h.publishing <- struct{}{}:
 		defer func() { <-h.publishing }()
@@ -107,6 +111,11 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, seen *store.Ca
 	}
 	card := u.manifest.Card()
 	commitment := card.Commitment()
+	if seen.catalog.Lives[commitment].IsRetired(name) {
+		if err := c.NeedRevision(seen.state); err != nil {
+			return v, err
+		}
+	}
 
 	patience := limit.StoreTime + time.Duration(len(u.manifest.Bytes())>>20)*time.Second
 	ctx, cancel := context.WithTimeout(c.R.Context(), patience)
@@ -116,7 +125,7 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, seen *store.Ca
 		return v, err
 	}
 	life := fresh.Lives[commitment]
-	if life.Floor != seen.Lives[commitment].Floor {
+	if life.Floor != seen.catalog.Lives[commitment].Floor {
 		return v, errOvertaken
 	}
 	published := len(fresh.NamesOf(commitment)) > 0 && !life.Gone()

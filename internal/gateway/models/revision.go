@@ -12,6 +12,7 @@ import (
 type start struct {
 	tokens  *store.Tokens
 	catalog *store.Catalog
+	state   string // of the call's name
 }
 
 // begin refuses a call that has been overtaken by a change of the name.
@@ -24,7 +25,8 @@ func (h *Handler) begin(c *call.Call, name string) (s start, err error) {
 	if s.tokens, err = h.Lease.Change(ctx, store.Tokens{}); err != nil {
 		return s, err
 	}
-	return s, c.CheckRevision(grant.ModelState(s.tokens, s.catalog, name))
+	s.state = grant.ModelState(s.tokens, s.catalog, name)
+	return s, c.CheckRevision(s.state)
 }
 
 // Revision sends that of a name, for a publication or a retirement.
@@ -39,7 +41,7 @@ func (h *Handler) Revision(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	return c.SendRevision(grant.ModelState(s.tokens, s.catalog, name))
+	return c.SendRevision(s.state)
 }
 
 // ErrNotOwner refuses an owner's call about another's model.

@@ -43,6 +43,7 @@ type Problem struct {
 	// These are as in an api.Problem.
 	ExpiredUntil time.Time
 	ExpiredLines int
+	Revision     string
 	After        *int64
 }
 

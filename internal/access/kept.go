@@ -1,0 +1,62 @@
+package access
+
+// A command that works through a gateway may have no cluster's folder. So it keeps its copy of the restrictions in the user's own.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gofrs/flock"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func keptFile(clusterID string) (string, error) {
+	home, err := os.UserConfigDir()
+	return filepath.Join(home, "sliceproof", "restrictions", filepath.Base(clusterID)+".json"), err
+}
+
+// Keep adds a gateway's answer to the user's copy.
+func Keep(r api.Restrictions) error {
+	var news store.Tokens
+	path, err := keptFile(r.Cluster)
+	if err == nil {
+		err = errors.Join(json.Unmarshal(r.Record, &news), durable.MakeDir(filepath.Dir(path)))
+	}
+	if err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(filepath.Dir(path), "lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Unlock()
+	all, _ := kept(r.Cluster) // one that is damaged is replaced
+	all.Merge(news)
+	data, err := json.Marshal(all)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, data)
+}
+
+// kept returns the user's copy of a cluster's restrictions, which may be empty.
+func kept(clusterID string) (none store.Tokens, _ error) {
+	path, homeless := keptFile(clusterID)
+	if homeless != nil {
+		return none, nil
+	}
+	var all store.Tokens
+	if err := cluster.ReadJSON(path, &all); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		return none, fmt.Errorf("%w: mend or delete that copy of the cluster's revocations", err)
+	}
+	return all.Restrictions(), nil
+}
