@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -32,6 +33,7 @@ func (v *Vault) HasOutcomes(ctx context.Context, tenant string) (bool, error) {
 // It also gives the tokens each erasure that only the keyring has.
 func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log *slog.Logger) {
 	var done *store.Tokens
+	settled := map[string]bool{}
 	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		known := tokens()
 		if pause = 100 * time.Millisecond; v.listErasures(ctx, known) != nil {
@@ -42,7 +44,11 @@ func (v *Vault) KeepErased(ctx context.Context, tokens func() *store.Tokens, log
 		}
 		done = known
 		for _, tenant := range known.Erased() {
-			if err := v.eraseAgain(ctx, tenant); err != nil {
+			if settled[tenant] {
+				continue
+			}
+			err := v.eraseAgain(ctx, tenant)
+			if settled[tenant] = err == nil; err != nil {
 				if done, pause = nil, 2*time.Second; !errors.Is(err, ErrOpen) && !errors.Is(err, store.ErrUnavailable) {
 					log.Warn("a tenant whose erasure was undone has yet to be erased again", "tenant", tenant, "error", err)
 				}
@@ -71,14 +77,25 @@ func (v *Vault) listErasures(ctx context.Context, known *store.Tokens) error {
 func (v *Vault) eraseAgain(ctx context.Context, tenant string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if ring := v.known(); ring != nil && ring.Record().Notices[tenant] > 0 {
-		return nil
-	}
-	if ring, err := v.StoredRing(ctx); err != nil || ring != nil && ring.Record().Notices[tenant] > 0 {
+	if logged, err := v.hasNotice(ctx, tenant); err != nil || logged {
 		return err
 	}
 	if err := v.Drain(ctx, tenant); err != nil {
 		return err
 	}
 	return v.Erase(ctx, tenant)
+}
+
+// hasNotice reports whether the log has the notice that the ring names for a tenant's erasure. A go-on may have given that up.
+func (v *Vault) hasNotice(ctx context.Context, tenant string) (bool, error) {
+	ring, err := v.StoredRing(ctx)
+	if err != nil || ring == nil {
+		return false, err
+	}
+	number := ring.Record().Notices[tenant]
+	if head, err := v.Head(ctx); err != nil || number == 0 || number > head {
+		return false, err
+	}
+	s, err := v.Segment(ctx, number)
+	return err == nil && slices.ContainsFunc(s.Notices, func(record []byte) bool { return announces(record, tenant) }), err
 }

@@ -2,11 +2,13 @@ package vault
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -31,5 +33,29 @@ func TestAnErasureThatOnlyTheKeyringHasGetsItsEntry(t *testing.T) {
 	}, slog.New(slog.DiscardHandler))
 	if erased := known.Erased(); !slices.Equal(erased, []string{r.Header.Key.Tenant}) {
 		t.Errorf("the tokens have %q as erased", erased)
+	}
+}
+
+// A go-on may keep the keyring, and give up the segment that it names as the erasure's notice.
+func TestAnErasureWhoseNoticeWasGivenUpIsLoggedAgain(t *testing.T) {
+	for _, lost := range []uint64{1, 2} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			ctx, below, version := start(t)
+			v, r := New(below, NoMaster), storetest.Request(0, version)
+			tenant := r.Header.Key.Tenant
+			storetest.AcceptPatiently(ctx, v, r, version)
+			fail(ctx, v, r)
+			must(0, v.change(ctx, func(ring *keyring.Ring, master keyring.Key) store.Keyring {
+				next := ring.WithoutTenant(tenant).Wrap(master)
+				next.Notices = map[string]uint64{tenant: lost}
+				return next
+			}))
+			for range 2 {
+				must(0, v.eraseAgain(ctx, tenant))
+			}
+			if noted := must(v.StoredRing(ctx)).Record().Notices[tenant]; noted != 2 || must(v.lastNotice(ctx, tenant)) != 2 {
+				t.Errorf("with segment %d lost, the keyring names %d, and the log has %d segments", lost, noted, must(v.Head(ctx)))
+			}
+		})
 	}
 }
