@@ -141,6 +141,8 @@ func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *rec
 	})
 	h.must(err)
 	ctx := h.t.Context()
+	_, err = h.stores.WritingRing(ctx) // as the encryption of its weights would
+	h.must(err)
 	h.must(h.stores.PutFile(ctx, card.Commitment(), store.CardFile, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
 	h.must(storetest.Switch(ctx, h.stores.Store, card.Commitment())) // with no notice, so the log has only the test's segments

@@ -29,9 +29,10 @@ func keyOf(ring *keyring.Ring, tenant string) (tenantKey, error) {
 }
 
 // SaltKey returns the key from which gateways derive a tenant's salts. It lasts as long as the tenant's IDs do.
+// It is zero if nothing has been encrypted yet, not even a version that could take a request.
 func (v *Vault) SaltKey(ctx context.Context, tenant string) (key keyring.Key, _ error) {
-	ring, err := v.WritingRing(ctx)
-	if err != nil {
+	ring, err := v.readingRing(ctx)
+	if ring == nil || err != nil {
 		return key, err
 	}
 	own, err := keyOf(ring, tenant)

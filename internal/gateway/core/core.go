@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -65,7 +66,11 @@ func (co *Core) SaltKey(c *caller.Caller) (key [32]byte, _ error) {
 	if err := admit(c); err != nil {
 		return key, err
 	}
-	return co.intake.Salter.Key(c.Context(), c.Tenant)
+	key, err := co.intake.Salter.Key(c.Context(), c.Tenant)
+	if err == nil && key == [32]byte{} {
+		err = problem.New(problem.Unavailable, "there is no salt key until a model has been published")
+	}
+	return key, err
 }
 
 // readOutcomes first charges the call for them, by the versions that they were given in the end, and for so many more bytes.

@@ -18,7 +18,7 @@ func (in *Intake) saltingOf(ctx context.Context, key store.Key, r *receipt.Reque
 	if ownSalts || len(r.Salt) > 0 {
 		return s, nil
 	}
-	if s.salt, s.add, err = in.Salter.Salt(ctx, key.Tenant, key.ID); err != nil {
+	if s.salt, s.add, err = in.Salter.Salt(ctx, key.Tenant, key.ID); s.salt == nil {
 		return salting{}, err
 	}
 	salted := *r

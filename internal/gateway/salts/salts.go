@@ -27,7 +27,7 @@ type Salter struct {
 // New returns a Salter, which needs Watch.
 func New(v *vault.Vault) *Salter { return &Salter{vault: v} }
 
-// Key returns a tenant's salt key.
+// Key is vault.Vault.SaltKey.
 func (s *Salter) Key(ctx context.Context, tenant string) ([32]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
@@ -37,7 +37,10 @@ func (s *Salter) Key(ctx context.Context, tenant string) ([32]byte, error) {
 // Salt returns that of a tenant's ID, and whether a new request is to have it.
 func (s *Salter) Salt(ctx context.Context, tenant, id string) (salt []byte, add bool, _ error) {
 	key, err := s.Key(ctx, tenant)
-	return api.Salt(key, tenant, id), !s.early.Load(), err
+	if err != nil || key == [32]byte{} {
+		return nil, false, err
+	}
+	return api.Salt(key, tenant, id), !s.early.Load(), nil
 }
 
 // saltless is the only release that adds no salts, and may run beside this one.
