@@ -58,6 +58,9 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 // AddTenant changes a tenant's limits, and returns the secret of its first token, or "" if it had one.
 func (c *Client) AddTenant(ctx context.Context, name string, limits LimitsChange) (string, error) {
 	secret, hash := newSecret()
+	if limits.Models != nil && *limits.Models == nil {
+		limits.Models = &[]string{} // and not null
+	}
 	added, err := c.callNamed(ctx, http.MethodPut, "/v1/admin/tenants/%s", name, api.NewTenant{LimitsChange: limits, SHA256: hash})
 	if err != nil || !added.Issued {
 		return "", err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/grant"
@@ -121,4 +122,20 @@ func TestATenantKeepsTheCardOfItsOwnResults(t *testing.T) {
 	if _, err := c.Wait(t.Context(), client.Submission{ID: "a", ModelName: "fraud", Model: card.Commitment()}); !errors.Is(err, client.ErrFailed) {
 		t.Error("the client does not get the request's outcome:", err)
 	}
+}
+
+func TestNoBodyTakesANullOrARepeatForAFieldThatIsLeftOut(t *testing.T) {
+	h := newHarness(t)
+	g, next, _ := h.start(), h.activate(1).Commitment(), h.activate(2)
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(next, `, "tenants": null`)).is(400, "tenants: must not be null")
+	g.call(tokens.Admin, "PUT /v1/admin/tokens/a", `{"role": "admin", "expires" : null }`).is(400, "expires: must not be null")
+	g.call(tokens.Admin, "PUT /v1/admin/tenants/a", `{"models": ["fraud"], "Models": []}`).is(400, "is given twice")
+	g.call(alice, "POST /v1/receipts", `{"ids": ["a"], "after": null}`).is(400, "after: must not be null")
+
+	admin, _ := g.holding(true)
+	for _, models := range [][]string{{"other"}, nil} {
+		_, err := admin.AddTenant(t.Context(), alice, api.LimitsChange{Models: &models})
+		h.must(err)
+	}
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 }
