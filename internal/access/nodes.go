@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -40,9 +42,28 @@ func RevokeNode(ctx context.Context, dir string, role cluster.Role, name string)
 	err := deploy.Remove(dir, role, name, func(l *deploy.Layout) error {
 		verdict = revokeFrom(ctx, l, map[string]bool{store.NodeEntry(name): true})
 		return unlessInForce(verdict)
-	})
+	}, membersBeyond(ctx, dir, name)...)
 	if err != nil || verdict != nil {
 		return cmp.Or(err, verdict)
 	}
 	return waitOut(ctx, store.ProverLeaseEnd)
+}
+
+// membersBeyond returns those that the layout or the stores list, if a node's folder is missing. It may have been moved to its host,
+// or made in a later copy.
+func membersBeyond(ctx context.Context, dir, name string) (members []cluster.Member) {
+	l, err := deploy.Load(dir)
+	if _, absent := os.Stat(filepath.Join(dir, name, cluster.ConfigFile)); absent == nil || err != nil {
+		return nil
+	}
+	if known, err := tellStores(ctx, dir, store.Tokens{}); err == nil {
+		members = known.Roster().Members
+	}
+	for _, n := range l.Nodes {
+		members = append(members, cluster.Member{Name: n.Name})
+	}
+	if l.Revoked[store.NodeEntry(name)] { // by an earlier run, which may not have made that final
+		members = append(members, cluster.Member{Name: name})
+	}
+	return members
 }

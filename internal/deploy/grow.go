@@ -201,9 +201,10 @@ func (l *Layout) nextPort(admin *cluster.Config, host string) int {
 }
 
 // Remove takes a node out of cluster.json, once revoke has succeeded. A replica was never in it.
-// The node's folder stays, so that its name is not given out again.
-func Remove(dir string, role cluster.Role, name string, revoke func(*Layout) error) error {
-	if role != cluster.Prover || !pki.IsReplica(name) {
+// The node's folder stays, so that its name is not given out again. It needs none if it is among the members that the stores know.
+func Remove(dir string, role cluster.Role, name string, revoke func(*Layout) error, known ...cluster.Member) error {
+	isKnown := slices.ContainsFunc(known, func(m cluster.Member) bool { return m.Name == name && m.Role() == role })
+	if !isKnown && (role != cluster.Prover || !pki.IsReplica(name)) {
 		c, err := cluster.LoadConfig(filepath.Join(dir, name, cluster.ConfigFile))
 		if err != nil || c.Role != role || c.Name != name || name == cluster.Replica {
 			return fmt.Errorf("%s has no folder of a %s named %s", dir, role, name)
