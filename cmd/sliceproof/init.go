@@ -111,6 +111,9 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 				con.note("warning: the new cluster gets no master key, since the old one's keys can't be read (%v). If that had one, add --master-key.", err)
 			}
 		}
+		if err := access.Recall(ctx, plan.From); err != nil {
+			return nil, usageError(fmt.Errorf("--from: %w", err))
+		}
 		if plan.FromTenants, err = access.Tenants(ctx, plan.From); err != nil {
 			plan.FromTenants = slices.Collect(maps.Keys(plan.From.Tenants))
 			con.note("warning: the old cluster can't list its tenants (%v), so only those in its cluster.json get tokens. Use `tenant add` for any others.", err)

@@ -91,6 +91,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err := c.fitKeys(con, m, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
+	revoked.Merge(access.Inherited(ctx, c.Dir, held.Cluster))
 	result, next := describeBackup(m), "Start the gateways and the provers."
 	var tokens *store.Tokens
 	if stores == nil {

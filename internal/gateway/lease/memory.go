@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -26,14 +27,19 @@ const lastSaveTime = 5 * time.Second
 // writeFile is a variable so that a test can make the disk hang.
 var writeFile = durable.WriteFile
 
-// path is this cluster's own, or a new one laid out in the same place would take over the old one's tokens.
-func (h *Holder) path(name string) string {
-	return filepath.Join(h.Node.Data, name+"-"+h.Node.Cluster+".json")
+// pathOf is this cluster's own, or a new one laid out in the same place would take over the old one's tokens.
+func pathOf(node *cluster.Config, name string) string {
+	return filepath.Join(node.Data, name+"-"+node.Cluster+".json")
 }
+
+func (h *Holder) path(name string) string { return pathOf(h.Node, name) }
+
+// Saved returns the changes to the tokens that a node's disk has.
+func Saved(node *cluster.Config) store.Tokens { return readFile[store.Tokens](pathOf(node, "tokens")) }
 
 // load passes over a file that is missing or damaged.
 func (h *Holder) load() {
-	h.Tokens.Merge(readFile[store.Tokens](h.path("tokens")), store.Tokens{})
+	h.Tokens.Merge(Saved(h.Node), store.Tokens{})
 	h.mark = readFile[store.Mark](h.path("mark"))
 }
 

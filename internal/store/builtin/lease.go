@@ -81,6 +81,22 @@ func (c *Client) confirmAt(ctx context.Context, peer cluster.Peer) (*Confirmatio
 	return reply, nil
 }
 
+// RemainingTokens returns those that any store has applied. It needs no quorum, and so may miss some.
+func (c *Client) RemainingTokens(ctx context.Context) (all store.Tokens) {
+	stores := c.credentials.Stores()
+	answers := make(chan *Confirmation)
+	for _, peer := range stores {
+		go func() {
+			confirmation, _ := c.confirmAt(ctx, peer)
+			answers <- cmp.Or(confirmation, &Confirmation{})
+		}()
+	}
+	for range stores {
+		all.Merge((<-answers).Tokens)
+	}
+	return all
+}
+
 // Tokens implements store.Store. A lease has only the limits that a store has applied, since the state may refuse them. So
 // a change of those is done only once a majority have applied it.
 func (c *Client) Tokens(ctx context.Context, changes store.Tokens) (all *store.Tokens, err error) {

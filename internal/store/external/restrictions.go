@@ -65,21 +65,29 @@ func (s *ledger) copyRestrictions(ctx context.Context) {
 // recoverRestrictions gives the database those that the bucket has.
 func (r *repair) recoverRestrictions(ctx context.Context) error {
 	var kept store.Tokens
-	err := patiently(ctx, func(ctx context.Context) error {
-		names, err := r.listRestrictions(ctx)
-		for _, name := range names {
-			var copied store.Tokens
-			if data, err := r.bucket.Get(ctx, name); err != nil && !blobs.IsLoss(err) {
-				return err
-			} else if restrictionsName(data) == name && codec.Unmarshal(data, &copied) == nil {
-				kept.Merge(copied.Restrictions())
-			}
-		}
-		return err
-	})
+	err := patiently(ctx, func(ctx context.Context) error { return r.readRestrictions(ctx, &kept) })
 	if err != nil || kept.Empty() {
 		return err
 	}
 	var saved []store.Tokens
 	return r.step(ctx, func(t *txn) error { t.mergeTokens(saved, kept); return nil }, readTokens(&saved))
+}
+
+// RemainingTokens returns the restrictions that the bucket has, as far as it answers. It needs no database.
+func (s *ledger) RemainingTokens(ctx context.Context) (kept store.Tokens) {
+	s.readRestrictions(ctx, &kept)
+	return kept
+}
+
+func (s *ledger) readRestrictions(ctx context.Context, into *store.Tokens) error {
+	names, err := s.listRestrictions(ctx)
+	for _, name := range names {
+		var copied store.Tokens
+		if data, err := s.bucket.Get(ctx, name); err != nil && !blobs.IsLoss(err) {
+			return err
+		} else if restrictionsName(data) == name && codec.Unmarshal(data, &copied) == nil {
+			into.Merge(copied.Restrictions())
+		}
+	}
+	return err
 }

@@ -1,0 +1,67 @@
+package access
+
+// A cluster that is laid out from another takes over that one's restrictions, from every copy that is left.
+
+import (
+	"context"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/gateway/lease"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/vault"
+)
+
+// Recall adds to an old cluster's layout, in memory, the restrictions that its cluster.json lacks.
+func Recall(ctx context.Context, old *deploy.Layout) error { return remember(old, copiesOf(ctx, old)) }
+
+// Inherited returns the restrictions of the cluster with some ID, if the one in dir was laid out from that.
+func Inherited(ctx context.Context, dir, id string) (none store.Tokens) {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return none
+	}
+	if old := folderOf(id, l); old != nil && old != l {
+		return copiesOf(ctx, old).Restrictions()
+	}
+	return none
+}
+
+// remnants are stores that can tell of the tokens with no quorum.
+type remnants interface {
+	RemainingTokens(context.Context) store.Tokens
+}
+
+// copiesOf unites what a cluster's storage, its nodes' disks on this machine, its folder and the user's have of its tokens.
+func copiesOf(ctx context.Context, l *deploy.Layout) *store.Tokens {
+	all, _ := remembered(l)
+	for _, n := range l.Nodes {
+		config, err := cluster.LoadConfig(n.Config)
+		if err != nil {
+			continue
+		}
+		if n.Role != cluster.Store {
+			all.Merge(lease.Saved(config))
+		} else if promised, err := voter.Promised(config.Data); err == nil { // unless it is running
+			all.Merge(promised.Tokens)
+		}
+	}
+	if own, err := deploy.LoadAdmin(l.Dir); err == nil {
+		users, _ := kept(own.Cluster)
+		all.Merge(users)
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefPatience)
+	defer cancel()
+	withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error {
+		var asking sync.WaitGroup
+		asking.Go(func() { all.Merge(stores.Store.(remnants).RemainingTokens(ctx)) })
+		known, err := stores.Tokens(ctx, store.Tokens{})
+		if asking.Wait(); err == nil {
+			all.Merge(*known)
+		}
+		return err
+	})
+	return &all
+}

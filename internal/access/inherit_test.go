@@ -1,0 +1,53 @@
+package access
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/grant"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+)
+
+func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
+	t.Parallel()
+	c, next := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 2}), t.TempDir()
+	must(deploy.Init(next, deploy.Plan{From: must(deploy.Load(c.Dir)), Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}))
+	stores, id := c.Client(), c.Config("store-1").Cluster
+	must(stores.Tokens(t.Context(), grant.MakePrivate(&store.Tokens{}, "fraud", []string{"insurer-01"})))
+	must(0, stores.Revoke(t.Context(), store.Erasing("insurer-02")))
+	check := func(left string) {
+		old, inherited := must(deploy.Load(c.Dir)), Inherited(t.Context(), next, id)
+		if must(0, Recall(t.Context(), old)); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
+			t.Errorf("with %s left, it inherits %v, and %q are erased", left, inherited, old.Erased)
+		}
+	}
+	check("all")
+	for _, name := range []string{"store-1", "store-2"} {
+		c.StopStore(name)
+		must(0, os.RemoveAll(c.Config(name).Data))
+	}
+	check("one store")
+	c.StopStore("store-3")
+	check("one disk")
+}
+
+func TestANodeWithNoFolderHereCanBeRevoked(t *testing.T) {
+	c := start(t)
+	earlier := copyOf(t, c.Dir)
+	added, _, err := AddNode(t.Context(), c.Dir, cluster.Prover, deploy.Place{})
+	must(0, err)
+	if RevokeNode(t.Context(), earlier, cluster.Prover, "prover-99") == nil || RevokeNode(t.Context(), earlier, cluster.Sealer, added.Name) == nil {
+		t.Error("a node that there has never been was revoked")
+	}
+	must(0, os.RemoveAll(filepath.Dir(added.Config)))
+	for _, dir := range []string{earlier, c.Dir} {
+		if err := RevokeNode(t.Context(), dir, cluster.Prover, added.Name); err != nil {
+			t.Error(err)
+		}
+	}
+}
