@@ -105,7 +105,7 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 	}
 	if csvinput.Named(c.Request) {
 		// The input commitment shows whether the columns were in order.
-		err = csvinput.Read(file, r.Card, csvinput.Options{InOrder: true}, try)
+		err = csvinput.Read(file, r.Card, csvinput.Options{InOrder: true, Search: true}, try)
 	} else {
 		err = jsonl.Read(csvinput.Text(file), receipt.ParseScoredRequest, try)
 	}

@@ -32,6 +32,19 @@ type Options struct {
 	InOrder bool
 	// Decimal is the decimal mark, or 0 if the numbers must show it.
 	Decimal byte
+	// Search is for a caller that knows its claim when it sees it. Whatever would be refused is passed over.
+	Search bool
+}
+
+// pass yields a row's request, unless the row has a refusal.
+func (o Options) pass(line int, request *receipt.Request, refusal error, yield func(int, *receipt.Request) error) error {
+	switch {
+	case refusal != nil && !o.Search:
+		return refusal
+	case request == nil:
+		return nil
+	}
+	return yield(line, request)
 }
 
 // Read yields each row's request, with the line on which it begins, until yield or the table has an error.
@@ -52,7 +65,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, searching: options.Search, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -65,10 +78,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 			return err
 		}
 		request, err := t.take(row)
-		if err == nil {
-			err = yield(row.line, request)
-		}
-		if err != nil {
+		if err := options.pass(row.line, request, err, yield); err != nil {
 			return err
 		}
 	}
@@ -77,13 +87,14 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 // A table is a file whose header has been matched to a model.
 type table struct {
 	*layout
-	card     *receipt.Card
-	reader   reader
-	numbers  numbers
-	sums     sums
-	grouping grouping
-	nulls    []bool // of the row at hand, if the file tells a null from an empty string
-	typed    []bool // the columns that such a file stores as numbers, whose decimal mark is ours
+	card      *receipt.Card
+	searching bool
+	reader    reader
+	numbers   numbers
+	sums      sums
+	grouping  grouping
+	nulls     []bool // of the row at hand, if the file tells a null from an empty string
+	typed     []bool // the columns that such a file stores as numbers, whose decimal mark is ours
 
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
@@ -92,7 +103,7 @@ type table struct {
 
 // passHeading reads up to the first row.
 func (t *table) passHeading(h *heading) error {
-	if err := t.checkTitles(h); err != nil {
+	if err := t.checkTitles(h); err != nil && !t.searching {
 		return err
 	}
 	for t.last.line < h.header.line {
@@ -143,7 +154,7 @@ func (t *table) next() (record, error) {
 func (t *table) take(row record) (*receipt.Request, error) {
 	request, err := t.request(row)
 	if err := cmp.Or(t.checkQuotes(row), err); err != nil {
-		return nil, err
+		return request, err
 	}
 	if !t.numbers.sure {
 		t.grouping.look(row.cells, t.values)
@@ -238,7 +249,7 @@ func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string
 	}
 	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 { // those cards' receipts are for the empty string
 		var err error
-		if cell, err = t.gap(p, len(tensor.Text)).Fill(t.nulls != nil); err != nil {
+		if cell, err = t.gap(p, len(tensor.Text)).Fill(t.nulls != nil); err != nil && !t.searching {
 			return err
 		}
 	}

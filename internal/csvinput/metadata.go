@@ -1,6 +1,6 @@
 package csvinput
 
-// This file reads what pandas and Arrow say of a Parquet file, where its columns alone would mislead.
+// This file reads what pandas, Arrow and Spark say of a Parquet file, where its columns alone would mislead.
 
 import (
 	"encoding/base64"
@@ -44,6 +44,28 @@ func readRangeIndex(file *parquet.File) (index rangeIndex, _ error) {
 		return rangeIndex{}, nil
 	}
 	return index, nil
+}
+
+// readSparkTypes names the types that Spark stores as plain integers, by column.
+func readSparkTypes(file *parquet.File) (map[string]string, error) {
+	var schema struct {
+		Fields []struct {
+			Name string
+			Type any
+		}
+	}
+	if text, ok := file.Lookup("org.apache.spark.sql.parquet.row.metadata"); ok {
+		if err := json.Unmarshal([]byte(text), &schema); err != nil {
+			return nil, fmt.Errorf("its metadata for Spark: %w", err)
+		}
+	}
+	types := map[string]string{}
+	for _, field := range schema.Fields {
+		if name, _ := field.Type.(string); strings.HasPrefix(name, "interval") {
+			types[field.Name] = "Spark " + name
+		}
+	}
+	return types, nil
 }
 
 // readArrowTypes names the types that Arrow stores as plain integers, by column. It panics if the schema is damaged.

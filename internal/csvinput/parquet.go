@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/big"
 	"os"
@@ -27,7 +28,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 	var rows *parquet.GenericReader[any]
 	var count int64
 	var index rangeIndex
-	var arrowTypes map[string]string
+	var hiddenTypes map[string]string
 	if err := unlessDamaged(func() error {
 		opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 		if err != nil {
@@ -36,7 +37,12 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		if index, err = readRangeIndex(opened); err != nil {
 			return err
 		}
-		if arrowTypes, err = readArrowTypes(opened); err == nil {
+		if hiddenTypes, err = readSparkTypes(opened); err != nil {
+			return err
+		}
+		ofArrow, err := readArrowTypes(opened)
+		if err == nil {
+			maps.Copy(hiddenTypes, ofArrow)
 			rows, count = parquet.NewGenericReader[any](opened), opened.NumRows()
 		}
 		return err
@@ -44,8 +50,8 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, numbers: numbers{options.Decimal, options.Decimal != 0}}
-	leaves, err := t.matchSchema(rows.Schema(), index.Name, arrowTypes)
+	t := &table{card: card, searching: options.Search, numbers: numbers{options.Decimal, options.Decimal != 0}}
+	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
 		return err
 	}
@@ -81,10 +87,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 			if t.last = row; err == nil && t.id < 0 {
 				err = t.checkIsClaim(row, request)
 			}
-			if err == nil {
-				err = yield(row.line, request)
-			}
-			if err != nil {
+			if err := options.pass(row.line, request, err, yield); err != nil {
 				return err
 			}
 		}
@@ -124,7 +127,7 @@ type leaf struct {
 }
 
 // matchSchema puts an index last in the header, if a request needs its name and no column has that.
-func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map[string]string) (leaves []leaf, err error) {
+func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes map[string]string) (leaves []leaf, err error) {
 	var header []string
 	for _, field := range schema.Fields() {
 		header = append(header, field.Name())
@@ -142,7 +145,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, arrowTypes map
 		if column < 0 || column == len(schema.Fields()) {
 			continue
 		}
-		if meaning, ok := arrowTypes[header[column]]; ok {
+		if meaning, ok := hiddenTypes[header[column]]; ok {
 			return nil, fmt.Errorf("the column %.80q is a %.80s: convert it to numbers or strings, as for training", header[column], meaning)
 		}
 		l, flat := schema.Lookup(header[column])

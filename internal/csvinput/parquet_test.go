@@ -66,3 +66,12 @@ func TestADamagedParquetFileCausesNoPanic(t *testing.T) {
 		t.Error("none was refused")
 	}
 }
+
+// Spark 4.3 wrote the first two, of one date less another and of datediff. pandas wrote the last, after frame.loc["Total"] = frame.sum().
+func TestSparksIntervalsAndTotalsOfFloat32AreRefused(t *testing.T) {
+	for name, want := range map[string]string{"spark-interval": "interval day", "spark-datediff": "<nil>", "totals32": "has the sums"} {
+		if _, err := readFile(t, "testdata/"+name+".parquet", wide("x", "FP32", "amount", "days")); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

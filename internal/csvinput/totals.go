@@ -77,6 +77,15 @@ type sum struct {
 	terms, zeros   int
 }
 
+// differs allows for a sum in float32, unless the terms beside the largest would vanish in that.
+func (c sum) differs(v float64) bool {
+	slack := 1e-9 * math.Abs(v)
+	if math.Abs(math.Abs(v)-c.largest) > 1e-3*c.largest {
+		slack = 2e-6 * max(math.Abs(v), c.largest)
+	}
+	return math.Abs(v-c.value) > slack
+}
+
 // varies is false of a column with one value throughout, in which every claim has the mean.
 func (c sum) varies() bool { return math.Abs(c.value) < (1-1e-6)*c.largest*float64(c.terms+c.zeros) }
 
@@ -129,7 +138,7 @@ func addTo(columns []sum, values []float64) {
 func compare(values []float64, columns []sum) (a agreement) {
 	for i, v := range values {
 		c := columns[i]
-		if math.Abs(v-c.value) > 1e-9*math.Abs(v) {
+		if c.differs(v) {
 			if c.isMean(v) && c.varies() {
 				continue
 			}
