@@ -56,6 +56,13 @@ class TestClient(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, "the job day"):
             client.job("day").wait()
 
+    def test_a_job_that_is_found_again_does_not_say_that_nothing_was_clamped(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        with self.assertWarnsRegex(UserWarning, "1 of 1 claims"):
+            client.submit({"claim": x[:1] * 1e6}, job="clamped", receipts=folder)
+        with self.assertWarnsRegex(UserWarning, "only the receipts' own marks"):
+            client.job("clamped", receipts=folder).scores()
+
     def test_a_job_keeps_its_receipts(self):
         with tempfile.TemporaryDirectory() as folder:
             client.submit({"claim": x[:2]}, job="kept", receipts=folder)

@@ -3,6 +3,7 @@
 import tempfile
 import unittest
 import warnings
+from collections import deque
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -15,6 +16,7 @@ from sklearn import compose, ensemble, pipeline, preprocessing
 
 import sliceproof
 from sliceproof._columns import write_columns
+from sliceproof._labels import frame_ids
 from sliceproof._tensors import Inputs, Ports, check_inputs
 
 
@@ -44,6 +46,23 @@ class TestColumns(unittest.TestCase):
         ):
             with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
                 read(named, frame, in_order=True)
+
+    def test_labelled_rows_go_by_name_in_any_container(self) -> None:
+        frame, ports = pd.DataFrame({"days": [2.0], "amount": [5.0]}), [port("x", width=2, columns=["amount", "days"])]
+        rows = [row for _, row in frame.iterrows()]
+        for container in deque(rows), dict(enumerate(rows)).values():
+            self.assertEqual(read(ports, {"x": container}), read(ports, frame))
+        with self.assertRaisesRegex(ValueError, "has 1 columns"):
+            read([port("x", width=2)], {"x": list(frame[["days"]].itertuples())}, in_order=True)
+
+    def test_an_index_named_id_gives_the_ids_of_single_columns_too(self) -> None:
+        frame = pd.DataFrame({"id": [7, 1], "days": [2.0, 3.0]}).set_index("id")
+        for column in frame[["days"]], frame["days"]:
+            self.assertEqual(frame_ids({"days": column}, None, lambda: [port("days")]), [7, 1])
+
+    def test_a_duration_among_objects_is_refused(self) -> None:
+        with self.assertRaisesRegex(TypeError, "takes numbers"):
+            read([port("days")], {"days": np.array([[np.timedelta64(2, "ns")], [1]], object)})
 
     def test_only_the_user_can_say_that_nameless_columns_are_in_order(self) -> None:
         mixed = [port("amount"), port("past", width=2)]
@@ -119,6 +138,8 @@ class TestModels(unittest.TestCase):
         onnx.save(proto, self.model)
         np.testing.assert_allclose(sliceproof.run(self.model, frame)["variable"].ravel(), fitted.predict(x), atol=1e-4)
         self.assertEqual(sliceproof.commit(self.model, slices=1), by_option)
+        with self.assertRaisesRegex((ValueError, sliceproof.Error), "in the model's order"):
+            sliceproof.commit(self.model, slices=1, columns=frame.columns)
 
     def test_a_pipeline_scores_gaps_as_it_was_fitted_and_reports_unknown_categories(self) -> None:
         region = pd.Series(["north", "São Paulo", np.nan] * 20, dtype=object)

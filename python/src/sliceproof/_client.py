@@ -15,7 +15,7 @@ from typing import IO, Any, TypeVar
 from ._labels import frame_ids
 from ._program import Error, Refused, run
 from ._scores import Scores, open_folder
-from ._tensors import Arrays, Inputs, Shapes, check_id, check_inputs, with_shapes, write_pages, write_requests
+from ._tensors import Arrays, Inputs, Shapes, check_id, check_inputs, warn_if_saturated, with_shapes, write_pages, write_requests
 
 
 T = TypeVar("T")
@@ -121,6 +121,8 @@ class Client:
         def attempt(flags: list[str], requests: IO[str]) -> Job:
             with open_folder(receipts, accept_new_log) as folder:
                 answer = self._call(["submit", "-", "--format=arrays", f"--job={job}", "--detach", *due, *flags, *folder.flags], progress, requests)
+                marked = answer.get("saturated", {}).values()
+                warn_if_saturated(f"{len(marked)} of {answer['requests']} claims have", marked, 6, ": see the saturated of this job's scores")
                 return Job(self, job, receipts, folder.jobs.read_text(encoding="utf-8"), answer.get("saturated", {}))
 
         return self._send(attempt, write_pages, inputs, ids, salts, columns_in_order, service_class, receipts)
@@ -200,7 +202,7 @@ class Job:
     receipts: str | os.PathLike[str] | None = None
     # What submit learned, for a job that has no folder to keep it in.
     _sent: str = field(default="", repr=False)
-    _saturated: dict[str, Any] = field(default_factory=dict, repr=False)
+    _saturated: dict[str, Any] | None = field(default=None, repr=False)
 
     def wait(self, timeout: float | None = None) -> dict[str, int]:
         """Returns the counts of "total", "done" and "failed" rows once all have ended, or raises ``TimeoutError`` after so many seconds."""
@@ -226,7 +228,9 @@ class Job:
             if answer.get("untied"):
                 warnings.warn(f"the job {self.name} was not sent from this folder, so only the operator says that these are all of its rows", stacklevel=2)
             marked = answer.setdefault("saturated", {})
-            for id, values in self._saturated.items():
+            if self._saturated is None:
+                warnings.warn(f"the job {self.name} has no rows to look at, so its saturated has only the receipts' own marks", stacklevel=2)
+            for id, values in (self._saturated or {}).items():
                 marked[id] = values + marked.get(id, [])
             return folder.scores(answer, stacklevel=3)
 

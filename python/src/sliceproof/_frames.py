@@ -149,7 +149,7 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
         kinds = str if datatype == "BYTES" else (numbers.Real, Decimal, np.bool_)
         gaps = np.vectorize(_is_missing, [bool])(given)
         for value in given[~gaps]:
-            if not isinstance(value, kinds):
+            if not isinstance(value, kinds) or isinstance(value, np.timedelta64):
                 raise TypeError(f"{what} has {value!r}, and the model takes {'strings' if kinds is str else 'numbers'} there")
         if datatype == "BYTES":
             missing = port.get("missing") or [""] * _width(port)

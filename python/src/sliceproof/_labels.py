@@ -1,6 +1,6 @@
 """What the labels of a caller's rows say. NumPy would drop them, and leave only positions."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 from uuid import UUID
@@ -15,18 +15,18 @@ def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], 
     if ids is not None:
         check_aligned([ids, *(inputs.values() if isinstance(inputs, Mapping) else [inputs])])
         return ids
-    frames = [own_frame(values) for values in inputs.values()] if isinstance(inputs, Mapping) else [inputs]
-    found = [own for frame in frames if frame is not None and (own := _ids_of(frame, ports())) is not None]
+    parts = [(own_frame(values), values) for values in inputs.values()] if isinstance(inputs, Mapping) else [(inputs, inputs)]
+    found = [own for frame, values in parts if (own := _ids_of(frame, getattr(values, "index", None), ports)) is not None]
     if any(own != found[0] for own in found):
         raise ValueError("the inputs' data frames have different IDs: give them the same rows, in the same order")
     return found[0] if found else None
 
 
-def _ids_of(frame: Any, ports: Sequence[Port]) -> list[str | int] | None:
-    if (label := find_id(list(frame.columns), ports)) is not None:
+def _ids_of(frame: Any, index: Any, ports: Callable[[], Sequence[Port]]) -> list[str | int] | None:
+    if frame is not None and (label := find_id(list(frame.columns), ports())) is not None:
         values = frame[label]
-    elif (label := find_id(list(getattr(getattr(frame, "index", None), "names", [])), [])) is not None:
-        values = frame.index.get_level_values(label)
+    elif (label := find_id(list(getattr(index, "names", [])), [])) is not None:
+        values = index.get_level_values(label)
     else:
         return None
     # A list is not given to NumPy, which would make floats of the integers beside a float.
@@ -63,15 +63,23 @@ class _Rows:
         return [row[label] for row in self.rows]
 
 
+def _without_index(row: dict[str, Any]) -> dict[str, Any]:
+    """A data frame's itertuples puts the index first."""
+    return dict(list(row.items())[1:]) if list(row)[:1] == ["Index"] else row
+
+
 def own_frame(values: Any) -> Any:
     """Returns one input's values as a data frame, or None if they have no names for several columns."""
+    if hasattr(getattr(values, "dtype", None), "fields") and hasattr(values, "struct"):  # of Polars
+        values = values.struct.unnest()
     if hasattr(values, "columns"):
         return values if len(values.columns) > 1 else None
-    if not isinstance(values, (list, tuple)):
+    if not isinstance(values, Collection) or isinstance(values, (Mapping, memoryview)) or hasattr(values, "__array__"):
         return None
-    rows = [row._asdict() if hasattr(row, "_asdict") else row for row in values]
+    rows = [_without_index(row._asdict()) if hasattr(row, "_asdict") else row for row in values]
     labels = [list(row.keys()) if hasattr(row, "keys") else list(getattr(row, "columns", [])) for row in rows]
-    if not any(len(own) > 1 and any(isinstance(label, str) for label in own) for own in labels):
+    widths = [len(getattr(row, "_fields", own)) for row, own in zip(values, labels, strict=True)]
+    if not any(width > 1 and any(isinstance(label, str) for label in own) for width, own in zip(widths, labels, strict=True)):
         return None
     if all(hasattr(row, "columns") and len(row) > 1 for row in rows) and all(own == labels[0] for own in labels):
         return None  # each claim is a matrix, whose labels don't name single values
