@@ -44,13 +44,21 @@ func (f columnsFlag) nameColumns(inputs []receipt.Port) error {
 	if len(names) != values {
 		return fmt.Errorf("%d names are given, and the model takes %d values", len(names), values)
 	}
+	places, at := map[string][]int{}, 0 // of the names that the model has
+	for _, p := range inputs {
+		for i, name := range p.Names() {
+			places[strings.ToLower(name)] = append(places[strings.ToLower(name)], at+i)
+		}
+		at += p.Width()
+	}
+	for i, name := range names {
+		if own := places[strings.ToLower(name)]; own != nil && !slices.Contains(own, i) {
+			return fmt.Errorf("value %d would get the column %q, which is another input's name or column: give the names in the model's order", i+1, name)
+		}
+	}
 	byInput := map[string][]string{}
 	for _, p := range inputs {
 		byInput[p.Name], names = names[:p.Width()], names[p.Width():]
-		own := byInput[p.Name][0]
-		if p.Width() == 1 && !strings.EqualFold(own, p.Name) && slices.ContainsFunc(inputs, func(other receipt.Port) bool { return strings.EqualFold(other.Name, own) }) {
-			return fmt.Errorf("the input %q would get the column %q, which is another input's name: give the names in the model's order", p.Name, own)
-		}
 	}
 	return receipt.NameColumns(inputs, byInput)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -65,7 +66,7 @@ func (f resultFlags) job(tenant tenantFlags, commitments []string, name string) 
 	if f.Out == "" {
 		return job, errors.New("--out can't be empty")
 	}
-	if base := filepath.Base(f.Results); base == receiptdir.ListFile || base == submit.JobsFile {
+	if base := filepath.Base(f.Results); slices.Contains([]string{receiptdir.ListFile, submit.JobsFile, submit.AcceptancesFile, submit.CheckpointFile}, base) {
 		return job, fmt.Errorf("--results: the name %s is for receipts", base)
 	}
 	if f.Scores != "" && (filepath.Ext(f.Scores) != ".csv" || resolve(f.Scores) == resolve(f.Results)) {

@@ -46,10 +46,19 @@ func (r *run) sendAhead(ctx context.Context, in input) (err error) {
 		return err
 	}
 	defer c.Close()
+	kept := map[receiptdir.Key]bool{} // whose IDs a retention may have freed
+	if folder, err := receiptdir.Read(r.Out); err == nil {
+		for _, e := range folder.Entries {
+			kept[e.Key] = true
+		}
+	}
 	var sending errgroup.Group
 	sending.SetLimit(submitters)
 	defer sending.Wait()
 	return in.each(func(_ int, request *receipt.Request) error {
+		if kept[receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID}] {
+			return nil
+		}
 		sending.Go(func() error {
 			_, err := c.TrySubmit(ctx, request)
 			return err

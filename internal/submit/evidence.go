@@ -16,9 +16,11 @@ import (
 func (r *run) holds() bool { return r.logKey != nil && !r.AcceptNewLog }
 
 // doubts reports whether err is the network's refusal of a request, or word of its failure, and the run holds it to its past.
-func (r *run) doubts(err error) bool {
+func (r *run) doubts(err error) bool { return isRefusal(err) && r.holds() }
+
+func isRefusal(err error) bool {
 	_, refused := errors.AsType[*client.Error](err)
-	return refused && ending(err) != "" && r.holds()
+	return refused && ending(err) != ""
 }
 
 func disowned(where string, err error) error {
@@ -33,10 +35,13 @@ func (r *run) oldLine(line Line) (Line, bool) {
 
 // keepResult keeps a refusal or a failure from taking the place of the same request's line in the file of results.
 func (r *run) keepResult(line Line, err error) error {
-	if _, scored := r.oldLine(line); scored && r.doubts(err) {
+	switch _, scored := r.oldLine(line); {
+	case !scored || !isRefusal(err) || r.AcceptNewLog:
+		return err
+	case r.holds():
 		return disowned(r.Results, err)
 	}
-	return err
+	return fmt.Errorf("%s has a result for that ID, so keep that file and name another. The network now says: %v", r.Results, err)
 }
 
 // keepVersion returns an error if the answer to a submission gives the ID to another version than the one whose result the folder

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
@@ -300,4 +302,31 @@ func TestACorrectedClaimIsOnlyAConflict(t *testing.T) {
 			t.Errorf("%s: %v, and the refusals %v", name, err, summary.Refusals)
 		}
 	}
+}
+
+func TestWithNoKeyARefusalStillReplacesNoScore(t *testing.T) {
+	dir := t.TempDir()
+	first := job(t, operator(t, history(0), signers, nil), "", dir, 0)
+	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), "", dir, 0)
+	first.NoReceipts, again.NoReceipts, again.Results = true, true, first.Results
+	must(first.Run(t.Context()))
+	results := must(os.ReadFile(first.Results))
+	if _, err := again.Run(t.Context()); err == nil || errors.Is(err, submit.ErrEvidence) || !bytes.Equal(results, must(os.ReadFile(first.Results))) {
+		t.Errorf("%v, and the results are %s", err, must(os.ReadFile(first.Results)))
+	}
+}
+
+func TestARunThatWaitsForItsFolderSendsNothingThatIsThere(t *testing.T) {
+	dir := t.TempDir()
+	must(run(t, operator(t, history(0), signers, nil), "", dir, 0))
+	holder := must(receiptdir.Open(t.Context(), dir, nil))
+	release := sync.OnceFunc(func() { time.AfterFunc(100*time.Millisecond, func() { holder.Close() }) })
+	must(run(t, operator(t, history(0, 1), signers, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			if release(); strings.HasSuffix(r.URL.Path, "/0") {
+				t.Error("a claim that has its receipt was sent again")
+			}
+		}
+		return false
+	}), "", dir, 0, 1))
 }

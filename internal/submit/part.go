@@ -25,6 +25,7 @@ type part struct {
 	job   *client.JobSubmission
 	first int                   // is the index of its first line in the input
 	tied  *client.JobSubmission // is nil, or the job with its requests
+	sound bool                  // says that all of the folder's list passed, though it lacks some lines
 	// news gets a value when some lines have passed, and is closed when all have.
 	news chan struct{}
 
@@ -50,6 +51,7 @@ func (p *part) collect(ctx context.Context) (err error) {
 	}
 	if p.reread(ctx) != nil {
 		_, kept := r.keptList(ctx, p.job)
+		p.sound = p.summary.Verified == kept
 		if err = p.download(ctx, kept); errors.Is(err, errNeedsInput) && r.input != nil {
 			if err = p.tie(ctx); err == nil {
 				err = p.download(ctx, kept)
@@ -93,7 +95,17 @@ func (p *part) download(ctx context.Context, kept int) error {
 	if p.run.NoReceipts {
 		return fetch(func([]receiptdir.Item) error { return nil })
 	}
-	return p.run.folder.Pack(ctx, listName(p.job), fetch)
+	same := errors.New("the list has these results") // and perhaps their inclusion files, which this run may lack
+	err := p.run.folder.Pack(ctx, listName(p.job), func(keep func([]receiptdir.Item) error) error {
+		if err := fetch(keep); err != nil || !p.sound || p.summary.Verified > kept || p.run.logKey != nil {
+			return err
+		}
+		return same
+	})
+	if errors.Is(err, same) {
+		return nil
+	}
+	return err
 }
 
 // begin takes back all that has been reported.

@@ -1,39 +1,43 @@
 package submit
 
 // A table is read by the card of one pinned version, and its derived IDs depend on that reading. So a folder keeps
-// to that version for those pins, whichever others are published later. It has an empty file for each such choice.
+// to that version for those pins, whichever others are published later. It keeps the card too, since the tenant may lose the model.
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Reader returns the pinned version by whose card a folder's tables have been read, if any have.
-func Reader(dir string, pinned []receipt.Digest) (receipt.Digest, bool) {
-	for _, version := range pinned {
-		if _, err := os.Stat(readerMark(dir, pinned, version)); err == nil {
-			return version, true
-		}
+// Reader returns the card by which a folder's tables have been read for these pins, or nil.
+func Reader(dir string, pinned []receipt.Digest) *receipt.Card {
+	file, _ := receiptdir.ReadFile(readerFile(dir, pinned), receipt.MaxSize)
+	if card, err := receipt.ParseCard(file); err == nil && slices.Contains(pinned, card.Commitment()) {
+		return card
 	}
-	return receipt.Digest{}, false
+	return nil
 }
 
-func (r *run) markReader() error {
+func (r *run) keepReader(ctx context.Context) error {
 	pinned := r.Config.Pinned[r.Model]
-	if len(r.Only) == 0 || len(pinned) == 1 {
+	if len(r.Only) == 0 || Reader(r.Out, pinned) != nil {
 		return nil
 	}
-	return durable.WriteFile(readerMark(r.Out, pinned, r.Only[0]))
+	card, err := r.client.Card(ctx, r.Only[0])
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(readerFile(r.Out, pinned), card.Bytes())
 }
 
-func readerMark(dir string, pinned []receipt.Digest, version receipt.Digest) string {
+func readerFile(dir string, pinned []receipt.Digest) string {
 	pinned = slices.SortedFunc(slices.Values(pinned), func(a, b receipt.Digest) int { return slices.Compare(a[:], b[:]) })
-	sum := sha256.Sum256(fmt.Appendln(nil, slices.Compact(pinned), version))
-	return filepath.Join(dir, fmt.Sprintf("read-%x", sum[:12]))
+	sum := sha256.Sum256(fmt.Appendln(nil, slices.Compact(pinned)))
+	return filepath.Join(dir, fmt.Sprintf("card-%x", sum[:12]))
 }

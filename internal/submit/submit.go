@@ -172,9 +172,6 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := cmp.Or(r.checkOldResults(input), r.checkOldScores()); err != nil {
 		return err
 	}
-	if err := r.markReader(); err != nil {
-		return err
-	}
 	if r.acceptances, err = readAcceptances(r.Out); err != nil {
 		return err
 	}
@@ -199,6 +196,9 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.client.Close()
+	if err := r.keepReader(ctx); err != nil {
+		return err
+	}
 	if r.Name != "" {
 		return r.runJobs(ctx, found)
 	}

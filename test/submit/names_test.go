@@ -69,6 +69,8 @@ func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
 	t.Run("AGatewaySwapsTwoLines", n.swappedLines)
 	t.Run("AFolderThatHasHadTwoInputs", n.twoInputs)
 	t.Run("ThePinnedVersionsCards", n.cards)
+	t.Run("TheTenantLosesTheModel", n.lostModel)
+	t.Run("AClaimIsFoundBesideBadRows", n.saltBesideBadRows)
 	t.Run("RunsShareAFolder", n.sharedFolder)
 }
 
@@ -205,4 +207,19 @@ func (n nightly) sharedFolder(t *testing.T) {
 		})
 	}
 	runs.Wait()
+}
+
+func (n nightly) lostModel(t *testing.T) {
+	submit := "submit monday.csv --detach --dir cluster --tenant insurer-02 " + n.job("withdrawn")
+	n.Run(t, 0, nil, submit)
+	n.Run(t, 0, nil, "tenant add insurer-02 --models pricing --dir cluster")
+	n.Run(t, 0, nil, strings.Replace(submit, "--detach", "", 1))
+}
+
+// saltBesideBadRows has a table that an earlier release may have taken.
+func (n nightly) saltBesideBadRows(t *testing.T) {
+	n.Run(t, 0, nil, "submit monday.csv", n.job("old"), n.through(t))
+	n.Run(t, 0, nil, "extract old old.0/y --out y.receipt")
+	e2e.Check(t, os.WriteFile(n.Path("old.csv"), []byte("From,20260101,to,20260131\nid,a,b\nx,one,1\ny,1,0\n"), 0o600))
+	n.Run(t, 0, nil, "salt old.0/y --tenant insurer-01 --request old.csv --receipt y.receipt")
 }
