@@ -49,16 +49,51 @@ func giveMasterKey(ctx context.Context, m *migration) error {
 	return err
 }
 
+// needsEncrypting is also true if release 0.1.0 has written a segment since the migration, as 0.2.0 allowed. It then has the keyring say
+// again that some IDs are in the clear, so that gateways find them meanwhile.
+func (m *migration) needsEncrypting(ctx context.Context) (bool, error) {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := m.vault.CheckEncrypted(asking)
+	if errors.Is(err, vault.ErrPlain) {
+		return true, nil
+	}
+	ring, noRing := m.vault.WritingRing(asking)
+	last, noHead := m.vault.Head(asking)
+	if err := cmp.Or(err, noRing, noHead); err != nil {
+		return false, err
+	}
+	for first := ring.Record().Disposal.Converted + 1; first <= last; first += store.MaxHeadings {
+		if found, err := m.reopenAt(ctx, first, min(last+1-first, store.MaxHeadings)); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// reopenAt does that for the first segment of 0.1.0 among some. An interrupted run may have made its twin.
+func (m *migration) reopenAt(ctx context.Context, first, count uint64) (found bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	headings, err := m.vault.Headings(ctx, first, int(count))
+	i := slices.IndexFunc(headings, func(h store.Heading) bool { return h.Format1 || h.Twin() })
+	if err != nil || i < 0 {
+		return false, err
+	}
+	m.note("warning: release 0.1.0 has written to the storage since it was encrypted. An audit will fail if that gave any ID a second outcome.")
+	return true, m.vault.Converted(ctx, headings[i].Number-1, true)
+}
+
 // encryptAtOnce is how many segments are encrypted side by side.
 const encryptAtOnce = 8
 
 // encryptSegments replaces each of format 1 by its twin, and then says so in the keyring.
 func encryptSegments(ctx context.Context, m *migration) error {
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if err := m.vault.CheckEncrypted(asking); !errors.Is(err, vault.ErrPlain) {
+	if needed, err := m.needsEncrypting(ctx); !needed || err != nil {
 		return err
 	}
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	ring, noRing := m.vault.WritingRing(asking)
 	last, err := m.vault.Head(asking)
 	if err := cmp.Or(noRing, err); err != nil {
@@ -70,7 +105,7 @@ func encryptSegments(ctx context.Context, m *migration) error {
 	group.SetLimit(encryptAtOnce)
 	for number, cards := uint64(1), translog.StoredCards(m.vault); number <= last && working.Err() == nil; number++ {
 		group.Go(func() error {
-			if err := m.encryptSegment(working, number, ring.Current(), cards, &plainIDs); err != nil {
+			if err := m.encryptSegment(working, number, ring, cards, &plainIDs); err != nil {
 				return fmt.Errorf("segment %d: %w", number, err)
 			}
 			return nil
@@ -85,22 +120,25 @@ func encryptSegments(ctx context.Context, m *migration) error {
 }
 
 // encryptSegment sets plainIDs if this release has failed a request that 0.1.0 left open. Such a segment is of format 2, and can't change.
-func (m *migration) encryptSegment(ctx context.Context, number uint64, generation uint32, cards translog.Cards, plainIDs *atomic.Bool) error {
+func (m *migration) encryptSegment(ctx context.Context, number uint64, ring *keyring.Ring, cards translog.Cards, plainIDs *atomic.Bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	b, err := m.vault.Body(ctx, number)
+	s, err := m.vault.Segment(ctx, number)
+	if err == nil && s.Format1 {
+		if s, err = twin.Make(ctx, m.vault.Keys, ring.Current(), s, cards); err == nil && ring.Record().Disposal.Converted > 0 {
+			err = twin.Overtake(ctx, m.vault.Store, s)
+		}
+	}
 	if err != nil {
 		return err
-	}
-	s := b.Segment
-	if s.Format1 {
-		if s, err = twin.Make(ctx, m.vault.Keys, generation, s, cards); err != nil {
-			return err
-		}
 	}
 	if s.Twin() { // which an earlier run may have left on too few stores
 		data, _ := s.Encode()
 		return m.converter.PutTwin(ctx, data)
+	}
+	b, err := m.vault.Open(ctx, s)
+	if err != nil {
+		return err
 	}
 	for _, o := range s.Outcomes {
 		if row, _ := b.Find(o.Header.Key); row != nil {

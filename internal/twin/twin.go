@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/body"
@@ -54,6 +55,23 @@ func makeTwin(ctx context.Context, keys *vault.Keys, generation uint32, old *sto
 	return s, err
 }
 
+// Overtake makes a twin decide none of the requests that another segment does. Release 0.1.0 gave those a second outcome,
+// if it ran on storage that had been migrated.
+func Overtake(ctx context.Context, stores store.Store, s *store.Segment) error {
+	listed := s.Outcomes
+	s.Outcomes, s.Overtaken = nil, map[int]store.Outcome{}
+	for i, o := range listed {
+		if status, err := stores.Read(ctx, o.Header.Key); err != nil {
+			return err
+		} else if status.Known() && status.Segment != s.Number {
+			s.Overtaken[i] = o
+		} else {
+			s.Outcomes = append(s.Outcomes, o)
+		}
+	}
+	return nil
+}
+
 // ErrFalse rejects a twin that was not made of the segment whose hash it has.
 var ErrFalse = errors.New("it is not the encryption of the segment that it stands for")
 
@@ -62,6 +80,9 @@ var ErrFalse = errors.New("it is not the encryption of the segment that it stand
 func Check(ctx context.Context, keys *vault.Keys, b *body.Body, cards translog.Cards) error {
 	if b.Expired() {
 		return store.ErrExpired
+	}
+	if len(b.Overtaken) > 0 {
+		return fmt.Errorf("%w, since it leaves out %d of its rows. A migration does that with a second outcome from release 0.1.0", ErrFalse, len(b.Overtaken))
 	}
 	ring, err := keys.RingWith(ctx, b.Period.Generation)
 	if err != nil {

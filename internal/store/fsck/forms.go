@@ -44,7 +44,7 @@ func (f *Forms) Misfits(ring store.Keyring) (problems []string) {
 		problems = append(problems, fmt.Sprintf("segment %d is encrypted, and there is no keyring for it", f.twin))
 	}
 	if f.plain > 0 && ring.Disposal.Converted > 0 {
-		problems = append(problems, fmt.Sprintf("segment %d is in the clear, though the migration is complete", f.plain))
+		problems = append(problems, fmt.Sprintf("segment %d is in the clear, though the migration is complete: if release 0.1.0 has run since, run `store migrate` again", f.plain))
 	}
 	return problems
 }

@@ -50,6 +50,7 @@ type Archive struct {
 	scrubbed scrubCursor
 
 	keyring atomic.Pointer[store.Keyring] // as it was last saved
+	plain   atomic.Uint64                 // the last segment of format 1 that has entered the index
 	wrong   wrongForms
 	aging   sync.Mutex  // held while a segment is given the form that the keyring calls for
 	strays  strays      // which need that lock
@@ -345,7 +346,7 @@ func (a *Archive) Advance() (advanced bool, _ error) {
 func (a *Archive) advanceTo(k kept) error {
 	e, err := k.entries()
 	if err == nil && k.Format1 {
-		err = a.notePlain()
+		err = a.notePlain(k.Number)
 	}
 	if err != nil || a.index == nil {
 		return cmp.Or(err, ErrMissing)

@@ -62,6 +62,11 @@ func (f folder) lists(files []builtin.FileBlobs) bool {
 
 // SaveKeyring keeps a copy of the keyring, so that the archive can be read without the state. It writes only what differs.
 func (a *Archive) SaveKeyring(k store.Keyring) error {
+	if had := a.Keyring().Disposal.Converted; had > 0 && k.Disposal.Converted > had {
+		if err := a.convertAgain(); err != nil {
+			return err
+		}
+	}
 	err := a.dir.saveKeyring(k)
 	if err == nil && k.Serial > 0 {
 		a.keyring.Store(&k)

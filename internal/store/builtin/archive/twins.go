@@ -45,10 +45,15 @@ func (a *Archive) isPlain(number uint64) (bool, error) {
 }
 
 // Convert gets the twin of each such segment up to the last, and then empties the index for Advance to fill again. It belongs to
-// the goroutine that calls that.
+// the goroutine that calls that. It does nothing while release 0.1.0 has written a later one, which needs another migration.
 func (a *Archive) Convert(last uint64, twinOf func(number uint64) ([]byte, error)) error {
 	if last == 0 || IsConverted(a.Dir()) {
 		return nil
+	}
+	if later := a.plain.Load(); later > last {
+		if plain, err := a.isPlain(later); plain || err != nil {
+			return err
+		}
 	}
 	for number := uint64(1); number <= last; number++ {
 		plain, err := a.isPlain(number)
@@ -70,7 +75,12 @@ func (a *Archive) Convert(last uint64, twinOf func(number uint64) ([]byte, error
 }
 
 // notePlain must come before a segment of format 1 enters the index, as one may that a store with an old disk has given.
-func (a *Archive) notePlain() error {
+func (a *Archive) notePlain(number uint64) error {
+	a.plain.Store(number)
+	return a.convertAgain()
+}
+
+func (a *Archive) convertAgain() error {
 	if !IsConverted(a.Dir()) {
 		return nil
 	}

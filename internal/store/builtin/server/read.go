@@ -28,6 +28,11 @@ type lookup struct {
 func (s *server) lookUp(ctx context.Context, v *voter.Voter, keys []store.Key) (lookup, error) {
 	l, err := voter.Read(v, func(view *state.View) (l lookup, err error) {
 		l = lookup{statuses: make([]store.Status, len(keys)), meta: view.Meta}
+		if s.checkConverted(l.meta) != nil { // any index serves while gateways look for IDs in the clear too, as in a second migration
+			var ring store.Keyring
+			ring, err = view.Keyring()
+			l.meta.Converted = !ring.PlainIDs
+		}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			l.statuses[i], err = view.Status(keys[i])
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
-var errUnconverted = errors.New("this store is still encrypting the segments of release 0.1.0")
+var errUnconverted = errors.New("this store is still encrypting the segments of release 0.1.0. If that release has run since the migration, run `sliceproof store migrate` again")
 
 // checkConverted returns an error if the index may lack some hashed IDs that a state needs.
 func (s *server) checkConverted(m state.Meta) error {
