@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 // runLogged runs a command. If it is tagged `logged`, as those that change or copy a cluster are, admin.log in the
@@ -26,7 +28,7 @@ func runLogged(command *kong.Context) error {
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return command.Run() // which reports a wrong folder itself
 	}
-	file, err := os.OpenFile(filepath.Join(dir, "admin.log"), os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, deploy.AdminLog), os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
 	if err != nil {
 		return fmt.Errorf("the command can't be logged: %w", err)
 	}

@@ -88,6 +88,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err != nil && !c.AcceptLoss {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}
+	erasures := access.ListedErasures(c.Dir, held)
 	if err := c.fitKeys(con, m, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 				return err
 			}
 			// Other storage may have been loaded from this backup too, and must be seen to be behind.
-			loader := external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set}
+			loader := external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set, Presumed: erasures.Presumed}
 			loader.Unite = func(a, b store.Keyring) store.Keyring { return keyring.Unite(a, b, vault.Given(held...)()...) }
 			if err := m.Restore(ctx, identity, loader, c.AcceptLoss, revoked); err != nil {
 				return err
@@ -136,6 +137,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
 	}
 	warnOfUndoneDeletions(con)
+	for _, tenant := range erasures.Doubtful {
+		con.note("warning: release 0.2.0 erased %s, and may have added it again before this backup. If it did not, run `tenant erase` again.", tenant)
+	}
 	if last := m.Beyond(); last > 0 {
 		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
 			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)

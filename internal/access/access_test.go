@@ -250,6 +250,34 @@ func TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults(t *testing.T) {
 	}
 }
 
+// Release 0.2.0 added a tenant again, and then revoked it in the folder. Only the times tell that from a tenant that it erased later.
+func TestARestoreErasesNoTenantWhoseErasureIsOlderThanTheBackup(t *testing.T) {
+	c := start(t)
+	backup := &store.Contents{Cluster: must(deploy.LoadAdmin(c.Dir)).Cluster, Taken: time.Now()}
+	var log string
+	for tenant, since := range map[string]time.Duration{"again": -time.Hour, "spent": time.Hour} {
+		must(add(t, c.Dir, tenant, api.LimitsChange{}))
+		log += fmt.Sprintf(`{"time":%q,"msg":"succeeded","command":["tenant","erase",%q]}`+"\n", backup.Taken.Add(since).Format(time.RFC3339), tenant)
+	}
+	backup.Tokens = *must(tellStores(t.Context(), c.Dir, store.Tokens{}))
+	must(0, errors.Join(RevokeTenant(t.Context(), c.Dir, "again"), RevokeTenant(t.Context(), c.Dir, "spent")))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Erased = []string{"again", "spent"}
+		return os.WriteFile(filepath.Join(c.Dir, "admin.log"), []byte(log), 0o600)
+	}))
+	if erased := new(must(Remembered(c.Dir, backup))).Erased(); !slices.Equal(erased, []string{"spent"}) {
+		t.Errorf("a restore would erase %q", erased)
+	}
+}
+
+func TestTheFolderKeepsAnErasureForAGoOn(t *testing.T) {
+	c := start(t)
+	must(0, EraseTenant(t.Context(), c.Dir, "insurer-01"))
+	if erased := new(must(remembered(must(deploy.Load(c.Dir))))).Erased(); !slices.Equal(erased, []string{"insurer-01"}) {
+		t.Errorf("a go-on would erase %q", erased)
+	}
+}
+
 func TestAGoOnErasesNoTenantThatWasAddedAgain(t *testing.T) {
 	c := start(t)
 	must(tellStores(t.Context(), c.Dir, grant.Issue(grant.First("again"), cluster.HashToken("secret"), "")))

@@ -38,7 +38,11 @@ func EraseTenant(ctx context.Context, dir, tenant string) error {
 	if err := destroyKey(ctx, dir, tenant); err != nil {
 		return err
 	}
-	if err := revoke(ctx, dir, store.Erasing(tenant)); err != nil { // which also ends any token that it has been given meanwhile
+	entry := &store.Tokens{Revoked: store.Erasing(tenant)}
+	if err := deploy.Edit(dir, func(l *deploy.Layout) error { return remember(l, entry) }); err != nil {
+		return err
+	}
+	if err := revoke(ctx, dir, entry.Revoked); err != nil { // which also ends any token that it has been given meanwhile
 		return err
 	}
 	return waitOut(ctx, store.LeaseEnd)

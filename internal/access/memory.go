@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -8,6 +9,8 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -90,15 +93,65 @@ func Remembered(dir string, backup *store.Contents) (store.Tokens, error) {
 	if err != nil {
 		return store.Tokens{}, err
 	}
-	spent := erased(l, &store.Tokens{})
-	if own := folderOf(backup.Cluster, l); own != nil {
-		spent = erased(&deploy.Layout{Erased: spent, Revoked: own.Revoked}, &backup.Tokens)
-	}
 	all, err := remembered(l)
-	all.Merge(store.Tokens{Revoked: store.Erasing(spent...)})
+	e := ListedErasures(dir, backup)
+	all.Merge(store.Tokens{Revoked: store.Erasing(slices.Concat(e.Final, e.Presumed)...)})
 	users, unread := kept(backup.Cluster)
 	all.Merge(users)
 	return all, cmp.Or(err, unread)
+}
+
+// Erasures sorts the tenants that a folder lists as erased. Release 0.2.0 left one on the list though the erasure had failed
+// or been undone, and the tenant could then be added again.
+type Erasures struct {
+	// Final have an entry among the revocations, or no key in the backup.
+	Final []string
+	// Presumed are only on the list, and the backup has no result of theirs from after the erasure.
+	Presumed []string
+	// Doubtful may have such results, so a restore does not erase them.
+	Doubtful []string
+}
+
+// ListedErasures returns none if the folder can't be read.
+func ListedErasures(dir string, backup *store.Contents) (e Erasures) {
+	l, err := loadIfAny(dir)
+	if err != nil {
+		return e
+	}
+	listed, own := erased(l, &store.Tokens{}), folderOf(backup.Cluster, l)
+	if own != nil {
+		listed = erased(&deploy.Layout{Erased: listed, Revoked: own.Revoked}, &backup.Tokens)
+	} else {
+		own = l
+	}
+	issued := grant.All(nil, &backup.Tokens)
+	for _, tenant := range listed {
+		wasAdded := slices.ContainsFunc(issued, func(g grant.Grant) bool { return g.Tenant == tenant })
+		switch entry := store.ErasedEntry(tenant); {
+		case l.Revoked[entry] || own.Revoked[entry] || backup.Tokens.Revoked[entry] || slices.Contains(backup.Keyring.Disposal.Erased, tenant):
+			e.Final = append(e.Final, tenant)
+		case wasAdded && !lastErasure(own.Dir, tenant).After(backup.Taken):
+			e.Doubtful = append(e.Doubtful, tenant)
+		default:
+			e.Presumed = append(e.Presumed, tenant)
+		}
+	}
+	return e
+}
+
+// lastErasure returns the time at which a tenant was last erased in a folder, or zero. Release 0.2.0 kept that only in its log of commands.
+func lastErasure(dir, tenant string) (last time.Time) {
+	log, _ := os.ReadFile(filepath.Join(dir, deploy.AdminLog))
+	for line := range bytes.Lines(log) {
+		var entry struct {
+			Time    time.Time
+			Command []string
+		}
+		if json.Unmarshal(line, &entry) == nil && slices.Contains(entry.Command, "erase") && slices.Contains(entry.Command, tenant) {
+			last = entry.Time
+		}
+	}
+	return last
 }
 
 // folderOf returns the layout that has a cluster's revocations: l, or the one that l was laid out from. It is nil if neither does.

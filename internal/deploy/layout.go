@@ -109,6 +109,9 @@ type Layout struct {
 	CopyOf []string `json:"copy_of,omitempty"`
 }
 
+// AdminLog is the file in a cluster's folder that has a line of JSON for the start and the end of each command.
+const AdminLog = "admin.log"
+
 // LogKeys is LogKey and the retired keys, as logproof.ParseKey takes them.
 func (l *Layout) LogKeys() string {
 	return strings.Join(append([]string{l.LogKey}, l.RetiredLogKeys...), ",")

@@ -33,6 +33,8 @@ type Loader struct {
 	Progress func(done, total int)
 	// Unite is keyring.Unite, under the cluster's master keys. If it is nil, the later of the backup's keyring and the storage's is kept.
 	Unite func(base, other store.Keyring) store.Keyring
+	// Presumed are those of the backup's erased tenants that may have been added again since. If the bucket has later results, its own keyring decides.
+	Presumed []string
 }
 
 // Load lets the database serve nobody until it has begun a new incarnation. With acceptLoss it takes a bucket that has gone on
@@ -42,7 +44,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 		return err
 	}
 	r := l.Store.newRepair(loading)
-	if err := r.beginLoad(ctx, c, from, acceptLoss); err != nil {
+	if err := r.beginLoad(ctx, c, from, acceptLoss, l.Presumed); err != nil {
 		return err
 	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
@@ -90,7 +92,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 }
 
 // beginLoad takes the repair's first step, unless the load would undo or hide something.
-func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Blobs, acceptLoss bool) error {
+func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Blobs, acceptLoss bool, presumed []string) error {
 	lastMarked, unknownChange, err := r.survey(ctx, c.Head)
 	if err != nil {
 		return err
@@ -110,6 +112,11 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 	copied, err := r.copiedKeyring(ctx)
 	if err != nil {
 		return err
+	}
+	if bucketGoesOn && !copied.IsNone() {
+		for _, tenant := range presumed {
+			delete(c.Tokens.Revoked, store.ErasedEntry(tenant))
+		}
 	}
 	var backedUp string // the marker of the backup's last change, if it was taken from this bucket's cluster
 	if c.Cluster == r.cluster {

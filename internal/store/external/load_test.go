@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -97,6 +98,24 @@ func TestARestoreGivesUpNothingThatTheDatabaseOrTheBucketHas(t *testing.T) {
 	s = open(t, config)
 	if stateOf(t, s, 2) != store.Decided || stateOf(t, s, 3) != store.Decided || must(s.Catalog(ctx)).Active["fraud"].Model != v.Model {
 		t.Error("a later result, or the active version, is lost")
+	}
+}
+
+func TestARestoreLeavesAPresumedErasureToABucketWithLaterResults(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, Wrapped: []byte("keys")}))
+	m := must(backUp(t, s, t.TempDir()))
+	decide(t, s, v, 1)
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	for to, want := range map[*cluster.Config]string{config: "[final]", found(t, shared.Primary): "[acme final]"} {
+		loader := external.Loader{Store: open(t, to), Presumed: []string{"acme"}}
+		check(m.Restore(ctx, to.Cluster, loader, true, store.Tokens{Revoked: store.Erasing("acme", "final")}))
+		if erased := must(open(t, to).Tokens(ctx, store.Tokens{})).Erased(); fmt.Sprint(slices.Sorted(slices.Values(erased))) != want {
+			t.Errorf("a scheduler would erase %v, and not %s", erased, want)
+		}
 	}
 }
 
