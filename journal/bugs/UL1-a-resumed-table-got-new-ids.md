@@ -6,8 +6,8 @@ A second independent test of the clients found it.
 
 **Cause.** The table was read by the first pin that was published by then.
 
-**Fix.** That of the sibling in [CL19](CL19-a-table-could-not-be-resumed.md).
+**Fix.** That of the sibling in [CL19](CL19-a-table-could-not-be-resumed.md). A call of Python's may have no folder, so with several pins it sends a frame's inputs in the order of their names.
 
-**Test.** `test_a_frame_is_resumed_once_a_pinned_version_with_other_columns_is_published`.
+**Test.** `test_a_frame_is_resumed_once_a_pinned_version_with_other_columns_is_published`, and `test_a_frames_requests_are_the_same_by_either_pinned_card`.
 
-**Cost.** None.
+**Cost.** Such a frame, if it has no IDs, may get others than under 0.2.0.

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import onnx
@@ -17,7 +18,7 @@ from sklearn import compose, ensemble, pipeline, preprocessing
 import sliceproof
 from sliceproof._columns import write_columns
 from sliceproof._labels import frame_ids
-from sliceproof._tensors import Inputs, Ports, check_inputs
+from sliceproof._tensors import Inputs, Ports, check_inputs, write_requests
 
 
 def port(name: str, datatype: str = "FP32", width: int = 1, **more: object) -> dict[str, object]:
@@ -63,6 +64,13 @@ class TestColumns(unittest.TestCase):
     def test_a_duration_among_objects_is_refused(self) -> None:
         with self.assertRaisesRegex(TypeError, "takes numbers"):
             read([port("days")], {"days": np.array([[np.timedelta64(2, "ns")], [1]], object)})
+
+    def test_a_frames_requests_are_the_same_by_either_pinned_card(self) -> None:
+        client, sent = sliceproof.Client(gateways=[], tenant="a", token="", model="m", commitments=["1", "2"]), []
+        for ports in [port("a"), port("b")], [port("b"), port("a")]:
+            with mock.patch.object(sliceproof.Client, "_describe", return_value={"inputs": ports, "versions": []}):
+                client._send(lambda _, file: sent.append(file.read()), write_requests, row(a=1.0, b=2.0), None, None, False, None, None)
+        self.assertEqual(*sent)
 
     def test_only_the_user_can_say_that_nameless_columns_are_in_order(self) -> None:
         mixed = [port("amount"), port("past", width=2)]

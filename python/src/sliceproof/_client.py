@@ -5,7 +5,7 @@ import os
 import tempfile
 import time
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cache
@@ -145,6 +145,8 @@ class Client:
         described = cache(lambda: self._describe(receipts))
         arrays, count = check_inputs(inputs, self.doubles, lambda: described()["inputs"], columns_in_order)
         ids = frame_ids(inputs, ids, lambda: described()["inputs"])
+        if not isinstance(inputs, Mapping) and len(set(_several(self.commitments))) > 1:
+            arrays = dict(sorted(arrays.items()))  # or the derived IDs would depend on which version has been published
         # Inputs that were read by a card may go only to the versions that are known to read them alike.
         only = described()["versions"] if described.cache_info().currsize else []
         flags = [*self._flags(), *self._key_flags(), f"--service-class={service_class or ''}", *(f"--only={version}" for version in only)]
