@@ -209,3 +209,19 @@ func TestAWithdrawnKeyStopsWorkingWithinAMinute(t *testing.T) {
 		w.expect(t, "a withdrawn key's", sign(first), "")
 	})
 }
+
+func TestAnAnswerWithNoListOfKeysIsAnOutage(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
+		w.expect(t, "a good token", sign(key), "acme")
+		sound := w.issuer
+		w.serve(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.URL.Path, ".well-known") {
+				sound.ServeHTTP(answer, r)
+			} else {
+				answer.Write([]byte(`{"error": "down for maintenance"}`))
+			}
+		}))
+		time.Sleep(3 * renewAfter)
+		w.expect(t, "a good token during the outage", sign(key), "acme")
+	})
+}

@@ -119,7 +119,7 @@ func (k *keyring) fetch(ctx context.Context, issuer string) (keySet, error) {
 	}
 	defer response.Body.Close()
 	var listed struct{ Keys []json.RawMessage }
-	if response.StatusCode != http.StatusOK || json.NewDecoder(response.Body).Decode(&listed) != nil {
+	if response.StatusCode != http.StatusOK || json.NewDecoder(response.Body).Decode(&listed) != nil || listed.Keys == nil {
 		return keySet{}, fmt.Errorf("its jwks_uri answered %s, with no set of keys", response.Status)
 	}
 	set := keySet{fetched: time.Now()}
