@@ -47,6 +47,9 @@ func TestEveryCallRefusesAParameterThatItWouldIgnore(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
 	for _, rt := range g.handlers.routes() {
+		if isPage(rt.path) {
+			continue
+		}
 		who := alice
 		if strings.Contains(rt.access.String(), "admin") {
 			who = tokens.Admin
@@ -56,6 +59,7 @@ func TestEveryCallRefusesAParameterThatItWouldIgnore(t *testing.T) {
 			g.call(who, line+"?"+query, claim("1, 2")).is(400, want)
 		}
 	}
+	g.call("", "GET /admin?utm_source=mail", "").is(200)
 	g.call(alice, "PUT /v1/requests/fraud?commitments="+hashOf(""), claim("1, 2")).is(400, "commitments:")
 	g.call(alice, "POST /v1/known", `{"ids": ["fraud"], "job": "night"}`).is(400, "job")
 	g.call(alice, "GET /v1/requests/fraud", "").is(404)

@@ -2,12 +2,12 @@
 
 A review of the fixes found this.
 
-**How it showed.** `/v2/health/ready?model=fraud` and `/verify?model=…` answered as if they had read the parameter.
+**How it showed.** `/v2/health/ready?model=fraud` answered as if it had read the parameter.
 
 **Cause.** The query was checked together with the token.
 
-**Fix.** Every route checks it.
+**Fix.** Every route checks it, but for the pages: mail and chat programs add parameters to links.
 
-**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/gateway`, which now leaves no route out.
+**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/gateway`, which now leaves only those out.
 
-**Cost.** A probe or a link that adds a parameter of its own gets 400.
+**Cost.** A probe that adds a parameter of its own gets 400.
