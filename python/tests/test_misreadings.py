@@ -164,6 +164,19 @@ class MisreadingsTest(test_fidelity.FidelityTest):
         with self.assertRaisesRegex(sliceproof.Refused, "none keeps two samples apart"):
             self.prepare(model("(float[A, B, 3] x) => (float[A, B, 3] y) { m = ReduceMean(x) y = Sub(x, m) }"), {"x": x + f32(range(9))[:, None, None]})
 
+    def test_the_batch_is_found_though_the_samples_show_nothing(self) -> None:
+        x, constants = normal(20, 6, 3), {"w": normal(1, 2, 3), "r": normal(1, 2, 2), "second": [1], "kernel": normal(2, 3, 3), "high": 0.9}
+        for steps in [
+            "all = RNN<hidden_size = 2>(x, w, r) s = Squeeze(all, second)",
+            "t = Transpose<perm = [1, 2, 0]>(x) c = Conv<pads = [2, 0]>(t, kernel) s = Transpose<perm = [2, 0, 1]>(c)",
+        ]:
+            graph = model(f"(float[L, M, 3] x) => (bool[L, M, 2] y) {{ {steps} y = Greater(s, high) }}", **constants)
+            (expected,) = test_fidelity.session(graph).run(None, {"x": x.swapaxes(0, 1)})
+            for gain in (0, 0.01):
+                with self.subTest(steps, gain=gain):
+                    self.prepare(graph, {"x": gain * x})
+                    np.testing.assert_array_equal(sliceproof.run(self.out, {"x": x})["y"].reshape(20, 6, 2), expected.swapaxes(0, 1))
+
     def test_a_jump_that_no_engine_could_move_is_not_marked(self) -> None:
         for nodes, gain in [("m = ReduceMax(s, last) c = Equal(s, m) y = Cast<to = 1>(c)", 1), ("c = Less(s, tiny) y = Where(c, tiny, s)", 20)]:
             graph = model(f"(float[N, 4] x) => (float[N, 4] y) {{ s = Sigmoid(x) {nodes} }}", last=[1], tiny=1e-7)

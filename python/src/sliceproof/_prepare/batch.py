@@ -1,7 +1,7 @@
 """Taking one request out of a graph whose batch has a fixed size, which exporters bake into its shapes and constants."""
 
 import copy
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -30,6 +30,19 @@ def first_request(inputs: Sequence[Tensor], results: Sequence[Tensor]) -> dict[T
     return parts
 
 
+def keeps_apart(axes: Mapping[Tensor, int], results: Sequence[Tensor]) -> None:
+    """Fails if the graph mixes the rows along some axis of each input."""
+    owners: dict[Tensor, Array] = {x: np.indices(x.shape, sparse=True)[axis] for x, axis in axes.items()}
+    for t in g.ancestors(results, axes):
+        owners[t] = _owner(t, owners)
+
+
+def of_size(x: Tensor, size: int, axis: int = 0) -> Tensor:
+    whole = copy.copy(x)
+    whole.shape, whole.size, whole.base = (*x.shape[:axis], size, *x.shape[axis + 1 :]), x.size * size, whole
+    return whole
+
+
 def batch_axis(whole: Tensor, part: Tensor) -> int:
     return next(axis for axis, (a, b) in enumerate(zip(whole.shape, part.shape)) if a != b)
 
@@ -49,7 +62,7 @@ def _owner(t: Tensor, owners: dict[Tensor, Array]) -> Array:
         found = [g.compact(np.asarray(moved))]
     elif t.op == "Embed":
         found = [found[0].reshape(found[0].shape + (1,) * (t.ndim - t.source.ndim))]
-    along_rows = t.op in ("Softmax", "Normalize", "ArgMax", "MatMul")
+    along_rows = t.op in ("Softmax", "LogSoftmax", "Unit", "Normalize", "ArgMax", "MatMul")
     owner = found[0]
     if (
         owner.size == 1
@@ -57,6 +70,7 @@ def _owner(t: Tensor, owners: dict[Tensor, Array]) -> Array:
         or owner.size != t.shape[min(int(np.argmax(owner.shape)), t.ndim - 1)]
         or along_rows and owner.shape[-1] > 1
         or t.op == "MatMul" and len(found) > 1 and found[1].shape[-2] > 1
+        or t.op in ("Conv", "ConvTranspose", "MaxPool", "AveragePool") and len(owner) == 1
         or any(not np.array_equal(other, owner) for other in found)
     ):  # fmt: skip
         raise Unsupported("it mixes the rows of its inputs, so they are one request: give samples one more dimension")

@@ -54,11 +54,11 @@ class Preparation:
             raise ValueError(f"there are {len(self._labels)} labels for {self.rows} samples")
         load = functools.cache(lambda: _loaded(model))  # That is slow for a large model, which may be refused first.
         if any(len(ways) > 1 for ways in choices) and load():
-            self.inputs = layout.choose(load(), choices)
+            self.inputs = layout.choose(model, load(), choices)
         size = self.inputs[0].fixed_batch
         if any(x.fixed_batch != size for x in self.inputs):
             raise ValueError("the model's inputs don't agree on the size of a batch")
-        wholes = [x.tensor if size == 1 else _batch_of(x.tensor, size) for x in self.inputs]
+        wholes = [x.tensor if size == 1 else batch.of_size(x.tensor, size) for x in self.inputs]
         plain = convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes, strict=True)})
         ports.check_sizes(self.outputs, [t.size // size for t in plain.results])
         self.original, self.operators = load(), {node.op for node in plain.nodes}
@@ -147,12 +147,6 @@ class Preparation:
 
 class Rejected(Unsupported):
     """The importer refuses a prepared file."""
-
-
-def _batch_of(x: Tensor, size: int) -> Tensor:
-    whole = copy.copy(x)
-    whole.shape, whole.size, whole.base = (size, *x.shape[1:]), x.size * size, whole
-    return whole
 
 
 def _loaded(model: onnx.ModelProto) -> Any:
