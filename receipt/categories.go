@@ -3,6 +3,7 @@ package receipt
 // This file is what an input makes of a value that is none of its categories.
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,34 @@ func (c *Card) noteUnknown(list *Saturations, port int, t *Tensor) {
 func listsCategories(stages []Stage) bool {
 	isTest := len(stages) > 1 && stages[1].Op == "Label" && slices.Equal(stages[1].Values, []float64{1, 0})
 	return stages[0].Op == "Find" && (len(stages[0].Values) > 1 || !isTest)
+}
+
+// knownGaps returns a test of whether the i-th value that the stage k looks for is a NaN that its column has as a category.
+// No card can list that key, so the value is compared with itself, in doubles.
+func knownGaps(stages []Stage, vectors [][]float64, column func([]Stage, int) int) func(k, i int) bool {
+	left := 1 << 22 // bounds the stages that are traced, for a hostile card
+	gapOf := func(k, i int) (int, bool) {
+		if left < 0 || slices.ContainsFunc(operands(stages[k], vectors[:k+1]), func(x []float64) bool { return !math.IsNaN(x[i%len(x)]) }) {
+			return 0, false
+		}
+		left -= k + 1
+		return column(stages[:k+1], i), true
+	}
+	known := sync.OnceValue(func() map[int]bool {
+		known := map[int]bool{}
+		for k, s := range stages {
+			for i := 0; s.Op == "Equal" && s.Double && len(s.In) == 2 && i < len(vectors[k+1]); i++ {
+				if c, ok := gapOf(k, i); ok {
+					known[c] = true
+				}
+			}
+		}
+		return known
+	})
+	return func(k, i int) bool {
+		c, ok := gapOf(k, i)
+		return ok && known()[c]
+	}
 }
 
 // A wordIndex is what a card knows of each input's strings. It is made when it is first needed.

@@ -117,12 +117,13 @@ func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) (
 		}
 	}
 	vectors := runStages(r.Stages, x)
+	isKnownGap := knownGaps(r.Stages, vectors, column)
 	for k, s := range r.Stages {
 		if !listsCategories(r.Stages[k:]) {
 			continue
 		}
 		for i, place := range vectors[k+1] {
-			if int(place) == len(s.Values) {
+			if int(place) == len(s.Values) && !isKnownGap(k, i) {
 				note(r.Stages[:k+1], i, true)
 			}
 		}

@@ -4,6 +4,7 @@ package receipt
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -82,16 +83,19 @@ type Gap struct {
 	Text string
 	// Blank says that the empty string is another category.
 	Blank bool
+	// None says that "None" is a category too. An encoder that was fitted with Python's None has that, but so may any other.
+	None bool
 }
 
 func (c textColumn) gap() Gap {
+	none := c.knows("None")
 	switch blank := c.isAmong(2, ""); { // One key alone is an imputer's test.
 	case c.knows("") && !blank:
-		return Gap{}
+		return Gap{None: none}
 	case c.knows("nan"):
-		return Gap{"nan", blank}
-	case c.knows("None") && blank: // If not blank, the empty string is listed as unknown.
-		return Gap{"None", true}
+		return Gap{"nan", blank, none}
+	case none && blank: // If not blank, the empty string is listed as unknown.
+		return Gap{"None", true, true}
 	}
 	return Gap{}
 }
@@ -101,8 +105,11 @@ func (c *Card) Gap(input, index int) Gap { return c.words().columns[input][index
 
 // Fill returns the string for a null, or else for an empty cell of a table that has no nulls. It refuses to guess.
 func (g Gap) Fill(isNull bool) (string, error) {
-	if g.Blank && (!isNull || g.Text == "None") { // "None" may also be a category like any other.
-		return "", fmt.Errorf("a missing value could be the model's category %q or its empty one: write %[1]q, or give an empty string in a Parquet file or a request", g.Text)
+	if g.None && g.Text == "nan" {
+		return "", errors.New(`a missing value could be the model's category "None" or "nan": write one of those`)
+	}
+	if g.None || g.Blank && !isNull {
+		return "", fmt.Errorf("a missing value could be the model's category %q or its empty one: write %[1]q, or give an empty string in a Parquet file or a request", cmp.Or(g.Text, "None"))
 	}
 	return g.Text, nil
 }

@@ -7,6 +7,8 @@ type describedInput struct {
 	receipt.Port
 	// Missing has, for each value of an input of strings, what a null stands for, or nil if that would be a guess.
 	Missing []*string `json:"missing,omitempty"`
+	// NaN is the same for a NaN, which can't be Python's None.
+	NaN []*string `json:"nan,omitempty"`
 }
 
 func describeInputs(ports []receipt.Port) []describedInput {
@@ -14,11 +16,19 @@ func describeInputs(ports []receipt.Port) []describedInput {
 	for i, p := range ports {
 		inputs[i].Port = p
 		for k := 0; p.Datatype == "BYTES" && k < p.Width(); k++ {
-			inputs[i].Missing = append(inputs[i].Missing, nil)
-			if text, err := card.Gap(i, k).Fill(true); err == nil {
-				inputs[i].Missing[k] = &text
-			}
+			gap := card.Gap(i, k)
+			inputs[i].Missing = append(inputs[i].Missing, filled(gap))
+			gap.None = gap.Text == "None"
+			inputs[i].NaN = append(inputs[i].NaN, filled(gap))
 		}
 	}
 	return inputs
+}
+
+func filled(gap receipt.Gap) *string {
+	text, err := gap.Fill(true)
+	if err != nil {
+		return nil
+	}
+	return &text
 }

@@ -14,7 +14,7 @@ from sklearn.ensemble import GradientBoostingClassifier
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder
+from sklearn.preprocessing import OneHotEncoder, TargetEncoder
 
 import sliceproof
 import test_fidelity
@@ -60,12 +60,12 @@ class CategoriesTest(test_fidelity.FidelityTest):
             (imputed, [["None", "police", ""]]),
         ]:
             for pipeline, x in self.models(encoder, *columns):
-                nulls = np.where((x == "") & isinstance(columns[0][-1], str), None, x)
+                nulls = np.where((x == "") & isinstance(columns[0][-1], str), np.nan if "None" in columns[0] else None, x)
                 for rows in ({"X": nulls}, pandas.DataFrame(nulls, columns=["X"] if len(columns) == 1 else None)):
                     outputs = sliceproof.run(self.out, rows)
                     np.testing.assert_allclose(outputs["output_probability"], pipeline.predict_proba(x), atol=1e-4)
                     self.assertEqual(outputs.marked, [])
-        row = {"X": np.array([[None]], object)}
+        row = {"X": np.array([[np.nan]], object)}
         proofs = sliceproof.prove(self.out, row, self.folder / "receipts", slices=1)
         self.assertEqual(sliceproof.verify(proofs.receipts[0], proofs.commitment, inputs=row, salt=proofs.salts[0]).saturated, [])
 
@@ -73,3 +73,22 @@ class CategoriesTest(test_fidelity.FidelityTest):
         for _, x in self.models(one_hot(), ["police", "", None]):
             with self.assertRaisesRegex(ValueError, "'None' or its empty one"):
                 sliceproof.run(self.out, {"X": x})
+
+    def test_none_is_not_taken_for_another_gap(self) -> None:
+        imputed = make_pipeline(SimpleImputer(missing_values="", strategy="constant", fill_value="?"), one_hot())
+        for encoder, gap in [(one_hot(), np.nan), (imputed, "")]:
+            for pipeline, _ in self.models(encoder, ["police", None, gap]):
+                with self.assertRaisesRegex(ValueError, "category 'None'"):
+                    sliceproof.run(self.out, {"X": np.array([[None]], object)})
+                got = sliceproof.run(self.out, {"X": np.array([["None"], [gap]], object)})["output_probability"]
+                np.testing.assert_allclose(got, pipeline.predict_proba(np.array([[None], [gap]], object)), atol=1e-4)
+
+    def test_trees_list_a_missing_number_only_if_its_encoder_lacks_it(self) -> None:
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+        x = np.float32(np.c_[random.choice([1, 2, np.nan], 200), random.choice([1, 2, 3], 200)])
+        pipeline = make_pipeline(TargetEncoder(), GradientBoostingClassifier(n_estimators=9)).fit(x, np.isnan(x[:, 0]) ^ (x[:, 1] == 2) * 1)
+        graph, rows = to_onnx(pipeline, x[:1]), np.float32([[1, 1], [np.nan, 1], [1, np.nan], [7, 1], [np.nan, np.nan]])
+        for version, marked in [(2, [1, 2, 3, 4]), (4, [2, 3, 4])]:  # Before opset 4 a NaN equals no key.
+            next(each for each in graph.opset_import if each.domain).version = version
+            onnx.save(graph, self.out)
+            self.assertEqual(sliceproof.run(self.out, {"X": rows}).marked, marked)

@@ -135,7 +135,7 @@ def _filled(what: str, texts: NDArray[Any], gaps: NDArray[Any], missing: list[st
     """Gives each gap the string that stands for one in its column, as Gap.Fill in package receipt has chosen it."""
     filled = np.where(gaps, np.resize(np.array(missing, object), texts.shape), texts)
     if None in filled[gaps]:
-        raise ValueError(f"{what} has a missing value, which could be the model's category 'None' or its empty one: fill it with one of those")
+        raise ValueError(f"{what} has a missing value, which could be the model's category 'None' or its empty one, or 'nan' if it has that: fill it with one of those")
     return filled
 
 
@@ -152,8 +152,11 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
             if not isinstance(value, kinds) or isinstance(value, np.timedelta64):
                 raise TypeError(f"{what} has {value!r}, and the model takes {'strings' if kinds is str else 'numbers'} there")
         if datatype == "BYTES":
-            missing = port.get("missing") or [""] * _width(port)
-            return _filled(what, given, gaps, missing if column is None else [missing[column]])
+            is_nan = gaps & np.vectorize(lambda value: isinstance(value, numbers.Real), [bool])(given)
+            for some, texts in (is_nan, port.get("nan")), (gaps & ~is_nan, port.get("missing")):
+                missing = texts or [""] * _width(port)
+                given = _filled(what, given, some, missing if column is None else [missing[column]])
+            return given
         given = np.where(gaps, np.nan, given).astype(np.float64)
     if given.dtype.kind not in "fiub":
         raise TypeError(f"{what} is {given.dtype}, and the model takes numbers there")
