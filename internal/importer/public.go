@@ -3,8 +3,8 @@ package importer
 // This file is the one rule for what a card may show of its file (models.md, "What is public"). It judges each file
 // after its import, so it holds for every kind of file, and for whatever prepare writes.
 //
-// On the way in, a card may show scalers, imputers, encoders, limits, the edges of bins, and projections onto orthogonal
-// axes, as PCA makes. It may not show the weights of a sum, the rows of a table, or points that a request is compared with.
+// On the way in, a card may show scalers, imputers, encoders, limits and the edges of bins. It may not show the weights of
+// a sum, as PCA's axes are, the rows of a table, as quantiles are, or points that a request is compared with.
 
 import (
 	"fmt"
@@ -34,7 +34,7 @@ func checkSecrecy(g *onnx.Graph, inputs []receipt.Port) error {
 	for _, n := range g.Nodes {
 		switch s.add(n); {
 		case len(s.weights) > fewShown:
-			return fmt.Errorf("%w the weights of node %.80q (%s): pass the model to sliceproof.prepare, which keeps them secret", errNotSecret, nameOf(n), n.Op)
+			return fmt.Errorf("%w the weights or the table of node %.80q (%s): pass the model to sliceproof.prepare, which keeps them secret", errNotSecret, nameOf(n), n.Op)
 		case s.mostPoints > fewShown:
 			return fmt.Errorf("%w the points from which it measures distances, such as training rows (node %.80q): "+
 				"prove it in floats, as sliceproof.prepare does by default", errNotSecret, nameOf(n))
@@ -72,7 +72,7 @@ type survey struct {
 	mixes     bool                      // whether the card can combine several values of a request, as it does before trees
 	constants map[string][]*onnx.Tensor // the file's floats that each constant is made of
 	values    map[string]cardValue
-	seen      map[*onnx.Tensor]bool // as weights, or as what is public
+	seen      map[*onnx.Tensor]bool // as weights
 	folded    map[*onnx.Tensor]bool // into other constants, so that the card doesn't have their own numbers
 
 	shown, weights map[float32]bool // the card's numbers, and those of them that are weights
@@ -116,14 +116,8 @@ func (s *survey) add(n *onnx.Node) {
 	case slices.Contains(movesOnly, n.Op):
 		y.gains, y.shifts = x.gains, x.shifts
 	case n.Op == "MatMul":
-		for _, t := range constants {
-			s.seen[t] = s.seen[t] || isProjection(t)
-		}
 		s.addWeights(constants)
 	case n.Op == "Gather" || n.Op == "ArrayFeatureExtractor":
-		for _, t := range s.constants[n.In[0]] {
-			s.seen[t] = s.seen[t] || areEdges(t)
-		}
 		s.addWeights(s.constants[n.In[0]])
 		y.gains = x.gains
 	case slices.Contains([]string{"Abs", "Pow", "ReduceSumSquare", "ReduceL1", "ReduceL2"}, n.Op) || n.Op == "Mul" && n.In[0] == n.In[1]:
@@ -143,7 +137,8 @@ func (s *survey) add(n *onnx.Node) {
 func (s *survey) addWeights(tensors []*onnx.Tensor) {
 	for _, t := range tensors {
 		for i := 0; s.mixes && !s.seen[t] && i < t.Len(); i++ {
-			if v := magnitudeOf(t.At(i)); s.shown[v] || s.folded[t] && !isRound(t.At(i)) && len(s.shown) > fewShown {
+			isListed := t.Len() > fewShown && t.At(i) != 0 // Only a lone round number passes for a formula's own.
+			if v := magnitudeOf(t.At(i)); s.shown[v] || isRound(t.At(i)) && isListed || s.folded[t] && !isRound(t.At(i)) && len(s.shown) > fewShown {
 				s.weights[v] = true
 			}
 		}
@@ -176,35 +171,4 @@ func union(a, b []*onnx.Tensor) []*onnx.Tensor {
 		}
 	}
 	return a
-}
-
-// areEdges reports whether a table ascends, as the edges of bins and a scaler's quantiles do. It may begin anew
-// with a value that repeats, which is how skl2onnx joins the quantiles of several columns.
-func areEdges(t *onnx.Tensor) bool {
-	for i := 1; i < t.Len(); i++ {
-		if t.At(i) < t.At(i-1) && (i+1 == t.Len() || t.At(i+1) != t.At(i)) {
-			return false
-		}
-	}
-	return len(t.Dims) == 1
-}
-
-// isProjection reports whether a matrix's columns have length 1, and each is orthogonal to the next. No training leaves a layer so.
-func isProjection(t *onnx.Tensor) bool {
-	if len(t.Dims) != 2 {
-		return false
-	}
-	rows, columns := t.Dims[0], t.Dims[1]
-	product := func(a, b int) (sum float64) {
-		for i := range rows {
-			sum += float64(t.At(i*columns+a) * t.At(i*columns+b))
-		}
-		return sum
-	}
-	for k := range columns {
-		if !(math.Abs(product(k, k)-1) < 1e-4) || k > 0 && math.Abs(product(k-1, k)) > 1e-4 {
-			return false
-		}
-	}
-	return true
 }

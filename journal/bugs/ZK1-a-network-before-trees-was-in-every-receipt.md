@@ -8,10 +8,10 @@
 
 **Fix.** `internal/importer/public.go` is now the one rule for what a card may show, and every import ends with it. It refuses the weights of a product or a sum, a table's rows, and the points of a distance. `prepare` proves such a model in secret. `inspect` and `publish` count the card's numbers, and deny nothing.
 
-PCA stays, with its commitments. Its axes have length 1 and are orthogonal, which no trained layer's are. Asking such a file for a flag would have refused pipelines that work. Weights that are all multiples of 1/1,024 still pass for a formula's constants.
+At first PCA's axes, ascending tables and round weights were let through, so that those pipelines would go on working. But 200 quantiles of 200 training rows are those rows' values, and a scorecard's points are its weights. Now only a formula's lone round numbers pass.
 
 `model commit` and `store migrate` only warn, since they deal with versions that are published already.
 
 **Test.** `test_secrecy.py` compares the exports, the hard cases and the frozen files with their cards, by a rule of its own. `test_a_learned_step_before_trees_is_refused_until_it_is_prepared` is this bug.
 
-**Cost.** A random projection or a discriminant analysis before trees now needs `prepare`. Receipts that were given out can't be taken back.
+**Cost.** PCA, quantiles, a random projection or a discriminant analysis before trees now needs `prepare`. Receipts that were given out can't be taken back.

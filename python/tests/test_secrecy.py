@@ -1,5 +1,6 @@
 """Compares each test model's constants with its card. It has its own rule of what is secret, which shares nothing with the importer's."""
 
+import json
 import re
 import warnings
 from collections.abc import Iterator
@@ -18,6 +19,7 @@ from sklearn.pipeline import make_pipeline
 import sliceproof
 import test_fidelity
 from cases import CASES, f32, model, normal, random
+from sliceproof._tensors import to_tensors
 from test_ensembles import EXPORTS
 
 SECRET_ATTRIBUTES = {"coefficients", "intercepts", "support_vectors", "rho", "nodes_values", "class_weights", "target_weights", "base_values"}
@@ -58,15 +60,15 @@ class SecrecyTest(test_fidelity.FidelityTest):
         return {kind for kind, values in secrets(onnx.load(source).graph) if np.isin(abs(f32(values)), card).any()}
 
     def test_files_that_need_no_preparing(self) -> None:
-        # A projection is public, and an isotonic calibration's table lists scores that a forest can give.
-        public, taken = {"pipeline_components": {"MatMul"}, "calibrated_isotonic": {"class_weights"}}, 0
+        # An isotonic calibration's table lists scores that a forest can give.
+        public, taken = {"calibrated_isotonic": {"class_weights"}}, 0
         for path in [*EXPORTS.glob("*.onnx"), *(ROOT / "receipt/testdata").glob("*/*.onnx")]:
             with self.subTest(path.stem):
                 try:
                     self.assertLessEqual(self.shown(path, path), public.get(path.stem, set()))
                     taken += 1
                 except sliceproof.Refused as refusal:
-                    self.assertNotIn("would show", str(refusal))
+                    self.assertEqual("would show" in str(refusal), path.stem == "pipeline_components")
         self.assertGreater(taken, 40)
 
     def export(self, path: Path, **options: Any) -> None:
@@ -82,17 +84,21 @@ class SecrecyTest(test_fidelity.FidelityTest):
         x = normal(100, 4)
         stack = ensemble.StackingRegressor([("network", MLPRegressor(hidden_layer_sizes=(5,), max_iter=5))], ensemble.GradientBoostingRegressor(n_estimators=3))
         graphs = [to_onnx(stack.fit(x, x[:, 0]), x[:1])]
+        for step in (decomposition.PCA(2), preprocessing.QuantileTransformer(n_quantiles=4)):
+            graphs.append(to_onnx(make_pipeline(step, ensemble.GradientBoostingRegressor(n_estimators=3)).fit(x, x[:, 0]), x[:1]))
         trees = to_onnx(ensemble.GradientBoostingRegressor(n_estimators=3).fit(x[:, :1], x[:, 0]), x[:1, :1]).graph.node[0]
         trees.input[:], trees.output[:] = ["h"], ["y"]
         for nodes in [
             "t = Transpose(w) h = MatMul(X, t)",
             "t = Transpose(w) f = Mul(t, t) h = MatMul(X, f)",
             "m = Mul(X, w) h = ReduceSum(m, last)",
+            "m = Mul(X, whole) h = ReduceSum(m, last)",
+            "t = Transpose(whole) h = MatMul(X, t)",
             "m = Mul(X, w) a, b, c, d = Split<axis = 1, num_outputs = 4>(m) h = Sum(a, b, c, d)",
             "i = Cast<to = 7>(X) e = Gather(table, i) h = ReduceMax(e, last)",
             "d = Sub(X, points) s = ReduceSumSquare(d, last) h = ReduceMin(s)",
         ]:
-            graphs.append(model(f"(float[1, 4] X) => (float[1, 1] y) {{ {nodes} }}", w=normal(1, 4), table=normal(9), points=normal(9, 4), last=[1]))
+            graphs.append(model(f"(float[1, 4] X) => (float[1, 1] y) {{ {nodes} }}", w=normal(1, 4), table=normal(9), points=normal(9, 4), whole=f32([[5, -12, 30, 7.5]]), last=[1]))
             graphs[-1].graph.node.append(trees)
         for graph in graphs:
             with self.subTest([node.op_type for node in graph.graph.node[:4]]):
@@ -101,6 +107,12 @@ class SecrecyTest(test_fidelity.FidelityTest):
                 with self.assertRaisesRegex(sliceproof.Refused, "would show .* sliceproof.prepare"):
                     sliceproof.prove(self.source, {"X": x[:1]}, self.folder / "receipts", slices=1)
         self.assertEqual(len(sliceproof.commit(self.source, slices=1)), 64)  # An auditor may need that of a version which is published.
+        requests = self.folder / "requests.jsonl"
+        requests.write_text(json.dumps({"inputs": to_tensors({"X": x[:1]})}))
+        command = ["model", "run", str(self.source), "--requests", str(requests)]
+        self.assertIn("would show", sliceproof._program.run(command, {})["error"])
+        (result,) = sliceproof._program.run([*command, "--published"], {})["results"]
+        np.testing.assert_allclose(result["outputs"][0]["data"], test_fidelity.session(graphs[-1]).run(None, {"X": x[:1]})[0][0], 1e-5)
 
     def test_training_rows_are_not_quantized_into_the_card(self) -> None:
         x = normal(30, 3)
