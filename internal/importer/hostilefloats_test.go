@@ -69,16 +69,17 @@ func unmarked(t *testing.T, m *model.Model, all trial) trial {
 }
 
 // judgeFloats lets a few values differ by more than rounding, since a jump or a pole may follow a sum that is rounded otherwise.
-// Beyond the files that make test takes, it leaves out what ONNX Runtime's own approximations decide.
+// Beyond the files that make test takes, it leaves out a value that ONNX Runtime reaches or passes once its approximations are nudged.
 func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 	refused, values, far := 0, 0, 0
 	for i, theirs := range askOracle(t, trials...) {
 		ours, file := trials[i], filepath.Base(trials[i].Path)
 		// Its Gelu is 0 below about -5, where ours is tiny and true. A cast to bool, a Floor or a quotient makes much of that.
 		nudged := sync.OnceValue(func() []verdict {
-			all := slices.Repeat([]trial{ours}, 4)
-			all[0].Nudge, all[1].Nudge, all[2].Nudge, all[3].Nudge = 2e-7, -2e-7, 2e-7, -2e-7
-			all[2].Seed, all[3].Seed = 1, 2 // since a softmax ignores what changes all its scores alike
+			all := slices.Repeat([]trial{ours}, 32)
+			for k := range all { // Most nudge only some values, since ours is 0 too far out in the tail.
+				all[k].Nudge, all[k].Seed = 2e-7*float64(1-k%2*2), k/2
+			}
 			return askOracle(t, all...)
 		})
 		if theirs.Error != "" {
@@ -96,10 +97,14 @@ func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 			}
 			for c, v := range mine {
 				margin, width := max(1e-4, 1e-4*math.Abs(float64(v))), len(rows[0])
-				moves := func(n verdict) bool {
-					return n.Error == "" && !near(other[c], n.Outputs[name][c/width][c%width], margin)
+				reaches := func(n verdict) bool {
+					if n.Error != "" {
+						return false
+					}
+					moved := n.Outputs[name][c/width][c%width]
+					return near(v, moved, margin) || min(moved, other[c]) <= v && v <= max(moved, other[c])
 				}
-				if !near(v, other[c], margin) && !(mayTrace && slices.ContainsFunc(nudged(), moves)) {
+				if !near(v, other[c], margin) && !(mayTrace && slices.ContainsFunc(nudged(), reaches)) {
 					count++
 				}
 			}
