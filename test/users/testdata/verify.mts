@@ -40,6 +40,17 @@ for (const [want, file, expected] of refusals) {
   equal(await verify(file, expected).catch((e: Error) => (e instanceof Rejected ? e.kind : e.name)), want);
 }
 
+const long = new Uint8Array((64 << 20) + 1);
+for (const [file, expected] of [[long, {}], [receipt, { request: long }], [receipt, { inclusion: long, logKey }]] as const) {
+  equal(await verify(file, { model, ...expected }).catch((e: Error) => e.message), "a file is longer than any of its kind");
+}
+const zeros = `{"inputs":[${"0,".repeat(6 << 20)}0]}`;
+equal(await verify(receipt, { model, request: zeros }).catch((e: Rejected) => e.kind), "bad-request");
+
+// A call with no arguments ends the verifier, as a lack of memory would. The checks below then need another.
+equal((globalThis as unknown as { sliceproofVerify(): unknown }).sliceproofVerify(), undefined);
+await new Promise((resolve) => setTimeout(resolve));
+
 const inputCommitment = given.result.input_commitment;
 const { logged, ...result } = await verify(receipt, { model, tenant: "insurer-01", id: "claim-0", inputCommitment, request, inclusion, logKey });
 equal(result, given.result);
