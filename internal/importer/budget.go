@@ -138,6 +138,28 @@ func (im *importer) afford(bytes int) error {
 	return nil
 }
 
+// seriesWork has the extra work of the functions that sum a series, at their slowest arguments.
+var seriesWork = map[string]int{
+	"Exp": 16, "Log": 16, "Sigmoid": 16, "Tanh": 16, "Elu": 16, "Selu": 16, "Celu": 16, "Swish": 16, "QuickGelu": 16, "FastGelu": 16, "Sin": 16, "Cos": 16,
+	"Atan": 32, "Tan": 32, "Sinh": 32, "Cosh": 32, "Pow": 32, "Softplus": 32, "Mish": 48, "Erf": 48, "Gelu": 48,
+}
+
+// work is for one run of a program.
+func (p *program) work() (work int) {
+	for _, t := range p.terms {
+		if work++; t.kind == call {
+			work += seriesWork[t.function.name]
+		}
+	}
+	return work
+}
+
+// affordRuns must come before a program is run so many times.
+func (im *importer) affordRuns(p *program, runs int) error {
+	im.budget.workLeft -= runs * p.work()
+	return im.afford(0)
+}
+
 // tableBytes is about what a table for each of some channels takes, with the function that remembers it.
 func tableBytes(channels int, rows int64) int { return channels * (160 + 4*int(rows)) }
 

@@ -201,3 +201,36 @@ func TestASmallFileInFloatsCannotAskForManyOps(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEveryTableIsChargedForItsFunctions(t *testing.T) {
+	t.Parallel()
+	dear := func(g *testGraph, x, op string) string {
+		for range 50 {
+			x = g.node(op, x)
+		}
+		return x
+	}
+	shifted := func(g *testGraph, x string, columns int) string {
+		return g.node("Add", x, g.node("Range", g.float(0), g.float(float64(columns)), g.float(1)))
+	}
+	for name, build := range map[string]func(g *testGraph, x string) string{
+		"a table for each column": func(g *testGraph, x string) string { return g.fake(dear(g, shifted(g, x, 64), "Tan"), 0.05) },
+		"an output in floats":     func(g *testGraph, x string) string { return dear(g, shifted(g, x, 64), "Erf") },
+		"two tables of one value": func(g *testGraph, x string) string {
+			sign := g.fake(g.node("Sign", g.node("Sin", shifted(g, x, 64))), 1)
+			return g.fake(dear(g, g.node("Max", sign, x), "Erf"), 0.05)
+		},
+	} {
+		var g testGraph
+		file := g.file(build(&g, g.fake(g.input(onnx.Float, 1, 64), 0.05)))
+		graph, err := onnx.Read(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		im := newImporter(graph, 1, len(file), MostKept(len(file)))
+		im.budget.workLeft = 8 * 64 * 256 * 50 // which is ample for as many additions
+		if _, err := im.run(); err == nil || !strings.Contains(err.Error(), errOverworked.Error()) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -92,6 +92,9 @@ func (im *importer) lowerLookup(p *program, q quantization) (*expr, error) {
 	if len(examples)*l.rows > max(l.table.Len(), maxTableCells) || !p.alike(func(i int) int { return examples[block(i)] }) {
 		return nil, errors.New("it combines an embedding that was not quantized with too many constants: quantize the tables, as quantize_static does")
 	}
+	if err := im.affordRuns(p, len(examples)*l.rows); err != nil {
+		return nil, err
+	}
 	values := make([]int32, len(examples)*l.rows)
 	parallel.For(len(examples), func(c int) {
 		for row := 0; row < l.rows && examples[c] >= 0; row++ {

@@ -166,6 +166,9 @@ func (im *importer) readKeys(part *expr) (*expr, error) {
 	p := compile(part)
 	switch {
 	case len(p.sources) == 0 && !part.hasDoubles():
+		if err := im.affordRuns(p, part.size); err != nil {
+			return nil, err
+		}
 		return newLiteral(mapped(tensor.Count(0, part.size), func(i int) float32 { return p.run(i, [2]int32{}) })), nil
 	case len(p.sources) != 1 || p.sources[0].kind != rawInput:
 		return nil, errors.New("each of its values must be computed from one value of one input: put an Identity node after each input, and compute the rest in float32")

@@ -59,6 +59,9 @@ func (im *importer) lower(e *expr, dims []int, q quantization) (*expr, error) {
 	p := compile(e)
 	switch {
 	case len(p.sources) == 0:
+		if err := im.affordRuns(p, e.size); err != nil {
+			return nil, err
+		}
 		values := make([]float32, e.size)
 		for i := range values {
 			values[i] = float32(q.quantize(p.run(i, [2]int32{})) + q.zero)
@@ -75,7 +78,7 @@ func (im *importer) lower(e *expr, dims []int, q quantization) (*expr, error) {
 	case len(p.sources) > 2 || !p.uniform():
 		return nil, errors.New("it combines more than two tensors in floating point: quantize the result of each Add and Mul, or " + prepareAdvice)
 	}
-	return im.lowerPair(p, dims, q), nil
+	return im.lowerPair(p, dims, q)
 }
 
 // result returns the integers of a type, given the tensor that holds them less their zero point.
@@ -203,8 +206,7 @@ func (im *importer) emitTable(d derivation) model.TensorID {
 func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q quantization) (model.TensorID, error) {
 	rows := im.b.Range(x).Len()
 	if rows <= 1<<9 || p.sources[0].kind == held && rows <= 1<<17 && rows*int64(len(examples)) <= maxTableCells {
-		im.budget.workLeft -= len(examples) * int(rows) * len(p.terms)
-		if err := im.afford(2 * tableBytes(len(examples), rows)); err != nil {
+		if err := cmp.Or(im.affordRuns(p, len(examples)*int(rows)), im.afford(2*tableBytes(len(examples), rows))); err != nil {
 			return x, err
 		}
 		return im.emitTable(derivation{x, len(examples), func(c int, v int32) int32 {
@@ -216,11 +218,14 @@ func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q
 	}
 	lists, errs := make([][]model.Step, len(examples)), make([]error, len(examples))
 	var pieces atomic.Int64
+	work := max(pieceWork*len(p.terms), 2*p.work())
 	parallel.For(len(examples), func(c int) {
-		lists[c], errs[c] = p.steps(examples[c], im.b.Tensor(x).RangeOf(c, len(examples)), q, &pieces)
+		if work*int(pieces.Load()) <= im.budget.workLeft {
+			lists[c], errs[c] = p.steps(examples[c], im.b.Tensor(x).RangeOf(c, len(examples)), q, &pieces)
+		}
 	})
-	im.budget.workLeft -= pieceWork * int(pieces.Load()) * len(p.terms)
-	err := cmp.Or(errs...)
+	im.budget.workLeft -= work * int(pieces.Load())
+	err := cmp.Or(im.afford(0), cmp.Or(errs...))
 	if err != nil {
 		return x, err
 	}
@@ -228,7 +233,7 @@ func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q
 }
 
 // lowerPair emits a function of two tensors, in the layout of one of them if it can.
-func (im *importer) lowerPair(p *program, dims []int, q quantization) *expr {
+func (im *importer) lowerPair(p *program, dims []int, q quantization) (*expr, error) {
 	shape, o := p.channelsFirst(dims)
 	for _, source := range slices.Backward(p.sources) {
 		inverse := source.elements().inverse(source.shape.Len())
@@ -238,7 +243,6 @@ func (im *importer) lowerPair(p *program, dims []int, q quantization) *expr {
 	}
 	x := im.arrange(im.integersOf(p.sources[0]).pick(o), shape)
 	y := im.arrange(im.integersOf(p.sources[1]).pick(o), shape)
-	im.budget.workLeft -= int(min(im.b.Range(x).Len()*im.b.Range(y).Len(), maxTableCells)) * len(p.terms)
 	f := func(x, y int32) int32 { return q.quantize(p.run(0, [2]int32{x, y})) }
 
 	// If both are tables of one tensor, as in x·sigmoid(x), then so is the result.
@@ -246,11 +250,18 @@ func (im *importer) lowerPair(p *program, dims []int, q quantization) *expr {
 		for _, right := range im.ancestors(y) {
 			if left.of == right.of {
 				both := func(c int, v int32) int32 { return f(left.apply(c, v), right.apply(c, v)) }
-				return im.result(im.emitTable(derivation{left.of, max(left.channels, right.channels), both}), o.inverse(len(o)), q)
+				channels := max(left.channels, right.channels)
+				if err := im.affordRuns(p, channels*int(im.b.Range(left.of).Len())); err != nil {
+					return nil, err
+				}
+				return im.result(im.emitTable(derivation{left.of, channels, both}), o.inverse(len(o)), q), nil
 			}
 		}
 	}
-	return im.result(im.b.Table2(x, y, f), o.inverse(len(o)), q)
+	if err := im.affordRuns(p, int(min(im.b.Range(x).Len()*im.b.Range(y).Len(), maxTableCells))); err != nil {
+		return nil, err
+	}
+	return im.result(im.b.Table2(x, y, f), o.inverse(len(o)), q), nil
 }
 
 // ancestors lists the nearest tensors of which t is a table, from t itself on.

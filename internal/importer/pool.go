@@ -102,6 +102,9 @@ func (im *importer) maxPoolOfFunction(n *onnx.Node, x *activation) (value, error
 	if err := im.afford(channels * 256 * 4 * 2); err != nil {
 		return nil, err
 	}
+	if err := im.affordRuns(p, channels*256*2); err != nil {
+		return nil, err
+	}
 	sorted := make([][]float32, channels)
 	for c := range sorted {
 		sorted[c] = mapped(tensor.Count(int(r.Lo), int(r.Hi)+1), func(v int) float32 { return p.run(c*inner, [2]int32{int32(v)}) })

@@ -221,6 +221,9 @@ func (c *codes) plus(n int64) model.TensorID {
 // maxTails bounds the tables of an output, which are in every receipt.
 const maxTails = 1 << 10
 
+// tailRuns counts each of a table's cells four times, since one core fills them all.
+const tailRuns = 4 * 256
+
 // floatTail tabulates an output of which each element is a function of one byte.
 func (im *importer) floatTail(e *expr) (tables [][256]float32, t model.TensorID, err error) {
 	bytes, err := e.byParts(func(part *expr) (*expr, error) {
@@ -249,6 +252,9 @@ func (im *importer) floatTail(e *expr) (tables [][256]float32, t model.TensorID,
 		p, r := compile(e.pick(order{int32(i)})), tensor.Range{}
 		if len(p.sources) > 0 {
 			r = im.b.Range(p.sources[0].tensor)
+		}
+		if err := im.affordRuns(p, tailRuns); err != nil {
+			return nil, 0, err
 		}
 		for code := range tables[i] {
 			tables[i][code] = p.run(0, [2]int32{int32(min(r.Lo+int64(code), r.Hi))})

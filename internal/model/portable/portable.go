@@ -122,7 +122,7 @@ func Sine(x, quarters float64) float64 {
 	const halfPiLo = math.Pi/2 - halfPiHi
 	k := math.RoundToEven(x / (math.Pi / 2))
 	x = x - float64(k*halfPiHi) - float64(k*halfPiLo)
-	quadrant := math.Mod(math.Mod(k, 4)+quarters+4, 4)
+	quadrant := math.Mod(k-float64(4*math.Trunc(k/4))+quarters+4, 4) // Mod takes a step for each bit of a huge k
 	if math.IsNaN(quadrant) {
 		return quadrant
 	}
