@@ -17,7 +17,11 @@ async function load() {
   await import("./wasm_exec.js");
   const go = new globalThis.Go();
   const { instance } = await WebAssembly.instantiate(await readFile(new URL("verifier.wasm", import.meta.url)), go.importObject);
-  go.run(instance).then(() => (loading = undefined)); // It ends only if it runs out of memory. The next call then starts another.
+  // It ends only if it runs out of memory. The next call then starts another.
+  go.run(instance).then(() => {
+    go._scheduledTimeouts.forEach((timer) => clearTimeout(timer)); // Each would throw, and so end the caller's process.
+    loading = undefined;
+  });
   return globalThis.sliceproofVerify;
 }
 
