@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
 
 func init() {
@@ -35,7 +38,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if c.Wait > 0 {
 		ctx, cancel := context.WithTimeout(ctx, c.Wait)
 		defer cancel()
-		if s, err = rig.Await(ctx, admin, c.isAwaited); err != nil {
+		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return c.isAwaited(ctx, s) }); err != nil && c.Dir == "" && c.mustAskStores(s) {
+			return unreachableError(errors.New("a gateway of release 0.2.0 can't tell whether a store may restart while another is away: use --dir"))
+		} else if err != nil {
 			return unreachableError(fmt.Errorf("the cluster was not ready, with every store caught up, within %v", c.Wait))
 		}
 	} else if s, err = admin.Status(ctx); err != nil {
@@ -82,7 +87,16 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-func (c *statusCmd) isAwaited(s client.Status) bool {
+// mustAskStores is true if the status is from a gateway that does not say whether they are restartable.
+func (c *statusCmd) mustAskStores(s client.Status) bool {
+	return c.Without != nil && slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.Name == s.Gateway && n.Release == "0.2.0" })
+}
+
+func (c *statusCmd) isAwaited(ctx context.Context, s client.Status) bool {
+	if c.Dir != "" && c.mustAskStores(s) {
+		operator, err := deploy.LoadAdmin(c.Dir)
+		s.Restartable = err == nil && operator.External == nil && admin.Health(ctx, operator).Restartable
+	}
 	missed := func(st api.Store) bool { return !st.CaughtUp && !slices.Contains(c.Without, st.Name) }
 	return s.Ready && (s.Sound || s.Restartable && !slices.ContainsFunc(s.Stores, missed))
 }

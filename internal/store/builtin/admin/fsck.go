@@ -82,6 +82,16 @@ func TierOf(data string) (tier *cold.Tier) {
 	return tier
 }
 
+// Health asks the stores themselves. It is the zero value if the caller's keys can't be read.
+func Health(ctx context.Context, config *cluster.Config) store.Health {
+	credentials, err := rpc.LoadCredentials(config)
+	if err != nil {
+		return store.Health{}
+	}
+	defer credentials.Close()
+	return builtin.NewClient(config, credentials).Health(ctx)
+}
+
 // Committed asks a running cluster what every archive should hold. A log that has
 // lost its last segments is a sound log, so only this shows such a loss for certain.
 func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, error) {
