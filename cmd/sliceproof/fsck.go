@@ -93,7 +93,9 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		} else if err != nil {
 			return err
 		}
-		checkKeys(f, operator)
+		if locked := checkKeys(f, operator); locked && answered && !history.Is(data) {
+			return errLockedStorage
+		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
 		if f.Skipped > 0 {
 			line += fmt.Sprintf("; the first %d segments are left out", f.Skipped)
@@ -121,8 +123,12 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
+var errLockedStorage = errors.New("the stored keys are not under this folder's master key. Either the folder is an old copy, " +
+	"or the storage has gone back: then run `store go-on`, with --master-key if the cluster had one at that time")
+
 // checkKeys finds the segments whose key the keyring lacks, unless that is under a master key which is not at hand. operator may be nil.
-func checkKeys(f *fsck.Findings, operator *cluster.Config) {
+// locked says that the operator's cluster can't open the keyring.
+func checkKeys(f *fsck.Findings, operator *cluster.Config) (locked bool) {
 	var held []pki.MasterKey
 	if operator != nil {
 		held, _ = deploy.MasterKeys(operator)
@@ -130,6 +136,8 @@ func checkKeys(f *fsck.Findings, operator *cluster.Config) {
 	if ring, _, err := keyring.Open(f.Keyring, append(vault.Given(held...)(), keyring.NoMaster)...); err == nil {
 		f.CheckKeys(func(generation uint32) bool { _, err := ring.Generation(generation); return err == nil })
 	}
+	_, _, err := keyring.Open(f.Keyring, vault.Given(held...)()...)
+	return err != nil && !f.Keyring.IsNone()
 }
 
 // checkFolder checks a backup or a store's data.

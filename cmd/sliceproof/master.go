@@ -63,19 +63,22 @@ func addMasterKey(ctx context.Context, con *console, dir, path string) (deploy.U
 }
 
 // fitKeyring returns a backup's keyring as the operator's cluster can open it, or says why it can't be.
-// backups has the backup's own master key, if that was given.
-func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.MasterKey) (store.Keyring, error) {
+// backups has the backup's own master key, if that was given. The folder may not have heard that its own is among the retired.
+func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.MasterKey, retired []string) (store.Keyring, error) {
 	held, err := deploy.MasterKeys(operator)
 	if err != nil || record.Serial == 0 {
 		return record, err
 	}
-	own := vault.Given(held...)()
-	ring, master, err := keyring.Open(record, slices.Concat(own, vault.Given(backups...)(), vault.NoMaster())...)
+	ring, master, err := keyring.Open(record, vault.Given(slices.Concat(held, backups, []pki.MasterKey{{}})...)()...)
+	own := slices.DeleteFunc(vault.Given(held...)(), func(key keyring.Key) bool { return slices.Contains(retired, pki.MasterKey(key).Fingerprint()) })
 	switch {
 	case master != keyring.NoMaster && len(held) == 0, err != nil && len(held)+len(backups) == 0:
 		return record, errors.New("the backup is encrypted under a master key, and this cluster has none: lay it out with `init --master-key FILE`")
 	case err != nil:
-		return record, fmt.Errorf("%w; name the key that the cluster had when the backup was taken, with --master-key", err)
+		return record, fmt.Errorf("%w; name the key that the cluster had when the backup was taken or the disks were copied, with --master-key", err)
+	case len(own) == 0:
+		return record, errors.New("the master key has been replaced since this folder was laid out or copied, and the old one must read nothing later. " +
+			"Lay the new cluster out again, or use the newest folder. If that is lost, first run `keys replace master-key --master-key FILE --keep-old` here")
 	}
 	if slices.Contains(own, master) {
 		return record, nil

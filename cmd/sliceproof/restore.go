@@ -89,7 +89,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}
 	erasures := access.ListedErasures(c.Dir, held)
-	if err := c.fitKeys(con, m, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
+	if err := c.fitKeys(con, m, held, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
 	revoked.Merge(access.Inherited(ctx, c.Dir, held.Cluster))
@@ -156,7 +156,7 @@ func warnOfUndoneDeletions(con *console) {
 
 // fitKeys makes sure that the cluster will be able to read the backup, and gives no node the backup's master key. Stores that
 // are not restored together must all get one keyring, so cluster.json carries that to their hosts.
-func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, operator *cluster.Config, together bool) error {
+func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, held *store.Contents, operator *cluster.Config, together bool) error {
 	record := m.Inventory.Keyring
 	given, err := readMasterKey(c.MasterKey)
 	if err != nil || record.Serial == 0 {
@@ -173,7 +173,7 @@ func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, operator *cluste
 	case operator == nil:
 		return nil
 	}
-	m.Inventory.Keyring, err = fitKeyring(record, operator, given)
+	m.Inventory.Keyring, err = fitKeyring(record, operator, given, access.RetiredMasterKeys(layout, held))
 	if err != nil || !c.ForHosts && (together || m.Inventory.Keyring.Serial == record.Serial) {
 		return err
 	}
@@ -190,8 +190,12 @@ func (c *restoreCmd) prepareHosts(con *console) error {
 		return err
 	}
 	m, err := history.Open(c.Backup)
+	if err != nil {
+		return err
+	}
+	held, err := m.Contents(false)
 	if err == nil {
-		err = c.fitKeys(con, m, operator, false)
+		err = c.fitKeys(con, m, held, operator, false)
 	}
 	if err == nil {
 		con.result(describeBackup(m), "Nothing has been restored yet.")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
@@ -65,8 +67,9 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 }
 
 type goOnCmd struct {
-	Dir     string   `required:"" type:"path" help:"The cluster's folder."`
-	Without []string `placeholder:"NODE" help:"The stores that don't answer."`
+	Dir       string   `required:"" type:"path" help:"The cluster's folder."`
+	Without   []string `placeholder:"NODE" help:"The stores that don't answer."`
+	MasterKey string   `type:"path" placeholder:"FILE" help:"The master key of the time to which the storage has gone back, if the cluster now has another."`
 	// AcceptLoss brings back a cluster that can't regain its quorum, which is a gain that has no figure. It is off because what only
 	// the missing stores knew is lost. Turn it on once those stores are gone for good, and switched off. See journal/incarnations.md
 	// and journal/bugs/S3-go-on-left-the-longest-archive-out.md.
@@ -86,25 +89,44 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 			warnOfUndoneDeletions(con)
 		}
 	}()
-	if operator.External != nil {
-		return goOnExternal(ctx, con, c.Dir, operator, c.Without)
-	}
-	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
-		return unreachableError(err)
-	} else if err != nil {
-		return fmt.Errorf("the stores have not gone on: %w", err)
-	}
-	if err := revokeAgain(ctx, c.Dir); err != nil {
+	given, err := readMasterKey(c.MasterKey)
+	if err != nil {
 		return err
 	}
-	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
+	if operator.External != nil {
+		return goOnExternal(ctx, con, operator, c.Without, func() error { _, err := c.finish(ctx, operator, given); return err })
+	}
+	refusal := admin.GoOn(ctx, operator, c.Without)
+	if errors.Is(refusal, store.ErrUnavailable) {
+		return unreachableError(refusal)
+	} else if refusal != nil {
+		if refusal = fmt.Errorf("the stores have not gone on: %w", refusal); !admin.Health(ctx, operator).Ready {
+			return refusal
+		}
+	}
+	// Stores that have a quorum already may owe that to a go-on that was interrupted.
+	switch refitted, err := c.finish(ctx, operator, given); {
+	case err != nil || refusal != nil && !refitted:
+		return cmp.Or(err, refusal)
+	case refusal != nil:
+		con.result(map[string]any{"without": c.Without}, "The stored keys are now under the cluster's master key. "+
+			"Start the gateways, and run this again if `status` says that the stores have gone back.")
+	default:
+		con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
+	}
 	return nil
 }
 
-// revokeAgain ends a go-on, which may have lost revocations.
-func revokeAgain(ctx context.Context, dir string) error {
-	if err := access.RevokeAgain(ctx, dir); err != nil {
-		return unreachableError(fmt.Errorf("the stores have gone on, but may have lost revocations, so make those again: %w", err))
+// finish gives storage that has gone back the later revocations and master key. It reports whether that lacked the key.
+func (c *goOnCmd) finish(ctx context.Context, operator *cluster.Config, given []pki.MasterKey) (refitted bool, err error) {
+	if err = access.RevokeAgain(ctx, c.Dir); err != nil {
+		return false, unreachableError(fmt.Errorf("the stores have gone on, but may have lost revocations, so run this again: %w", err))
 	}
-	return nil
+	refitted, err = access.FitKeyring(ctx, c.Dir, func(stored store.Keyring) (store.Keyring, error) { return fitKeyring(stored, operator, given, nil) })
+	if errors.Is(err, store.ErrUnavailable) {
+		return false, unreachableError(fmt.Errorf("the stores have gone on, but their keys are unchecked, so run this again: %w", err))
+	} else if err != nil {
+		return false, fmt.Errorf("the stores have gone on, but no gateway can start until you run this again: %w", err)
+	}
+	return refitted, nil
 }

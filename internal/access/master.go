@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -22,4 +23,29 @@ func RetireMasterKeys(ctx context.Context, dir string, force bool) (deploy.Untol
 			return cmp.Or(stores.AnnounceRetired(ctx, keyring.Key(newest)), waitOut(ctx, store.LeaseEnd))
 		})
 	})
+}
+
+// RetiredMasterKeys returns the fingerprints of those that a backup knows of, or the folder that a new cluster was laid out from.
+func RetiredMasterKeys(l *deploy.Layout, backup *store.Contents) []string {
+	retired := backup.Tokens.RetiredMasterKeys()
+	if own := folderOf(backup.Cluster, l); own != nil {
+		retired = append(retired, own.RetiredMasterKeys...)
+	}
+	return retired
+}
+
+// FitKeyring replaces the stored keyring by what fit makes of it, and reports whether that is another.
+func FitKeyring(ctx context.Context, dir string, fit func(store.Keyring) (store.Keyring, error)) (changed bool, err error) {
+	err = withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
+		for next := store.LatestKeyring; ; changed = true {
+			stored, err := stores.Keyring(ctx, next)
+			if err != nil {
+				return err
+			}
+			if next, err = fit(stored); err != nil || bytes.Equal(next.Wrapped, stored.Wrapped) {
+				return err
+			}
+		}
+	})
+	return changed, err
 }

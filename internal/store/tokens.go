@@ -85,6 +85,12 @@ func Retiring(notices []string) map[string]bool { return entriesOf(RetiredKey, n
 // RetiredKeys returns the notices that are in t.Revoked.
 func (t *Tokens) RetiredKeys() []string { return t.revokedAs(RetiredKey) }
 
+// MasterKeyEntry stands for a retired master key in Tokens.Revoked.
+func MasterKeyEntry(fingerprint string) string { return "master key " + fingerprint }
+
+// RetiredMasterKeys returns the fingerprints that are in t.Revoked.
+func (t *Tokens) RetiredMasterKeys() []string { return t.revokedAs(MasterKeyEntry) }
+
 // ErasedEntry stands for an erased tenant in Tokens.Revoked.
 func ErasedEntry(tenant string) string { return "erased " + tenant }
 

@@ -36,8 +36,9 @@ func MastersOf(c *rpc.Credentials) Masters {
 	return func() []keyring.Key { return Given(c.Keys().MasterKeys...)() }
 }
 
-// retiredEntry stands for a retired master key in store.Tokens.Revoked.
-func retiredEntry(key keyring.Key) string { return "master key " + pki.MasterKey(key).Fingerprint() }
+func retiredEntry(key keyring.Key) string {
+	return store.MasterKeyEntry(pki.MasterKey(key).Fingerprint())
+}
 
 // Rewrap puts the ring under another master key, and begins a generation that no earlier ring can read, in one step. No data is rewritten.
 func (v *Vault) Rewrap(ctx context.Context, master keyring.Key) error {

@@ -4,8 +4,11 @@ package storage
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -39,4 +42,63 @@ func TestABackupFromBeforeTheMasterKeyIsRestoredApart(t *testing.T) {
 	e.Run(t, 0, nil, "backup --dir cluster --out second")
 	e.Refused(t, "under another master key", "audit second --master-key first.key --model", e.model)
 	e.Run(t, 0, nil, "audit second --master-key second.key --model", e.model)
+}
+
+func TestARestorePutsNothingUnderARetiredMasterKey(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("second.key"))) // which makes a keyring
+	e.Run(t, 0, nil, "backup --dir cluster --out earlier")
+	e.Run(t, 0, nil, "init --dir new --from cluster --base-port", e2e.Must(deploy.FreeBlock()), "--provers 1")
+	e.Run(t, 0, nil, "init --dir database --from cluster --base-port 0", e2e.StartStorage(t).Flags(t, "claims"))
+	e2e.Check(t, exec.Command("sh", "-c", `mkdir "$1" && tar -C "$0" -c --exclude data --exclude node.log . | tar -C "$1" -x`, e.Path("cluster"), e.Path("copy")).Run())
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("third.key")))
+	e.Run(t, 0, nil, "backup --dir cluster --out later")
+	e2e.Check(t, e.Close())
+	for _, args := range []string{"earlier --dir new", "later --dir new", "later --dir database", "later --dir copy", "later --dir copy --for-hosts"} {
+		e.Refused(t, "must read nothing later", "restore --accept-loss --master-key third.key", args)
+	}
+
+	// The refusal's advice works, even with another key than the backup's.
+	e.Run(t, 3, nil, "keys replace master-key --dir copy --keep-old --master-key", writeKey(t, e.Path("fourth.key")))
+	e.Run(t, 0, nil, "restore later --dir copy --accept-loss --master-key third.key")
+	const audit = "audit copy/store-1/data --model 1111111111111111111111111111111111111111111111111111111111111111 --master-key"
+	e.Refused(t, "under another master key", audit, "second.key")
+}
+
+func TestAGoOnFromBeforeTheMasterKeyLeavesAClusterThatStarts(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.publish(t)
+	e.answer(t, "insurer-01", 200, "PUT", "requests/claim-0?wait=60", e.body(0))
+	before := e.served(t, "insurer-01")
+	e2e.Check(t, e.Close())
+	stores := e.Nodes(cluster.Store)
+	for _, store := range stores {
+		e2e.Check(t, exec.Command("cp", "-a", store.Data, e.Path(store.Name)).Run())
+	}
+	e.StartAll(t)
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("second.key")))
+	e2e.Check(t, e.Close())
+	for _, store := range stores[:2] {
+		e2e.Check(t, os.RemoveAll(store.Data))
+		e2e.Check(t, os.Rename(e.Path(store.Name), store.Data))
+		e2e.Check(t, e.Start(store.Name))
+		e2e.Eventually(t, func() bool { return e.Probe(store, "/livez") == 200 })
+	}
+	const goOn = "store go-on --dir cluster --accept-loss --without store-3"
+	e2e.Eventually(t, func() bool {
+		command := e.Command(t.Context(), goOn)
+		command.Run()
+		return command.ProcessState.ExitCode() != 3
+	})
+	e.Refused(t, "store go-on", "fsck --dir cluster --stores store-1")
+	e.Refused(t, "--master-key", goOn)
+	e.Run(t, 0, nil, goOn, "--master-key first.key")
+	e2e.Check(t, e.Close())
+	if e.StartAll(t); e.served(t, "insurer-01") != before {
+		t.Error("a result has changed")
+	}
+	e.Run(t, 0, nil, "backup --dir cluster --out later")
+	e.Refused(t, "under another master key", "audit later --master-key first.key --model", e.model)
 }
