@@ -23,6 +23,8 @@ type History struct {
 	Keyring store.Keyring
 	// OtherTwins says that the archive may have twins from a migration which that history has not had.
 	OtherTwins bool
+	// Committed is all that the history has, if that is known.
+	Committed *Inventory
 }
 
 // Enter moves all that is not of a history into the folder aside, and returns how many segments or files of stubs that was. It leaves
@@ -40,7 +42,11 @@ func (a *Archive) Enter(h History, aside string) (moved int, err error) {
 		}
 	}
 	later, err := a.Rewind(h.Shared, aside)
-	if moved += later; err == nil && moved > 0 { // which nothing else can read
+	var blobs int
+	if err == nil && h.Committed != nil {
+		blobs, err = a.setOtherBlobsAside(h.Committed.Blobs(), aside)
+	}
+	if moved += later; err == nil && moved+blobs > 0 { // which nothing else can read
 		err = folder(aside).saveKeyring(own)
 	}
 	if err != nil || own.Serial > 0 && reflect.DeepEqual(own, h.Keyring) {

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -15,4 +17,26 @@ func (a *Archive) DeleteBlob(hash store.Digest) error {
 		return err
 	}
 	return nil
+}
+
+// setOtherBlobsAside moves those that only an earlier history names. No retirement in the present one could delete them.
+func (a *Archive) setOtherBlobsAside(named []store.Digest, aside string) (moved int, _ error) {
+	kept := map[string]bool{}
+	for _, hash := range named {
+		kept[a.dir.blob(hash)] = true
+	}
+	aside = filepath.Join(aside, "blobs")
+	for _, path := range durable.Glob(a.dir.join("blobs"), "*") {
+		if kept[path] {
+			continue
+		}
+		if err := errors.Join(durable.MakeDir(aside), os.Rename(path, filepath.Join(aside, filepath.Base(path)))); err != nil {
+			return moved, err
+		}
+		moved++
+	}
+	if moved == 0 {
+		return 0, nil
+	}
+	return moved, errors.Join(durable.SyncDir(aside), a.SyncBlobs())
 }

@@ -163,6 +163,7 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 	}
 	m.turnOff()
 	m.claim(0)
+	history.Committed = &committed.Inventory
 	return m.enter(theirs, history)
 }
 
