@@ -2,129 +2,191 @@
 
 // Package histories plays random histories of what an operator may do by the guides, on real processes and under load. Disks, databases
 // and settings come back from any earlier step. After each step a gateway that has just started must read just what a model says is kept.
+// See journal/histories.md.
 package histories
 
 import (
 	"cmp"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 var (
-	firstSeed = flag.Int("seed", 1, "the first seed; an odd one has the built-in stores, and an even one PostgreSQL and S3")
+	firstSeed = flag.Int("seed", 1, "the first seed. Any six in a row begin with each release, on each kind of storage")
 	seeds     = flag.Int("seeds", 0, "how many to play")
-	length    = flag.Int("steps", 8, "how many steps each has after its upgrade")
+	length    = flag.Int("steps", 5, "how many steps each has after its upgrade")
 	subject   = flag.String("release", "", "an earlier release to test in this one's place, which shows that the histories find its bugs")
 	without   = flag.String("without", "^$", "a pattern for the steps to leave out")
 	patience  = flag.Duration("patience", e2e.Patience, "the bound on each wait")
+	wrecks    = flag.String("keep", "", "a folder in which to keep the files of each history that fails")
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
-// A step begins and ends with a running cluster. Under some, requests keep coming.
+// A step begins and ends with a running cluster.
 type step struct {
 	name   string
 	weight int
-	loaded bool
+	traits traits
 	play   func(*world)
 }
 
+// traits say when a step may be taken, and how.
+type traits int
+
+const (
+	onStores traits = 1 << iota
+	onDatabase
+	withFirstRelease
+	withSecondRelease
+	withStoreAway
+	withNoProver
+	loaded // requests keep coming while it is taken
+
+	onEither = onStores | onDatabase
+	routine  = onEither | withSecondRelease | withNoProver | loaded
+)
+
 var (
-	// Release 0.2.0 plays these too, before its upgrade.
-	routineSteps = []step{
-		{"back up", 1, true, (*world).backUp},
-		{"replace the master key", 2, true, (*world).replaceKey},
-		{"erase a tenant", 1, true, (*world).erase},
+	backUp   = step{"back up", 2, routine | withFirstRelease | withStoreAway, (*world).backUp}
+	search   = step{"search the raw bytes", 1, onEither | withNoProver, (*world).search}
+	emptyAll = step{"empty each store's disk in turn", 1, onStores | withNoProver, (*world).emptyEachDisk}
+	checkup  = step{"run fsck and audit", 1, onEither | withNoProver, (*world).runCheckers}
+
+	// changes take a cluster forward.
+	changes = []step{
+		backUp,
+		{"replace the master key", 4, routine | withStoreAway, (*world).replaceKey},
+		{"replace the model, and retire the old one", 1, onEither | withSecondRelease, (*world).replaceModel},
+		{"add or replace a node", 2, onEither | withSecondRelease | loaded, (*world).addNode},
+		{"leave work open", 2, onEither | withStoreAway, (*world).leaveWorkOpen},
+		{"erase a tenant", 3, onEither | withSecondRelease | loaded, (*world).erase},
+		{"revoke a tenant or a token", 2, routine, (*world).revoke},
+		{"change who may use a model", 2, onEither | withSecondRelease | loaded, (*world).restrict},
+		{"let everything expire", 4, onEither | withSecondRelease | withStoreAway | withNoProver, (*world).expireAll},
 	}
-	retentionSteps = []step{
-		{"let everything expire", 2, false, (*world).expireAll},
-		{"run a scheduler with an old retention", 1, true, (*world).runStaleScheduler},
+	// recoveries begin another history.
+	recoveries = []step{
+		{"move to a new cluster", 1, onEither, (*world).move},
+		{"restore", 3, onStores, (*world).restoreStores},
+		{"restore without a store", 4, onStores, (*world).restoreWithoutOne},
+		{"go on without a store", 1, onStores | withNoProver, (*world).goOnWithoutOne},
+		{"go on from old disks", 2, onStores, (*world).goOnFromOldDisks},
+		{"restore into an old or empty database", 4, onDatabase | loaded, (*world).restoreDatabase},
+		{"go on from an old or empty database", 6, onDatabase | loaded, (*world).goOnFromDump},
 	}
-	storeSteps = []step{
-		{"restore", 2, false, (*world).restoreStores},
-		{"restore without a store", 2, false, (*world).restoreWithoutOne},
-		{"bring back an old or empty disk", 3, true, (*world).swapRandomDisk},
+	// returns bring a part of the past into the present, or look for what has come with it.
+	returns = []step{
+		search, emptyAll, checkup,
+		{"bring back a store's disk", 8, onStores | withNoProver | loaded, (*world).swapStoresDisk},
+		{"replace a store", 1, onStores | withNoProver | loaded, (*world).replaceStore},
+		{"bring back a gateway's or scheduler's disk", 2, onEither | withStoreAway | withNoProver | loaded, (*world).swapOtherDisk},
+		{"run a node with an old retention", 1, onEither | withStoreAway | loaded, (*world).runWithOldRetention},
 	}
-	databaseSteps = []step{
-		{"restore into an empty database", 2, false, (*world).restoreDatabase},
-		{"go on from an old or empty database", 4, false, (*world).goOnFromDump},
-	}
+	anyStep = slices.Concat(changes, recoveries, returns)
+	// A loss mostly needs a change, a recovery and a return, in that order. Steps that are all drawn alike seldom have it.
+	cycle = [][]step{changes, changes, recoveries, anyStep, returns}
 )
 
 func TestAnOperatorsHistoryLosesNothing(t *testing.T) {
 	if *seeds == 0 {
 		t.Skip("make check-histories runs this")
 	}
+	for _, release := range []string{*subject, firstRelease, secondRelease} {
+		programOf(t, release)
+	}
+	t.Setenv("GOMAXPROCS", "2") // for the nodes, whose idle threads would otherwise take much of the time
+	storage := startStorage(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var last string
-			if *subject == "" {
-				last = e2e.Binary()
-			} else {
-				last = e2e.Release(t, *subject)
+			w := newWorld(t, seed, storage)
+			w.begin()
+			w.take(backUp)
+			for i := range *length {
+				w.takeOneOf(cycle[i%len(cycle)])
 			}
-			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			w := begin(t, random, seed%2 == 0, last)
-			kinds := [][]step{routineSteps, retentionSteps, storeSteps}
-			if w.storage != nil {
-				kinds[2] = databaseSteps
+			for _, last := range []step{search, emptyAll, checkup} {
+				if w.allows(last) {
+					w.take(last)
+				}
 			}
-			w.take(routineSteps[0])
-			for range *length {
-				w.take(w.draw(kinds...))
-			}
-			for _, store := range w.stores() { // so that no copy hides what another lacks
-				w.take(step{name: "empty " + store.Name, play: func(w *world) { w.swapDisk(store, "") }})
-			}
-			w.must("fsck --dir cluster")
 		})
 	}
 }
 
 // begin starts a cluster with any release, and brings it up to the last.
-func begin(t *testing.T, random *rand.Rand, external bool, last string) *world {
-	first := []string{"", "0.1.0", "0.2.0"}[random.IntN(3)]
-	t.Log("begin with", cmp.Or(first, "the last release"))
-	if first == "" {
-		return newWorld(t, random, external, last)
+func (w *world) begin() {
+	first := []string{*subject, firstRelease, secondRelease}[w.seed%3]
+	w.t.Log("begin with", cmp.Or(first, "this release"))
+	w.found(first, w.seed%2 == 0)
+	if first == *subject {
+		return
 	}
-	w := newWorld(t, random, external, e2e.Release(t, first))
-	if first == "0.1.0" {
-		w.take(step{name: "migrate", play: func(w *world) { w.migrate(last) }})
-		return w
+	if first == firstRelease {
+		if w.database == "" { // which that release could not back up
+			w.meanwhile(withFirstRelease)
+		}
+		w.take(step{name: "migrate", play: (*world).migrate})
+	} else {
+		w.meanwhile(withSecondRelease)
+		w.take(step{name: "upgrade node by node", traits: loaded, play: (*world).roll})
 	}
-	w.take(w.draw(routineSteps))
-	w.take(step{name: "upgrade node by node", loaded: true, play: func(w *world) { w.roll(last) }})
-	return w
 }
 
-func (w *world) draw(kinds ...[]step) step {
+func (w *world) allows(s step) bool {
+	needed := w.condition | onStores
+	if w.database != "" {
+		needed = w.condition | onDatabase
+	}
+	return s.traits&needed == needed && !regexp.MustCompile(*without).MatchString(s.name)
+}
+
+// takeOneOf draws among the steps that may be taken now, if there are any.
+func (w *world) takeOneOf(steps []step) {
 	var lots []step
-	for _, steps := range kinds {
-		for _, s := range steps {
-			if !regexp.MustCompile(*without).MatchString(s.name) {
-				lots = append(lots, slices.Repeat([]step{s}, s.weight)...)
-			}
+	for _, s := range steps {
+		if w.allows(s) {
+			lots = append(lots, slices.Repeat([]step{s}, s.weight)...)
 		}
 	}
-	return pick(w, lots)
+	if lots != nil {
+		w.take(pick(w, lots))
+	}
+}
+
+// meanwhile takes a few steps within another, which has brought the cluster into some condition.
+func (w *world) meanwhile(condition traits) {
+	before := w.condition
+	w.condition |= condition
+	w.depth++
+	for range w.random.IntN(3) {
+		w.takeOneOf(w.innerSteps)
+	}
+	w.depth--
+	w.condition = before
 }
 
 func pick[T any](w *world, among []T) T { return among[w.random.IntN(len(among))] }
 
+func (w *world) toss() bool { return w.random.IntN(2) == 0 }
+
 func (w *world) take(s step) {
 	w.steps++
-	w.score(pick(w, w.tenants))
-	w.keepCopy()
-	w.t.Log(s.name)
-	if s.loaded {
+	proving := w.condition&withNoProver == 0
+	if proving && (s.traits&loaded == 0 || w.toss() || len(w.kept) == 0) {
+		w.scoreRound()
+	}
+	w.keepCopies()
+	w.t.Logf("%s %2d %s%s", time.Now().UTC().Format("15:04:05.0"), w.steps, strings.Repeat("  ", w.depth), s.name)
+	if s.traits&loaded != 0 && proving && w.release != firstRelease { // whose open requests only it could finish after a restore
 		w.underLoad(func() { s.play(w) })
 	} else {
 		s.play(w)

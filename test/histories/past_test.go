@@ -5,129 +5,330 @@ package histories
 // This file has the steps that keep a cluster's past, and bring it back.
 
 import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-// A backup has some results for sure, and perhaps any others from before the next step.
-type backup struct {
-	folder, masterKey string
-	results           []result
-	step              int
+// A snapshot is a backup, or a copy of every disk or of the database, from the start of a step.
+type snapshot struct {
+	folder, release string
+	step            int
+	masterKey       masterKey
+	state
+	segments []string // only a copy has their names
 }
 
-// backUp also begins an update, and kills it.
+type past struct {
+	backups, copies []snapshot
+	// These are the last steps in which the cluster began another history, and replaced a store.
+	wentBack, replacedStore int
+	losingDatabase          atomic.Bool
+}
+
+func (w *world) snapshot(kind string) snapshot {
+	return snapshot{folder: w.Path(fmt.Sprint(kind, "-", w.steps)), release: w.release, step: w.steps, masterKey: w.masterKey, state: w.state.clone()}
+}
+
+// backUp may update the last backup. If that is killed, the folder must be one backup or the other.
 func (w *world) backUp() {
-	b := backup{w.t.TempDir() + "/backup", w.masterKey, w.checked, w.steps}
-	w.persist("backup --dir cluster --out", b.folder)
-	time.Sleep(time.Second) // for some more results
-	w.interrupt("backup --dir cluster --out", b.folder)
-	w.backups = append(w.backups, b)
-}
-
-// goBackTo makes the model that of a backup.
-func (w *world) goBackTo(b backup) {
-	later := slices.DeleteFunc(w.results, func(r result) bool { return r.step <= b.step })
-	for i := range later {
-		later[i].gone = true
+	b, last := w.snapshot("backup"), len(w.backups)-1
+	if last < 0 || w.backups[last].step <= w.wentBack || w.toss() {
+		w.persist("backup", w.dir(), "--out", b.folder)
+		w.backups = append(w.backups, b)
+		return
 	}
-	w.results = slices.Concat(b.results, later)
-}
-
-func (w *world) restoreStores() {
-	b := pick(w, w.backups)
-	w.kill(w.Layout.Nodes...)
-	w.persist("restore --accept-loss --dir cluster", b.folder, b.masterKey)
-	w.start(w.load()...)
-	w.awaitReady()
-	w.goBackTo(b)
-}
-
-// restoreWithoutOne brings that store back once the others have a new result.
-func (w *world) restoreWithoutOne() {
-	b, absent := pick(w, w.backups), pick(w, w.stores())
-	isAbsent := func(n deploy.Node) bool { return n.Name == absent.Name }
-	present := slices.DeleteFunc(w.stores(), isAbsent)
-	w.kill(w.Layout.Nodes...)
-	if b.masterKey != w.masterKey {
-		w.must("restore --for-hosts --dir cluster", b.folder, b.masterKey)
-	}
-	w.persist("restore --accept-loss --dir cluster", b.folder, "--without", absent.Name, "--stores", present[0].Name+","+present[1].Name)
-	w.start(slices.DeleteFunc(slices.Clone(w.load()), isAbsent)...)
-	w.must("store go-on --accept-loss --dir cluster --without", absent.Name)
-	w.goBackTo(b)
-	w.score(w.tenants[0])
-	w.start(absent)
-	w.awaitReady()
-}
-
-// keepCopy copies one store's disk, or dumps the database.
-func (w *world) keepCopy() {
-	name, path := database, w.t.TempDir()+"/copy"
-	if w.storage != nil {
-		e2e.Check(w.t, w.storage.Primary.Dump(database, path))
+	b.folder = w.backups[last].folder
+	w.note("update that of step %d", w.backups[last].step)
+	taken := func() time.Time { return e2e.Must(history.Open(b.folder)).Time }
+	before := taken()
+	if w.toss() {
+		w.interrupt("backup", w.dir(), "--out", b.folder)
 	} else {
-		store := pick(w, w.stores())
-		w.kill(store)
-		w.copyDisk(store.Data, path)
-		w.start(store)
-		name = store.Name
+		w.persist("backup", w.dir(), "--out", b.folder)
+		w.searchBackup(b.folder)
 	}
-	w.awaitReady()
-	w.copies[name] = append(w.copies[name], path)
-}
-
-func (w *world) copyDisk(from, to string) {
-	e2e.Check(w.t, exec.Command("cp", "-a", "--sparse=always", from, to).Run())
-}
-
-// pickCopy returns "" for an empty disk or database. It favors the oldest copy, which differs most.
-func (w *world) pickCopy(name string) string {
-	copies := slices.Concat(w.copies[name], []string{""})
-	return pick(w, []string{copies[0], pick(w, copies), pick(w, copies)})
-}
-
-func (w *world) swapRandomDisk() {
-	store := pick(w, w.stores())
-	w.swapDisk(store, w.pickCopy(store.Name))
-}
-
-func (w *world) swapDisk(store deploy.Node, old string) {
-	w.awaitReady()
-	w.kill(store)
-	if e2e.Check(w.t, os.RemoveAll(store.Data)); old != "" {
-		w.copyDisk(old, store.Data)
+	if !taken().Equal(before) {
+		w.backups[last] = b
 	}
-	w.start(store)
-	w.awaitReady()
 }
 
-func (w *world) loseDatabase() {
-	w.kill(w.Layout.Nodes...)
-	e2e.Check(w.t, w.storage.Primary.Query(w.t.Context(), "DROP DATABASE "+database+" WITH (FORCE)"))
-	e2e.Check(w.t, w.storage.Primary.Create(w.t.Context(), database))
-}
-
-// restoreDatabase undoes nothing, since the bucket has the later results. Nor does goOnFromDump.
-func (w *world) restoreDatabase() {
+func (w *world) pickBackup() snapshot {
 	b := pick(w, w.backups)
-	w.loseDatabase()
-	w.persist("restore --accept-loss --dir cluster", b.folder, b.masterKey)
-	w.start(w.load()...)
+	w.note("the backup of step %d", b.step)
+	return b
+}
+
+// goBackTo makes the model that of a snapshot.
+func (w *world) goBackTo(s snapshot, perhaps ...request) {
+	w.state = s.state.clone()
+	for _, r := range perhaps {
+		w.kept[r] = outcome{step: s.step, perhaps: true}
+	}
+	w.resumeFrom(s)
+}
+
+// resumeFrom makes the switches, tokens and retirements again that a snapshot lacks.
+func (w *world) resumeFrom(s snapshot) {
+	w.wentBack = w.steps
+	w.publish()
+	w.reissueSince(s.step)
+	for _, version := range slices.Sorted(maps.Values(w.compiled)) {
+		if w.deleted[version] && !s.deleted[version] {
+			w.retire(version)
+		}
+	}
+}
+
+// startRestored migrates a backup of release 0.1.0 first.
+func (w *world) startRestored(b snapshot) {
+	if b.release == firstRelease {
+		workers := slices.Concat(w.Nodes(cluster.Prover), w.Nodes(cluster.Sealer))
+		w.kill(workers...)
+		w.persist("store migrate", w.dir())
+		w.start(workers...)
+	}
+	w.restart()
+}
+
+func (w *world) restoreStores() { w.restoreAll(w.pickBackup()) }
+
+func (w *world) restoreAll(b snapshot) {
+	w.crash()
+	hosts := []string{"store-1,store-2,store-3"}
+	if w.toss() && w.mayRestoreApart(b) {
+		w.note("on each host")
+		hosts = strings.Split(hosts[0], ",")
+	}
+	for _, stores := range hosts {
+		w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag(), "--stores", stores)
+	}
+	w.startRestored(b)
+	w.goBackTo(b, w.loaded[b.step]...)
+}
+
+// mayRestoreApart is false for what release 0.2.0 refused.
+func (w *world) mayRestoreApart(b snapshot) bool {
+	return w.release == "" || b.masterKey == w.masterKey
+}
+
+func (w *world) restoreWithoutOne() {
+	b, absent := w.pickBackup(), pick(w, w.stores())
+	if b.release == firstRelease || !w.mayRestoreApart(b) { // a migration waits for every store
+		w.restoreAll(b)
+		return
+	}
+	present := slices.DeleteFunc(w.stores(), func(n deploy.Node) bool { return n.Name == absent.Name })
+	w.crash()
+	w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag(), "--without", absent.Name, "--stores", present[0].Name+","+present[1].Name)
+	w.goOnWithout(absent, func() { w.goBackTo(b, w.loaded[b.step]...) })
+}
+
+// goOnWithoutOne undoes nothing, since a majority have all their data.
+func (w *world) goOnWithoutOne() {
+	w.crash()
+	w.wentBack = w.steps
+	w.goOnWithout(pick(w, w.stores()), w.awaitReady)
+}
+
+// goOnWithout starts a stopped cluster, and brings a store back only after some more steps.
+func (w *world) goOnWithout(absent deploy.Node, resume func()) {
+	w.note("%s is away", absent.Name)
+	w.leaveDown([]deploy.Node{absent}, func() {
+		w.restart()
+		w.goOn("--without", absent.Name)
+		resume()
+		w.check()
+		w.meanwhile(withStoreAway)
+	})
+}
+
+// goOn may be told that an attempt which was killed has done the work.
+func (w *world) goOn(flags ...any) {
+	args := append([]any{"store go-on --accept-loss", w.dir()}, flags...)
+	killed := w.toss()
+	if killed && w.interrupt(args...) {
+		return
+	}
+	w.await(func() error {
+		if _, err := w.run(*patience, args...); err != nil && !(killed && strings.Contains(err.Error(), "has a quorum")) {
+			return err
+		}
+		return nil
+	})
+}
+
+// leaveDown starts some stopped nodes only after f.
+func (w *world) leaveDown(nodes []deploy.Node, f func()) {
+	for _, node := range nodes {
+		w.down[node.Name] = true
+	}
+	f()
+	for _, node := range nodes {
+		w.note("%s is back", node.Name)
+		delete(w.down, node.Name)
+	}
+	w.start(nodes...)
 	w.awaitReady()
+}
+
+// goOnFromOldDisks takes every store back to the same step.
+func (w *world) goOnFromOldDisks() {
+	old := pick(w, slices.DeleteFunc(slices.Clone(w.copies), func(s snapshot) bool {
+		return s.release == firstRelease || s.step <= w.replacedStore || !w.mayRestoreApart(s)
+	}))
+	w.note("those of step %d", old.step)
+	w.steps++
+	w.scoreRound() // which the gateways must miss on the old disks
+	w.crash()
+	for _, store := range w.stores() {
+		w.putDisk(store, old)
+	}
+	w.start(w.stores()...)
+	if old.masterKey != w.masterKey { // so no gateway can start yet
+		w.await(func() error {
+			_, err := w.run(*patience, "store go-on --accept-loss", w.dir(), old.masterKey.flag())
+			return err
+		})
+	}
+	w.start(w.readers()...)
+	w.await(func() (err error) {
+		if _, status := w.Call(w.Layout.AdminToken, "GET", w.Layout.Gateways[0]+"/v1/admin/status", ""); !bytes.Contains(status, []byte(`"ready":true`)) {
+			_, err = w.run(*patience, "store go-on --accept-loss", w.dir()) // which is refused until a gateway has stopped the stores
+		} else if old.masterKey == w.masterKey {
+			w.t.Fatal("a gateway serves from the old disks, with no go-on")
+		}
+		return err
+	})
+	w.goBackTo(old)
+}
+
+// keepCopies is called between steps, when nothing is being sent.
+func (w *world) keepCopies() {
+	s := w.snapshot("copy")
+	w.copyStorage(s.folder)
+	s.segments = w.learn(s.folder)
+	w.copies = append(w.copies, s)
+}
+
+const dump = "database.sql"
+
+// copyStorage copies each disk as a crash of all the nodes would leave it, and the database and the bucket if there are any.
+func (w *world) copyStorage(to string) {
+	e2e.Check(w.t, os.MkdirAll(to, 0o700))
+	if w.database != "" {
+		e2e.Check(w.t, w.storage.Primary.Dump(w.database, filepath.Join(to, dump)))
+		e2e.Check(w.t, w.storage.Bucket.DownloadFolder(context.Background(), w.objects(), filepath.Join(to, "bucket")))
+	}
+	nodes := slices.DeleteFunc(slices.Concat(w.stores(), w.readers()), func(n deploy.Node) bool { return w.down[n.Name] })
+	for _, node := range nodes {
+		if thaw, err := w.Freeze(node.Name); err == nil {
+			defer thaw()
+		}
+	}
+	for _, node := range nodes {
+		w.copyDisk(node.Data, filepath.Join(to, node.Name))
+	}
+}
+
+// copyDisk leaves out the ballast, which is large and empty. It tries again if a frozen node's last write was still on its way.
+func (w *world) copyDisk(from, to string) {
+	const script = `rm -rf "$1" && if [ -d "$0" ]; then mkdir -p "$1" && tar -C "$0" -cS --exclude ballast . | tar -C "$1" -x; fi`
+	w.await(func() error { return exec.Command("bash", "-o", "pipefail", "-c", script, from, to).Run() })
+}
+
+// pickCopy returns the zero value for an empty disk or database. It favors the copies that differ most from the present:
+// the first, and the last of a history that was given up.
+func (w *world) pickCopy() snapshot {
+	givenUp := w.copies[0]
+	for _, s := range w.copies {
+		if s.step <= w.wentBack {
+			givenUp = s
+		}
+	}
+	s := pick(w, []snapshot{{folder: os.DevNull}, w.copies[0], givenUp, givenUp, pick(w, w.copies), pick(w, w.copies)})
+	w.note("the copy of step %d", s.step)
+	return s
+}
+
+func (w *world) putDisk(node deploy.Node, from snapshot) {
+	w.copyDisk(filepath.Join(from.folder, node.Name), node.Data)
+}
+
+func (w *world) swapDisk(node deploy.Node, old snapshot) {
+	w.note("%s", node.Name)
+	w.awaitReady()
+	w.kill(node)
+	w.putDisk(node, old)
+	w.start(node)
+	w.awaitReady()
+}
+
+func (w *world) swapStoresDisk() { w.swapDisk(pick(w, w.stores()), w.pickCopy()) }
+func (w *world) swapOtherDisk()  { w.swapDisk(pick(w, w.readers()), w.pickCopy()) }
+
+func (w *world) emptyEachDisk() {
+	for _, i := range w.random.Perm(len(w.stores())) {
+		w.swapDisk(w.stores()[i], snapshot{folder: os.DevNull})
+	}
+}
+
+func (w *world) replaceStore() {
+	i := w.random.IntN(len(w.stores()))
+	w.awaitReady()
+	w.kill(w.stores()[i])
+	e2e.Check(w.t, os.RemoveAll(w.stores()[i].Data))
+	w.persist("store replace", w.stores()[i].Name, w.dir())
+	w.load()
+	w.start(w.stores()[i])
+	w.awaitReady()
+	w.replacedStore = w.steps
+}
+
+func (w *world) dropDatabase(name string) {
+	e2e.Check(w.t, w.storage.Primary.Query(context.Background(), "DROP DATABASE "+name+" WITH (FORCE)"))
+}
+
+// putDatabase stops the cluster, and gives it an old or empty database.
+func (w *world) putDatabase(old snapshot) {
+	w.losingDatabase.Store(true)
+	w.crash()
+	w.dropDatabase(w.database)
+	e2e.Check(w.t, w.storage.Primary.Create(w.t.Context(), w.database))
+	if old.step > 0 {
+		e2e.Check(w.t, w.storage.Primary.Load(w.database, filepath.Join(old.folder, dump)))
+	}
+}
+
+// restoreDatabase undoes no result, since the bucket has the later ones. Nor does goOnFromDump.
+func (w *world) restoreDatabase() {
+	b, old := w.pickBackup(), w.pickCopy()
+	if old.step > b.step || old.step <= w.wentBack { // so it may have something that the backup lacks
+		old = snapshot{}
+	}
+	w.putDatabase(old)
+	w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag())
+	w.startRestored(b)
+	w.resumeFrom(b)
 }
 
 func (w *world) goOnFromDump() {
-	w.loseDatabase()
-	if dump := w.pickCopy(database); dump != "" {
-		e2e.Check(w.t, w.storage.Primary.Load(database, dump))
-	}
-	w.persist("store go-on --accept-loss --dir cluster")
-	w.start(w.load()...)
-	w.publish() // which that database may lack
+	old := w.pickCopy()
+	w.putDatabase(old)
+	w.persist("store go-on --accept-loss", w.dir())
+	w.restart()
+	w.resumeFrom(old)
 }

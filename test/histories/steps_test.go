@@ -6,8 +6,10 @@ package histories
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -16,35 +18,107 @@ import (
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-func (w *world) migrate(program string) {
+func (w *world) migrate() {
 	e2e.Check(w.t, w.Close())
-	w.Program = program
-	w.persist("store migrate --dir cluster")
+	w.useRelease(*subject)
+	if w.toss() {
+		w.masterKey = w.drawKey()
+	}
+	w.persist("store migrate", w.dir(), w.masterKey.flag())
 	w.start(w.load()...)
-	w.awaitReady()
+	w.publish()
 }
 
-func (w *world) roll(program string) {
-	w.Program = program
-	for _, node := range w.load() { // of which the stores come first
+func (w *world) roll() {
+	w.useRelease(*subject)
+	others := slices.DeleteFunc(slices.Clone(w.load()), func(n deploy.Node) bool { return n.Role == cluster.Store })
+	w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, node := range slices.Concat(w.stores(), others) {
 		e2e.Check(w.t, w.Stop(node.Name))
 		w.start(node)
 		w.awaitReady()
 	}
 }
 
-func (w *world) replaceKey() {
-	file := w.t.TempDir() + "/master.key"
-	e2e.Check(w.t, os.WriteFile(file, fmt.Appendf(nil, "%x\n", keyring.NewKey()), 0o600))
-	w.masterKey = "--master-key " + file
-	w.persist("keys replace master-key --dir cluster", w.masterKey)
+func (w *world) generateModel() {
+	seed := len(w.compiled) + 1
+	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
+	w.must("model generate --layers 1 --inputs 4 --outputs 4 --seed", seed, w.model)
 }
 
-func (w *world) erase() {
-	if last := len(w.tenants) - 1; last > 0 {
-		w.persist("tenant erase --accept-loss --dir cluster", w.tenants[last])
-		w.tenants = w.tenants[:last]
+// publish makes the operator's model the active one under both names, as a cluster that has gone back may need.
+func (w *world) publish() {
+	w.awaitReady()
+	for _, name := range []string{"fraud", secondModel} {
+		_, active := w.as(w.tenants[0], "").call("GET", "/v2/models/"+name, "")
+		if version := w.compiled[w.model+w.release]; version == "" || !strings.Contains(active, version) {
+			w.compiled[w.model+w.release] = w.must("model publish --slices 1 --activate --name", name, w.model, w.dir()).Commitment
+		}
 	}
+}
+
+func (w *world) replaceModel() {
+	w.publish()
+	old := w.compiled[w.model+w.release]
+	w.generateModel()
+	w.publish()
+	w.learnWeights(old)
+	w.retire(old)
+}
+
+func (w *world) retire(version string) {
+	for _, name := range []string{"fraud", secondModel} {
+		w.persist("model retire", name, version, w.eitherWay())
+	}
+	w.deleted[version] = true
+}
+
+// A masterKey is zero for a cluster that has none.
+type masterKey struct {
+	keyring.Key
+	file string
+}
+
+func (k masterKey) flag() string {
+	if k.file == "" {
+		return ""
+	}
+	return "--master-key " + k.file
+}
+
+func (w *world) drawKey() masterKey {
+	k := masterKey{keyring.NewKey(), w.Path(fmt.Sprint("master-", w.steps, "-", w.random.Int32(), ".key"))}
+	e2e.Check(w.t, os.WriteFile(k.file, fmt.Appendf(nil, "%x\n", k.Key), 0o600))
+	return k
+}
+
+// replaceKey may do so several times, so that either of two histories can have the longer line of keyrings.
+func (w *world) replaceKey() {
+	w.steal(w.masterKey.Key)
+	for range 1 + w.random.IntN(4) {
+		w.masterKey = w.drawKey()
+		w.persist("keys replace master-key", w.dir(), w.masterKey.flag())
+	}
+}
+
+// addNode may then revoke the oldest of that role.
+func (w *world) addNode() {
+	if w.addedNodes++; w.addedNodes > 8 { // for which the cluster's block has ports
+		return
+	}
+	role := pick(w, []cluster.Role{cluster.Gateway, cluster.Gateway, cluster.Scheduler, cluster.Scheduler, cluster.Sealer, cluster.Prover})
+	before := w.Nodes(role)
+	w.must(role, "add", w.dir())
+	w.load()
+	w.note("%s comes", w.Nodes(role)[len(before)].Name)
+	w.start(w.Nodes(role)[len(before)])
+	if w.toss() || len(before) > 1 || role == cluster.Sealer || role == cluster.Prover {
+		w.note("%s goes", before[0].Name)
+		w.kill(before[0])
+		w.must(role, "revoke", before[0].Name, w.dir())
+		w.load()
+	}
+	w.awaitReady()
 }
 
 const shortRetention = time.Second
@@ -62,26 +136,56 @@ func (w *world) setRetention(retention time.Duration, nodes ...deploy.Node) {
 }
 
 func (w *world) expireAll() {
-	nodes := slices.Concat(w.Nodes(cluster.Gateway), w.Nodes(cluster.Scheduler))
-	w.setRetention(shortRetention, nodes...)
-	e2e.Eventually(w.t, func() bool { code, _ := w.call(w.results[len(w.results)-1], "GET", 0); return code != 200 })
-	time.Sleep(time.Duration(w.random.IntN(4)) * time.Second) // in which the keys and the bytes may or may not go
-	w.setRetention(0, nodes...)
-	for i := range w.results {
-		w.results[i].gone = true
+	w.setRetention(shortRetention, w.readers()...)
+	maps.DeleteFunc(w.kept, func(r request, o outcome) bool {
+		if o.result != "" && slices.Contains(w.tenants, r.tenant) {
+			w.await(func() error {
+				if code, answer := w.as(r.tenant, "").read(r, 0); code != 404 {
+					return fmt.Errorf("%v does not expire: %d %s", r, code, answer)
+				}
+				return nil
+			})
+		}
+		return o.result != ""
+	})
+	time.Sleep(time.Duration(w.random.IntN(3)) * time.Second) // in which the keys and the bytes may or may not go
+	w.setRetention(0, w.readers()...)
+	for _, name := range w.copies[len(w.copies)-1].segments {
+		w.deleted[name] = true
 	}
 }
 
-// runStaleScheduler may first add the scheduler.
-func (w *world) runStaleScheduler() {
-	stale := pick(w, w.Nodes(cluster.Scheduler))
-	if w.random.IntN(2) == 0 {
-		w.must("scheduler add --dir cluster --port", e2e.Must(deploy.FreeBlock()))
-		nodes := w.load()
-		stale = nodes[len(nodes)-1]
-		w.start(stale)
-	}
+// runWithOldRetention gives one node a node.json that is out of date.
+func (w *world) runWithOldRetention() {
+	stale := pick(w, w.readers())
+	w.note("%s", stale.Name)
 	w.setRetention(shortRetention, stale)
-	time.Sleep(3 * shortRetention)
+	time.Sleep(2 * shortRetention)
 	w.setRetention(0, stale)
+}
+
+// move goes to either kind of storage.
+func (w *world) move() {
+	old, from, folder := w.Rig, w.folder, w.Path(fmt.Sprint("moved-", w.steps))
+	w.unlessDown(w.readers(), w.Stop)
+	w.persist("backup", w.dir(), "--out", folder)
+	defer old.Close()
+	w.Rig = newRig()
+	w.layOut(w.toss(), "--from", from)
+	w.note("its database is %q", w.database)
+	w.persist("restore", w.dir(), folder)
+	e2e.Check(w.t, old.Close())
+	for _, tenant := range w.tenants {
+		w.expectRevoked(tenant)
+	}
+	w.openAccounts()
+	w.start(w.load()...)
+	w.awaitReady()
+	w.backups, w.copies = nil, nil
+	w.backUp()
+}
+
+func (w *world) runCheckers() {
+	w.must("fsck", w.dir())
+	w.must("audit", w.dir(), "--model", strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ","))
 }

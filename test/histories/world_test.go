@@ -5,129 +5,274 @@ package histories
 // This file runs the cluster and the operator's commands.
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
+
+const firstRelease, secondRelease = "0.1.0", "0.2.0"
 
 // A world is a cluster, all that its operator has kept of its past, and what its tenants may expect.
 type world struct {
 	*e2e.Network
 	t       *testing.T
+	seed    int
 	random  *rand.Rand
-	storage *e2e.Storage // nil for the built-in stores
+	storage *e2e.Storage
 
-	masterKey string // the flag that gives the present one, if there is any
-	backups   []backup
-	copies    map[string][]string // the old disks by their store's name, and the dumps under database
+	innerSteps   []step // anyStep, which a step could name only by a cycle
+	steps, depth int
+	condition    traits
 
-	tenants     []string // that have not been erased, of which the first never is
-	tokens      map[string]string
-	steps, sent int
-	results     []result
-	checked     []result // as the last step left them
+	release    string
+	folder     string // the cluster's
+	database   string // or "" for the built-in stores
+	addedNodes int
+	down       map[string]bool               // the nodes that are not to be started for now
+	published  atomic.Pointer[deploy.Layout] // for the tenants, since a step may be changing the rig's
+	masterKey  masterKey
+	model      string            // the file of the version that the operator wants
+	compiled   map[string]string // each commitment, by its file and release
+
+	past
+	accounts
+	expectations
+	traces
 }
 
-const database = "claims"
+// startStorage starts the servers that all the worlds share.
+func startStorage(t *testing.T) *e2e.Storage {
+	s := &e2e.Storage{Bucket: e2e.StartBucket(t)}
+	ports := [2]int{e2e.Must(deploy.FreePort()), e2e.Must(deploy.FreePort())}
+	s.Pair = e2e.Must(servers.StartPair(t.Context(), t.TempDir(), "127.0.0.1", ports, "max_connections=1000"))
+	t.Cleanup(s.Stop)
+	e2e.Check(t, s.Primary.Query(t.Context(), "GRANT pg_read_all_stats TO sliceproof"))
+	return s
+}
 
-func newWorld(t *testing.T, random *rand.Rand, external bool, program string) *world {
-	w := &world{t: t, random: random, copies: map[string][]string{}, tenants: []string{"insurer-01", "insurer-02", "insurer-03", "insurer-04"}}
-	w.Network = &e2e.Network{Dir: t.TempDir(), Program: program, HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
-	storage := "--stores 3"
-	if external {
-		w.storage = e2e.StartStorage(t)
-		storage = w.storage.Flags(t, database)
-	}
-	w.must("init --dir cluster --gateways 1 --provers 1 --tenants 4 --base-port", e2e.Must(deploy.FreeBlock()), "--deadline", e2e.Patience, storage)
-	w.Rig = &rig.Rig{ProverCores: 2}
-	t.Cleanup(func() {
-		w.Close()
-		for _, node := range w.Layout.Nodes {
-			if log, _ := os.ReadFile(node.LogPath()); t.Failed() && node.Role != cluster.Prover && node.Role != cluster.Sealer {
-				t.Logf("%s's log ends:\n%s", node.Name, log[max(0, len(log)-2048):])
-			}
-		}
-	})
-	w.start(w.load()...)
-	w.tokens = w.Layout.Tenants
-	w.must("model generate m.onnx --layers 2 --width 4 --inputs 4")
-	w.publish()
+func newWorld(t *testing.T, seed int, storage *e2e.Storage) *world {
+	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(uint64(seed), 0)), storage: storage, innerSteps: anyStep, down: map[string]bool{}, compiled: map[string]string{}}
+	w.expectations, w.traces = newExpectations(), newTraces()
+	w.Network = &e2e.Network{Dir: t.TempDir(), HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: *patience}}
+	w.Rig = newRig()
 	return w
 }
 
+func newRig() *rig.Rig { return &rig.Rig{Layout: &deploy.Layout{}, ProverCores: 1} }
+
+// spareBlocks are the ports of the clusters that have ended. A process can claim only a few hundred blocks.
+var spareBlocks = make(chan int, 1000)
+
+// layOut makes a new cluster the present one, and starts nothing.
+func (w *world) layOut(external bool, flags ...any) {
+	var block int
+	select {
+	case block = <-spareBlocks:
+	default:
+		block = e2e.Must(deploy.FreeBlock())
+	}
+	w.folder, w.database, w.addedNodes = w.Path(fmt.Sprint("cluster-", w.steps)), "", 0
+	storage := "--stores 3"
+	if external {
+		w.database = fmt.Sprintf("claims_%d_%d", w.seed, w.steps)
+		storage = w.storage.Flags(w.t, w.database)
+	}
+	w.must(append([]any{"init", w.dir(), "--gateways 1 --provers 1 --base-port", block, "--deadline", e2e.Patience, storage}, flags...)...)
+	w.load()
+	database, objects := w.database, w.objects()
+	w.t.Cleanup(func() {
+		w.end()
+		if spareBlocks <- block; database != "" {
+			w.dropDatabase(database)
+			e2e.Check(w.t, w.storage.Bucket.Delete(context.Background(), objects, func(string) bool { return true }))
+		}
+	})
+}
+
+// end stops the nodes, and keeps what would explain a failure.
+func (w *world) end() {
+	for _, node := range w.Layout.Nodes {
+		if !w.t.Failed() {
+			w.Kill(node.Name) // unless it is down
+		} else if err := w.Stop(node.Name); err != nil {
+			w.t.Log(err)
+		}
+		if log, _ := os.ReadFile(node.LogPath()); w.t.Failed() && *wrecks == "" {
+			w.t.Logf("%s's log ends:\n%s", node.Name, log[max(0, len(log)-2048):])
+		}
+	}
+	if w.t.Failed() {
+		w.logKeyrings()
+	}
+	if w.t.Failed() && *wrecks != "" && w.Layout.Nodes != nil {
+		if w.database != "" {
+			w.copyStorage(w.Path("last"))
+		}
+		w.copyDisk(w.Dir, filepath.Join(*wrecks, fmt.Sprint(w.seed)))
+	}
+	w.Layout = &deploy.Layout{}
+}
+
+func (w *world) found(release string, external bool) {
+	w.useRelease(release)
+	if release != firstRelease && w.toss() {
+		w.masterKey = w.drawKey()
+	}
+	w.layOut(external, "--tenants 4", w.masterKey.flag())
+	w.start(w.Layout.Nodes...)
+	w.openAccounts()
+	w.generateModel()
+	w.publish()
+}
+
+// programOf takes "" for this release.
+func programOf(t *testing.T, release string) string {
+	if release == "" {
+		return e2e.Binary()
+	}
+	return e2e.Release(t, release)
+}
+
+func (w *world) useRelease(release string) { w.release, w.Program = release, programOf(w.t, release) }
+
+func (w *world) dir() string { return "--dir " + w.folder }
+
+// objects is the cluster's folder in the bucket.
+func (w *world) objects() string { return e2e.Must(deploy.LoadAdmin(w.folder)).Cluster + "/" }
+
 // load reads the list of nodes again. Each will next start with the present Program.
 func (w *world) load() []deploy.Node {
-	w.Layout = e2e.Must(deploy.Load(w.Path("cluster")))
+	w.Layout = e2e.Must(deploy.Load(w.folder))
 	for _, node := range w.Layout.Nodes {
 		node.Argv[0] = w.Program
 	}
+	w.published.Store(w.Layout)
 	return w.Layout.Nodes
 }
 
 func (w *world) stores() []deploy.Node { return w.Nodes(cluster.Store) }
 
+// readers are the nodes that have the master key and the retention.
+func (w *world) readers() []deploy.Node {
+	return slices.Concat(w.Nodes(cluster.Gateway), w.Nodes(cluster.Scheduler))
+}
+
 func (w *world) start(nodes ...deploy.Node) {
+	w.unlessDown(nodes, func(name string) error { return w.Start(name) })
+}
+func (w *world) kill(nodes ...deploy.Node) { w.unlessDown(nodes, w.Kill) }
+
+// crash ends every node but the provers and the sealers, which keep nothing, and take long to warm up again.
+func (w *world) crash()   { w.kill(slices.Concat(w.stores(), w.readers())...) }
+func (w *world) restart() { w.start(slices.Concat(w.stores(), w.readers())...) }
+
+func (w *world) unlessDown(nodes []deploy.Node, act func(name string) error) {
 	for _, node := range nodes {
-		e2e.Check(w.t, w.Start(node.Name))
+		if !w.down[node.Name] {
+			e2e.Check(w.t, act(node.Name))
+		}
 	}
 }
 
-func (w *world) kill(nodes ...deploy.Node) {
-	for _, node := range nodes {
-		e2e.Check(w.t, w.Kill(node.Name))
+// await ends the history if something is still wrong after the patience.
+func (w *world) await(wrong func() error) {
+	w.t.Helper()
+	for start := time.Now(); ; time.Sleep(200*time.Millisecond + time.Since(start)/10) {
+		if err := wrong(); err == nil {
+			return
+		} else if time.Since(start) > *patience {
+			w.t.Fatal(err)
+		}
 	}
 }
 
-func (w *world) restart(nodes ...deploy.Node) {
-	w.kill(nodes...)
-	w.start(nodes...)
+// awaitReady waits until the cluster is as well as it can be without the nodes that are down. With all stores up, any one disk may then go.
+func (w *world) awaitReady() {
+	w.t.Helper()
+	isDown := func(n deploy.Node) bool { return w.down[n.Name] }
+	for _, gateway := range w.Layout.Gateways {
+		w.await(func() error {
+			var s api.Status
+			code, body := w.Call(w.Layout.AdminToken, "GET", gateway+"/v1/admin/status", "")
+			json.Unmarshal(body, &s)
+			stored := s.Redundant
+			if slices.ContainsFunc(w.stores(), isDown) {
+				stored = !slices.ContainsFunc(s.Stores, func(store api.Store) bool { return !store.CaughtUp && !w.down[store.Name] })
+			}
+			if stored && (s.Ready || s.Scheduler != "" && slices.ContainsFunc(w.Nodes(cluster.Prover), isDown)) {
+				return nil
+			}
+			return fmt.Errorf("the cluster does not get ready: %d %s", code, body)
+		})
+	}
 }
 
-func (w *world) awaitReady() { w.must("status --dir cluster --wait", *patience) }
-
-func (w *world) publish() {
-	w.awaitReady()
-	w.must("model publish m.onnx --name fraud --slices 1 --activate --dir cluster")
+// run returns what a command prints, unless it is killed after some time.
+func (w *world) run(limit time.Duration, args ...any) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), limit)
+	defer cancel()
+	var said bytes.Buffer
+	command := w.Command(ctx, args...)
+	command.Env, command.Stderr = append(command.Env, "SLICEPROOF_TOKEN="+w.Layout.AdminToken), &said
+	command.Env = append(command.Env, "XDG_CONFIG_HOME="+w.Path(fmt.Sprint("home-", w.steps))) // as if each step had another operator
+	out, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%v: %w: %s%s", args, err, out, &said)
+	}
+	return out, err
 }
 
 // must runs a command again while its exit code says that a node could not be reached.
-func (w *world) must(args ...any) {
+func (w *world) must(args ...any) (printed struct{ Token, Commitment string }) {
 	w.t.Helper()
-	ctx, cancel := context.WithTimeout(w.t.Context(), 2**patience)
-	defer cancel()
-	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		command := w.Command(ctx, args...)
-		said, err := command.CombinedOutput()
-		if err == nil {
-			return
+	w.await(func() error {
+		w.t.Helper()
+		out, err := w.run(2**patience, args...)
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 3 {
+			return err
 		}
-		if command.ProcessState.ExitCode() != 3 || time.Since(start) > *patience {
-			status, _ := w.Command(w.t.Context(), "status --dir cluster").CombinedOutput()
-			w.t.Fatalf("%v: %v: %s\nThe status is %s", args, err, said, status)
-		}
-	}
+		e2e.Check(w.t, err)
+		return json.Unmarshal(out, &printed)
+	})
+	return printed
 }
 
-// interrupt starts a command, and kills it at a random time.
-func (w *world) interrupt(args ...any) {
-	ctx, cancel := context.WithTimeout(w.t.Context(), time.Duration(20+w.random.IntN(20))*time.Millisecond<<w.random.IntN(6))
-	defer cancel()
-	w.Command(ctx, args...).Run()
+// interrupt starts a command, and kills it at a random time. It reports whether the command had succeeded by then.
+func (w *world) interrupt(args ...any) bool {
+	limit := time.Duration(20+w.random.IntN(20)) * time.Millisecond << w.random.IntN(6)
+	_, err := w.run(limit, args...)
+	w.note("%v is killed after %v, unless it has succeeded: %t", args[0], limit, err == nil)
+	return err == nil
 }
 
 // persist runs a command to its end, perhaps after an attempt that is killed.
 func (w *world) persist(args ...any) {
 	w.t.Helper()
-	if w.random.IntN(2) == 0 {
-		w.interrupt(args...)
+	if w.toss() || !w.interrupt(args...) {
+		w.must(args...)
 	}
-	w.must(args...)
+}
+
+// note logs a choice within a step.
+func (w *world) note(format string, args ...any) {
+	w.t.Helper()
+	w.t.Logf("                    "+format, args...)
 }
