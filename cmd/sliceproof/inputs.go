@@ -58,9 +58,9 @@ func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.D
 	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
 	// A run that has begun can't change its pins, from which its IDs may be derived.
 	begun := out != "" && receiptdir.Begun(out)
-	if kept := submit.Reader(out, pinned); kept != nil && begun {
-		v.card, v.alike = kept, []receipt.Digest{kept.Commitment()}
-		pinned = slices.DeleteFunc(slices.Clone(pinned), func(d receipt.Digest) bool { return d == v.alike[0] })
+	if kept, alike := submit.Reader(out, pinned); kept != nil && begun {
+		v.card, v.alike = kept, slices.Insert(alike, 0, kept.Commitment())
+		pinned = slices.DeleteFunc(slices.Clone(pinned), func(d receipt.Digest) bool { return slices.Contains(v.alike, d) })
 	}
 	var unpublished error
 	for _, version := range pinned {

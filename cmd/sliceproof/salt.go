@@ -1,13 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/csvinput"
@@ -59,8 +62,22 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	con.result(request, "%s", file)
+	if job, _, isLine := strings.Cut(c.ID, "/"); isLine {
+		file = fmt.Appendf(bytes.TrimSuffix(file, []byte("}")), `,"line_of_job":%q}`, job)
+	}
+	con.result(json.RawMessage(file), "%s", file)
 	return nil
+}
+
+// lineID returns the whole ID of a request file that salt has written for a job's line, and otherwise none.
+func lineID(file []byte, id string) string {
+	var line struct {
+		Job string `json:"line_of_job"`
+	}
+	if json.Unmarshal(file, &line) != nil || line.Job == "" || id == "" {
+		return ""
+	}
+	return receipt.LineID(line.Job, id)
 }
 
 // ownID is the ID as a request file has it, without the name of any job.
@@ -96,6 +113,9 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 	var claim *receipt.Request
 	found := errors.New("it has been found")
 	try := func(_ int, request *receipt.Request) error {
+		if len(request.Salt) == 0 { // the salt then ties it to the ID, however that was read
+			request.ID = ""
+		}
 		claim = withSalt(request, salt)
 		quantized, err := r.Card.Quantize(claim) // this may fail for a claim to another model
 		if err == nil && quantized.Commitment() == r.Entry.InputCommitment && cmp.Or(claim.ID, c.ownID()) == c.ownID() {

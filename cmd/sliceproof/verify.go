@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,6 +167,7 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		if e.Request, err = receipt.ParseScoredRequest(file); err != nil {
 			return e, fmt.Errorf("%s: %w", *c.Request, err)
 		}
+		e.ID = cmp.Or(e.ID, lineID(file, e.Request.ID))
 	}
 	return e, nil
 }

@@ -32,19 +32,9 @@ type Options struct {
 	InOrder bool
 	// Decimal is the decimal mark, or 0 if the numbers must show it.
 	Decimal byte
-	// Search is for a caller that knows its claim when it sees it. Whatever would be refused is passed over.
+	// Search is for a caller that knows its claim when it sees it. Whatever would be refused is passed over, and
+	// a row that has missing strings comes once for each way in which a release has filled them.
 	Search bool
-}
-
-// pass yields a row's request, unless the row has a refusal.
-func (o Options) pass(line int, request *receipt.Request, refusal error, yield func(int, *receipt.Request) error) error {
-	switch {
-	case refusal != nil && !o.Search:
-		return refusal
-	case request == nil:
-		return nil
-	}
-	return yield(line, request)
 }
 
 // Read yields each row's request, with the line on which it begins, until yield or the table has an error.
@@ -78,7 +68,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 			return err
 		}
 		request, err := t.take(row)
-		if err := options.pass(row.line, request, err, yield); err != nil {
+		if err := t.pass(row, request, err, yield); err != nil {
 			return err
 		}
 	}
@@ -96,9 +86,29 @@ type table struct {
 	nulls     []bool // of the row at hand, if the file tells a null from an empty string
 	typed     []bool // the columns that such a file stores as numbers, whose decimal mark is ours
 
+	filledGap, blankGaps bool // the row at hand has had a string put in a gap; it is to have none
+
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
 	doubt    error  // about the first number whose decimal mark may group thousands
+}
+
+// pass yields a row's request, unless the row has a refusal.
+func (t *table) pass(row record, request *receipt.Request, refusal error, yield func(int, *receipt.Request) error) error {
+	switch {
+	case refusal != nil && !t.searching:
+		return refusal
+	case request == nil:
+		return nil
+	}
+	err := yield(row.line, request)
+	if err == nil && t.searching && t.filledGap {
+		t.blankGaps = true
+		request, _ = t.request(row) // it has just been read
+		err = yield(row.line, request)
+	}
+	t.filledGap, t.blankGaps = false, false
+	return err
 }
 
 // passHeading reads up to the first row.
@@ -247,11 +257,12 @@ func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string
 	if !isText(cell) {
 		return errEncoding
 	}
-	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 { // those cards' receipts are for the empty string
-		var err error
-		if cell, err = t.gap(p, len(tensor.Text)).Fill(t.nulls != nil); err != nil && !t.searching {
+	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 && !t.blankGaps { // those cards' receipts are for the empty string
+		gap := t.gap(p, len(tensor.Text))
+		if _, err := gap.Fill(t.nulls != nil); err != nil && !t.searching {
 			return err
 		}
+		cell, t.filledGap = gap.Text, t.filledGap || gap.Text != ""
 	}
 	tensor.Text = append(tensor.Text, cell)
 	return nil

@@ -87,7 +87,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 			if t.last = row; err == nil && t.id < 0 {
 				err = t.checkIsClaim(row, request)
 			}
-			if err := options.pass(row.line, request, err, yield); err != nil {
+			if err := t.pass(row, request, err, yield); err != nil {
 				return err
 			}
 		}

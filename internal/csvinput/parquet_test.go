@@ -75,3 +75,21 @@ func TestSparksIntervalsAndTotalsOfFloat32AreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchTriesEachReadingOfANull(t *testing.T) {
+	file, err := os.Open("testdata/pandas.parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var got []string
+	err = Read(file, receipt.PortsCard([]receipt.Port{one("region", "BYTES", "Total", "nan")}, nil), Options{Search: true}, func(line int, r *receipt.Request) error {
+		if line == 3 {
+			got = append(got, r.Inputs[0].Text...)
+		}
+		return nil
+	})
+	if fmt.Sprintf("%q", got) != `["nan" ""]` || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

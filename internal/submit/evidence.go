@@ -16,11 +16,9 @@ import (
 func (r *run) holds() bool { return r.logKey != nil && !r.AcceptNewLog }
 
 // doubts reports whether err is the network's refusal of a request, or word of its failure, and the run holds it to its past.
-func (r *run) doubts(err error) bool { return isRefusal(err) && r.holds() }
-
-func isRefusal(err error) bool {
+func (r *run) doubts(err error) bool {
 	_, refused := errors.AsType[*client.Error](err)
-	return refused && ending(err) != ""
+	return refused && ending(err) != "" && r.holds()
 }
 
 func disowned(where string, err error) error {
@@ -36,9 +34,9 @@ func (r *run) oldLine(line Line) (Line, bool) {
 // keepResult keeps a refusal or a failure from taking the place of the same request's line in the file of results.
 func (r *run) keepResult(line Line, err error) error {
 	switch _, scored := r.oldLine(line); {
-	case !scored || !isRefusal(err) || r.AcceptNewLog:
+	case !scored || ending(err) == "" || r.AcceptNewLog:
 		return err
-	case r.holds():
+	case r.doubts(err):
 		return disowned(r.Results, err)
 	}
 	return fmt.Errorf("%s has a result for that ID, so keep that file and name another. The network now says: %v", r.Results, err)

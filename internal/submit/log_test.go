@@ -330,3 +330,14 @@ func TestARunThatWaitsForItsFolderSendsNothingThatIsThere(t *testing.T) {
 		return false
 	}), "", dir, 0, 1))
 }
+
+func TestAMovedPinReplacesNoScore(t *testing.T) {
+	dir, url := t.TempDir(), operator(t, history(0), signers, nil)
+	first, again := job(t, url, "", dir, 0), job(t, url, "", dir, 0)
+	first.NoReceipts, again.NoReceipts, again.Results, again.Config.Pinned["fraud"] = true, true, first.Results, []receipt.Digest{{1}}
+	must(first.Run(t.Context()))
+	results := must(os.ReadFile(first.Results))
+	if _, err := again.Run(t.Context()); err == nil || !bytes.Equal(results, must(os.ReadFile(first.Results))) {
+		t.Errorf("%v, and the results are %s", err, must(os.ReadFile(first.Results)))
+	}
+}

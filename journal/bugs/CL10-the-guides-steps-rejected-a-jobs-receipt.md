@@ -6,7 +6,7 @@ An independent test of the clients found it.
 
 **Cause.** The protocol matches a line's request only for a caller who names the job, and the guide left `--id` out.
 
-**Fix.** The guide has `--id`, and the refusal names it with the ID. Taking any job's line would be ZK4, so the steps without `--id` are still refused.
+**Fix.** `salt` adds the field `line_of_job`, which other verifiers ignore, and `verify` takes the ID from it. For any other file the refusal names `--id`, since taking any job's line would be ZK4.
 
 **Test.** `TestAFileIsSubmittedAsJobs` follows the steps.
 

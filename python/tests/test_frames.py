@@ -58,7 +58,7 @@ class TestColumns(unittest.TestCase):
 
     def test_an_index_named_id_gives_the_ids_of_single_columns_too(self) -> None:
         frame = pd.DataFrame({"id": [7, 1], "days": [2.0, 3.0]}).set_index("id")
-        for column in frame[["days"]], frame["days"]:
+        for column in frame[["days"]], frame["days"], [frame.iloc[:1], frame.iloc[1:]]:
             self.assertEqual(frame_ids({"days": column}, None, lambda: [port("days")]), [7, 1])
 
     def test_a_duration_among_objects_is_refused(self) -> None:

@@ -81,6 +81,7 @@ func submitJobs(t *testing.T, n *e2e.Network) {
 	request := e2e.Must(n.Command(t.Context(), "salt", last, "--tenant insurer-01 --request claims.csv --receipt last.receipt").Output())
 	e2e.Check(t, os.WriteFile(n.Path("last.json"), request, 0o600))
 	n.Run(t, 0, nil, "verify last.receipt --request last.json --inclusion last.inclusion --id", last, "--log-key", n.Layout.LogKey, "--model", published.Commitment)
+	n.Run(t, 0, nil, "verify last.receipt --request last.json --model", published.Commitment)
 
 	// Nothing but the same claims, with the same salts, can have the name.
 	e2e.Check(t, os.WriteFile(n.Path("other.csv"), []byte("id,b,a\nc0,1,1\n"), 0o600))

@@ -71,6 +71,7 @@ func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
 	t.Run("ThePinnedVersionsCards", n.cards)
 	t.Run("TheTenantLosesTheModel", n.lostModel)
 	t.Run("AClaimIsFoundBesideBadRows", n.saltBesideBadRows)
+	t.Run("FewerScoresReplaceNoOthers", n.fewerScores)
 	t.Run("RunsShareAFolder", n.sharedFolder)
 }
 
@@ -210,16 +211,28 @@ func (n nightly) sharedFolder(t *testing.T) {
 }
 
 func (n nightly) lostModel(t *testing.T) {
-	submit := "submit monday.csv --detach --dir cluster --tenant insurer-02 " + n.job("withdrawn")
+	var inactive struct{ Commitment string }
+	n.Run(t, 0, &inactive, "model publish m.onnx --name fraud --slices 2 --columns a,b --dir cluster")
+	submit := "submit monday.csv --detach --dir cluster --tenant insurer-02 --model " + inactive.Commitment + " " + n.job("withdrawn")
 	n.Run(t, 0, nil, submit)
 	n.Run(t, 0, nil, "tenant add insurer-02 --models pricing --dir cluster")
 	n.Run(t, 0, nil, strings.Replace(submit, "--detach", "", 1))
 }
 
-// saltBesideBadRows has a table that an earlier release may have taken.
+// saltBesideBadRows has a table that an earlier release may have taken, and given other IDs.
 func (n nightly) saltBesideBadRows(t *testing.T) {
 	n.Run(t, 0, nil, "submit monday.csv", n.job("old"), n.through(t))
 	n.Run(t, 0, nil, "extract old old.0/y --out y.receipt")
-	e2e.Check(t, os.WriteFile(n.Path("old.csv"), []byte("From,20260101,to,20260131\nid,a,b\nx,one,1\ny,1,0\n"), 0o600))
-	n.Run(t, 0, nil, "salt old.0/y --tenant insurer-01 --request old.csv --receipt y.receipt")
+	e2e.Check(t, os.WriteFile(n.Path("old.csv"), []byte("From,20260101,to,20260131\nid,a,b\nx,one,1\nz,1,0\n"), 0o600))
+	request := e2e.Must(n.Command(t.Context(), "salt old.0/y --tenant insurer-01 --request old.csv --receipt y.receipt").Output())
+	e2e.Check(t, os.WriteFile(n.Path("y.json"), request, 0o600))
+	n.Run(t, 0, nil, "verify y.receipt --request y.json --model", n.version)
+}
+
+// fewerScores stands for a job that has expired, and was cancelled once it had been sent again.
+func (n nightly) fewerScores(t *testing.T) {
+	n.Run(t, 0, nil, "submit tuesday.csv --no-receipts", n.job("fewer"), n.through(t))
+	results := n.Read("fewer/results.jsonl")
+	e2e.Check(t, os.WriteFile(n.Path("fewer/results.jsonl"), slices.Concat(results, bytes.Replace(results, []byte("/x"), []byte("/y"), 1)), 0o600))
+	n.Refused(t, "keep that file", "submit tuesday.csv --no-receipts", n.job("fewer"), n.through(t))
 }

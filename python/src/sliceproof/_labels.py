@@ -16,10 +16,17 @@ def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], 
         check_aligned([ids, *(inputs.values() if isinstance(inputs, Mapping) else [inputs])])
         return ids
     parts = [(own_frame(values), values) for values in inputs.values()] if isinstance(inputs, Mapping) else [(inputs, inputs)]
-    found = [own for frame, values in parts if (own := _ids_of(frame, getattr(values, "index", None), ports)) is not None]
+    found = [own for frame, values in parts if (own := _ids_of(frame, _index_of(values), ports)) is not None]
     if any(own != found[0] for own in found):
         raise ValueError("the inputs' data frames have different IDs: give them the same rows, in the same order")
     return found[0] if found else None
+
+
+def _index_of(values: Any) -> Any:
+    """Returns the index of an object of pandas, or of a list of data frames that have one row each."""
+    if isinstance(values, (list, tuple)) and values and all(hasattr(row, "columns") and hasattr(row, "iloc") and len(row) == 1 for row in values):
+        return values[0].index.append([row.index for row in values[1:]])
+    return getattr(values, "index", None)
 
 
 def _ids_of(frame: Any, index: Any, ports: Callable[[], Sequence[Port]]) -> list[str | int] | None:
