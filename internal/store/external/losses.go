@@ -71,7 +71,8 @@ func versionOf(object string, catalog store.Catalog) (store.Digest, bool) {
 	for _, versions := range catalog.Published {
 		for _, model := range versions {
 			if strings.HasPrefix(object, blobs.FileName(model, "")) {
-				return model, !catalog.Lives[model].Drops(blobs.FileOf(object).Name)
+				life, name := catalog.Lives[model], blobs.FileOf(object).Name
+				return model, name == store.CardFile || !life.Gone() && !life.Drops(name)
 			}
 		}
 	}

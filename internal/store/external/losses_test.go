@@ -147,3 +147,24 @@ func TestTheStatusShowsThatAnEarlierVersionWasFoundToLackAFile(t *testing.T) {
 		eventually(t, "the status sees it mended", func() bool { return firstHealth(t, config).Redundant })
 	}
 }
+
+func TestARetiredVersionHasLostNothingButItsCard(t *testing.T) {
+	t.Parallel()
+	config, v := withLog(t)
+	s, ctx := open(t, config), t.Context()
+	storetest.Activate(ctx, s, "v2")
+	check(storetest.Retire(ctx, s, "fraud", v.Model, true))
+	for _, name := range []string{store.WeightsFile(store.Digest{}, 1), store.NameFile("other")} {
+		external.Examiner{Store: s}.File(ctx, v.Model, name)
+	}
+	card := fmt.Sprintf("models/%x/%s", v.Model, store.CardFile)
+	lose(t, config, card)
+	external.Examiner{Store: s}.File(ctx, v.Model, store.CardFile)
+	eventually(t, "the status names the card", func() bool {
+		detail := firstHealth(t, config).Stores[1].Detail
+		if strings.Count(detail, "models/") > 1 {
+			t.Fatal(detail)
+		}
+		return strings.Contains(detail, card)
+	})
+}
