@@ -408,6 +408,33 @@ func TestGoOnPublishesTheBucketsVersionsAgain(t *testing.T) {
 	}
 }
 
+func TestGoOnPublishesAVersionUnderEachOfItsNames(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	var models []store.Digest
+	for _, label := range []string{"retired", "renamed", "active"} {
+		models = append(models, storetest.Activate(ctx, s, label).Model)
+	}
+	for i, model := range models {
+		if i < 2 {
+			check(storetest.Retire(ctx, s, "fraud", model, true))
+		}
+		// The database has lost the publication that put these files.
+		check(s.PutFile(ctx, model, store.NameFile("second"), []byte("second")))
+		if i > 0 {
+			check(s.PutFile(ctx, model, store.WeightsFile(model, must(s.Catalog(ctx)).Lives[model].Serial), nil))
+		}
+	}
+	check(goOn(t, config))
+	c := must(open(t, config).Catalog(ctx))
+	for i, model := range models {
+		if life := c.Lives[model]; len(c.NamesOf(model)) != 2 || life.IsRetired("fraud") != (i < 2) || life.IsRetired("second") != (i == 0) {
+			t.Errorf("version %d has the names %v, and the life %+v", i, c.NamesOf(model), life)
+		}
+	}
+}
+
 // So a model that was private under release 0.2.0 stays so, when a go-on publishes it again.
 func TestTheBucketGetsTheRestrictionsThatItLacks(t *testing.T) {
 	t.Parallel()

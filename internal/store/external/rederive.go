@@ -215,7 +215,7 @@ func (r *repair) storedVersions(ctx context.Context) (map[store.Digest]storedVer
 	return versions, nil
 }
 
-// recoverVersions publishes again those that only the bucket knows, since their results need their cards. It makes each
+// recoverVersions makes again the publications that only the bucket knows, since their results need their cards. It makes each
 // life as late as the weights there, so that a retirement deletes them all.
 func (r *repair) recoverVersions(ctx context.Context) error {
 	versions, err := r.storedVersions(ctx)
@@ -225,13 +225,17 @@ func (r *repair) recoverVersions(ctx context.Context) error {
 	var catalog store.Catalog
 	return r.step(ctx, func(t *txn) error {
 		for model, v := range versions {
-			life := catalog.Lives[model]
-			if v.hasCard && v.names != nil && catalog.NamesOf(model) == nil {
+			life, known := catalog.Lives[model], catalog.NamesOf(model)
+			if v.hasCard && slices.ContainsFunc(v.names, func(name string) bool { return !slices.Contains(known, name) }) {
 				for _, name := range v.names {
 					t.publish(name, model)
 				}
-				if !v.hasWeights {
+				switch {
+				case known == nil && !v.hasWeights:
 					t.setLife(model, store.Life{Serial: life.Serial + 1, Floor: life.Serial + 1, Retired: v.names})
+				case life.Gone() && v.serial >= life.Floor: // so a new name brought its weights back
+					life = store.Life{Serial: v.serial + 1, Floor: life.Floor, Retired: known}
+					t.setLife(model, life)
 				}
 			}
 			if v.serial > life.Serial {
