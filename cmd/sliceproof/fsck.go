@@ -115,6 +115,14 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		con.note("%s", strings.Join(lines, "\n"))
 		return fmt.Errorf("found damage, which a running store repairs from its peers:\n%s", strings.Join(problems, "\n"))
 	}
+	if answered {
+		lacking, err := admin.Lacking(ctx, operator)
+		if len(lacking) > 0 {
+			return fmt.Errorf("found damage:\n%s", strings.Join(lacking, "\n"))
+		} else if err != nil {
+			unsure = append(unsure, fmt.Errorf("the cluster can't be asked which files its versions need: %w", err))
+		}
+	}
 	if len(unsure) > 0 {
 		con.note("%s", strings.Join(lines, "\n"))
 		return unreachableError(errors.Join(unsure...))

@@ -84,12 +84,12 @@ func (r *Reader) readLedger(ctx context.Context) (*store.Contents, error) {
 	}
 	reading, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if _, err := r.store.Keyring(reading, store.Keyring{}); err != nil { // so the database has any that only the bucket had
+		return nil, err
+	}
 	c, err := r.store.readContents(reading)
 	if err != nil {
 		return nil, store.Unavailable(postgres.Explain(err))
-	}
-	if c.Keyring, err = r.store.Keyring(reading, store.Keyring{}); err != nil {
-		return nil, err
 	}
 	return c, nil
 }
@@ -129,9 +129,10 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	c := &store.Contents{Cluster: s.cluster, Term: 1}
 	var later state
 	var tokens []store.Tokens
+	var rings []store.Keyring
 	seen, err := s.snapshot(ctx, readValue(&c.Index, `SELECT counter FROM state`),
 		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes), readAllJobs(&c.Jobs),
-		readCatalog(&c.Catalog), readTokens(&tokens), readCached(&c.Cached))
+		readCatalog(&c.Catalog), readTokens(&tokens), readCached(&c.Cached), readKeyring(&rings))
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +143,7 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 		return nil, errors.New("the database has failed over or gone on meanwhile")
 	}
 	c.Incarnation, c.Promises, c.Head, c.Time = seen.Incarnation, uint64(seen.Changes), seen.Head, seen.Time
-	c.Expired = seen.Expired
+	c.Expired, c.Keyring = seen.Expired, only(rings)
 	for _, record := range tokens {
 		c.Tokens.Merge(record)
 	}

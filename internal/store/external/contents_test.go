@@ -3,14 +3,18 @@
 package external_test
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/history"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
@@ -65,4 +69,43 @@ func TestABackupSucceedsBesideJobsHoweverSlowTheModels(t *testing.T) {
 	if _, err := backUp(t, slow, t.TempDir()); err != nil {
 		t.Error(err)
 	}
+}
+
+// A keyring may lack keys only if the log that goes with it says why.
+func TestABackupsKeyringIsNoLaterThanItsLog(t *testing.T) {
+	t.Parallel()
+	config, v := withLog(t)
+	s, ctx := open(t, config), t.Context()
+	slow := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/keyring") {
+			next := must(s.Committed(ctx)).Number + 1
+			decide(t, s, v, int(next))
+			must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: next, Notices: map[string]uint64{store.OfExpiry: next}}))
+		}
+		return false
+	}))
+	c := must(external.NewReader(slow).Contents(ctx))
+	if notice := c.Keyring.Notices[store.OfExpiry]; notice != c.Head.Number {
+		t.Errorf("the log ends at segment %d, and the keyring's notice is in %d", c.Head.Number, notice)
+	}
+}
+
+func TestABackupFailsWithoutAVersionsWeights(t *testing.T) {
+	t.Parallel()
+	config, v := withLog(t)
+	s, ctx, sound, lacking := open(t, config), t.Context(), t.TempDir(), t.TempDir()
+	check(modelfile.Put(ctx, s, v.Model, []byte("weights"), func(io.Writer) error { return nil }))
+	storetest.Activate(ctx, s, "v2")
+	must(backUp(t, s, sound))
+	lose(t, config, fmt.Sprintf("models/%x/%s-", v.Model, store.ONNXFile))
+	for dir, problems := range map[string]int{sound: 0, lacking: 1} {
+		if _, err := backUp(t, s, dir); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("%x", v.Model)) {
+			t.Errorf("the backup ended with %v", err)
+		}
+		if f := must(history.Fsck(ctx, dir, time.Time{})); len(f.Problems) != problems {
+			t.Errorf("fsck found %v", f.Problems)
+		}
+	}
+	check(storetest.Retire(ctx, s, "fraud", v.Model, true))
+	must(backUp(t, s, lacking))
 }

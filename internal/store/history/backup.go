@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // Storage is a running cluster's.
@@ -85,7 +86,7 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if err := copied.Finish(ctx); err != nil {
 		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired, or been erased or encrypted: %w", err)
 	}
-	if m.lacksCard { // which is a loss only while a result needs it
+	if m.lacksFile { // a retired version's card is a loss only while a result needs it
 		findings, err := Fsck(ctx, dir, time.Time{})
 		if err != nil {
 			return nil, err
@@ -122,13 +123,16 @@ func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest
 	if previous.Version != 0 && previous.Incarnation.Cluster != c.Cluster {
 		return nil, fmt.Errorf("%s is a backup of another cluster", m.dir)
 	}
+	lacking := modelfile.Lacking(ctx, &c.Catalog, c.Files, from)
 	if keeps, err := keepsAll(ctx, c, from, previous); err != nil {
 		return nil, err
+	} else if !keeps && lacking != nil {
+		return nil, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", m.dir, strings.Join(lacking, "; "))
 	} else if !keeps {
 		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
 	}
 	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
-	m.Inventory, m.lacksCard = archive.InventoryOf(c), lacksCard(c)
+	m.Inventory, m.lacksFile = archive.InventoryOf(c), lacking != nil || lacksCard(c)
 	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err

@@ -182,6 +182,7 @@ func TestABackupFailsWithoutTheCardOfAResult(t *testing.T) {
 	c, dir := newSmall(false), t.TempDir()
 	c.version = store.Digest{1}
 	c.contents.Catalog.Published = map[string][]store.Digest{"fraud": {c.version}}
+	c.contents.Catalog.Lives = map[store.Digest]store.Life{c.version: {Serial: 1, Floor: 1}}
 	take(t, dir, c)
 	c.decide(false)
 	if _, err := history.Take(t.Context(), dir, c); err == nil || !strings.Contains(err.Error(), "lost their card") {

@@ -8,7 +8,7 @@
 //	archive/     the segments up to their head, and the models, as a built-in store keeps them
 //
 // It promises that an interrupted backup leaves the previous one whole, and that a backup which Check passes can be restored.
-// It imports packages store and fsck, and those below builtin that have these files' formats.
+// It imports packages store, fsck and modelfile, and those below builtin that have these files' formats.
 package history
 
 import (
@@ -29,6 +29,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // A Manifest says what a backup holds. It is also the backup's store.Blobs.
@@ -41,8 +42,8 @@ type Manifest struct {
 	Inventory   archive.Inventory
 
 	dir string // the folder that it was read from
-	// lacksCard says, while it is being taken, that a published version has none.
-	lacksCard bool
+	// lacksFile says, while it is being taken, that a published version may lack one.
+	lacksFile bool
 }
 
 const (
@@ -135,16 +136,25 @@ func hashFile(path string) (store.Digest, error) {
 	return store.Digest(h.Sum(nil)), err
 }
 
-// Fsck is Check from a time on, and also looks for requests with two outcomes, and for outcomes that are gone before their time or have lost their cards.
+// Fsck is Check from a time on, and also looks for requests with two outcomes, for outcomes that are gone before their time, and for
+// versions that have lost files.
 func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, error) {
 	m, err := Open(dir)
 	if err != nil {
 		return nil, err
 	}
 	findings, err := m.check(ctx, from, true)
-	if err == nil {
-		findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
-		findings.CheckCards(m.Inventory.Files)
+	if err != nil {
+		return nil, err
 	}
-	return findings, err
+	if len(findings.Problems) == 0 { // so the state and the blobs can be read
+		c, err := m.Contents(false)
+		if err != nil {
+			return nil, err
+		}
+		findings.Problems = append(findings.Problems, modelfile.Lacking(ctx, &c.Catalog, c.Files, m)...)
+	}
+	findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
+	findings.CheckCards(m.Inventory.Files)
+	return findings, nil
 }

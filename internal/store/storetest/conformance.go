@@ -5,11 +5,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // A Connect returns a new client of one store, as another gateway would have.
@@ -76,6 +78,8 @@ func check(err error) {
 func Activate(ctx context.Context, s store.Store, label string) store.Version {
 	model := sha256.Sum256([]byte(label))
 	check(s.PutFile(ctx, model, "card", []byte(label)))
+	check(s.PutFile(ctx, model, store.ManifestFile, []byte(label)))
+	check(modelfile.Put(ctx, s, model, nil, func(io.Writer) error { return nil }))
 	check(s.Publish(ctx, "fraud", model))
 	check(Switch(ctx, s, model))
 	return must(s.Catalog(ctx)).Active["fraud"]

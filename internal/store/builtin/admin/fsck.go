@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -21,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
@@ -66,6 +68,13 @@ func FsckAgainst(ctx context.Context, data string, scope archive.Scope, wanted f
 	err = voter.Check(data, func(view *state.View) error {
 		named, err := member.ReadInventory(view)
 		archive.FindLacking(findings, dir, named)
+		if err != nil || len(findings.Problems)+len(findings.Lacks) > 0 {
+			return err
+		}
+		catalog, err := view.Catalog()
+		if err == nil {
+			findings.Lacks = modelfile.Lacking(ctx, &catalog, named.Files, archive.FolderSource(dir, named.Keyring))
+		}
 		return err
 	})
 	if err != nil {
@@ -110,4 +119,29 @@ func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, 
 		}
 	}
 	return archive.Inventory{}, store.ErrUnavailable
+}
+
+// Lacking returns a line for each version whose files a running cluster no longer lists, since a go-on has given them up.
+func Lacking(ctx context.Context, config *cluster.Config) ([]string, error) {
+	credentials, err := rpc.LoadCredentials(config)
+	if err != nil {
+		return nil, err
+	}
+	defer credentials.Close()
+	stores := NewRunning(config, credentials)
+	asking, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	catalog, err := stores.client.Catalog(asking)
+	if err != nil {
+		return nil, err
+	}
+	named, unnamed := Committed(asking, config)
+	later, err := stores.client.Catalog(asking)
+	if err := cmp.Or(unnamed, err); err != nil {
+		return nil, err
+	}
+	for name, versions := range catalog.Published { // one may have been retired meanwhile
+		catalog.Published[name] = slices.DeleteFunc(versions, func(v store.Digest) bool { return later.Lives[v].Floor != catalog.Lives[v].Floor })
+	}
+	return modelfile.Lacking(ctx, catalog, named.Files, stores), nil
 }

@@ -8,7 +8,10 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // withoutPieces stores a model's file as a go-on leaves it that has given up its pieces.
@@ -23,7 +26,11 @@ func (w withoutPieces) PutFile(ctx context.Context, model store.Digest, name str
 
 func TestHealthNamesAnActiveModelThatLacksAFile(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 1).begin() // whose version has only a card
+	d := layOut(t, 1).begin()
+	d.version.Model = store.Digest{1} // which has only a card
+	check(d.client.PutFile(d.ctx, d.version.Model, store.CardFile, nil))
+	check(d.client.Publish(d.ctx, "fraud", d.version.Model))
+	check(storetest.Switch(d.ctx, d.client, d.version.Model))
 	expect := func(lost bool) {
 		t.Helper()
 		d.await("the store says whether a file is lost", func(h store.Health) bool {
@@ -38,6 +45,14 @@ func TestHealthNamesAnActiveModelThatLacksAFile(t *testing.T) {
 	expect(false)
 	check(modelfile.Put(d.ctx, withoutPieces{d.client}, d.version.Model, []byte("other weights"), nothing))
 	expect(true)
+
+	storetest.Activate(d.ctx, d.client, "v2")
+	if lacking := must(admin.Lacking(d.ctx, d.config("admin"))); len(lacking) != 1 {
+		t.Errorf("fsck of the running cluster found %v", lacking)
+	}
+	if d.stop(0); len(d.fsck(0, archive.Inventory{}).Lacks) != 1 {
+		t.Error("fsck of the stopped store found nothing")
+	}
 }
 
 func TestHealthSaysWhyOnlyTheArchiveIsBehind(t *testing.T) {
