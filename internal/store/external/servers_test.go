@@ -30,9 +30,49 @@ func subscribe(t *testing.T, primary servers.Database) {
 	check(warehouse.Query(t.Context(), fmt.Sprintf(`CREATE SUBSCRIPTION invoices CONNECTION '%s' PUBLICATION invoices`, primary.AdminURL("postgres"))))
 }
 
-func archiveLog(t *testing.T, primary servers.Database) {
-	dir := t.TempDir()
-	t.Cleanup(must(servers.Start([]string{"pg_receivewal", "--synchronous", "-d", primary.AdminURL("postgres"), "-D", t.TempDir()}, filepath.Join(dir, "log"))))
+func archiveLog(t *testing.T, primary servers.Database) { archiveLogAs(t, primary, "pg_receivewal") }
+
+func archiveLogAs(t *testing.T, primary servers.Database, name string) {
+	url, log := primary.AdminURL("postgres")+"&application_name="+name, filepath.Join(t.TempDir(), "log")
+	t.Cleanup(must(servers.Start([]string{"pg_receivewal", "--synchronous", "-d", url, "-D", t.TempDir()}, log)))
+	check(primary.Await(t.Context(), `SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = '`+name+`'`))
+}
+
+func TestAnArchiverOfAnyNameIsNoStandby(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	archiveLogAs(t, pair.Primary, "vault")
+	expect := func(t *testing.T, want error, listed ...servers.Database) {
+		db := must(postgres.Open(servers.URL(config.Cluster, listed...)+"&connect_timeout=60", postgres.Trust{}))
+		defer db.Pool.Close()
+		if err := db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); !errors.Is(err, want) {
+			t.Errorf("the commit ended with %v", err)
+		}
+	}
+	expect(t, postgres.ErrUnsafe, pair.Primary, pair.Standby)
+	t.Run("behind one address", func(t *testing.T) {
+		knownbug.Expect(t, "VA3")
+		expect(t, postgres.ErrUnsafe, pair.Primary)
+	})
+	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
+	expect(t, nil, pair.Primary, pair.Standby)
+}
+
+func TestAListedStandbyThatIsAsynchronousIsRefused(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := newConfig(t, pair.Primary), t.Context()
+	far := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
+	check(far.Clone(pair.Primary))
+	t.Cleanup(must(servers.Start(far.Argv("cluster_name=far"), far.Dir+".log")))
+	check(pair.Primary.Await(ctx, `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
+	check(far.Await(ctx, `SELECT true`))
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby, far, pair.Standby) + "&connect_timeout=60"
+	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "FIRST 1 (walreceiver, far)": nil, "*": nil} {
+		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
+		if err := open(t, config).Found(ctx); !errors.Is(err, want) {
+			t.Errorf("with %s, the refusal is %v", names, err)
+		}
+	}
 }
 
 func TestOnlyAServerThatCanTakeOverCountsAsAStandby(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 	"github.com/pressly/goose/v3"
 
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
@@ -30,6 +31,9 @@ var errTaken = errors.New("the database holds another cluster")
 // stepTime bounds each of an operator's steps, but for a migration.
 const stepTime = 30 * time.Second
 
+// namingTime outlasts a round of Patroni's, in which it names the standbys that have joined.
+const namingTime = 12 * time.Second
+
 // Found sets up an empty database and a bucket for a new cluster. It refuses any that could not keep the promises.
 func (s *ledger) Found(ctx context.Context) error { return s.found(ctx, "") }
 
@@ -44,7 +48,11 @@ func (s *ledger) found(ctx context.Context, old string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if err := s.db.CheckListed(step); err != nil {
+	err = s.db.CheckListed(step)
+	for began := time.Now(); errors.Is(err, postgres.ErrAsynchronous) && time.Since(began) < namingTime && process.Sleep(step, time.Second); {
+		err = s.db.CheckListed(step)
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.bucket.Found(step); err != nil {

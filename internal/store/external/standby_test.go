@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -143,6 +144,30 @@ func TestAWaitIsSeenByAProcessThatSeldomRuns(t *testing.T) {
 	if err := db.Commit(t.Context(), func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err != nil {
 		t.Error(err)
 	}
+}
+
+// The commit that is watched is held up before it can wait for a standby, as by a slow disk.
+func TestTheWatchKeepsNoCoreBusy(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	holder := must(pgx.Connect(ctx, config.External.Database))
+	defer holder.Close(ctx)
+	must(holder.Exec(ctx, `BEGIN; ALTER SEQUENCE sliceproof.flushes CACHE 1`))
+	db, committed := must(postgres.Open(config.External.Database+"&connect_timeout=60", postgres.Trust{})), make(chan error)
+	defer db.Pool.Close()
+	go func() { committed <- db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }) }()
+	watcher := ` FROM pg_stat_activity WHERE datname = '` + config.Cluster + `' AND state = 'idle' AND query LIKE '%SyncRep%'`
+	check(shared.Primary.Await(ctx, `SELECT count(*) = 1`+watcher))
+	var pid, ticks int
+	check(shared.Primary.Query(ctx, `SELECT pid`+watcher, &pid))
+	for _, field := range strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))))[13:15] {
+		ticks += must(strconv.Atoi(field))
+	}
+	if ticks > 15 {
+		t.Errorf("one watch took %d ms of processor time", 10*ticks)
+	}
+	must(holder.Exec(ctx, `ROLLBACK`))
+	check(<-committed)
 }
 
 // staggered is a way to a server on which every answer is late, and so is each commit that is watched.

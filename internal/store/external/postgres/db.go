@@ -29,7 +29,8 @@ type DB struct {
 	Pool *pgxpool.Pool
 
 	trust  Trust
-	turn   atomic.Uint32               // of the URL's hosts, the one to try first
+	hosts  int                         // how many the URL has
+	turn   atomic.Uint32               // of those, the one to try first
 	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
 	reign        reign
@@ -49,7 +50,9 @@ func Open(url string, trust Trust) (_ *DB, err error) {
 	db := &DB{trust: trust}
 	db.paddedInVain.Store(new(time.Time))
 	db.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
-	db.Pool, err = newPool(url, &db.turn)
+	if db.Pool, err = newPool(url, &db.turn); err == nil {
+		db.hosts = len(hostsOf(&db.Pool.Config().ConnConfig.Config))
+	}
 	return db, err
 }
 
@@ -89,7 +92,7 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, `SELECT `+sendersColumn, "0/0").Scan(&senders); err != nil {
 		return err
 	}
-	return now.checkSenders(senders)
+	return now.checkSenders(senders, db.hosts)
 }
 
 // endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise

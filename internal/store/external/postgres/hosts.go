@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 )
 
 // Host names the host that new connections try first.
@@ -62,12 +62,11 @@ func rotateHosts(c *pgconn.Config, turn uint32) {
 func (db *DB) Connect(ctx context.Context) (*pgx.Conn, error) {
 	var failure error
 	var empty []uint32
-	hosts := len(hostsOf(&db.Pool.Config().ConnConfig.Config))
-	for range hosts {
+	for range db.hosts {
 		conn, err := db.connect(ctx)
 		if err == nil {
 			var used bool
-			if err = conn.QueryRow(ctx, `SELECT to_regclass('sliceproof.state') IS NOT NULL`).Scan(&used); used || hosts == 1 {
+			if err = conn.QueryRow(ctx, `SELECT to_regclass('sliceproof.state') IS NOT NULL`).Scan(&used); used || db.hosts == 1 {
 				return conn, nil
 			}
 			if conn.Close(ctx); err == nil {
@@ -84,37 +83,76 @@ func (db *DB) Connect(ctx context.Context) (*pgx.Conn, error) {
 	return db.connect(ctx)
 }
 
+// ErrAsynchronous may soon pass, since a failover tool names a standby only some seconds after it has joined.
+var ErrAsynchronous = fmt.Errorf("%w, since no commit waits for a listed standby", ErrUnsafe)
+
 // CheckListed returns ErrUnsafe if one of the URL's hosts is a standby that could lack a confirmed commit when it takes over.
 // It judges only those that answer.
 func (db *DB) CheckListed(ctx context.Context) error {
-	hosts := hostsOf(&db.Pool.Config().ConnConfig.Config)
-	var primary Settings
-	if db.trust.Trial || len(hosts) == 1 || db.Pool.QueryRow(ctx, `SELECT `+settingsColumns).Scan(primary.fields()...) != nil {
+	if db.trust.Trial || db.hosts == 1 {
 		return nil
 	}
-	var asking errgroup.Group
-	for _, host := range hosts {
-		asking.Go(func() error {
+	before, err := db.countConfirming(ctx)
+	if err != nil {
+		return nil
+	}
+	listed := db.listedStandbys(ctx)
+	var addresses []string
+	for _, standby := range listed {
+		if addresses = append(addresses, standby.address); !standby.fsync {
+			return fmt.Errorf("%w, since fsync is off on the standby %s", ErrUnsafe, standby.address)
+		}
+	}
+	// One may have joined or left meanwhile.
+	if after, err := db.countConfirming(ctx); err == nil && len(listed) > max(before, after) {
+		slices.Sort(addresses)
+		return fmt.Errorf("%w (%d of %s): name each in synchronous_standby_names, or take it out of the URL",
+			ErrAsynchronous, len(listed)-max(before, after), strings.Join(addresses, ", "))
+	}
+	return nil
+}
+
+// countConfirming returns how many of the primary's standbys may confirm a commit.
+func (db *DB) countConfirming(ctx context.Context) (int, error) {
+	var now Settings
+	var senders []sender
+	err := db.Pool.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, "0/0").Scan(append([]any{&senders}, now.fields()...)...)
+	return len(slices.DeleteFunc(senders, func(w sender) bool { return !now.isStandby(w) || !now.mayConfirm(w) })), err
+}
+
+type listedStandby struct {
+	address string
+	fsync   bool
+}
+
+// listedStandbys returns the URL's hosts that answer and receive a log. Two may be one server, so they are by the time of its start.
+func (db *DB) listedStandbys(ctx context.Context) map[int64]listedStandby {
+	standbys := map[int64]listedStandby{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, host := range hostsOf(&db.Pool.Config().ConnConfig.Config) {
+		asking.Go(func() {
 			config := db.Pool.Config().ConnConfig
 			useHosts(&config.Config, host)
 			config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsStandby
 			conn, err := pgx.ConnectConfig(ctx, config)
 			if err != nil {
-				return nil
+				return
 			}
 			defer conn.Close(ctx)
-			var fsync bool
+			var started time.Time
+			standby := listedStandby{address: fmt.Sprintf("%s:%d", config.Host, config.Port)}
 			// A reader that shares the primary's disks, as on Aurora, receives no log.
-			switch err := conn.QueryRow(ctx, `SELECT current_setting('fsync')::boolean FROM pg_stat_wal_receiver`).Scan(&fsync); {
-			case err == nil && !fsync:
-				return fmt.Errorf("%w, since fsync is off on the standby %s:%d", ErrUnsafe, config.Host, config.Port)
-			case err == nil && strings.TrimSpace(primary.standbys) == "":
-				return fmt.Errorf("%w, since no commit waits for the standby %s:%d: take that out of the URL", ErrUnsafe, config.Host, config.Port)
+			row := conn.QueryRow(ctx, `SELECT pg_postmaster_start_time(), current_setting('fsync')::boolean FROM pg_stat_wal_receiver`)
+			if row.Scan(&started, &standby.fsync) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				standbys[started.UnixMicro()] = standby
 			}
-			return nil
 		})
 	}
-	return asking.Wait()
+	asking.Wait()
+	return standbys
 }
 
 var errDeposed = errors.New("a commit was given up, since another server has made one meanwhile")

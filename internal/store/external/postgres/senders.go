@@ -6,6 +6,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -32,22 +33,39 @@ const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Name', appli
 // archivers are the names by which PostgreSQL's own tools and Barman's fetch the log for good, and copiers those for one base backup.
 var archivers, copiers = []string{"pg_receivewal", "barman_receive_wal"}, []string{"pg_basebackup", "barman_streaming_backup"}
 
+// unnamedStandby is what a standby calls itself, unless it has been given a name.
+const unnamedStandby = "walreceiver"
+
 // isStandby takes an archiver for one only if the operator has named it.
 func (s Settings) isStandby(w sender) bool {
 	return !w.Logical && (w.Replays || s.names(w.Name) || !s.seesStandbys && !slices.Contains(archivers, w.Name) && !slices.Contains(copiers, w.Name))
 }
 
-// checkSenders returns an error if the end of a commit's wait might not mean that a standby has it.
-func (s Settings) checkSenders(senders []sender) error {
+// mayConfirm reports whether synchronous_standby_names matches a sender.
+func (s Settings) mayConfirm(w sender) bool { return s.names("*") || s.names(w.Name) }
+
+// checkSenders returns an error if the end of a commit's wait might not mean that a standby has it. The URL has so many hosts.
+func (s Settings) checkSenders(senders []sender, hosts int) error {
+	const advice = "name only standbys in synchronous_standby_names, or grant pg_read_all_stats to the role"
 	if !slices.ContainsFunc(senders, s.isStandby) {
 		return errAlone
 	}
+	var known int
+	strangers := map[string]bool{} // of which only the name can be seen. One that has connected again may have two sessions.
 	for _, w := range senders {
-		// To stop for a copier would make each new standby an outage.
-		if !s.isStandby(w) && !slices.Contains(copiers, w.Name) && !s.seesStandbys && (s.names("*") || s.names(w.Name)) {
-			return fmt.Errorf("%w, since %q is no standby, and may confirm one: name only standbys in synchronous_standby_names, "+
-				"or grant pg_read_all_stats to the role", ErrUnsafe, w.Name)
+		switch {
+		case s.seesStandbys || !s.mayConfirm(w):
+		case slices.Contains(copiers, w.Name): // to stop for one would make each new standby an outage
+		case !s.isStandby(w):
+			return fmt.Errorf("%w, since %q is no standby, and may confirm one: "+advice, ErrUnsafe, w.Name)
+		case w.Name == unnamedStandby || s.names(w.Name):
+			known++
+		default:
+			strangers[w.Name] = true
 		}
+	}
+	if hosts > 1 && len(strangers) > 0 && known+len(strangers) >= hosts {
+		return fmt.Errorf("%w, since more may confirm one than the URL has standbys, among them %q: "+advice, ErrUnsafe, slices.Sorted(maps.Keys(strangers)))
 	}
 	return nil
 }

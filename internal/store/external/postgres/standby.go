@@ -35,17 +35,18 @@ const (
 	// serverKey is where it keeps the time at which its server started, which tells servers apart even behind one address.
 	serverKey = "server"
 
-	// waitsForStandby looks at a session for a good part of a second, and gives a row as soon as it waits. The server does the
-	// repeating, since a wait may be far shorter than a round trip. Only the login's own role may see it.
+	// waitsForStandby looks at a session every millisecond, and gives a row as soon as it waits. The server does the repeating,
+	// since a wait may be far shorter than a round trip. Only the login's own role may see it.
 	waitsForStandby = `SET LOCAL ROLE NONE; SET LOCAL jit = off; SET LOCAL statement_timeout = 0;
-		SELECT FROM (SELECT generate_series(1, 200000) AS look) AS looks, pg_stat_get_activity(%s + 0 * look)
+		SELECT FROM (SELECT look, pg_sleep(0.0005) FROM generate_series(1, 250) AS look) AS looks, pg_stat_get_activity(%s + 0 * look)
 		WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' LIMIT 1`
 
-	// As a rule the first commit is seen. Commits are said not to wait only after so many were watched, for so long.
+	// Commits are said not to wait only after so many were watched, for so long.
 	leastCommits, leastWatch = 30, time.Second
-	// A standby on fast storage may answer before the watcher has had a core. So the commits after the first few carry
+	// A standby on fast storage may always answer between two looks. So after a few empty commits, and some time, the next ones carry
 	// a message in the write-ahead log, which doubles so many times, and takes the standby longer and longer.
-	emptyCommits, firstPadding, paddedCommits = 4, 32 << 10, 9
+	emptyCommits, emptyTime     = 4, 10 * time.Millisecond
+	firstPadding, paddedCommits = 32 << 10, 9
 	// Once that has been in vain, commits most likely don't wait. It is not tried again for paddingRest, or it would fill the server's disk.
 	paddingRest = time.Minute
 	// keptLoads is more than the connections, each of which may have its own time of loading.
@@ -71,7 +72,7 @@ func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 	session := other.Conn().PgConn()
 	pad := time.Since(*db.paddedInVain.Load()) > paddingRest
 	watching := fmt.Sprintf(waitsForStandby, session.CustomData()[processKey])
-	for n, began := 0, time.Now(); n < leastCommits || time.Since(began) < leastWatch; {
+	for n, padded, began := 0, 0, time.Now(); n < leastCommits || time.Since(began) < leastWatch; {
 		// The watch is sent first, and spans the commits. So it misses none, however seldom this process runs.
 		watch, ended := conn.Conn().PgConn().Exec(ctx, watching), make(chan error, 1)
 		var results []*pgconn.Result
@@ -81,7 +82,16 @@ func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 			ended <- err
 		}()
 		for ; err == nil && len(ended) == 0; n++ {
-			err = commitWatched(ctx, session, n, pad)
+			statement := flush
+			switch {
+			case n < emptyCommits || time.Since(began) < emptyTime:
+			case pad && padded < paddedCommits:
+				statement += fmt.Sprintf(`, pg_logical_emit_message(true, 'sliceproof', repeat(' ', %d))`, firstPadding<<padded)
+				padded++
+			case n > leastCommits:
+				process.Sleep(ctx, time.Millisecond)
+			}
+			err = commitWatched(ctx, session, statement)
 		}
 		if err := cmp.Or(err, <-ended); err != nil || results[len(results)-1].CommandTag.RowsAffected() > 0 {
 			return err
@@ -93,15 +103,8 @@ func (db *DB) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 	return errNoWait
 }
 
-// commitWatched makes one of seeWait's commits, after so many earlier ones.
-func commitWatched(ctx context.Context, session *pgconn.PgConn, earlier int, pad bool) error {
-	statement := flush
-	switch misses := earlier - emptyCommits; {
-	case pad && misses >= 0 && misses < paddedCommits:
-		statement += fmt.Sprintf(`, pg_logical_emit_message(true, 'sliceproof', repeat(' ', %d))`, firstPadding<<misses)
-	case earlier > leastCommits:
-		process.Sleep(ctx, time.Millisecond)
-	}
+// commitWatched makes one of seeWait's commits.
+func commitWatched(ctx context.Context, session *pgconn.PgConn, statement string) error {
 	results, err := session.Exec(ctx, `BEGIN; SELECT pg_backend_pid(); `+statement+`; COMMIT`).ReadAll()
 	if err == nil && string(results[1].Rows[0][0]) != session.CustomData()[processKey] {
 		return errShared
@@ -125,8 +128,8 @@ func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Setti
 			return err
 		case !after.loaded.Equal(before.loaded):
 			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
-		case before.checkSenders(senders) != nil:
-			return before.checkSenders(senders)
+		case before.checkSenders(senders, db.hosts) != nil:
+			return before.checkSenders(senders, db.hosts)
 		case !before.seesStandbys || before.isReplicated(senders):
 			return nil
 		case !process.Sleep(ctx, pause):
