@@ -294,3 +294,19 @@ func TestASmallBulkJobIsOnTimeThoughLiveWorkFillsTheCluster(t *testing.T) {
 	j := s.mustSubmitJob(0, service.Bulk, 3000, time.Minute)
 	s.expectDoneInTime(j, func(d time.Duration) { s.trade(d, 6000, 0) })
 }
+
+func TestTheClustersOpenJobsAreBoundedAndNoTenantIsShutOut(t *testing.T) {
+	for name, c := range map[string]struct{ tenants, jobs, lineBytes int }{"many": {24, 1000, 100}, "large": {30, 16, 1 << 30}} {
+		s := newStory(t, "a")
+		for i := range c.tenants * c.jobs {
+			key := queue.Key{Tenant: strconv.Itoa(i % c.tenants), ID: strconv.Itoa(i)}
+			s.planner.SetJob(s.now, queue.Job{Key: key, Model: theModel, Class: service.Bulk, Due: s.now.Add(100 * night), Unloaded: 1, InputBytes: c.lineBytes})
+		}
+		for tenant, want := range map[string]bool{"0": false, "another": true} {
+			verdict := s.planner.AdmitJob(s.now, service.Ask{Tenant: tenant, Job: "j", Model: theModel, Class: service.Bulk, Count: 1, Within: 100 * night})
+			if verdict.Admitted != want {
+				t.Errorf("beside %s jobs, tenant %s got %+v", name, tenant, verdict)
+			}
+		}
+	}
+}

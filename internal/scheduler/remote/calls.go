@@ -13,7 +13,7 @@ var gateways = []cluster.Role{cluster.Gateway}
 
 // The calls that the elected scheduler answers for gateways.
 var (
-	GrantCall    = rpc.Method[GrantRequest, GrantReply]{Path: "/scheduler/grant", Callers: gateways}
+	GrantCall    = rpc.Method[GrantRequest, GrantReply]{Path: "/scheduler/grant", Callers: gateways, MaxReply: 64 << 20}
 	JobCall      = rpc.Method[service.Ask, JobReply]{Path: "/scheduler/job", Callers: gateways}
 	ReleaseCall  = rpc.Method[service.Ask, proverapi.None]{Path: "/scheduler/release", Callers: gateways}
 	RoomCall     = rpc.Method[RoomRequest, string]{Path: "/scheduler/room", Callers: gateways}

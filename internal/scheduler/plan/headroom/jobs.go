@@ -15,6 +15,9 @@ import (
 // AdmitJob applies the test to a whole job, which may be larger than any gateway's share of the headroom. It returns
 // nil while the job's version is being loaded or measured.
 func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
+	if !h.hasRoomForJob(ask.Tenant) {
+		return &admission.Verdict{Busy: service.Busy{RetryAfter: 10 * time.Second}}
+	}
 	v, grant := h.catalog.Version(ask.Model), h.grant(1, true)
 	terms, known := grant.Terms[ask.Model]
 	if !known || !h.clock.Warm() {
@@ -27,6 +30,22 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	all.Renew(h.clock.Now, grant)
 	permit, busy := all.Admit(h.clock.Now, ask)
 	return &admission.Verdict{Admitted: permit != nil, Busy: busy}
+}
+
+// However fast the provers are, every tick goes through the open jobs, and one message lists all of their pieces.
+const maxJobs, maxJobBytes = 25_000, 512 << 30
+
+// hasRoomForJob reports whether a tenant holds under a quarter of what is left of those bounds. So some is always left for others.
+func (h *Headroom) hasRoomForJob(tenant string) bool {
+	var jobs, bytes int64
+	for _, j := range h.requests.Jobs() {
+		weight := int64(1)
+		if j.Key.Tenant == tenant {
+			weight += 4
+		}
+		jobs, bytes = jobs+weight, bytes+weight*int64(j.Unloaded)*int64(j.InputBytes)
+	}
+	return jobs < maxJobs && bytes < maxJobBytes
 }
 
 // kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
