@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/placement"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/service"
 )
 
 // reviseRefusal reports a version's refusal once, and again only if the reason changes.
@@ -89,8 +90,25 @@ func (c *Catalog) WhyNoRoom(before, after []shape.Digest) string {
 		}
 		return bytes
 	}
-	if bytes := lacking(after); c.clock.Warm() && len(c.fleet.Live()) > 0 && bytes > lacking(before) {
+	if !c.clock.Warm() || len(c.fleet.Live()) == 0 {
+		return ""
+	}
+	if bytes := lacking(after); bytes > lacking(before) {
 		return "the provers can't hold it beside the other active versions: " + c.needed(bytes)
 	}
+	bulk := c.withLongJobs()
+	if bytes := lacking(slices.Concat(after, bulk)); bytes > lacking(slices.Concat(before, bulk)) {
+		return "the provers can't hold it until an earlier version's bulk jobs have ended or been cancelled: " + c.needed(bytes)
+	}
 	return ""
+}
+
+// withLongJobs lists the versions whose bulk work would keep their memory for over a deadline.
+func (c *Catalog) withLongJobs() (models []shape.Digest) {
+	for _, v := range c.Versions {
+		if v.BulkPrice*float64(v.Queue.OpenIn(service.Bulk)) > c.clock.Mark(1) {
+			models = append(models, v.Model)
+		}
+	}
+	return models
 }
