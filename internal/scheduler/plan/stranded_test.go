@@ -162,6 +162,11 @@ func TestTheLossOfAnyOneProverMakesNothingLate(t *testing.T) {
 	}
 }
 
+func TestTheLossOfNearlyAllTheCapacityMakesNothingLate(t *testing.T) {
+	t.Parallel()
+	loseTheFastest(t, 16, 1, 114*time.Second).expectOnTime()
+}
+
 func loseTheFastest(t *testing.T, fast, slow float64, after time.Duration) *sim {
 	provers := []*simProver{separate(1, fast)[0], separate(2, slow)[1]}
 	s := newCluster(t, 1, prompt, provers)

@@ -94,7 +94,11 @@ func (h *Headroom) survivable(v *catalog.Version, mark float64, used usage) floa
 	if steady.Pool.Spare == 1 || h.clock.Target.Seconds() > h.clock.Mark(clock.StandardMark) {
 		return math.Inf(1)
 	}
-	return max(steady.Pool.Spare*h.clock.Mark(mark)-steady.Tail, leastLoad(v, used)*mark/clock.AdmitMark)
+	spare := steady.Pool.Spare
+	if spare < 1.0/capacity.VerySlow {
+		spare /= 2 // such provers are timed mostly on short tasks, whose messages hide much of their slowness
+	}
+	return max(spare*h.clock.Mark(mark)-steady.Tail, leastLoad(v, used)*mark/clock.AdmitMark)
 }
 
 // lightLoad is the backlog that a light load needs: a batch of each version being proved while the next fills.
