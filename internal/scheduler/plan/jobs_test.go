@@ -310,3 +310,59 @@ func TestTheClustersOpenJobsAreBoundedAndNoTenantIsShutOut(t *testing.T) {
 		}
 	}
 }
+
+// The only prover can hold one of the two versions.
+func TestASwitchThatABulkJobWouldShutOutIsRefused(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(1, 4))
+	s.provers[0].forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 150<<20, 150<<20 }
+	s.mustPublish(scorer(0), scorer(1))
+	s.steadily(time.Minute, 1)
+	old, next := []shape.Digest{s.models[0].digest}, []shape.Digest{s.models[1].digest}
+	j := s.mustSubmitJob(0, service.Bulk, 100_000, night)
+	whyNoRoom := func(before, after []shape.Digest) string {
+		s.planner.Describe(s.now, next[0], s.models[1].Model, s.models[1].costs)
+		return s.planner.WhyNoRoom(before, after)
+	}
+	s.idle(time.Second)
+	if why := whyNoRoom(old, next); !strings.Contains(why, "bulk jobs") || whyNoRoom(next, old) != "" {
+		t.Errorf("only the switch away from the job's version should be refused: %q", why)
+	}
+	for j.decided < 80_000 {
+		s.idle(time.Second)
+	}
+	if why := whyNoRoom(old, next); why != "" {
+		t.Error("the job is nearly done, but:", why)
+	}
+}
+
+func TestABulkJobKeepsItsRoomWhileItsVersionIsLoading(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(1, 4))
+	s.mustPublish(scorer(0), scorer(1))
+	s.fillWithBulk(10 * time.Minute)
+	s.idle(time.Second)
+	halts["no prover has it"](s, s.provers[0])
+	if s.idle(3 * time.Second); s.submitJob(1, s.models[1], service.Bulk, s.jobs[0].lines/2, 10*time.Minute) != nil {
+		t.Error("its time was given to another")
+	}
+}
+
+func TestABulkJobWithTheSoonestDeadlineThatIsAcceptedIsOnTime(t *testing.T) {
+	for _, provers := range []int{1, 8} {
+		t.Run(fmt.Sprint(provers), func(t *testing.T) { sendTightJobs(t, provers) })
+	}
+}
+
+func sendTightJobs(t *testing.T, provers int) {
+	t.Parallel()
+	s := newExchange(t, 2, provers, 4)
+	others := func(d time.Duration) { s.trade(d, 2, 20) }
+	for range 100 {
+		var j *simJob
+		for within := time.Second; j == nil; within += time.Second / 4 {
+			j = s.submitJob(0, s.version(), service.Bulk, 10, within)
+		}
+		if others(j.Due.Sub(s.now)); j.ended.IsZero() {
+			t.Fatal("a job was late that was due in", j.Due.Sub(j.Accepted))
+		}
+	}
+}

@@ -133,7 +133,7 @@ func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work fl
 		case v.Menu != nil:
 			work += v.Menu.Short().Closed(unloaded+loaded) * team.Overlap(v.Team)
 			f(j, work)
-		case v.Displaced:
+		case v.Displaced || v.Refusal == "": // it waits for memory, or is being loaded
 			work += v.BulkPrice * float64(unloaded+loaded)
 			f(j, work)
 		}

@@ -70,6 +70,12 @@ func (w *Waiting) Companions(within time.Duration) int {
 	return w.Len()
 }
 
+// JobDueBy reports whether the first request is a line of a job whose deadline is no later than the given time.
+func (w *Waiting) JobDueBy(t time.Time) bool {
+	j := w.requests[0].job
+	return j != nil && !j.Due.After(t)
+}
+
 // Len counts the requests.
 func (w *Waiting) Len() int { return len(w.requests) }
 
