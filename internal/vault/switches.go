@@ -68,10 +68,9 @@ func (v *Vault) logSwitches(ctx context.Context, active store.Active) error {
 	if err != nil {
 		return err
 	}
-	name, logged := fmt.Sprint("switches-", incarnation.Counter), map[string]int64{}
-	if data, err := v.Cached(ctx, store.Digest{}, name); err == nil {
-		codec.Unmarshal(data, &logged) // at worst all are recorded again
-	} else if !errors.Is(err, store.ErrNotFound) {
+	name := fmt.Sprint("switches-", incarnation.Counter)
+	logged, err := v.readLogged(ctx, name)
+	if err != nil {
 		return err
 	}
 	var notices []logproof.Notice
@@ -87,7 +86,38 @@ func (v *Vault) logSwitches(ctx context.Context, active store.Active) error {
 	if err := v.announce(ctx, notices...); err != nil {
 		return err
 	}
-	return v.PutCached(ctx, store.Digest{}, name, codec.Marshal(logged))
+	return v.writeLogged(ctx, name, logged)
+}
+
+// namesPerValue of the longest names fit in one cached value. The rest go on in others, each with one more "+" in its name.
+const namesPerValue = store.MaxCached / 150
+
+func (v *Vault) readLogged(ctx context.Context, name string) (map[string]int64, error) {
+	for logged := map[string]int64{}; ; name += "+" {
+		data, err := v.Cached(ctx, store.Digest{}, name)
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return nil, err
+		}
+		var part map[string]int64
+		codec.Unmarshal(data, &part) // at worst its switches are recorded again
+		if maps.Copy(logged, part); len(part) < namesPerValue {
+			return logged, nil
+		}
+	}
+}
+
+func (v *Vault) writeLogged(ctx context.Context, name string, logged map[string]int64) error {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(logged)), namesPerValue) {
+		part := map[string]int64{}
+		for _, model := range names {
+			part[model] = logged[model]
+		}
+		if err := v.PutCached(ctx, store.Digest{}, name, codec.Marshal(part)); err != nil {
+			return err
+		}
+		name += "+"
+	}
+	return nil
 }
 
 // switchesOf returns those that have made the active versions, in order.
