@@ -279,7 +279,7 @@ func TestAnAcceptedBulkJobOutlastsAZoneThatIsLostAfterAFlood(t *testing.T) {
 func TestSmallBulkJobsThatAreDueSoonHaveNoLiveWorkRefused(t *testing.T) {
 	t.Parallel()
 	s := newExchange(t, 0, 8, 4)
-	for i := range time.Duration(200) {
+	for i := range time.Duration(300) {
 		s.submitJob(0, s.models[0], service.Bulk, 10, (2+i%20)*time.Second)
 		s.trade(time.Second, 400, 0)
 	}
@@ -357,12 +357,31 @@ func sendTightJobs(t *testing.T, provers int) {
 	s := newExchange(t, 2, provers, 4)
 	others := func(d time.Duration) { s.trade(d, 2, 20) }
 	for range 100 {
-		var j *simJob
-		for within := time.Second; j == nil; within += time.Second / 4 {
-			j = s.submitJob(0, s.version(), service.Bulk, 10, within)
-		}
+		j := s.submitTightJob()
 		if others(j.Due.Sub(s.now)); j.ended.IsZero() {
 			t.Fatal("a job was late that was due in", j.Due.Sub(j.Accepted))
 		}
 	}
+}
+
+func TestABulkJobWithTheSoonestDeadlineOutlastsAStall(t *testing.T) {
+	s := newCluster(t, 1, prompt, separate(1, 4))
+	s.mustPublish(smallModel(0))
+	s.provers[0].delay = func(a *workload.Attempt) time.Time {
+		if a.Kind == shape.Stack && a.Task.Copies == 0 {
+			return never(a)
+		}
+		return s.now
+	}
+	j := s.submitTightJob()
+	if s.idle(j.Due.Sub(s.now)); j.ended.IsZero() {
+		t.Error("a job was late that was due in", j.Due.Sub(j.Accepted))
+	}
+}
+
+func (s *sim) submitTightJob() (j *simJob) {
+	for within := step; j == nil; within += 4 * step {
+		j = s.submitJob(0, s.version(), service.Bulk, 10, within)
+	}
+	return j
 }

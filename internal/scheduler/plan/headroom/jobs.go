@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/timetable"
 	"github.com/sliceproof/sliceproof/internal/service"
 )
 
@@ -69,7 +70,9 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 			ahead = work
 		}
 	})
-	room := min(h.spare(mark, due, kept)-ahead-menu.Cover(ask.Count).Tail, behind)
+	// Its last batch may stall, and then wait for others to share a stack. The mark leaves no time for that before a near deadline.
+	last := menu.Cover(ask.Count)
+	room := min(h.spare(mark, due.Add(-timetable.MaxWait-clock.Duration(last.Stall)), kept)-ahead-last.Tail, behind)
 	if work := menu.Closed(ask.Count); work > room {
 		wait := min(max(clock.Duration(work-room), time.Second), time.Minute)
 		return &admission.Verdict{Busy: service.Busy{Fit: int(float64(ask.Count) * max(0, room) / work), RetryAfter: wait}}
