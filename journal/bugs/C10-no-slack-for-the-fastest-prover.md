@@ -29,3 +29,15 @@ No request fails even then, because none does while the provers are working thro
 **Narrowed since.** A light load now gets extra room from its gateway, so the floor need only fit the quickest batches. With 8 cores beside 1 the worst p99 is 68 s, where it was 94. With 16 beside 1 it is 101, where it was 167.
 Those fleets deliver less under a flood: 0.78 and 0.70 of their capacity, where they had 0.85 and 0.79. That is why we stop here: the small prover needs 17 s for each second of backlog, so it can cover 5 s, and batches that short are mostly fixed cost.
 Under a target of 67 s the lower floor halved the throughput, so a target of over half the deadline has no such bound.
+
+**Narrowed again.** The floor was not what held the backlog of 16 cores beside 1. The planner took the small prover for 11% of the fleet, where it had 6%, and after the loss it forecast 58 s for about 95 s of work.
+We think that messages hide its slowness on the short tasks that it gets. So a spare share of under an eighth now counts for half (`survivable`).
+
+| Cores | Worst p99 after the loss, before and now | Results a second in a flood, before and now |
+|---|---|---|
+| 8 and 1 | 72 s, 72 s | 953, 886 |
+| 16 and 1 | 105 s, 71 s | 1,488, 1,330 |
+| 32 and 1 | 157 s, 76 s | 2,116, 1,774 |
+
+`TestTheLossOfNearlyAllTheCapacityMakesNothingLate` now passes. **World 31045 still fails**, and is the marked test. It loses half of its capacity, and half a minute later 85% of the rest.
+Its backlog of 33 s was allowed by the floor, which grows with the fixed costs of its thirty versions. Without that floor they are refused on a healthy fleet ([W1](W1-many-versions-counted-as-a-flood.md)).

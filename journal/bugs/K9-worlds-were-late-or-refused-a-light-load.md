@@ -84,3 +84,14 @@ After [the changes for live waits](../slow-start.md), five of the 2,000 worlds o
 **What is still open.** Those five, and the eleven, which we have not traced to their ends. World 1201695 now passes, so the marked test plays 31586.
 
 **Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.
+
+**A fresh attempt.** World 1201695 is now among those that must always pass. Of the five, 31229 passes by chance, and the other four still fail.
+We halved the pacer's share for fixed costs while the cluster was full and two targets behind, and offered each small world half of its capacity in eight draws.
+
+| World | Draws that refused some, before and with that | The most refused |
+|---|---|---|
+| 31229 | 2, 2 | 0.01% |
+| 31586 | 4, 1 | 0.25%, then 0.08%. Live p99 grew from about 6 s to 9 |
+| 31700 | 8, 8 | 32%, exactly as before. So the pacer is not what sizes its batches |
+
+It was undone. `make check-worlds` takes about seven core-hours, and was not run whole.

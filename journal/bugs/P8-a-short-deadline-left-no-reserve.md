@@ -22,3 +22,6 @@ but 13 seeds were still over 1%, the test still failed, and the cluster accepted
 
 **Traced further.** Three more causes: the trial's keys were taken for the cost of rows; the flood's first fifty requests were split over two lanes, each with its own fixed cost; and a trial that was mostly hashing showed a third of the capacity.
 [With those fixed](../cold-start.md) the light tenant has 0.4% refused over 30 seeds, and the four seeds of the test pass. Three of the thirty are still over 1%, in `TestEveryFloodUnderAShortDeadlineRefusesNoLightTenant`.
+
+**A fresh attempt.** In the two seeds that we traced, the light tenant is refused for the second in which its own batch closes, since the next would not be done in time by the cold forecast.
+We kept such a batch open while the provers had other work. Of 300 seeds, 35 were then over 1%, in place of 50. That cures nothing, and could hold live batches back in any deep queue, so it was undone.
