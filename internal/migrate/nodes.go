@@ -131,6 +131,14 @@ func checkDrained(ctx context.Context, m *migration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	open, err := m.fenceIfDrained(ctx)
+	var failed int
+	if open > 0 && err == nil {
+		failed, err = m.vault.FailStranded(ctx)
+	}
+	if failed > 0 {
+		m.note("warning: failed %d open requests of release 0.1.0, which can't run beside what has been encrypted since", failed)
+		open, err = m.fenceIfDrained(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration`, on both kinds of storage.
 
-**Cost.** A request of 0.1.0 that is open beside encrypted data can no longer get its result.
+**Cost.** A request of 0.1.0 that is open beside encrypted data can no longer get its result. `store migrate` fails it explicitly, or it would block the migration for good.

@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"strings"
@@ -114,6 +116,13 @@ func TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration(t *testing.
 			storetest.AcceptPatiently(t.Context(), vault.New(stores, vault.NoMaster), r, version)
 			n.stop(t)
 			checkFirstReleaseIsShutOut(t, n.Network)
+			n.Refused(t, "requests are open (1)", migrate) // of the two, since no release can finish the older
+			n.startWith(t, e2e.Binary())
+			var stranded struct{ ID string }
+			e2e.Check(t, json.Unmarshal([]byte(n.Open), &stranded))
+			if outcome := n.outcome(t, stranded.ID); !bytes.Contains(outcome, []byte("only release 0.1.0 could prove it")) {
+				t.Errorf("its outcome is %s", outcome)
+			}
 		})
 	}
 }
