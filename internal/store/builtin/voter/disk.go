@@ -43,7 +43,7 @@ type Disk struct {
 	self, count int
 	name        string
 	incarnation uint64            // the current one's ID; a log of any other counts as empty
-	unusable    bool              // Position found the log damaged, or the log belongs to an older incarnation
+	unusable    bool              // Position found the log damaged, or another store's
 	shown       recovery.Position // what Position last returned for the present files
 	known       recovery.Position // the log's end when it was last read or written
 	applied     recovery.Position // how far Position last found the state
@@ -146,7 +146,7 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 		})
 	}
 	d.carried.Store(carried)
-	d.unusable, d.shown = errors.Is(err, ErrNoLog), last
+	d.unusable, d.shown = errors.Is(err, ErrNoLog) && !errors.Is(err, errGivenUp), last
 	if !MayPass(err) {
 		d.known = last
 	}
@@ -182,17 +182,22 @@ func (d *Disk) Promised() (p *store.Contents, _ error) {
 	return p, err
 }
 
+// Install deletes a state that is errGivenUp, since no erasure would reach its inputs and keys.
+var errGivenUp = errors.New("the log is another incarnation's")
+
 func (d *Disk) inspect(f func(*contents) error) error {
 	return inspectStopped(d.dir, func(c *contents) error {
-		if !c.owner.includes(d.name, d.incarnation) {
-			return errors.New("the log is another store's, or another incarnation's")
+		if c.owner.Store != d.name {
+			return errors.New("the log is another store's")
+		} else if !c.owner.includes(d.name, d.incarnation) {
+			return errGivenUp
 		}
 		return f(c)
 	})
 }
 
 // Enter moves the voter into an incarnation. It has no log there, unless Carry was called first.
-func (d *Disk) Enter(incarnation uint64) { d.incarnation, d.unusable = incarnation, true }
+func (d *Disk) Enter(incarnation uint64) { d.incarnation = incarnation }
 
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then
 // takes effect in one step, when the store's record of its incarnation is replaced.
