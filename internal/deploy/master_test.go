@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // replacedMasterKey returns a folder whose master key has been replaced by {2}, and a copy from before that has since taken a step of its own.
@@ -65,5 +66,16 @@ func TestAnOldFolderChangesNoSecretOfKubernetes(t *testing.T) {
 		if (err == nil) != want || bytes.Contains(said, []byte("applied")) != want {
 			t.Errorf("from the newest folder: %t; it ended with %v, and said %s", want, err, said)
 		}
+	}
+}
+
+func TestAMasterKeyThatTheEarlierReleaseRetiredIsRefused(t *testing.T) {
+	knownbug.Expect(t, "SS7")
+	dir, _ := replacedMasterKey(t)
+	if err := Edit(dir, func(l *Layout) error { l.RetiredMasterKeys = nil; return nil }); err != nil { // which release 0.2.0 did not write
+		panic(err)
+	}
+	if _, err := AddMasterKey(t.Context(), dir, pki.MasterKey{1}); err == nil {
+		t.Error("it has become the cluster's again")
 	}
 }

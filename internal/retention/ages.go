@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ type mark struct {
 type savedMarks struct {
 	Reading
 	Marks []mark
+	// Outage says that the outcomes could not be read then, so the time until the next reading does not count.
+	Outage bool `cbor:",omitempty"`
 }
 
 const marksName = "retention"
@@ -33,6 +36,7 @@ const marksName = "retention"
 type ages struct {
 	marks   map[store.Head]time.Duration // by the stopwatch of now
 	now     Reading                      // the last
+	outage  bool                         // at that reading
 	savedAt time.Duration
 }
 
@@ -46,17 +50,23 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	unreadable := k.checkReadable(ctx, head.Number)
 	now, err := k.Stopwatch(ctx)
 	if err != nil {
 		return 0, err
 	}
-	k.retime(now, k.list(), saved)
+	k.retime(now, unreadable != nil, k.list(), saved)
 	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number > head.Number || h.Number < k.keyless })
 	_, marked := k.marks[head.Head()]
 	if marked = marked || head.Number == 0; !marked {
 		k.marks[head.Head()] = now.Elapsed
 	}
 	k.thin()
+	if k.outage || saved.Outage {
+		if err := cmp.Or(k.saveMarks(ctx), unreadable); err != nil {
+			return 0, err
+		}
+	}
 	var old store.Head
 	for h, by := range k.marks {
 		if k.Vault.Retention > 0 && now.Elapsed-by >= k.Vault.Retention && h.Number > old.Number {
@@ -77,12 +87,28 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 	return old.Number, err
 }
 
-// retime puts the marks of some lists on the stopwatch of a later reading. The time since a list's own reading counts only if it is on that stopwatch.
-func (a *ages) retime(now Reading, lists ...savedMarks) {
-	a.marks, a.now = map[store.Head]time.Duration{}, now
+// checkReadable reads the oldest segment that is kept, which is the first to move to a cold bucket. It takes the loss of that
+// for no outage, or nothing would ever age again.
+func (k *Keeper) checkReadable(ctx context.Context, head uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, min(max(cmp.Or(k.Vault.Retention/50, passTime), 2*time.Second), passTime/2))
+	defer cancel()
+	expired, err := k.Vault.Expired(ctx)
+	if err == nil && expired.Segment < head {
+		_, err = k.Vault.Segment(ctx, expired.Segment+1)
+	}
+	if err == nil || store.IsLoss(err) {
+		return nil
+	}
+	return fmt.Errorf("no outcome ages while they can't be read: %w", err)
+}
+
+// retime puts the marks of some lists on the stopwatch of a later reading. The time since a list's own reading counts only if it is on that stopwatch,
+// and neither was in an outage.
+func (a *ages) retime(now Reading, outage bool, lists ...savedMarks) {
+	a.marks, a.now, a.outage = map[store.Head]time.Duration{}, now, outage
 	for _, list := range lists {
 		shift := now.Elapsed - list.Elapsed
-		if list.Stopwatch == now.Stopwatch {
+		if list.Stopwatch == now.Stopwatch && !outage && !list.Outage {
 			shift = min(shift, 0)
 		}
 		for _, m := range list.Marks {
@@ -107,7 +133,7 @@ func (a *ages) thin() {
 
 // list has the oldest mark first.
 func (a *ages) list() savedMarks {
-	list := savedMarks{Reading: a.now}
+	list := savedMarks{Reading: a.now, Outage: a.outage}
 	for h, by := range a.marks {
 		list.Marks = append(list.Marks, mark{h, by})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -311,4 +312,43 @@ func TestTheRingForgetsANoticeThatAGoOnHasLost(t *testing.T) {
 	if notices := must(w.below.Keyring(w.ctx, store.Keyring{})).Notices; notices[store.OfExpiry] != 2 || notices["rival"] != 3 {
 		t.Error("the ring names the segments", notices)
 	}
+}
+
+// unreadable stores give no segment.
+type unreadable struct {
+	store.Store
+	why error
+}
+
+func (s unreadable) Segment(context.Context, uint64) (*store.Segment, error) {
+	return nil, store.Unavailable(s.why)
+}
+
+func TestNoOutcomeAgesWhileItsBucketIsDown(t *testing.T) {
+	for why, want := range map[error]store.State{store.ErrCold: store.Decided, store.ErrColdLost: store.Absent} {
+		t.Run(why.Error(), func(t *testing.T) {
+			w := newWorld(t)
+			w.decide(w.accept(0, 1))
+			w.run(40)
+			w.keeper.Vault.Store = unreadable{w.below, why}
+			for range 50 {
+				w.sleep(2)
+				w.keeper.Pass(w.ctx)
+			}
+			w.restart()
+			w.run(56)
+			w.expect("after the outage", want)
+			w.run(10)
+			w.expect("once it has been on offer for the retention", store.Absent)
+		})
+	}
+}
+
+func TestAnOutcomeThatNoKeeperHasTimedGoesAtItsAge(t *testing.T) {
+	w := newWorld(t)
+	knownbug.Expect(t, "SS6")
+	w.decide(w.accept(0, 1))
+	w.sleep(200)
+	w.run(10)
+	w.expect("at twice its retention", store.Absent)
 }

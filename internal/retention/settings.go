@@ -133,3 +133,8 @@ func (s Settings) Longest(fallback time.Duration) time.Duration {
 	}
 	return longest
 }
+
+// Declarers lists the nodes that have declared one, and so have run in this incarnation.
+func (s Settings) Declarers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(node string) bool { return s[node] == unknown })
+}

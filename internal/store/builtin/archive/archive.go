@@ -26,7 +26,7 @@ import (
 )
 
 // ErrMissing means that the archive has no sound copy of what was asked for.
-var ErrMissing error = &rpc.Error{Code: "missing", Message: "not in this store's archive"}
+var ErrMissing error = &rpc.Error{Code: store.MissingCode, Message: "not in this store's archive"}
 
 // An Archive is safe for concurrent use, except that only one goroutine may call
 // Advance, Mend and Close.
