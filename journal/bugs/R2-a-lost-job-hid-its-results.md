@@ -11,3 +11,14 @@
 **Tests.** `TestALostJobKeepsItsDecidedLines`, and `TestARollbackExcusesOnlyTheRecordsOfItsOwnJobs` for the judge.
 
 **The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost.
+
+**Why open work stays lost.** The database has the only copy of a lone request's input, and of a job's acceptance or cancellation until its first outcome. The bucket has just their count. Two histories that differ in one claim leave the same bucket, so no go-on can bring back the right one.
+Only storing more would help. These were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Write each input to the bucket before its commit | A go-on could not tell an accepted request from its rival that got 409, or from one that got 429 |
+| Write it after the commit, before the 202 | Any gateway may confirm the request, so each would have to copy every input. All inputs would then stay in the bucket, unless its keys get a new right to delete. And a go-on would give a second outcome to a request whose first has expired |
+| Let a scheduler copy all open work every few seconds | Most requests end sooner. A job would come back without its cancellation |
+
+The second copy of open work is the synchronous standby, and a go-on is for when that is lost too. `TestAnOpenRequestOutlastsItsDatabase` is expected to fail.

@@ -66,13 +66,13 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 		err = r.markOrRewind(ctx)
 	}
 	if err == nil {
-		err = r.checkIndexed(ctx)
+		err = r.hastily(ctx, r.checkIndexed)
 	}
 	if err == nil {
 		err = r.loadKeyring(ctx, datedKeyring{}, nil)
 	}
 	if err == nil {
-		err = r.rederive(ctx)
+		err = r.hastily(ctx, r.rederive)
 	}
 	if err != nil {
 		return done, err

@@ -471,3 +471,16 @@ func TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase(t *testing.T) {
 		t.Error("the job is lost")
 	}
 }
+
+func TestAnOpenRequestOutlastsItsDatabase(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "R2")
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	storetest.AcceptPatiently(t.Context(), s, storetest.Request(1, v), v)
+	emptyDatabase(t, config)
+	if check(goOn(t, config)); stateOf(t, open(t, config), 1) != store.Open {
+		t.Error("the request is lost")
+	}
+}

@@ -26,6 +26,7 @@ type repair struct {
 	ring     store.Keyring // the new incarnation's
 	origin   uint64        // the incarnation that the database's jobs are from
 	open     *openWork     // nil until the log is extended
+	hasty    bool          // whether its steps are tentative
 	hadPlain bool          // whether it has deleted rows of release 0.1.0
 }
 
@@ -51,7 +52,7 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 	unhurried := readValue(new(string), `SELECT set_config('idle_in_transaction_session_timeout', $1, true)`, fmt.Sprint(limit.Milliseconds()))
 	return r.commitAsOperator(ctx, func(t *txn) error {
 		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed || t.Repair != r.now.Repair) {
-			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
+			return errors.New("the database has changed meanwhile: has it failed over, or is another go-on or restore running?")
 		}
 		if t.Old == givenUp {
 			return fmt.Errorf("the database can't be used again: %s", givenUp)
@@ -59,10 +60,25 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 		err := f(t)
 		if r.now.Cluster == "" {
 			t.Old, t.Repair = r.unfinished, rand.Uint64()
+		} else {
+			t.Repair++ // so that the next step notices if this one is lost
+			t.Tentative = r.hasty
 		}
 		r.now = t.state
 		return err
 	}, append([]read{unhurried}, reads...)...)
+}
+
+// hastily runs steps on which no write to the bucket rests. They don't wait to be durable, since the step after them does.
+func (r *repair) hastily(ctx context.Context, steps ...func(context.Context) error) error {
+	defer func(was bool) { r.hasty = was }(r.hasty)
+	r.hasty = true
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // commitAsOperator is commit for a caller that makes one attempt, and so must outlast a slow login.
@@ -120,12 +136,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 // The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	for _, step := range []func(context.Context) error{r.dropExpired, r.loseJobs, r.recoverVersions, r.dropStale} {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	if err := r.recoverRestrictions(ctx); err != nil {
+	if err := r.hastily(ctx, r.dropExpired, r.loseJobs, r.recoverVersions, r.dropStale, r.recoverRestrictions); err != nil {
 		return err
 	}
 	counter, err := r.bucket.LastIncarnation(ctx)

@@ -21,7 +21,7 @@ type state struct {
 	Old string
 	// Had is the highest head that a go-on has found here, until one has finished.
 	Had uint64
-	// Repair is the random number of the repair that began last. Only that one may take another step.
+	// Repair is the random number of the repair that began last, plus the steps that it has taken. Only that one may take another step.
 	Repair uint64
 	// Loading names the backup that a restore has begun to load, until it has finished.
 	Loading string

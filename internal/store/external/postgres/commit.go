@@ -100,6 +100,8 @@ type Txn struct {
 	Settings Settings
 	// Record is the JSON in the state's row.
 	Record []byte
+	// Tentative, if the caller sets it, has Commit return before the transaction is durable. It is once a later one is.
+	Tentative bool
 
 	writes pgx.Batch
 }
@@ -170,6 +172,9 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	notices := conn.Conn().PgConn().CustomData()
 	delete(notices, warningKey)
 	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
+	if t.Tentative {
+		return conn.SendBatch(ctx, &t.writes).Close()
+	}
 	var position string
 	t.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
 	if db.trust.needsStandby() {
