@@ -6,12 +6,23 @@
 
 **Cause.** Only a gateway's mark shows such a loss. It was saved on a timer, up to 0.6 s after the answer. A gateway with an empty disk has none.
 
-**Fix.** The built-in stores' client writes each new mark to `data/last-mark` before its caller gets the answer. Calls share a write. It makes no fsync, and waits for a disk that hangs only once, for 0.1 s.
+**Fix.** On both kinds of storage, a node writes each new mark to its disk before its caller gets the answer. Calls share a write.
 
-**Test.** `TestAGatewayThatIsKilledAtOnceStillKnowsThatTheStoresHaveGoneBack`. `TestAGatewayWithAnEmptyDiskIsNotAnsweredByStoresThatHaveGoneBack` is expected to fail.
+We first thought that the second form had no fix. The nodes that run hold just what they would if nothing had been lost, so they can only wait, and that would stop a sound cluster too. But the wait can be made rare:
 
-**Cost.** One small write for each answer that shows a later state.
+| Waits for | Would also stop |
+|---|---|
+| Every other gateway, whenever a disk is empty | Any new pod beside one that is down |
+| Any one node that has kept its disk, or else all | A restart of all pods while a zone is away |
+| The same, but only if no running store has met such a node | A cluster with a node that was never started |
+| **The same, counting only nodes that have run in this incarnation** | Chosen. Only a full stop of the stores, with empty disks on all gateways and schedulers that return, and one that does not |
 
-**What is left.** The second form is open, and so is the first on PostgreSQL, or if the gateway's host also loses power.
-Asking the other gateways for their marks does not help: one that runs stops the stores by itself, and here none does.
-The nodes that run hold exactly what they would if nothing had happened since the snapshot. So they could only wait for every other gateway, and then one empty disk beside one lost gateway would stop a sound cluster.
+Only the schedulers wait, so results stay readable, and new work is told busy.
+
+**Test.** `TestAfterAFullStopNodesWithEmptyDisksWaitForOneThatRemembers`, `TestAGatewayThatIsKilledAtOnceStillKnowsThatTheStoresHaveGoneBack` and `TestANodeThatIsKilledAtOnceStillKnowsThatTheStorageHasGoneBack`.
+
+**Cost.** One small write for each answer that shows a later state, a call a second from each gateway and scheduler to each store, and the wait above.
+
+**What is left.** If no disk has the later mark, nothing in the cluster differs from one that lost nothing, so no fix exists. `TestAGatewayWithAnEmptyDiskIsNotAnsweredByStoresThatHaveGoneBack` is expected to fail.
+One node with an old disk ends the wait too, and a lost ID gets 404 until a node with the mark is back. On PostgreSQL there is no wait, since the bucket must have gone back as well.
+The mark has no fsync until 0.6 s later, since a gateway's slow disk must not hold up its answers. So a power cut can hide a snapshot that lacks only those last 0.6 s.

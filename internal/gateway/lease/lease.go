@@ -2,7 +2,7 @@
 //
 // It promises that a call which passes Check began before store.LeaseEnd had passed since any revocation that the tokens
 // lack, and before any gateway had answered from a later incarnation. Clocks may be wrong, but must run at about the
-// right rate. A gateway that is cut off refuses at once, so that its callers can try another. It may import tokens and limit.
+// right rate. A gateway that is cut off refuses at once, so that its callers can try another. It may import tokens, limit and retention.
 package lease
 
 import (
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -34,7 +35,9 @@ type Config struct {
 	Node        *cluster.Config
 	Credentials *rpc.Credentials
 	Stores      store.Store
-	Log         *slog.Logger
+	// Direct is Stores with no wrapper, or nil if the node is to call no roll.
+	Direct store.Store
+	Log    *slog.Logger
 	// Slack, if it is not nil, returns how much longer than usual the stores may take.
 	Slack func() time.Duration
 	// OnTokens, if it is not nil, is called when the tokens have changed.
@@ -45,6 +48,8 @@ type Config struct {
 type Holder struct {
 	Config
 	Tokens *tokens.Table
+
+	witness atomic.Bool // see rollcall.go
 
 	taking sync.Mutex // held while a lease's tokens are put into force
 	heard  bool       // whether any has been
@@ -84,6 +89,7 @@ func (h *Holder) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { h.keepSaving(ctx) })
 	running.Go(func() { h.keepGivingBack(ctx) })
+	running.Go(func() { h.keepCallingRoll(ctx) })
 	for ok := true; ok; ok = process.Sleep(ctx, renewEvery) {
 		running.Go(func() { h.Renew(ctx) })
 	}

@@ -29,7 +29,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 			n.Go(database.Maintain)
 			database.KeepLeaves(translog.Leaves(nil)) // a new segment's needs no card
 		}
-		held := lease.New(lease.Config{Node: n.Config, Credentials: n.Credentials, Stores: n.Stores, Log: log})
+		held := lease.New(lease.Config{Node: n.Config, Credentials: n.Credentials, Stores: n.Stores, Direct: n.Stores, Log: log})
 		stores := vault.New(n.Stores, vault.MastersOf(n.Credentials))
 		stores.Clock, stores.Retention = n.Clock, n.Config.Retention.Duration
 		stores.Leased = held.Tokens.All
@@ -47,7 +47,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		n.Go(func(context.Context) { keeper.Run(n.Life, log) })
 		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
 		n.Go(func(ctx context.Context) { stores.KeepErased(ctx, held.Tokens.Committed, log) })
-		candidate.Run(ctx, n.Life)
+		if held.AwaitWitness(ctx) {
+			candidate.Run(ctx, n.Life)
+		}
 		return nil
 	})
 }

@@ -37,7 +37,7 @@ func (f *fence) see(reached store.Mark) {
 	seen, note := f.seen, f.note
 	f.mu.Unlock()
 	if note != nil {
-		note.write(seen)
+		note.Write(seen)
 	}
 }
 

@@ -18,6 +18,7 @@ func (s state) changeName() string {
 
 // markChanges makes sure that the changes which a durable transaction saw are marked.
 func (s *ledger) markChanges(ctx context.Context, seen state) error {
+	s.noted.write()
 	name := seen.changeName()
 	if seen.Changes == 0 || name <= s.seen.knowledge().change {
 		return nil

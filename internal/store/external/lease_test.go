@@ -2,6 +2,7 @@ package external_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -79,4 +80,21 @@ func TestStorageThatHasStoppedIsNotRestoredUnasked(t *testing.T) {
 	refuses(t, open(t, config), "a gateway had seen")
 	check(restore(true))
 	must(open(t, config).Confirm(ctx, seen))
+}
+
+func TestANodeThatIsKilledAtOnceStillKnowsThatTheStorageHasGoneBack(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	config.Data = t.TempDir()
+	killed := open(t, config)
+	killed.UntilNewIncarnation(ctx)
+	v := storetest.Activate(ctx, killed, "v1")
+	storetest.AcceptPatiently(ctx, killed, storetest.Request(1, v), v)
+	execute(t, config, `DELETE FROM sliceproof.open_requests;
+		UPDATE sliceproof.state SET record = record || jsonb_build_object('Open', 0, 'Changes', (record->'Changes')::int - 1)`)
+	lose(t, config, "changes/")
+	restarted := open(t, config)
+	if _, err := restarted.Confirm(restarted.UntilNewIncarnation(ctx), store.Mark{}); err == nil || !strings.Contains(err.Error(), "a gateway had seen") {
+		t.Errorf("it is told: %v", err)
+	}
 }

@@ -22,9 +22,11 @@ import (
 // and lets calls share transactions (turns.go). Every part of a Store is built on it.
 type ledger struct {
 	cluster string
+	data    string // the node's data folder
 	db      *postgres.DB
 	bucket  *blobs.Bucket
 	seen    witness
+	noted   notedMark
 	queue   queue
 	pace    pace
 	moves   *rate.Limiter // from a server that fails at once, since each takes new logins
@@ -34,7 +36,7 @@ type ledger struct {
 }
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
-	s := &ledger{cluster: config.Cluster, moves: rate.NewLimiter(1, 3)}
+	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3)}
 	if s.bucket, err = blobs.Open(config.External.Blobs, config.Cluster, s.rememberHead); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,7 @@ func (s *ledger) markNew(ctx context.Context, head store.Head) error {
 
 // ensureMarker makes sure that a head which a durable transaction saw is marked, if the bucket has its segment.
 func (s *ledger) ensureMarker(ctx context.Context, head store.Head) error {
+	s.noted.write()
 	if head.Number == 0 || head == s.seen.knowledge().head {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 )
@@ -113,7 +114,7 @@ func UnlessLost(err error) error {
 }
 
 // ErrUnlinked means that no chain of hashes leads from a segment back to the ones that are known to be committed.
-var ErrUnlinked = errors.New("put back what is missing, or move aside the files that are of another history")
+var ErrUnlinked error = &rpc.Error{Code: "unlinked", Message: "put back what is missing, or move aside the files that are of another history"}
 
 // Link secures the chain of a head that nothing vouches for, which must not be wanted until this has succeeded.
 // It returns ErrUnlinked if a segment of the chain is lost, or the chain does not lead to start.

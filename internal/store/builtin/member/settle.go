@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
@@ -199,4 +202,18 @@ func (m *Member) Inventory(ctx context.Context, _ builtin.None) (Committed, erro
 		c.Inventory, err = voter.Read(v, ReadInventory)
 		return c, err
 	})
+}
+
+// StuckCall asks a store with a quorum whether its index stops at a segment that no store has.
+var StuckCall = rpc.Method[builtin.None, bool]{Path: "/peer/stuck", Callers: peers.StoresAndAdmin}
+
+// Stuck answers StuckCall.
+func (m *Member) Stuck(ctx context.Context, none builtin.None) (bool, error) {
+	committed, noQuorum := m.Inventory(ctx, none)
+	has, err := m.Syncer.Head(ctx)
+	if err := cmp.Or(noQuorum, err); err != nil {
+		return false, err
+	}
+	lost, err := m.Syncer.NewSearch(ctx).Secure(ctx, archive.Inventory{Head: committed.Head}, has)
+	return lost.Segment, err
 }

@@ -63,6 +63,7 @@ func (s *server) unlessBehind(h http.Handler) http.Handler {
 			var follows bool
 			if follows, err = s.checkMark(r.Context(), rpc.Caller(r).Name, seen); follows {
 				w = marking{w, s}
+				s.present.LoadOrStore(rpc.Caller(r).Name, true)
 			} else if r.URL.Path == builtin.HeadCall.Path && !errors.Is(err, store.ErrWentBack) {
 				err = nil // the archive alone can say that the log has grown
 			}
@@ -73,6 +74,16 @@ func (s *server) unlessBehind(h http.Handler) http.Handler {
 		}
 		h.ServeHTTP(w, r)
 	})
+}
+
+// callRoll answers builtin.RollCall, behind unlessBehind.
+func (s *server) callRoll(_ context.Context, witness bool) (roll builtin.Roll, _ error) {
+	s.witnessed.CompareAndSwap(false, witness)
+	for name := range s.present.Range {
+		roll.Present = append(roll.Present, name.(string))
+	}
+	roll.Witnessed = s.witnessed.Load()
+	return roll, nil
 }
 
 // checkMark reports whether this store's state is known to follow one that a gateway has seen. It stops the stores if a

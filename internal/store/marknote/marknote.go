@@ -1,4 +1,5 @@
-package builtin
+// Package marknote keeps the latest store.Mark that a node has seen, from before the node answers with it. It imports only store.
+package marknote
 
 import (
 	"bytes"
@@ -13,10 +14,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A markNote is a file with the latest mark that a node has seen. It is written in place, with no fsync, so it costs a call next to
+// A Note is a file with the latest mark that a node has seen. It is written in place, with no fsync, so it costs a call next to
 // nothing. It outlasts the process, and may not outlast a power cut. Package lease saves the mark durably, a moment later.
-type markNote struct {
-	path string
+type Note struct {
+	Path string
 
 	mu              sync.Mutex
 	wanted, written store.Mark
@@ -26,9 +27,9 @@ type markNote struct {
 // notePatience is how long a disk that hangs holds up the calls, once.
 const notePatience = 100 * time.Millisecond
 
-// read returns the zero value unless the file is sound.
-func (n *markNote) read() (mark store.Mark) {
-	data, _ := os.ReadFile(n.path)
+// Read returns the zero value unless the file is sound.
+func (n *Note) Read() (mark store.Mark) {
+	data, _ := os.ReadFile(n.Path)
 	rest, err := codec.UnmarshalFirst(data, &mark)
 	if sum := sha256.Sum256(data[:len(data)-len(rest)]); err != nil || !bytes.HasPrefix(rest, sum[:]) {
 		return store.Mark{}
@@ -36,8 +37,8 @@ func (n *markNote) read() (mark store.Mark) {
 	return mark
 }
 
-// write returns once the file has that mark or a later one, unless the disk fails or is slow.
-func (n *markNote) write(mark store.Mark) {
+// Write returns once the file has that mark or a later one, unless the disk fails or is slow.
+func (n *Note) Write(mark store.Mark) {
 	for {
 		n.mu.Lock()
 		n.wanted = n.wanted.Later(mark)
@@ -59,8 +60,8 @@ func (n *markNote) write(mark store.Mark) {
 }
 
 // put reports no failure, since package lease does.
-func (n *markNote) put(mark store.Mark) {
-	if file, err := os.OpenFile(n.path, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
+func (n *Note) put(mark store.Mark) {
+	if file, err := os.OpenFile(n.Path, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
 		data := codec.Marshal(mark)
 		sum := sha256.Sum256(data)
 		file.Write(append(data, sum[:]...))
