@@ -46,27 +46,29 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	head, err := k.head(ctx)
-	if err != nil {
-		return 0, err
+	var head store.Heading
+	unreadable := k.checkReadable(ctx)
+	if unreadable == nil {
+		if head, err = k.head(ctx); err != nil {
+			return 0, err
+		}
 	}
-	unreadable := k.checkReadable(ctx, head.Number)
 	now, err := k.Stopwatch(ctx)
 	if err != nil {
 		return 0, err
 	}
 	k.retime(now, unreadable != nil, k.list(), saved)
+	if k.outage || saved.Outage {
+		if err := cmp.Or(k.saveMarks(ctx), unreadable); err != nil {
+			return 0, err
+		}
+	}
 	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number > head.Number || h.Number < k.keyless })
 	_, marked := k.marks[head.Head()]
 	if marked = marked || head.Number == 0; !marked {
 		k.marks[head.Head()] = now.Elapsed
 	}
 	k.thin()
-	if k.outage || saved.Outage {
-		if err := cmp.Or(k.saveMarks(ctx), unreadable); err != nil {
-			return 0, err
-		}
-	}
 	var old store.Head
 	for h, by := range k.marks {
 		if k.Vault.Retention > 0 && now.Elapsed-by >= k.Vault.Retention && h.Number > old.Number {
@@ -89,11 +91,12 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 
 // checkReadable reads the oldest segment that is kept, which is the first to move to a cold bucket. It takes the loss of that
 // for no outage, or nothing would ever age again.
-func (k *Keeper) checkReadable(ctx context.Context, head uint64) error {
+func (k *Keeper) checkReadable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, min(max(cmp.Or(k.Vault.Retention/50, passTime), 2*time.Second), passTime/2))
 	defer cancel()
+	head, noHead := k.Vault.Head(ctx)
 	expired, err := k.Vault.Expired(ctx)
-	if err == nil && expired.Segment < head {
+	if err = cmp.Or(noHead, err); err == nil && expired.Segment < head {
 		_, err = k.Vault.Segment(ctx, expired.Segment+1)
 	}
 	if err == nil || store.IsLoss(err) {
