@@ -6,7 +6,7 @@
 
 **Cause.** The go-on had gained steps, and each waited for a flush and a standby, even if it only read. We did not reproduce the stall itself.
 
-**Fix.** A step waits only if a write to the bucket rests on it. Steps are numbered, so the next one notices if a failover has lost any.
+**Fix.** A step waits only if a write to the bucket rests on it, which leaves five waits of twelve. Steps are numbered, so the next one notices if a failover has lost any.
 
 **Test.** `TestAGoOnSeldomWaitsForTheDisk`. The first test has its 20 s again.
 
