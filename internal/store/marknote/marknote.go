@@ -1,4 +1,6 @@
-// Package marknote keeps the latest store.Mark that a node has seen, from before the node answers with it. It imports only store.
+// Package marknote keeps the latest store.Mark that a node has seen.
+//
+// It promises that a mark outlasts the process once Write has returned, unless the disk is slow or fails. It imports store and codec.
 package marknote
 
 import (
