@@ -5,9 +5,11 @@ package importer
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -31,12 +33,20 @@ func (im *importer) vocabulary(input string) (words []string) {
 
 func (im *importer) labelEncoder(n *onnx.Node, in []value) (value, error) {
 	x, ok := in[0].(*activation)
-	words, numbers := onnx.Attribute(n, "keys_strings", []string(nil)), onnx.Attribute(n, "keys_floats", []float32(nil))
-	values, fallback := onnx.Attribute(n, "values_floats", []float32(nil)), onnx.Attribute(n, "default_float", float32(0))
-	finite := !slices.ContainsFunc(slices.Concat(numbers, values, []float32{fallback}), func(v float32) bool { return !isFinite(v) })
-	if !ok || !finite || len(values) == 0 || len(words)+len(numbers) != len(values) ||
-		!(x.typ == onnx.String && numbers == nil || x.typ == onnx.Float && words == nil) {
-		return nil, errors.New("it is supported only from strings or floats to finite floats: " + prepareAdvice)
+	words, typ := onnx.Attribute(n, "keys_strings", []string(nil)), onnx.Float
+	floats := func(name string) []float64 { return stage("", onnx.Attribute(n, name, []float32(nil))...).Values }
+	numbers, values, fallback := floats("keys_floats"), floats("values_floats"), []float64{float64(onnx.Attribute(n, "default_float", float32(0)))}
+	double := ok && x.typ == onnx.Double && numbers == nil && values == nil
+	if double {
+		numbers, values, fallback, typ = doublesOf(n, "keys_tensor"), doublesOf(n, "values_tensor"), doublesOf(n, "default_tensor"), onnx.Double
+	}
+	if _, given := onnx.Lookup[*onnx.Tensor](n, "default_tensor"); given && !double { // ONNX Runtime would prefer it.
+		fallback = nil
+	}
+	finite := !slices.ContainsFunc(slices.Concat(numbers, values, fallback), func(v float64) bool { return math.IsNaN(v) || isInfinite(v) })
+	if !ok || !finite || len(values) == 0 || len(fallback) != 1 || len(words)+len(numbers) != len(values) ||
+		!(x.typ == onnx.String && numbers == nil || x.typ == typ && words == nil) {
+		return nil, errors.New("it is supported only from strings or floats to finite floats, or from doubles to doubles: " + prepareAdvice)
 	}
 	y, err := x.byParts(func(part *expr) (*expr, error) {
 		sources := compile(part).sources
@@ -46,18 +56,28 @@ func (im *importer) labelEncoder(n *onnx.Node, in []value) (value, error) {
 		table := map[float64]float64{}
 		for i, v := range values {
 			if words == nil {
-				table[float64(numbers[i])] = float64(v)
+				table[numbers[i]] = v
 				continue
 			}
 			place, _ := slices.BinarySearch(sources[0].input.Vocabulary, words[i])
-			table[float64(place)] = float64(v)
+			table[float64(place)] = v
 		}
 		if len(table) < len(values) {
 			return nil, errors.New("it lists a key twice")
 		}
 		keys := slices.Sorted(maps.Keys(table))
-		labels := append(mapped(keys, func(key float64) float64 { return table[key] }), float64(fallback))
-		return newCall(&function{name: n.Op, stages: []receipt.Stage{{Op: "Find", Values: keys}, {Op: "Label", Values: labels}}}, part)
+		labels := append(mapped(keys, func(key float64) float64 { return table[key] }), fallback...)
+		stages := []receipt.Stage{{Op: "Find", Values: keys, Double: double}, {Op: "Label", Values: labels, Double: double}}
+		return newCall(&function{name: n.Op, double: double, stages: stages}, part)
 	})
-	return &activation{x.dims, onnx.Float, y}, err
+	return &activation{x.dims, typ, y}, err
+}
+
+// doublesOf returns none unless the node has such an attribute, which is a tensor of doubles.
+func doublesOf(n *onnx.Node, name string) []float64 {
+	t, ok := onnx.Lookup[*onnx.Tensor](n, name)
+	if !ok || t.Type != onnx.Double {
+		return nil
+	}
+	return mapped(tensor.Count(0, t.Len()), t.At)
 }

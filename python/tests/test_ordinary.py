@@ -3,12 +3,13 @@
 import unittest
 
 import numpy as np
+import onnx
 import pandas
 from onnx import TensorProto, helper
 
 import sliceproof
 import test_fidelity
-from cases import model, normal
+from cases import f32, model, normal, random
 
 
 class OrdinaryTest(test_fidelity.FidelityTest):
@@ -33,16 +34,65 @@ class OrdinaryTest(test_fidelity.FidelityTest):
             np.testing.assert_array_equal(sliceproof.run(self.out, samples)["y"].ravel(), frame.amount - frame.age)
         self.prepare(wide, frame.rename(columns={"age": "id"}))  # The model needs this one.
 
-    @unittest.expectedFailure  # MO12
     def test_a_file_grows_with_its_categories_and_not_their_square(self) -> None:
         text = f"(int64[N] x) => (float[N, 1] y) {{ h = ai.onnx.ml.OneHotEncoder<cats_int64s = {list(range(500))}>(x) y = MatMul(h, w) }}"
         self.prepare(model(text, w=normal(500, 1)), {"x": np.arange(2)})
         self.assertLess(self.out.stat().st_size, 100_000)
+        self.agrees({"x": np.array([0, 499, 7])})
+        self.assertEqual(self.right_or_marked({"x": np.array([500, -1])}, 0).tolist(), [False, False])
+        self.assertLess(self.prepare(onnx.load(self.source), {"x": np.arange(500)}, bits=16).outputs["y"].greatest, 0.01)
+        self.assertLess(self.out.stat().st_size, 100_000)
 
-    @unittest.expectedFailure  # MO13
+    def test_so_does_one_with_a_deep_one_hot_or_a_long_running_sum(self) -> None:
+        hot = model("(int64[N] x) => (float[N, 3000] y) { y = OneHot(x, depth, values) }", depth=3000, values=f32([-1, 2]))
+        self.faithful(hot, {"x": np.array([0, 2999, -1, 5])})
+        self.assertLess(self.out.stat().st_size, 100_000)
+        for options in ("exclusive = 0", "exclusive = 1, reverse = 1"):
+            total = model(f"(float[N, 3000] x) => (float[N, 3000] y) {{ y = CumSum<{options}>(x, last) }}", last=1)
+            self.faithful(total, {"x": f32(random.integers(0, 9, (2, 3000)))})
+            self.assertLess(self.out.stat().st_size, 1_000_000)
+
     def test_a_hundred_ids_of_ten_digits_are_categories(self) -> None:
         ids = 10**9 + 7919 * np.arange(100)
         self.faithful(model(f"(int64[N] x) => (float[N, 100] y) {{ y = ai.onnx.ml.OneHotEncoder<cats_int64s = {ids.tolist()}>(x) }}"), {"x": ids[:4]})
+
+    def test_many_numbers_that_float32_takes_for_one_are_told_apart(self) -> None:
+        for kind, keys in [("int64", 10**12 + 2 * np.arange(300)), ("double", 0.1 + 2e-12 * np.arange(300))]:
+            table = f"keys_tensor = {kind}[300] {{{', '.join(map(str, keys))}}}, values_int64s = {random.permutation(300).tolist()}"
+            self.faithful(model(f"({kind}[N] x) => (int64[N] y) {{ y = ai.onnx.ml.LabelEncoder<{table}>(x) }}"), {"x": keys[::7]})
+            with self.assertWarnsRegex(UserWarning, "unknown category"):
+                self.assertEqual(sliceproof.run(self.out, {"x": keys[:2].mean(keepdims=True).astype(keys.dtype)}, doubles=True)["y"], -1)
+
+    def test_an_unknown_category_may_be_a_nan_that_is_imputed(self) -> None:
+        text = """(string[N, 1] x) => (float[N, 1] y) {
+            e = ai.onnx.ml.LabelEncoder<keys_strings = ["a", "b"], values_floats = [0.0, 1.0], default_float = nan>(x)
+            y = ai.onnx.ml.Imputer<imputed_value_floats = [0.4], replaced_value_float = nan>(e) }"""
+        self.prepare(model(text), rows := {"x": np.array([["a"], ["b"], ["c"]], object)})
+        self.assertFalse(self.right_or_marked(rows, 0).any())
+
+    def test_bins_with_edges_in_doubles(self) -> None:
+        """As skl2onnx 1.21 writes KBinsDiscretizer."""
+        text = """(float[N, 1] x) => (int64[N, 1] y) { d = Cast<to = 11>(x) l = Less(d, edges) b = Cast<to = 11>(l)
+            z = Mul(d, zero) o = Add(z, one) c = Concat<axis = 1>(b, o) y = ArgMax<axis = 1>(c) }"""
+        edges = np.sort(random.normal(size=9))
+        x = np.concatenate([np.nextafter(f32(edges), f32(edges) + step) for step in (-1, 0, 1)])
+        self.faithful(model(text, edges=edges, zero=np.zeros(1), one=np.ones(1)), {"x": x[:, None]})
+
+    def test_interpolation_in_a_table_of_doubles(self) -> None:
+        """As skl2onnx 1.21 writes an isotonic calibration."""
+        text = """(float[N, 2] x) => (float[N, 1] y) { m = ReduceMax(x, last) d = Cast<to = 11>(m) h = Max(d, least) c = Min(h, most)
+            l = Less(inner, c) i = Cast<to = 7>(l) k = ReduceSum(i, last) x0 = Gather(a, k) x1 = Gather(b, k) y0 = Gather(p, k) y1 = Gather(q, k)
+            dy = Sub(y1, y0) dx = Sub(x1, x0) o = Sub(c, x0) s = Mul(dy, o) t = Div(s, dx) z = Add(y0, t) y = Cast<to = 1>(z) }"""
+        knots, levels = np.sort(np.add.outer(random.uniform(0.1, 0.9, 5), [0, 3e-7]), None), np.sort(random.random(6)).repeat(2)[1:-1]
+        tables = {"a": knots[:-1], "b": knots[1:], "p": levels[:-1], "q": levels[1:], "inner": knots[1:-1], "least": knots[0], "most": knots[-1]}
+        near = np.r_[random.random(20), np.add.outer(knots, [-1e-7, 0, 1e-7]).ravel()]
+        self.faithful(model(text, last=[1], **tables), {"x": f32(np.c_[near, near])})
+        layer = model(text.replace("ReduceMax(x, last)", "MatMul(x, w)"), last=[1], w=f32([[1], [0.3]]), **tables)
+        self.faithful(layer, {"x": f32(np.c_[near, 0 * near])})  # Training rows lie on the knots, and are not marked.
+
+    def test_too_many_values_for_floats_are_refused_in_those_terms(self) -> None:
+        with self.assertRaisesRegex(sliceproof.Refused, "250,000 values.*209,715"):
+            self.prepare(model("(float[N, 1] x) => (float[N, 250000] y) { y = Mul(x, w) }", w=normal(250_000)), {"x": normal(2, 1)})
 
     @unittest.expectedFailure  # MO16
     def test_a_picture_of_299_pixels_is_taken(self) -> None:

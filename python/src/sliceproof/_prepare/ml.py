@@ -114,18 +114,16 @@ def _imputer(n: Node) -> Value:
 
 def _one_hot_encoder(n: Node) -> Value:
     keys = _listed(n, "cats_int64s", "cats_strings")
-    # Without the last row, which is all zeros, a request with an unknown category is refused.
-    table = np.eye(len(keys) + n.get("zeros", 1), len(keys))
     x = n.x
     if n.types[0].kind == "f":
         if np.abs(keys).max() >= g.EXACT:
             raise Unsupported(g.INEXACT)
         x = g.truncate(x)
-    return g.gather(table, g.lookup(x, keys, np.arange(len(keys)), len(keys)))
+    # Without a last row, which is all zeros, a request with an unknown category is refused.
+    return g.one_hot(g.lookup(x, keys, np.arange(len(keys)), len(keys)), len(keys) + n.get("zeros", 1), len(keys))
 
 
 def _mapped(x: Any, dtype: np.dtype[Any], keys: Array, values: Array, default: float) -> Value:
-    """A card's tables have keys of float32, so a double that may have more digits is compared with each key in turn."""
     if len(np.unique(keys)) < len(keys):
         raise Unsupported("it lists a key twice")
     if keys.dtype.kind == "f" and (is_gap := np.isnan(keys)).any():  # A card has no NaN. It looks up a known key in its place.
@@ -136,7 +134,7 @@ def _mapped(x: Any, dtype: np.dtype[Any], keys: Array, values: Array, default: f
     if x.op == "Widened" and (possible := keys == keys.astype(np.float32)).any():
         y: Value = g.noted(lambda: g.lookup(x, keys[possible].astype(np.float32), values[possible], default), False, "")
         return y
-    return g.lookup(g.find(x, keys), np.arange(len(keys)), values, default)
+    return g.wide_lookup(x, keys, values, default)
 
 
 def _table(n: Node) -> tuple[Array, Array]:
@@ -162,8 +160,11 @@ def _label_encoder(n: Node) -> Value:
     if values.dtype.kind in "iu" and (table != table.astype(np.float32)).any():
         raise Unsupported(g.INEXACT)
     # A card's tables hold float32. They are public, so they may number the categories, but not weigh them as a target encoder does.
-    if values.dtype == object or not np.array_equal(table, np.rint(table).astype(np.float32), equal_nan=True):
-        return g.gather(table, _mapped(n.x, n.types[0], keys, np.arange(len(keys)), len(keys)))
+    if values.dtype == object or not np.array_equal(table, np.rint(np.nan_to_num(table)).astype(np.float32)):
+        places = _mapped(n.x, n.types[0], keys, np.arange(len(keys)), len(keys))
+        if values.dtype != object and (is_gap := np.isnan(table)).any():  # No file may hold a NaN, so it is 0 / 0.
+            return apply("Div", g.gather(np.where(is_gap, 0, table), places), g.gather(1.0 - is_gap, places))
+        return g.gather(table, places)
     return _mapped(n.x, n.types[0], keys, values, table[-1])
 
 

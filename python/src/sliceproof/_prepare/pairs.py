@@ -37,9 +37,9 @@ def _halves(x: Value) -> Pair:
 
 def _two_product(a: Value, b: Value) -> Pair:
     """Is Dekker's."""
-    product, of_a = mul(a, b), _halves(a)
+    rough, of_a = mul(a, b), _halves(a)
     of_b = of_a if b is a else _halves(b)
-    return product, functools.reduce(add, [mul(x, y) for x in of_a for y in of_b], mul(product, -1))
+    return rough, functools.reduce(add, [mul(x, y) for x in of_a for y in of_b], mul(rough, -1))
 
 
 def _corrected(rough: Value, correction: Value) -> Pair:
@@ -56,8 +56,14 @@ def total(a: Sequence[Value], b: Sequence[Value]) -> Pair:
     return _corrected(rough, functools.reduce(add, [a[2], b[2], of_middle, of_high, rest]))
 
 
-def scaled(x: Pair, gain: Array) -> Pair:
-    high, low = of_constant(gain)
+def quotient(a: Pair, b: Pair) -> Pair:
+    rough = div(a[0], b[0])
+    back, rest = product(b, (rough, np.zeros(())))
+    return _corrected(rough, div(add(sub(a[0], back), sub(a[1], rest)), b[0]))
+
+
+def product(x: Pair, gain: Pair) -> Pair:
+    high, low = gain
     rough, rest = _two_product(x[0], high)
     return _corrected(rough, add(add(mul(x[0], low), mul(x[1], high)), rest))
 

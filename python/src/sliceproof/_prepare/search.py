@@ -35,7 +35,7 @@ _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
 _SOME_REACH = 16
-_FEW_MARKS = 0.01  # the share of the samples that may be marked near jumps and slopes
+_FEW_MARKS = 0.01  # the share of the samples that may be marked near jumps and slopes. A small model leaves room for chance
 _DOUBTS = 0, 1, 4, 16, 64  # Each marks more results than the one before. The first that will do is taken _ROOM times
 
 
@@ -243,7 +243,7 @@ def prepare(
             is_small = floats.would_be_cheap(proved.row_cost) and weights <= _FEW_WEIGHTS
             try:
                 guarded, miss = marking(precision)
-                is_noisy = not miss and guarded != precision and marked(guarded) - marked(precision) > _FEW_MARKS
+                is_noisy = not miss and guarded != precision and marked(guarded) - marked(precision) > _FEW_MARKS / (1 + is_small)
             except Unsupported:  # The marks may pass one of the importer's limits.
                 if report := in_floats():
                     return report

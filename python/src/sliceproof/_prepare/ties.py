@@ -21,6 +21,7 @@ from .graph import elementwise as apply
 
 Bounds = tuple[Value, Value]
 
+NEAR_TIE = "is so near a tie that float32's last bits decide it"
 _UNIT = 2.0**-23  # of float32's last place
 _LOG_UNIT, _EXP_UNIT = 2.0**-50, 1.8e-13  # what stands for it in the card's series for doubles
 _JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves", "ArgMax"}
@@ -47,12 +48,14 @@ def guards(results: Sequence[Tensor]) -> list[Tensor]:
     pedigrees: dict[Tensor, Value] = {}
     tensors, found = g.ancestors(results), []
     counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
+    counted -= {test for t in tensors for test in _segment_tests(t)}
     layers = [t for t in tensors if _is_layer(t)]
     summed = set(layers) - set(g.ancestors([t.source for t in layers]))  # the last layers, and then what they bound
     for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
         is_near, is_summed = any(x in bounds for x in t.tensors), not summed.isdisjoint(t.tensors)
         if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
             fault = f"{t.origin} is so near a jump that the last bits of an earlier function decide it"
+            fault = f"{t.origin} {NEAR_TIE}" if is_summed or t.op == "ArgMax" else fault
             found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds, pedigrees, is_summed), False, fault)
         if t in summed:
             low, high, pedigrees[t] = g.noted(functools.partial(_of_layer, t), False, t.origin)
@@ -88,6 +91,14 @@ def _is_clamp(t: Tensor) -> bool:
     if t.op != "Where" or not isinstance(test := t.args[0], Tensor) or test.op not in ("Less", "AtMost"):
         return False
     return any(all(map(same, sides, t.args[1:])) for sides in (test.args, test.args[::-1]))
+
+
+def _segment_tests(t: Tensor) -> list[Tensor]:
+    """If t is a value's offset from the start of its segment, lists the comparisons that find that. An interpolation has no jump there."""
+    if t.op != "Add" or len(t.tensors) != 2 or (start := t.tensors[1]).op != "Mul" or start.source.op != "Embed":
+        return []
+    tests = [x for x in g.ancestors([start], [t.source]) if x.op in ("Less", "AtMost") and x.tensors == [t.source]]
+    return [x for x in tests if x.double and all(np.isin(c, np.asarray(start.source.args[1])).all() for c in x.args if not isinstance(c, Tensor))]
 
 
 def _pedigree(t: Tensor, pedigrees: Mapping[Tensor, Value]) -> Value:

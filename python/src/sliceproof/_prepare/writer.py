@@ -42,6 +42,7 @@ class Writer:
         self.nodes: list[onnx.NodeProto] = []
         self.constants: dict[str, TensorProto] = {}
         self.opset = 21  # the first with 16-bit quantization
+        self._ml_opset = 2
         self.ends: dict[str, list[int]] = {}  # the codes at which some quantized values have saturated
         self.guards: list[str] = []  # values that no output reads, and that the card is to compute all the same
         self._doubles: dict[str, str] = {}  # for the values that the card has as doubles, the same before they were rounded
@@ -141,6 +142,10 @@ class Writer:
                 return self.node("Gather", args[1], self.node("Cast", x, to=TensorProto.INT64))
             case "Leaves":
                 return self.reshape(self.node("TreeEnsembleRegressor", self.reshape(x, t.source.shape[1:]), domain=ML, **a), t.shape)
+            case "Lookup" if a["in_doubles"]:
+                self._ml_opset = 4
+                tables: dict[str, Any] = {f"{name}_tensor": numpy_helper.from_array(_floats(a[name], np.float64).ravel()) for name in ("keys", "values", "default")}
+                return self.node("Cast", self.node("LabelEncoder", self._double(x), domain=ML, **tables), to=TensorProto.FLOAT)
             case "Lookup":
                 keys = (
                     {"keys_strings": a["keys"].tolist()}
@@ -196,7 +201,7 @@ class Writer:
                 nodes.append(node)
         constants = [value for name, value in self.constants.items() if name in needed]
         graph = helper.make_graph(nodes[::-1], "prepared", inputs, outputs, constants)
-        opsets = [helper.make_opsetid("", self.opset), helper.make_opsetid(ML, 2)]
+        opsets = [helper.make_opsetid("", self.opset), helper.make_opsetid(ML, self._ml_opset)]
         model = helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
         watched = {name: self.ends.get(name, []) for name in (*self.guards, *self.ends) if name in needed}
         helper.set_model_props(model, {WATCH: json.dumps(watched)} if watched else {})
