@@ -14,7 +14,7 @@ That left 25 of the 68 tests failing, for three reasons.
 
 - *Jumps.* A search needs luck to find one, and none is needed: every comparison, rounding or `ArgMax` of a rounded value is wrong somewhere. `jumps.py` now marks each, within twice the greatest error that its operand shows. The flat rows of the search give the errors that add up.
 - *Small scores.* They were measured by a range that a few large samples had made. They are now measured by their own size. The search also tries the samples themselves, other flags and bytes, and inputs that are nearly equal.
-- *No mark will do.* Quantizing only saves cost, so a small model that misses the tolerance in any score is kept in floats. So is any model that `bits="auto"` would mark in over 1% of its samples.
+- *No mark will do.* Quantizing only saves cost, so a small model that misses the tolerance in any score is kept in floats. So is any model that `bits="auto"` would mark in over 0.8% of its samples.
 
 Keeping every small model in floats would have passed the tests too, and mended no large one.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Doubles get the bounds of [MO3](MO3-round-amounts-fell-into-the-wrong-band.md), which the card computes.
 
-**Test.** `test_so_is_one_of_doubles` in `test_misreadings.py`. Two older tests demanded no mark on such ties, where the libraries happened to agree. They now allow one there, and demand none 10^-12 away.
+**Test.** `test_so_is_one_of_doubles` in `test_misreadings.py`.
 
-**Cost.** A tie that was right by luck, such as the binary logarithm of 8, is marked.
+**Cost.** A tie that was right by luck is marked. The logarithms of 1, of small powers of two and of the doubles beside e are not, since engines agree on those.

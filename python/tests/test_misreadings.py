@@ -191,6 +191,15 @@ class MisreadingsTest(test_fidelity.FidelityTest):
                     marked = self.marks(model(TWO % f"{nodes} c = {test}(p, q) y = Cast<to = 1>(c)"), a=a, b=b)
                     self.assertGreaterEqual(min(marked, default=9), 9)
 
+    def test_a_small_column_of_a_layer_has_an_error_of_its_own(self) -> None:
+        text = "(float[N, 2] x) => (float[N, 2] y) { s = MatMul(x, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        self.assertEqual(self.marks(model(text, w=f32([[0.9, 1e-7], [0.1, 0.7]]), k=0.1), x=normal(200, 2) * f32([1e6, 1])), [])
+
+    def test_the_logarithm_of_a_small_power_of_two_is_exact(self) -> None:
+        powers = 2.0 ** np.arange(17)
+        graph = model("(double[N, 17] x) => (double[N, 17] y) { l = Log(x) c = Equal(l, k) y = Cast<to = 11>(c) }", k=np.log(powers))
+        self.faithful(graph, {"x": np.tile(powers, (2, 1))})
+
     def test_a_jump_in_the_tail_of_a_function_is_right_or_marked(self) -> None:
         for nodes in ["s = Sigmoid(x) c = Less(s, tiny)", "s = Sigmoid(x) c = Greater(s, one)", "s = Tanh(x) c = Greater(s, one)"]:
             with self.subTest(nodes):

@@ -6,6 +6,10 @@ import numpy as np
 import onnx
 import pandas
 from onnx import TensorProto, helper
+from skl2onnx import to_onnx
+from sklearn.decomposition import PCA
+from sklearn.ensemble import RandomForestRegressor
+from sklearn.pipeline import make_pipeline
 
 import sliceproof
 import test_fidelity
@@ -33,6 +37,18 @@ class OrdinaryTest(test_fidelity.FidelityTest):
             self.prepare(graph, samples, columns=columns)
             np.testing.assert_array_equal(sliceproof.run(self.out, samples)["y"].ravel(), frame.amount - frame.age)
         self.prepare(wide, frame.rename(columns={"age": "id"}))  # The model needs this one.
+
+    def test_no_name_of_the_file_goes_to_another_column(self) -> None:
+        graph = model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=normal(2, 1))
+        graph.metadata_props.add(key="sliceproof.columns", value='{"x": ["amount", "days"]}')
+        self.prepare(graph, {"x": normal(2, 2)}, columns=["Amount", "age"])
+        with self.assertRaisesRegex(ValueError, "in the model's order"):
+            self.prepare(graph, {"x": normal(2, 2)}, columns=["Days", "amount"])
+
+    def test_a_forest_after_pca_marks_no_ordinary_claim(self) -> None:
+        x = f32(np.c_[random.lognormal(7, 1, 600).round(-1), random.integers(18, 80, 600)])
+        fitted = make_pipeline(PCA(), RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
+        self.assertEqual(self.prepare(to_onnx(fitted, x[:1]), {"X": x[400:]}).saturated, 0)
 
     def test_a_file_grows_with_its_categories_and_not_their_square(self) -> None:
         text = f"(int64[N] x) => (float[N, 1] y) {{ h = ai.onnx.ml.OneHotEncoder<cats_int64s = {list(range(500))}>(x) y = MatMul(h, w) }}"

@@ -455,7 +455,7 @@ class HardRequestsTest(UnmarkedTest):
         model = self.model(text, w=(w := 8 * normal(4, 3)))
         self.prepare(model, {"x": normal(1000, 4)}, self.out, quiet=True)
         scores = (x := normal(2000, 4)) @ w
-        self.assertLess(PrepareTest.marked_unless_right(self, model, {"x": x}), 0.3)
+        self.assertLess(PrepareTest.marked_unless_right(self, model, {"x": x}), 0.1)
         # Only where two sigmoids are a few steps apart can a library's last digits decide which is greater. From 20 on both are 1.
         second, first = np.sort(1 / (1 + np.exp(-np.float64(scores))))[:, 1:].T
         self.marked_unless_right(model, {"x": x[(first - second > 1e-6) | (np.abs(scores - 17) > 3).all(1) & (scores > 20).any(1)]})
@@ -685,8 +685,7 @@ class HardRequestsTest(UnmarkedTest):
                 model = self.model("(double[N, 1] x) => (double[N, 1] y) { %s y = Floor(p) }" % nodes, k=k)
                 x = {"x": random.uniform(1, 1000, (400, 1))}
                 self.accurate(model, x, 0.05)
-                marked = PrepareTest.marked_unless_right(self, model, {"x": np.float64(ties[:, None])}, atol=0.1)
-                self.assertEqual(marked, 0.9 if "Log" in nodes else 0)  # A root is exact, and of the logarithms only that of 1.
+                self.marked_unless_right(model, {"x": np.float64(ties[:, None])}, atol=0.1)
                 self.marked_unless_right(model, {"x": np.outer(ties, [1 - 1e-12, 1 + 1e-12]).reshape(-1, 1)}, atol=0.1)
                 self.marked_unless_right(model, x, atol=0.1)
 

@@ -44,6 +44,12 @@ class JumpsTest(test_prepare.PrepareTest):
                     self.marked_unless_right(model, {"x": np.float32(np.arctanh((0.3 + ON_TIES) @ np.linalg.pinv(w)))})
                     self.assertLess(self.marked_unless_right(model, {"x": normal(3000, 4)}), 0.01)
 
+    def test_samples_whose_sigmoids_have_saturated_are_no_reason_to_refuse(self) -> None:
+        model = self.model("(float[N, 4] x) => (int64[N, 1] y) { s = MatMul(x, w) p = Sigmoid(s) y = ArgMax<axis = 1>(p) }", w=4 * np.eye(4, 3, dtype=np.float32) + 0.1)
+        x = {"x": np.r_[np.float32([[2.3, 2.8, 0, 0]]), normal(800, 4)]}
+        self.prepare(model, x, self.out, bits="auto", quiet=True)
+        self.assertLess(self.marked_unless_right(model, x), 0.01)
+
     def test_a_band_that_the_card_computes_is_marked_on_its_edge(self) -> None:
         model = self.model("(float[N, 1] x) => (float[N, 1] y) { l = Log(x) e = Div(l, ln) y = Floor(e) }", ln=np.float32(np.log(10)))
         self.assertEqual(self.prepare(model, {"x": np.exp(8 + 2 * normal(200, 1))}, self.out, bits=16, quiet=True).bits, 16)

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import onnx
 
-from .._frames import _find
+from .._frames import _find, _fold
 
 Columns = Sequence[str] | Mapping[str, Sequence[str]]
 
@@ -22,6 +22,7 @@ def named_samples(samples: Any, values: Sequence[onnx.ValueInfoProto], in_file: 
             raise ValueError("columns must be a list of names for the only input, or map each input's name to such a list")
         given = {inputs[0]: given}
     names = {name: [str(label) for label in labels] for name, labels in (json.loads(in_file or "{}") | dict(given or {})).items()}
+    _check_places(json.loads(in_file or "{}"), names, inputs)
     is_frame, arrays = hasattr(samples, "columns"), {}
     own = _find(list(samples.columns), inputs) if is_frame else {name: name for name in inputs if name in samples}
     for name, value in zip(inputs, values, strict=True):
@@ -42,6 +43,16 @@ def named_samples(samples: Any, values: Sequence[onnx.ValueInfoProto], in_file: 
             rows = rows[[labels[label] for label in wanted]]
         arrays[name] = rows
     return arrays, names
+
+
+def _check_places(own: Mapping[str, Sequence[str]], names: Mapping[str, Sequence[str]], inputs: Sequence[str]) -> None:
+    """No name that the model has may go to another value."""
+    places = {(_fold(str(label)), name, i) for name in inputs for i, label in enumerate(own.get(name, [name] * (len(names.get(name, [])) == 1)))}
+    known = {label for label, _, _ in places}
+    for name, labels in names.items():
+        for i, label in enumerate(labels):
+            if _fold(label) in known and (_fold(label), name, i) not in places:
+                raise ValueError(f"value {i + 1} of {name!r} would get the column {label!r}, which is another's name: give the names in the model's order")
 
 
 def check_names(names: Mapping[str, Sequence[str]], widths: Mapping[str, int]) -> None:

@@ -39,6 +39,12 @@ def marking(ok: g.Value) -> Tensor:
     return guard
 
 
+def of_tie(ok: g.Value) -> Tensor:
+    guard = marking(ok)
+    guard.is_tie = True
+    return guard
+
+
 def is_marking(guard: Tensor) -> bool:
     return (guard.source if guard.op in g.MOVES else guard).op == "Sign"
 

@@ -35,7 +35,7 @@ _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
 _SOME_REACH = 16
-_FEW_MARKS = 0.01  # the share of the samples that may be marked near jumps and slopes. A small model leaves room for chance
+_FEW_MARKS = 0.008  # the share of the samples that may be marked near jumps and slopes: 1%, less some room for chance
 _DOUBTS = 0, 1, 4, 16, 64  # Each marks more results than the one before. The first that will do is taken _ROOM times
 
 
@@ -62,8 +62,8 @@ class Quantizing:
         if not all(map(guards.is_marking, broken)):
             raise Unsupported(f"{INEXACT}. Or a sample overflows an integer's type, gives a Binarizer a NaN, or is over 2^20 times the divisor of a Mod")
         # A mask may hide whole rows in ordinary requests, such as those of padding. Their errors are measured like any other.
-        self.guards = [guard for guard in p.guards if guard not in broken]
-        self.is_unguarded = bool(broken)
+        self.guards = [guard for guard in p.guards if guard not in broken or guard.is_tie]
+        self.broken = broken
         self.guards += [guards.whole(x.tensor) for x in p.inputs if x.samples.dtype.kind == "f" and x.tensor.integer and x.tensor in used]
 
     def expected(self, rows: Array) -> list[Array]:
@@ -243,7 +243,8 @@ def prepare(
             is_small = floats.would_be_cheap(proved.row_cost) and weights <= _FEW_WEIGHTS
             try:
                 guarded, miss = marking(precision)
-                is_noisy = not miss and guarded != precision and marked(guarded) - marked(precision) > _FEW_MARKS / (1 + is_small)
+                has_ties = any(guard.is_tie for guard in model.broken)
+                is_noisy = not miss and (guarded != precision or has_ties) and marked(guarded) - (0 if has_ties else marked(precision)) > _FEW_MARKS
             except Unsupported:  # The marks may pass one of the importer's limits.
                 if report := in_floats():
                     return report
@@ -253,7 +254,7 @@ def prepare(
             if is_noisy and not is_small and (finest := [each for each in precisions if not each.utmost][-1:]):
                 precisions = finest
                 continue
-            is_weak = is_small and (miss or is_noisy or model.is_unguarded or probe.worst(save(written(guarded)), tolerance))
+            is_weak = is_small and (miss or is_noisy or model.broken or probe.worst(save(written(guarded)), tolerance))
             if (is_weak or is_noisy and not bits) and (report := in_floats()):
                 return report
             if not miss:

@@ -39,6 +39,7 @@ _ERRORS: dict[str, tuple[float, float]] = {
 # ONNX Runtime's Sigmoid and Tanh can pass 1, just before the operands from which they are 1 for every engine.
 _RANGES = {"Sigmoid": (0, 2), **dict.fromkeys(("Erf", "Sin", "Cos"), (-1, 1))}
 _FLAT = {"Sigmoid": 18, "Tanh": 10}
+_AGREED_POWER = 2**16  # Engines agree in every bit of the logarithms of the powers of two up to this.
 _CHOICES = {"Max", "Min", "ReduceMax"}
 
 
@@ -50,7 +51,8 @@ def guards(results: Sequence[Tensor]) -> list[Tensor]:
     counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
     counted -= {test for t in tensors for test in _segment_tests(t)}
     layers = [t for t in tensors if _is_layer(t)]
-    summed = set(layers) - set(g.ancestors([t.source for t in layers]))  # the last layers, and then what they bound
+    # The last layers, and then what they bound. A forest has so many thresholds that a quarter of all requests may be near one.
+    summed = set(layers) - set(g.ancestors([t.source for t in tensors if t.op == "Features"] + [t.source for t in layers]))
     for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
         is_near, is_summed = any(x in bounds for x in t.tensors), not summed.isdisjoint(t.tensors)
         if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
@@ -76,10 +78,12 @@ def _is_layer(t: Tensor) -> bool:
 def _of_layer(t: Tensor) -> list[Value]:
     """Returns a layer's bounds and its pedigree. They hold the usual error several times over. The worst would mark ordinary requests."""
     weights = np.asarray(t.args[1])
-    greatest = g.reduce("ReduceMax", mul(apply("Abs", t.source), np.abs(weights).max(1)), [-1])
-    error = mul(add(mul(greatest, 3), apply("Abs", t)), np.sqrt(len(weights)) * _UNIT / 2)
+    x, root = apply("Abs", t.source), np.sqrt(len(weights))
+    # A large layer's columns are alike, and are not worth a second matrix.
+    terms = g.matmul(x, np.abs(weights)) if weights.size <= 1 << 16 else g.reduce("ReduceMax", mul(x, root * np.abs(weights).max(1)), [-1])
+    error = mul(add(mul(terms, 3), mul(apply("Abs", t), root)), _UNIT / 2)
     columns = np.random.default_rng(0).random(len(weights)) @ weights
-    return [sub(t, error), add(t, error), mul(greatest, columns)]
+    return [sub(t, error), add(t, error), mul(terms, columns)]
 
 
 def _is_clamp(t: Tensor) -> bool:
@@ -166,6 +170,7 @@ def _error(t: Tensor) -> Value:
             error = where(less(apply("Abs", x) if t.op == "Tanh" else x, _FLAT[t.op]), error, 0)
         if t.op == "Log" and _is_fine(t):  # Engines agree on which side of 1 the logarithm of each double lies.
             error = apply("Min", error, mul(apply("Abs", sub(t, 1)), 0.25))
+            error = where(mul(is_whole(x), is_whole(apply("Div", _AGREED_POWER, x))), 0, error)
         if t.op == "Exp":  # So small an operand gives 1.
             return where(less(apply("Abs", x), 2.0**-55), 0, error)
         return error if t.op == "Softplus" else where(apply("Equal", x, 0), 0, error)
