@@ -6,8 +6,8 @@
 
 **Cause.** Both came of this release's fixes. Its quantiles were taken for an embedding, and a -0 among them for a zero of uncertain sign.
 
-**Fix.** A table that ascends counts as the edges of bins, which are public. A table's zeros keep their signs in the proof.
+**Fix.** A table's zeros keep their signs in the proof. The refusal was lifted for a while, and is back: quantiles are values of training rows.
 
 **Test.** `test_quantiles_that_repeat`.
 
-**Cost.** The quantiles are in the card, as in 0.2.0, unless the model is prepared.
+**Cost.** Such a pipeline needs `prepare`.

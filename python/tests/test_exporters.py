@@ -106,7 +106,8 @@ class ExportersTest(test_fidelity.FidelityTest):
         graph = self.exported(preprocessing.QuantileTransformer(n_quantiles=8), ensemble.RandomForestClassifier(3, max_depth=4, random_state=0))
         self.prepare(graph, rows := {"X": self.x[:100]})
         self.assertFalse(self.right_or_marked(rows, 0.002).any())
-        self.assertEqual(sliceproof.run(self.source, rows).marked, [])  # It needs no preparing either.
+        with self.assertRaisesRegex(sliceproof.Refused, "would show .* sliceproof.prepare"):  # Quantiles are values of training rows.
+            sliceproof.run(self.source, rows)
 
     def test_a_network_that_is_converted_to_float16(self) -> None:
         network = MLPClassifier((8,), activation="tanh", max_iter=30, random_state=0)
