@@ -6,6 +6,7 @@ import numpy as np
 import onnx
 import pandas
 from onnx import TensorProto, helper
+from onnxruntime.quantization import QuantFormat, quantize_static
 from skl2onnx import to_onnx
 from sklearn.decomposition import PCA
 from sklearn.ensemble import RandomForestRegressor
@@ -13,6 +14,7 @@ from sklearn.pipeline import make_pipeline
 
 import sliceproof
 import test_fidelity
+import test_prepare
 from cases import f32, model, normal, random
 
 
@@ -113,3 +115,11 @@ class OrdinaryTest(test_fidelity.FidelityTest):
     @unittest.expectedFailure  # MO16
     def test_a_picture_of_299_pixels_is_taken(self) -> None:
         self.prepare(model("(float[N, 3, 299, 299] x) => (float[N, 3, 299] y) { y = Gather<axis = 3>(x, first) }", first=0), {"x": normal(2, 3, 299, 299)})
+
+    @unittest.expectedFailure  # KN35
+    def test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime(self) -> None:
+        path = test_fidelity.ZOO / "ft_transformer-dynamo.onnx"
+        samples = dict(np.load(path.with_suffix(".npz")))
+        quantize_static(onnx.load(path), self.out, test_prepare.Samples(samples), QuantFormat.QOperator)
+        self.source = self.out
+        self.right_or_marked(samples, 0.01 * np.ptp(test_fidelity.session(onnx.load(self.out)).run(None, samples)[0]))
