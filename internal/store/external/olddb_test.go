@@ -484,3 +484,17 @@ func TestAnOpenRequestOutlastsItsDatabase(t *testing.T) {
 		t.Error("the request is lost")
 	}
 }
+
+func TestAGoOnBackToAnExpiredSegmentLeavesADatabaseThatServes(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	must(s.Finish(ctx, acceptIn(t, s, v, 1, 10)))
+	expireAll(t, s)
+	lose(t, config, marker(2), segment(2))
+	check(goOn(t, config))
+	if _, err := open(t, config).Head(timeLimit(t, hang)); err != nil {
+		t.Error(err)
+	}
+}

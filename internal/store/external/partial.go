@@ -65,7 +65,7 @@ func (s *ledger) checkTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !indexed && now.Head.Number > 0 {
+	if !indexed && now.Head.Number > now.Expired.Segment {
 		return errPartial
 	}
 	if (noTallies || noUsage) && now.isCounted() && !now.NothingToCount {
