@@ -193,10 +193,14 @@ func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now 
 const datesLast = 5 * time.Second
 
 // finishFresh allows three times what the last call took, so that slow storage is not asked again and again.
+// A large segment has a second more for each MiB.
 func (v *Vault) finishFresh(ctx context.Context, f store.Finish) error {
 	began := time.Now()
 	if len(f.Notices) == 0 { // which would be logged twice
 		f.By = began.Add(max(datesLast, 3*time.Duration(v.lastFinish.Load())))
+		for _, section := range f.Sections {
+			f.By = f.By.Add(time.Duration(len(section)) * time.Second >> 20)
+		}
 	}
 	_, err := v.Finish(ctx, f)
 	v.lastFinish.Store(int64(time.Since(began)))

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/body"
@@ -296,4 +297,22 @@ func TestAnOutcomeIsDatedAfterTheOutageThatHeldItUp(t *testing.T) {
 	if dated := must(store.LogTime(ctx, v)); dated.Before(during) {
 		t.Errorf("it is dated %v before the outage's middle", during.Sub(dated))
 	}
+}
+
+// narrow storage takes a second for each MiB.
+type narrow struct{ store.Store }
+
+func (narrow) Finish(_ context.Context, f store.Finish) (uint64, error) {
+	if time.Sleep(time.Duration(len(f.Sections[0])>>20) * time.Second); f.Stale() {
+		return 0, store.ErrStale
+	}
+	return 1, nil
+}
+
+func TestALargeSegmentIsStoredAtTheFirstTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := New(narrow{}, NoMaster).finishFresh(t.Context(), store.Finish{Sections: [][]byte{make([]byte, 17<<20)}}); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -15,6 +15,14 @@ import (
 // silence is how long a call may go without a byte sent or received.
 const silence = 10 * time.Second
 
+type silenceKey struct{}
+
+// Again returns the context for a read that has been tried in vain for some time. A proxy may send nothing until it has the whole of
+// a large object, so the next call may be silent for that long too.
+func Again(ctx context.Context, spent time.Duration) context.Context {
+	return context.WithValue(ctx, silenceKey{}, min(spent, 5*silence))
+}
+
 var errSilent = errors.New("it has stopped answering")
 
 // A watchedTransport ends a call whose bytes have stopped moving, and refuses an answer that is not the bucket's own.
@@ -22,7 +30,8 @@ type watchedTransport struct{ http.RoundTripper }
 
 func (t watchedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(r.Context())
-	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
+	more, _ := ctx.Value(silenceKey{}).(time.Duration)
+	watchdog := time.AfterFunc(silence+more, func() { cancel(errSilent) })
 	end := func() { watchdog.Stop(); cancel(nil) }
 	r = r.WithContext(ctx)
 	if r.Body != nil && r.Body != http.NoBody {
