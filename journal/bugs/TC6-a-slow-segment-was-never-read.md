@@ -14,4 +14,4 @@ Writes had the same fault: a large segment was cut off after 5 s, to be dated ag
 
 **Cost.** Memory for one more segment.
 
-**What is left.** A scheduler whose one write takes over 20 s still gives way to another.
+**What is left.** A scheduler whose one write takes over 20 s still gives way to another. The first read of a job's line by its ID needs all of that job's segments, and gets 503 until they have come.

@@ -10,6 +10,6 @@
 
 **Test.** `TestNoOutcomeAgesWhileItsBucketIsDown`.
 
-**Cost.** Each scheduler reads a segment once a minute, or more often under a short retention.
+**Cost.** Each scheduler reads a segment once a minute, or more often in its first hour or under a short retention.
 
 **What is left.** An outage still counts if no keeper meets it: one that is shorter than a pass, or in which the schedulers are down too. A lost segment also ages, or it would stop all deletion for good.
