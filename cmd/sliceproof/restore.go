@@ -92,7 +92,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err := c.fitKeys(con, m, held, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
-	revoked.Merge(access.Inherited(ctx, c.Dir, held.Cluster))
+	inherited, ended := access.Inherited(ctx, c.Dir, held)
+	revoked.Merge(inherited)
+	m.EndedInNew = ended
 	result, next := describeBackup(m), "Start the gateways and the provers."
 	var tokens *store.Tokens
 	if stores == nil {

@@ -17,16 +17,31 @@ import (
 // Recall adds to an old cluster's layout, in memory, the restrictions that its cluster.json lacks.
 func Recall(ctx context.Context, old *deploy.Layout) error { return remember(old, copiesOf(ctx, old)) }
 
-// Inherited returns the restrictions of the cluster with some ID, if the one in dir was laid out from that.
-func Inherited(ctx context.Context, dir, id string) (none store.Tokens) {
+// Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
+// new tokens of the tenants that have been revoked there since.
+func Inherited(ctx context.Context, dir string, backup *store.Contents) (none store.Tokens, ended map[string]bool) {
 	l, err := deploy.Load(dir)
 	if err != nil {
-		return none
+		return none, nil
 	}
-	if old := folderOf(id, l); old != nil && old != l {
-		return copiesOf(ctx, old).Restrictions()
+	old := folderOf(backup.Cluster, l)
+	if old == nil || old == l {
+		return none, nil
 	}
-	return none
+	all, ended := copiesOf(ctx, old), map[string]bool{}
+	all.Merge(backup.Tokens)
+	if known, err := ledger(old, all); err == nil {
+		works := map[string]bool{}
+		for _, g := range known.All {
+			works[g.Tenant] = works[g.Tenant] || !g.IsRevoked(all)
+		}
+		for tenant, token := range l.Tenants {
+			if still, had := works[tenant]; had && !still {
+				ended[cluster.HashToken(token)] = true
+			}
+		}
+	}
+	return all.Restrictions(), ended
 }
 
 // remnants are stores that can tell of the tokens with no quorum.

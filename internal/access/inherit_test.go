@@ -1,11 +1,13 @@
 package access
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/grant"
@@ -21,7 +23,8 @@ func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
 	must(stores.Tokens(t.Context(), grant.MakePrivate(&store.Tokens{}, "fraud", []string{"insurer-01"})))
 	must(0, stores.Revoke(t.Context(), store.Erasing("insurer-02")))
 	check := func(left string) {
-		old, inherited := must(deploy.Load(c.Dir)), Inherited(t.Context(), next, id)
+		old := must(deploy.Load(c.Dir))
+		inherited, _ := Inherited(t.Context(), next, &store.Contents{Cluster: id})
 		if must(0, Recall(t.Context(), old)); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
 			t.Errorf("with %s left, it inherits %v, and %q are erased", left, inherited, old.Erased)
 		}
@@ -49,5 +52,28 @@ func TestANodeWithNoFolderHereCanBeRevoked(t *testing.T) {
 		if err := RevokeNode(t.Context(), dir, cluster.Prover, added.Name); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestATenantThatIsRevokedDuringAMoveLosesItsNewToken(t *testing.T) {
+	t.Parallel()
+	c, dir := storetest.Start(t, deploy.Plan{Tenants: 2}), t.TempDir()
+	plan := deploy.Plan{From: must(deploy.Load(c.Dir)), FromTenants: []string{"insurer-01", "insurer-02"}, Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}
+	next := must(deploy.Init(dir, plan))
+	must(0, RevokeTenant(t.Context(), c.Dir, "insurer-02"))
+	_, ended := Inherited(t.Context(), dir, &store.Contents{Cluster: c.Config("store-1").Cluster})
+	if len(ended) != 1 || !ended[cluster.HashToken(next.Tenants["insurer-02"])] {
+		t.Error("the restore would revoke", ended)
+	}
+}
+
+func TestTheUsersCopyHasOnlyWhatAGatewayCanChange(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	for _, entry := range []string{"hash", store.RetiredKey("k"), store.MasterKeyEntry("m"), store.NodeEntry("gateway-1")} {
+		must(0, Keep(api.Restrictions{Cluster: "c", Record: must(json.Marshal(store.Tokens{Revoked: map[string]bool{entry: true}}))}))
+	}
+	if revoked := must(kept("c")).Revoked; len(revoked) != 1 || !revoked["hash"] {
+		t.Error("it has", revoked)
 	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/gofrs/flock"
@@ -57,6 +59,10 @@ func kept(clusterID string) (none store.Tokens, _ error) {
 	var all store.Tokens
 	if err := cluster.ReadJSON(path, &all); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return none, fmt.Errorf("%w: mend or delete that copy of the cluster's revocations", err)
+	}
+	// Only the cluster's folder has the successors of keys and nodes, so only that may retire them.
+	for _, prefix := range []string{store.RetiredKey(""), store.MasterKeyEntry(""), store.NodeEntry("")} {
+		maps.DeleteFunc(all.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, prefix) })
 	}
 	return all.Restrictions(), nil
 }

@@ -44,6 +44,8 @@ type Manifest struct {
 	dir string // the folder that it was read from
 	// lacksFile says, while it is being taken, that a published version may lack one.
 	lacksFile bool
+	// EndedInNew may be set before a Restore into another cluster, to the hashes of that one's tokens that are to be revoked.
+	EndedInNew map[string]bool `json:"-" cbor:"-"`
 }
 
 const (

@@ -31,6 +31,7 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 	}
 	if c.Cluster != cluster {
 		c.Tokens = store.Tokens{Revoked: store.Erasing(c.Tokens.Erased()...), Limits: c.Tokens.Limits}
+		c.Tokens.Merge(store.Tokens{Revoked: m.EndedInNew})
 	}
 	return to.Load(ctx, c, m, acceptLoss)
 }
