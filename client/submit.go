@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -161,6 +163,10 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 	err := a.withoutOutputs().decode(&accepted)
 	if err != nil {
 		return Submission{}, err
+	}
+	if added, _ := hex.DecodeString(a.header.Get(api.HeaderSalt)); len(added) == sha256.Size && len(r.Salt) == 0 { // another program sent it first
+		r = new(*r)
+		r.Salt = added
 	}
 	s := Submission{
 		ID: r.ID, ModelName: r.Model, Salt: r.Salt, Fingerprint: r.Fingerprint(),

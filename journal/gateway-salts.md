@@ -15,9 +15,10 @@ We first meant to add a call for each ID's salt. A job would have needed 100,000
 
 A request with no salt matches a known ID with either fingerprint. So what 0.2.0 accepted may be sent again, and the answer then names no salt.
 
-A gateway of 0.2.0 would call a salted request's repeat a conflict. So no salt is added while another gateway names that release. A marker in the stores would be exact, but somebody would have to set it, and the default would stay open.
-If a gateway of 0.2.0 starts among upgraded ones, it answers 409 to the repeat of a request that they have salted. No ID gets a second outcome.
+A gateway of 0.2.0 would call a salted request's repeat a conflict. So salts begin once every other gateway has named a later release, or been silent for 45 s, and a marker in the stores keeps that through restarts. A new cluster has the marker from the start.
+At first each gateway went by what it had heard itself, which was wrong in both directions ([WA4](bugs/WA4-no-salts-after-an-old-gateway-had-stopped.md), [WA5](bugs/WA5-a-paused-old-gateway-called-a-repeat-a-conflict.md)). To wait for a silent gateway without end would let one dead host keep the leak open.
+If one of 0.2.0 comes back later still, it answers 409 to the repeat of a salted request. No ID gets a second outcome.
 
-Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. Every release of them sends `Sliceproof-Tenant`, so that header turns the gateways' salt off.
+Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. They send `Sliceproof-Tenant`, so that header turns the gateways' salt off ([WA2](bugs/WA2-an-unsalted-client-rejected-its-results.md) has the exception).
 
 The operator can derive these salts, and so can still confirm a guess. A sender that minds gives its own.

@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -47,6 +51,7 @@ func TestARequestWithNoSaltConfirmsNoGuess(t *testing.T) {
 		}
 	}
 	other.call(alice, put, strings.Replace(claim("1, 2"), "{", fmt.Sprintf(`{"parameters": {"salt": "%x"}, `, salt), 1)).is(200)
+	other.call(alice, put, claim("1, 2"), api.HeaderTenant, alice).is(200)
 	other.call(alice, put, claim("1, 3")).is(409)
 	if g.call(bob, "GET /v1/salt-key", "").is(200).body == g.call(alice, "GET /v1/salt-key", "").body {
 		t.Error("two tenants have one salt key")
@@ -91,4 +96,39 @@ func TestWhatWasAcceptedWithNoSaltMayBeSentAgain(t *testing.T) {
 		g.call(alice, "PUT /v1/jobs/j?model=fraud", line, own...).is(202)
 		g.call(alice, "PUT /v1/jobs/j?model=fraud", strings.Replace(line, "[1, 2]}", "[1, 3]}", 1), own...).is(409)
 	}
+}
+
+func TestAnEarlierClientThatNamesNoTenantGetsNoSalt(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	request, err := http.NewRequest("PUT", "http://"+g.addr+"/v1/requests/a", strings.NewReader(claim("1, 2")))
+	h.must(err)
+	request.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+	response, err := (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
+	h.must(err)
+	if response.Body.Close(); h.status("a").Header.InputCommitment != h.inputCommitment(card, "1, 2", nil) {
+		t.Error("it got one")
+	}
+}
+
+func TestAJobThatIsUploadedAsAnUpgradeEndsMayBeSentAgain(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	hear := func(release string) {
+		ctx, stop := context.WithCancel(t.Context())
+		g.intake.Salter.Watch(ctx, func() []cluster.Peer { return []cluster.Peer{{}} }, func(context.Context, cluster.Peer) string { return release }, stop)
+	}
+	hear("0.2.0")
+	_, err := g.intake.SubmitJob(t.Context(), &intake.Job{
+		Key: store.Key{Tenant: alice, ID: "night"}, ModelName: "fraud", Class: service.Standard, Body: strings.NewReader(jobFile(3)),
+		Charge: new(g.resources.Budget.Charge(alice)), Parsing: g.resources.ParseBytes, CheckToken: func() error { return nil },
+		Parse: func(line []byte) (*receipt.Request, error) {
+			if !strings.HasPrefix(jobFile(3), string(line)) {
+				hear("0.2.1")
+			}
+			return receipt.ParseRequest(line)
+		},
+	})
+	h.must(err)
+	g.call(alice, putNight, jobFile(3)).is(202)
 }

@@ -2,7 +2,9 @@ package intake
 
 import (
 	"context"
+	"sync"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -14,13 +16,28 @@ type salting struct {
 	add    bool         // whether a new request gets the salt
 }
 
-func (in *Intake) saltingOf(ctx context.Context, key store.Key, r *receipt.Request, ownSalts bool) (s salting, err error) {
-	if ownSalts || len(r.Salt) > 0 {
+// adding returns a function that decides, once for all the lines of a job, whether what is new gets a salt.
+func (in *Intake) adding(ctx context.Context, ownSalts bool) func() (bool, error) {
+	return sync.OnceValues(func() (bool, error) {
+		if ownSalts {
+			return false, nil
+		}
+		return in.Salter.Adds(ctx)
+	})
+}
+
+func (in *Intake) saltingOf(ctx context.Context, id store.Key, r *receipt.Request, adding func() (bool, error)) (s salting, _ error) {
+	if len(r.Salt) > 0 {
 		return s, nil
 	}
-	if s.salt, s.add, err = in.Salter.Salt(ctx, key.Tenant, key.ID); s.salt == nil {
-		return salting{}, err
+	key, err := in.Salter.Key(ctx, id.Tenant)
+	if err != nil || key == [32]byte{} {
+		return s, err
 	}
+	if s.add, err = adding(); err != nil {
+		return s, err
+	}
+	s.salt = api.Salt(key, id.Tenant, id.ID)
 	salted := *r
 	salted.Salt = s.salt
 	s.salted = salted.Fingerprint()
@@ -29,8 +46,8 @@ func (in *Intake) saltingOf(ctx context.Context, key store.Key, r *receipt.Reque
 
 // salt gives s its salting, unless it has it. That must come before s is compared with a known request.
 func (in *Intake) salt(ctx context.Context, s *Submission) (err error) {
-	if s.salting.salt == nil && s.request != nil {
-		s.salting, err = in.saltingOf(ctx, s.header.Key, s.request, s.OwnSalts)
+	if s.salting.salt == nil && s.request != nil && len(s.request.Salt) == 0 {
+		s.salting, err = in.saltingOf(ctx, s.header.Key, s.request, in.adding(ctx, s.OwnSalts))
 	}
 	return err
 }

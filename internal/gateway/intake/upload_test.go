@@ -48,8 +48,7 @@ func TestAnUploadOutlastsALineThatTakesMinutes(t *testing.T) {
 			}
 		}()
 		u := &upload{in: &Intake{Stores: &sweeping{}}, card: cardOfOneValue(t), Job: &Job{
-			OwnSalts:  true,
-			ModelName: "m", Body: body, Parse: receipt.ParseRequest, CheckToken: func() error { return nil },
+			ModelName: "m", Body: body, Parse: parseSalted, CheckToken: func() error { return nil },
 			Charge: new(quota.NewBudget(1<<30, 1).Charge("alice")), Parsing: semaphore.NewWeighted(1 << 20),
 		}}
 		u.begin(t.Context())
@@ -57,4 +56,8 @@ func TestAnUploadOutlastsALineThatTakesMinutes(t *testing.T) {
 			t.Errorf("the job has %d pieces: %v", len(u.pieces), err)
 		}
 	})
+}
+
+func parseSalted(line []byte) (*receipt.Request, error) {
+	return receipt.ParseRequest(append([]byte(`{"parameters": {"salt": "00"}, `), line[1:]...))
 }

@@ -1,27 +1,29 @@
 // Package salts gives a salt to each request that comes without one, so that its receipt confirms no guess of its claim.
 //
-// It promises that every gateway derives the same salt for a tenant's ID, for as long as the tenant exists. It may import vault and rpc.
+// It promises that every gateway derives the same salt for a tenant's ID, for as long as the tenant exists. It may import vault.
 package salts
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
 // A Salter is one gateway's. It is safe for concurrent use.
 type Salter struct {
 	vault *vault.Vault
-	// early says that another gateway adds no salts. It would take a salted request that is sent again for a conflict.
-	early atomic.Bool
+	// A gateway of the saltless release would take a salted request that is sent again for a conflict. These say
+	// that one has been heard lately, and that there is known to be none that is only silent.
+	mixed, upgraded atomic.Bool
 }
 
 // New returns a Salter, which needs Watch.
@@ -34,43 +36,65 @@ func (s *Salter) Key(ctx context.Context, tenant string) ([32]byte, error) {
 	return s.vault.SaltKey(ctx, tenant)
 }
 
-// Salt returns that of a tenant's ID, and whether a new request is to have it.
-func (s *Salter) Salt(ctx context.Context, tenant, id string) (salt []byte, add bool, _ error) {
-	key, err := s.Key(ctx, tenant)
-	if err != nil || key == [32]byte{} {
-		return nil, false, err
+// Adds reports whether new requests are to get salts. The answer may change during a job's upload.
+func (s *Salter) Adds(ctx context.Context) (bool, error) {
+	if s.mixed.Load() || s.upgraded.Load() {
+		return !s.mixed.Load(), nil
 	}
-	return api.Salt(key, tenant, id), !s.early.Load(), nil
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := s.vault.Cached(ctx, store.Digest{}, marker); !errors.Is(err, store.ErrNotFound) {
+		s.upgraded.CompareAndSwap(false, err == nil)
+		return err == nil, err
+	}
+	return false, nil
 }
 
-// saltless is the only release that adds no salts, and may run beside this one.
-const saltless = "0.2.0"
+const (
+	// saltless is the only release that adds no salts, and may run beside this one.
+	saltless = "0.2.0"
+	// patience is how long a gateway that may have that release must be silent, to count as gone.
+	patience = 45 * time.Second
+	// marker names the cached value which says that the cluster has been found to have no such gateway.
+	marker = "salts"
+)
 
-// Watch follows the other gateways' releases until ctx ends. One that does not answer is taken to have the release that it last named.
-// It calls asked after each round.
-func (s *Salter) Watch(ctx context.Context, self string, gateways func() []cluster.Peer, dialer rpc.Dialer, asked func()) {
+// Watch follows the other gateways' releases until ctx ends. It calls asked after each round.
+func (s *Salter) Watch(ctx context.Context, others func() []cluster.Peer, releaseOf func(context.Context, cluster.Peer) string, asked func()) {
 	const period = 2 * time.Second
-	var releases sync.Map
-	for more := true; more; more = process.Sleep(ctx, period) {
+	var heard time.Time
+	for began, marked, more := time.Now(), false, true; more; more = process.Sleep(ctx, period) {
 		soon, cancel := context.WithTimeout(ctx, period/2)
 		var asking sync.WaitGroup
-		var early atomic.Bool
-		for _, peer := range gateways() {
-			if peer.Name == self {
-				continue
-			}
-			asking.Go(func() {
-				if d, err := rpc.DescribeCall.Call(soon, dialer, peer, &struct{}{}); err == nil {
-					releases.Store(peer.Name, d.Release)
-				}
-				if release, _ := releases.Load(peer.Name); release == saltless {
-					early.Store(true)
-				}
-			})
+		peers := others()
+		releases := make([]string, len(peers))
+		for i, peer := range peers {
+			asking.Go(func() { releases[i] = releaseOf(soon, peer) })
 		}
 		asking.Wait()
-		cancel()
-		s.early.Store(early.Load())
-		asked()
+		if cancel(); slices.Contains(releases, saltless) {
+			heard = time.Now()
+		}
+		silent := slices.Contains(releases, "")
+		s.mixed.Store(slices.Contains(releases, saltless) || silent && time.Since(heard) < patience)
+		if !s.mixed.Load() && (!silent || time.Since(began) >= patience) {
+			s.upgraded.Store(true)
+		}
+		if asked(); !marked && !s.mixed.Load() {
+			marked = s.mark(ctx)
+		}
 	}
+}
+
+// mark stores the marker if the cluster has been upgraded, or is new.
+func (s *Salter) mark(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if !s.upgraded.Load() {
+		if catalog, err := s.vault.Catalog(ctx); err != nil || len(catalog.Published) > 0 {
+			return false
+		}
+		s.upgraded.Store(true)
+	}
+	return s.vault.PutCached(ctx, store.Digest{}, marker, []byte{1}) == nil
 }
