@@ -64,6 +64,7 @@ var (
 	changes = []step{
 		backUp,
 		{"replace the master key", 4, routine | withStoreAway, (*world).replaceKey},
+		{"replace another key", 1, routine, (*world).replaceOtherKey},
 		{"replace the model, and retire the old one", 1, onEither | withSecondRelease, (*world).replaceModel},
 		{"add or replace a node", 2, onEither | withSecondRelease | loaded, (*world).addNode},
 		{"leave work open", 2, onEither | withStoreAway, (*world).leaveWorkOpen},
@@ -88,6 +89,7 @@ var (
 		{"bring back a store's disk", 8, onStores | withNoProver | loaded, (*world).swapStoresDisk},
 		{"replace a store", 1, onStores | withNoProver | loaded, (*world).replaceStore},
 		{"bring back a gateway's or scheduler's disk", 2, onEither | withStoreAway | withNoProver | loaded, (*world).swapOtherDisk},
+		{"run a gateway or scheduler of an earlier step", 2, onEither | withStoreAway | loaded, (*world).runOldNode},
 		{"run a node with an old retention", 1, onEither | withStoreAway | loaded, (*world).runWithOldRetention},
 	}
 	anyStep = slices.Concat(changes, recoveries, returns)

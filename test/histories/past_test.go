@@ -19,6 +19,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -149,25 +150,10 @@ func (w *world) goOnWithout(absent deploy.Node, resume func()) {
 	w.note("%s is away", absent.Name)
 	w.leaveDown([]deploy.Node{absent}, func() {
 		w.restart()
-		w.goOn("--without", absent.Name)
+		w.persistUnless("has a quorum", "store go-on --accept-loss", w.dir(), "--without", absent.Name)
 		resume()
 		w.check()
 		w.meanwhile(withStoreAway)
-	})
-}
-
-// goOn may be told that an attempt which was killed has done the work.
-func (w *world) goOn(flags ...any) {
-	args := append([]any{"store go-on --accept-loss", w.dir()}, flags...)
-	killed := w.toss()
-	if killed && w.interrupt(args...) {
-		return
-	}
-	w.await(func() error {
-		if _, err := w.run(*patience, args...); err != nil && !(killed && strings.Contains(err.Error(), "has a quorum")) {
-			return err
-		}
-		return nil
 	})
 }
 
@@ -226,7 +212,7 @@ func (w *world) keepCopies() {
 
 const dump = "database.sql"
 
-// copyStorage copies each disk as a crash of all the nodes would leave it, and the database and the bucket if there are any.
+// copyStorage copies each node's folder as a crash of all the nodes would leave it, and the database and the bucket if there are any.
 func (w *world) copyStorage(to string) {
 	e2e.Check(w.t, os.MkdirAll(to, 0o700))
 	if w.database != "" {
@@ -240,7 +226,7 @@ func (w *world) copyStorage(to string) {
 		}
 	}
 	for _, node := range nodes {
-		w.copyDisk(node.Data, filepath.Join(to, node.Name))
+		w.copyDisk(filepath.Dir(node.Config), filepath.Join(to, node.Name))
 	}
 }
 
@@ -265,7 +251,7 @@ func (w *world) pickCopy() snapshot {
 }
 
 func (w *world) putDisk(node deploy.Node, from snapshot) {
-	w.copyDisk(filepath.Join(from.folder, node.Name), node.Data)
+	w.copyDisk(filepath.Join(from.folder, node.Name, "data"), node.Data)
 }
 
 func (w *world) swapDisk(node deploy.Node, old snapshot) {
@@ -279,6 +265,29 @@ func (w *world) swapDisk(node deploy.Node, old snapshot) {
 
 func (w *world) swapStoresDisk() { w.swapDisk(pick(w, w.stores()), w.pickCopy()) }
 func (w *world) swapOtherDisk()  { w.swapDisk(pick(w, w.readers()), w.pickCopy()) }
+
+// runOldNode has a gateway or scheduler of some earlier step take its own place for a while, with its keys and its settings of then.
+// It may refuse or exit, but must say nothing false.
+func (w *world) runOldNode() {
+	node, old := pick(w, w.readers()), pick(w, w.copies)
+	w.note("%s of step %d", node.Name, old.step)
+	w.copyDisk(filepath.Join(old.folder, node.Name), w.Path("old-node"))
+	argv := slices.Clone(node.Argv)
+	if node.Argv[len(argv)-1] = w.Path("old-node/node.json"); old.release == firstRelease {
+		node.Argv[0] = programOf(w.t, firstRelease)
+	}
+	w.kill(node)
+	w.start(node)
+	for _, pause := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
+		if time.Sleep(pause); node.Role == cluster.Gateway {
+			w.checkNothingFalse(node.URL)
+		}
+	}
+	w.kill(node)
+	copy(node.Argv, argv)
+	w.start(node)
+	w.awaitReady()
+}
 
 func (w *world) emptyEachDisk() {
 	for _, i := range w.random.Perm(len(w.stores())) {
@@ -320,7 +329,7 @@ func (w *world) restoreDatabase() {
 		old = snapshot{}
 	}
 	w.putDatabase(old)
-	w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag())
+	w.persistUnless(store.ErrNewer.Error(), "restore --accept-loss", w.dir(), b.folder, b.masterKey.flag())
 	w.startRestored(b)
 	w.resumeFrom(b)
 }

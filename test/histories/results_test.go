@@ -201,18 +201,41 @@ func (w *world) leaveWorkOpen() {
 
 // check restarts a gateway, whose memory could hide a loss, and holds them all to the model.
 func (w *world) check() {
-	w.losingDatabase.Store(false)
+	if w.losingDatabase.Store(false); w.t.Failed() {
+		w.t.FailNow()
+	}
 	fresh := pick(w, w.Nodes(cluster.Gateway))
 	w.kill(fresh)
 	w.start(fresh)
 	for _, gateway := range w.Layout.Gateways {
 		w.checkAccess(gateway)
 		for _, r := range w.sent {
-			if w.t.Failed() {
-				w.t.FailNow()
-			} else if slices.Contains(w.tenants, r.tenant) {
+			if slices.Contains(w.tenants, r.tenant) {
 				w.as(r.tenant, gateway).checkRequest(r)
 			}
+		}
+	}
+}
+
+// checkNothingFalse asks once for each request, and with each revoked token.
+func (w *world) checkNothingFalse(gateway string) {
+	ask := func(token, path string, isTrue func(code int, answer string) bool) {
+		if code, answer := w.Call(token, "GET", gateway+path, ""); code != 0 && code != 503 && !isTrue(code, string(answer)) {
+			w.t.Errorf("%s gets a false answer: %d %s", path, code, answer)
+		}
+	}
+	var asking sync.WaitGroup // since a refusal may take seconds
+	defer asking.Wait()
+	for _, secret := range w.revoked {
+		asking.Go(func() { ask(secret, "/v2/models/fraud", func(code int, _ string) bool { return code == 401 }) })
+	}
+	for _, r := range w.sent {
+		if want, isKept := w.kept[r]; !r.isJob && slices.Contains(w.tenants, r.tenant) {
+			asking.Go(func() {
+				ask(w.tokens[r.tenant].secret, "/v1/requests/"+r.id, func(code int, answer string) bool {
+					return isKept && code == 200 && strings.HasPrefix(want.result, answer) || !isKept && code == 404
+				})
+			})
 		}
 	}
 }

@@ -101,6 +101,16 @@ func (w *world) replaceKey() {
 	}
 }
 
+func (w *world) replaceOtherKey() {
+	kind := pick(w, []string{"authority", "certificates", "admin-token", "enrolment-token", "log-key"})
+	w.note("%s", kind)
+	w.persist("keys replace", kind, w.dir())
+	if kind == "log-key" {
+		w.persist("keys retire", kind, w.dir())
+	}
+	w.load()
+}
+
 // addNode may then revoke the oldest of that role.
 func (w *world) addNode() {
 	if w.addedNodes++; w.addedNodes > 8 { // for which the cluster's block has ports

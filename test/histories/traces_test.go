@@ -61,7 +61,7 @@ func (w *world) readFiles(folder string) (files []file) {
 	e2e.Check(w.t, filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && setAside.MatchString(entry.Name()) {
 			return fs.SkipDir
-		} else if err == nil && !entry.IsDir() {
+		} else if err == nil && !entry.IsDir() && entry.Name() != "node.log" {
 			files = append(files, file{strings.TrimPrefix(path, w.Dir), e2e.Must(os.ReadFile(path))})
 		}
 		return err
@@ -165,7 +165,7 @@ func (w *world) logKeyrings() {
 	for _, node := range w.stores() {
 		var disks, history []string
 		for _, s := range w.copies {
-			disks = append(disks, filepath.Join(s.folder, node.Name))
+			disks = append(disks, filepath.Join(s.folder, node.Name, "data"))
 		}
 		for _, disk := range append(disks, node.Data) {
 			data, _ := os.ReadFile(disk + "/archive/keyring")
@@ -182,13 +182,7 @@ func (w *world) search() {
 		folder := w.Path("searched")
 		e2e.Check(w.t, os.RemoveAll(folder))
 		w.copyStorage(folder)
-		files := w.readFiles(folder)
-		for _, node := range w.Layout.Nodes {
-			for _, path := range e2e.Must(filepath.Glob(filepath.Dir(node.Config) + "/*.json")) {
-				files = append(files, file{path, e2e.Must(os.ReadFile(path))})
-			}
-		}
-		return w.searchFiles(files)
+		return w.searchFiles(w.readFiles(folder))
 	})
 }
 

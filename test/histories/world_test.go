@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -268,6 +269,21 @@ func (w *world) persist(args ...any) {
 	w.t.Helper()
 	if w.toss() || !w.interrupt(args...) {
 		w.must(args...)
+	}
+}
+
+// persistUnless is persist for a command that refuses, with some words, if the attempt that was killed has done all the work.
+func (w *world) persistUnless(refusal string, args ...any) {
+	w.t.Helper()
+	if w.toss() {
+		w.must(args...)
+	} else if !w.interrupt(args...) {
+		w.await(func() error {
+			if _, err := w.run(*patience, args...); err != nil && !strings.Contains(err.Error(), refusal) {
+				return err
+			}
+			return nil
+		})
 	}
 }
 
