@@ -80,7 +80,7 @@ compiled: build
 COMPUTING := /(internal/(importer|model|proof|tensor|zk|scheduler/plan|store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
 GO_TEST := SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
 test-services:
-	$(GO_TEST) -p 4 $(addprefix ./internal/,store/external store/builtin/server scheduler) $(addprefix ./test/,checker users routine jobs storage) \
+	$(GO_TEST) -p 4 $(addprefix ./internal/,store/external store/builtin/server scheduler) $(addprefix ./test/,checker users routine jobs storage histories) \
 		$$(go list ./... | grep -Ev '$(COMPUTING)')
 test-computing:
 	nice env $(GO_TEST) ./internal/importer ./test/python ./internal/scheduler/plan ./internal/proof $$(go list ./... | grep -E '$(COMPUTING)')
@@ -131,10 +131,10 @@ check:
 	$(MAKE) -k -j1 check-race check-floods check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
 		check-faults check-drills check-promises check-histories
 
-# Random histories of backups, restores, upgrades, keys and old disks.
-HISTORIES ?= 40
+# Random histories of backups, restores, upgrades, keys and old disks. make test plays the first six, at half this length.
+HISTORIES ?= 200
 check-histories: servers .venv/installed
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 8 ./test/histories -seed $(SEED) -seeds $(HISTORIES)
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 16 ./test/histories -seed $(SEED) -seeds $(HISTORIES) -steps 10
 
 # Runs a command of the checker in a new folder, which is kept only if it fails.
 checker = dir=$$(mktemp -d) && { SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PYTHONPATH=$(CURDIR)/python/src \

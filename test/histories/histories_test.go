@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed = flag.Int("seed", 1, "the first seed. Any six in a row begin with each release, on each kind of storage")
-	seeds     = flag.Int("seeds", 0, "how many to play")
+	seeds     = flag.Int("seeds", 6, "how many to play")
 	length    = flag.Int("steps", 5, "how many steps each has after its upgrade")
 	subject   = flag.String("release", "", "an earlier release to test in this one's place, which shows that the histories find its bugs")
 	without   = flag.String("without", "^$", "a pattern for the steps to leave out")
@@ -98,9 +98,6 @@ var (
 )
 
 func TestAnOperatorsHistoryLosesNothing(t *testing.T) {
-	if *seeds == 0 {
-		t.Skip("make check-histories runs this")
-	}
 	for _, release := range []string{*subject, firstRelease, secondRelease} {
 		programOf(t, release)
 	}

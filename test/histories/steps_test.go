@@ -67,8 +67,10 @@ func (w *world) replaceModel() {
 }
 
 func (w *world) retire(version string) {
-	for _, name := range []string{"fraud", secondModel} {
-		w.persist("model retire", name, version, w.eitherWay())
+	for _, model := range w.must("model list", w.dir()).Models {
+		if slices.Contains(model.Versions, version) {
+			w.persist("model retire", model.Name, version, w.eitherWay())
+		}
 	}
 	w.deleted[version] = true
 }

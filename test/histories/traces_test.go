@@ -7,6 +7,7 @@ package histories
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -88,8 +89,9 @@ type segment struct {
 func (f file) segment() *segment {
 	data := f.contents()
 	if hash := store.BodyHash(data); hash != (store.Digest{}) {
-		header, _ := new(store.Segment).Header(hash)
-		data = append(header, data...)
+		plain, _ := new(store.Segment).Header(hash)
+		twin, _ := (&store.Segment{Was: hash}).Header(hash)
+		return cmp.Or(file{data: append(plain, data...)}.segment(), file{data: append(twin, data...)}.segment())
 	}
 	header, _, _ := store.CutHeader(data)
 	parsed, err := store.ParseSegment(data)

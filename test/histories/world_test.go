@@ -241,8 +241,17 @@ func (w *world) run(limit time.Duration, args ...any) ([]byte, error) {
 	return out, err
 }
 
+// An output has the fields that any step needs of any command's.
+type output struct {
+	Token, Commitment string
+	Models            []struct {
+		Name     string
+		Versions []string
+	}
+}
+
 // must runs a command again while its exit code says that a node could not be reached.
-func (w *world) must(args ...any) (printed struct{ Token, Commitment string }) {
+func (w *world) must(args ...any) (printed output) {
 	w.t.Helper()
 	w.await(func() error {
 		w.t.Helper()
