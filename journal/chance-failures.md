@@ -68,6 +68,7 @@ The gateway's tests ran under the race detector, up to seven processes at once o
 **Not traced.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies` failed in one of two full runs of the same code, at cb9501a1: the scheduler stayed for the test's 20 s. Alone it passed three times, in under 5 s each.
 A transfer counts as stuck only if another succeeded within 2 s before each failure, and the rival needs five good probes in a row, so crowded cores may be the cause. The test and its limit are unchanged.
 Probes have since become 2.5 times as frequent ([S86](bugs/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md)). The test then passed ten times in ten, at the lowest priority on a crowded machine. That shows no cause.
+Later the six such tests took 10 s each on one core, setting up included, and 52 to 57 s on about a thirtieth of one. Every rival took over. So starvation alone can pass 20 s, and the limit stays at two minutes.
 
 ## Beside other work, at a load of 100 to 150
 

@@ -8,13 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A recorder stores outcomes, and knows whether it can. The planner counts towards a request's failure only the time in which
@@ -23,16 +27,34 @@ type recorder struct {
 	*tenure
 	writes   writes
 	noBucket atomic.Bool
+	// wide holds the bytes of the large segments' outputs. A store takes about eight times a segment's size while it saves it.
+	wide *semaphore.Weighted
 }
 
 // quorumLasts is how long an answer of the stores stands for a quorum. So slow stores delay failures, but can't prevent them.
 const quorumLasts = 2 * time.Second
+
+// A segment with under wideBytes of outputs waits for no other.
+const wideBytes = 2 << 20
+
+func outputBytes(d body.Draft) (bytes int64) {
+	for _, m := range d.Members {
+		bytes += int64(len(m.Requests) * receipt.Width(m.Card.Outputs))
+	}
+	return bytes
+}
 
 // decide stores some outcomes in one segment, drops the recorded batches with those IDs, and returns about how many bytes it stored.
 // It keeps trying for as long as the term lasts. After that the requests are still open, and so are the next scheduler's.
 func (r *recorder) decide(d body.Draft, batches ...string) (stored int, ok bool) {
 	defer func() { r.metrics.archived.Add(float64(stored)) }()
 	defer r.writes.begin()()
+	if bytes := min(outputBytes(d), shape.MaxStackBytes); bytes > wideBytes {
+		if r.wide.Acquire(r.ctx, bytes) != nil {
+			return 0, false
+		}
+		defer r.wide.Release(bytes)
+	}
 	for {
 		agreed, ok := r.agreedTime()
 		if !ok {

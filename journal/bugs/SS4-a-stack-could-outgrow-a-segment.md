@@ -6,7 +6,7 @@
 
 **Cause.** Stacks were filled by their units alone.
 
-**Fix.** A stack also takes no more than 192 MiB of rows.
+**Fix.** A stack also takes no more than 192 MiB of rows, [later 72](SA20-wide-segments-overfilled-the-stores.md).
 
 **Test.** `TestAStackOfTheLargestBatchesFitsInASegment`.
 

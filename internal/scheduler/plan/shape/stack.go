@@ -27,8 +27,8 @@ func (sizes StackSizes) Load(size StackSize, unhashed int) Load {
 	return Load{fixed, size.Stack.CoreSeconds - fixed + size.Wiring*float64(unhashed)}
 }
 
-// MaxStackBytes bounds the StoredBytes of a stack's batches, which must fit in one segment.
-const MaxStackBytes = 192 << 20
+// MaxStackBytes bounds the StoredBytes of a stack's batches, since the stores hold several copies of its segment in memory.
+const MaxStackBytes = 72 << 20
 
 // StoredBytes bounds what so many results take in a segment, with their IDs and commitments.
 func (m *Model) StoredBytes(requests int) int { return requests * (m.RowBytes + 512) }
