@@ -54,7 +54,7 @@ A and B have shut C out, and A then hears no more from B. If A goes on with C, B
 | Keep the log's position in the host's memory, to tell a crash from an old disk | Not built. It helps only until the host restarts, and an earlier release that ran meanwhile would not update it |
 | **A promise lapses 30 s after its last renewal, and its holder gives it up after 25 s** | Chosen |
 
-The holder reads the other store's wall clock in each renewal, and again before it vouches. So a clock that stood still is not enough to lose anything. The other's must also have been set back by the same time, to within 25 s, and that store must have lost its disk.
+The holder gives up only a promise that is no longer being kept, as after a restart. It reads the other store's wall clock in each renewal, and again before it vouches. So a clock that stood still is not enough to lose anything. The other's must also have been set back by the same time, to within 25 s, and that store must have lost its disk.
 
 A lapse would gain nothing if the absent stores have stopped, or if the store that promises is about to stop. Those promises are made for good.
 What remains is a crash beside a silent zone. A supervisor restarts a process within 25 s, but a host may take longer to boot, and work then waits for the zone.

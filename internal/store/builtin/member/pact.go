@@ -3,6 +3,7 @@ package member
 // This file makes the calls of a recovery.Pact, and chooses when. No choice of time here bears on safety.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -60,9 +61,6 @@ type lockedPact struct {
 func (l *lockedPact) do(f func(*recovery.Pact)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.renewals.Overdue(time.Now()) {
-		l.pact.Release()
-	}
 	f(&l.pact)
 }
 
@@ -115,12 +113,7 @@ func (m *Member) Guarantee(ctx context.Context, out recovery.Set) (none builtin.
 	}
 	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
 		proposed := out.LeavesBareMajority(m.Peers.Count)
-		m.pact.do(func(p *recovery.Pact) {
-			if proposed = proposed && p.Propose(out); proposed {
-				m.expectRenewals(out)
-			}
-		})
-		if !proposed {
+		if m.pact.do(func(p *recovery.Pact) { proposed = proposed && p.Propose(out) }); !proposed {
 			return none, errNoPromise
 		}
 		if err := m.getPromises(ctx, out); err != nil {
@@ -149,7 +142,7 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 			first[peer.Name] = *nonce
 		}
 		if pass == 0 { // the second then shows that these renew the same promises
-			m.pact.do(func(*recovery.Pact) { m.expectRenewals(out) })
+			m.pact.do(func(*recovery.Pact) { m.pact.renewals.Reset(time.Now()) })
 			if err := m.getRenewals(ctx, out); err != nil {
 				return err
 			}
@@ -179,7 +172,7 @@ func (m *Member) Promise(ctx context.Context, r PromiseRequest) (nonce recovery.
 }
 
 func (m *Member) leavePact(ctx context.Context) {
-	if m.settled.Load() == nil {
+	if !m.remembers() {
 		return
 	}
 	var owed recovery.Set
@@ -194,7 +187,7 @@ func (m *Member) leavePact(ctx context.Context) {
 		}
 	}
 	m.pact.do(func(p *recovery.Pact) {
-		if m.settled.Load() != nil { // a round may have restarted the voter meanwhile
+		if m.remembers() { // a round may have restarted the voter meanwhile
 			p.Leave()
 		}
 	})
@@ -211,11 +204,11 @@ func (m *Member) Release(context.Context, builtin.None) (none builtin.None, _ er
 func (m *Member) leaveGuarantors() {
 	ctx, cancel := context.WithTimeout(context.Background(), pactTime)
 	defer cancel()
-	if !m.settled.Load().Status().Led {
+	if !m.settled.Load().Status().Led && m.Pact().Out() == 0 {
 		return
 	}
 	reports, _ := m.Peers.Ask(ctx, m.report)
-	if out := recovery.Silent(reports); out.LeavesBareMajority(m.Peers.Count) {
+	if out := cmp.Or(m.Pact().Out(), recovery.Silent(reports)); out.LeavesBareMajority(m.Peers.Count) {
 		for _, peer := range m.others(^out) {
 			GuaranteeCall.Call(ctx, m.Peers, peer, &out) // it may be stopping too
 		}

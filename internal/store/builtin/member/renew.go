@@ -28,11 +28,6 @@ func (m *Member) keepRenewing(ctx context.Context) {
 	}
 }
 
-// expectRenewals needs m.pact's lock.
-func (m *Member) expectRenewals(out recovery.Set) {
-	m.pact.renewals = recovery.ExpectRenewals((1<<m.Peers.Count-1)&^(out|1<<m.Peers.Self), PromiseTerm, time.Now())
-}
-
 func (m *Member) getRenewals(ctx context.Context, out recovery.Set) (failures error) {
 	for i, peer := range m.others(^out) {
 		asked := time.Now()
@@ -42,7 +37,7 @@ func (m *Member) getRenewals(ctx context.Context, out recovery.Set) (failures er
 			renewal, err = &recovery.Renewal{ForGood: true}, nil
 		}
 		m.pact.do(func(p *recovery.Pact) {
-			if err == nil && m.pact.renewals.Add(i, asked, *renewal) {
+			if err == nil && m.pact.renewals.Add(i, *renewal, asked, time.Now(), PromiseTerm) {
 				p.Release()
 			} else if !m.pact.renewals.ForGood(i) {
 				failures = errors.Join(failures, err)
@@ -61,6 +56,9 @@ func (m *Member) Renew(_ context.Context, holder recovery.Set) (r recovery.Renew
 		}
 		needsRound := p.Out() == 0 && m.running.Load() == nil
 		r = recovery.Renewal{Clock: time.Now().UnixNano(), ForGood: p.ForGood() || m.pact.stopping || needsRound}
+		if p.Out() != 0 { // which also stops a lapse that is under way
+			r.Nonce = p.Promise(holder, p.Out(), freshNonce())
+		}
 	})
 	return r, nil
 }

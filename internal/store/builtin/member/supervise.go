@@ -82,6 +82,8 @@ func (m *Member) Run(ctx context.Context) error {
 		case m.Syncer.Diverged() != nil:
 		case fault != nil: // it still takes part in another store's round
 			m.explain(ctx, "waiting", fault)
+		case action != recovery.Convene && !own.Voting && m.intact.Load() != nil && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
+			m.explain(ctx, "resuming", m.resume())
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Convene:
@@ -137,7 +139,7 @@ func (m *Member) turnOffIfUnfit() {
 			return nil
 		case m.Peers.LeftOut():
 			return errors.New("the cluster has begun a new incarnation")
-		case m.settled.Load() == nil && recovery.Stranded(m.Pact().Out(), m.Peers.Reports()):
+		case m.settled.Load() == nil && m.intact.Load() == nil && recovery.Stranded(m.Pact().Out(), m.Peers.Reports()):
 			return errors.New("the stores that were away have returned during a round without them")
 		case v == m.needsRound.Load():
 			return errors.New("a segment's file could not be read in the last round")
@@ -152,6 +154,7 @@ func (m *Member) turnOffIfUnfit() {
 	defer m.lifecycle.Unlock()
 	if reason := unfit(); reason != nil {
 		m.Log.Warn("this store stops voting", "reason", reason)
+		m.intact.Store(nil)
 		m.turnOff()
 	}
 }

@@ -5,35 +5,36 @@ import (
 	"time"
 )
 
-func TestAGuarantorGivesAPromiseUpBeforeItLapses(t *testing.T) {
+func TestAGuarantorGivesUpEachPromiseThatMayHaveLapsed(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(1000+second, 0) }
-	renewal := func(second int64, forGood bool) Renewal { return Renewal{at(second).UnixNano(), forGood} }
-	begin := func(forGood bool) *Renewals {
-		r := ExpectRenewals(1<<1, 30*time.Second, at(0))
-		r.Add(1, at(0), renewal(0, forGood))
-		return &r
+	add := func(r *Renewals, own, theirs int64, nonce Nonce, forGood bool) bool {
+		return r.Add(1, Renewal{nonce, at(theirs).UnixNano(), forGood}, at(own), at(own), 30*time.Second)
 	}
-	if r := begin(false); r.Overdue(at(20)) || r.Add(1, at(20), renewal(20, false)) || r.Overdue(at(40)) {
-		t.Error("a promise that was renewed in time is given up")
-	}
-	if !begin(false).Overdue(at(26)) {
-		t.Error("a promise is kept until the end of its term")
-	}
-	if !begin(false).Add(1, at(1), renewal(40, true)) {
-		t.Error("a guarantor whose clock has stood still keeps a promise")
-	}
-	if !begin(false).Add(1, at(1), renewal(-500, true)) {
-		t.Error("a clock that was set back vouches for one that may have stood still")
-	}
-	r := begin(true)
-	if r.Overdue(at(500)) || r.Add(1, at(500), renewal(500, false)) || r.Overdue(at(900)) {
-		t.Error("a promise that was made for good is given up")
-	}
-	r.Confirmed(at(900))
-	if r.Add(1, at(899), renewal(899, true)); r.Overdue(at(920)) || !r.Overdue(at(926)) {
-		t.Error("a round does not begin a new term")
-	}
-	if r.Add(1, at(901), renewal(901, false)) {
-		t.Error("the time before a round counts against the first renewal after it")
+	for name, c := range map[string]struct {
+		forGood     bool
+		confirmed   int64
+		own, theirs int64
+		nonce       Nonce
+		lapsed      bool
+	}{
+		"a quick restart":                         {own: 20, theirs: 20},
+		"a slow one":                              {own: 26, theirs: 26, lapsed: true},
+		"a long pause":                            {own: 500, theirs: 500, nonce: 7},
+		"another promise":                         {own: 500, theirs: 500, nonce: 9, lapsed: true},
+		"the guarantor's clock stood still":       {own: 1, theirs: 40, lapsed: true},
+		"the other's clock stood still":           {own: 40, theirs: 1, lapsed: true},
+		"the other's clock was set back":          {own: 1, theirs: -500, lapsed: true},
+		"a promise for good":                      {forGood: true, own: 500, theirs: 500},
+		"a quick restart after its next round":    {forGood: true, confirmed: 500, own: 520, theirs: 520},
+		"and a slow restart after its next round": {forGood: true, confirmed: 500, own: 526, theirs: 526, lapsed: true},
+	} {
+		var r Renewals
+		if add(&r, 0, 0, 7, c.forGood); c.confirmed > 0 {
+			r.Confirmed(at(c.confirmed))
+			add(&r, c.confirmed-1, c.confirmed-1, 0, true) // an answer that was held up
+		}
+		if add(&r, c.own, c.theirs, c.nonce, c.nonce == 0) != c.lapsed {
+			t.Errorf("%s: lapsed should be %v", name, c.lapsed)
+		}
 	}
 }

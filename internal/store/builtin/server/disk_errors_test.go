@@ -147,3 +147,19 @@ func TestAFailingDiskDoesNotLetTwoStaleLogsStart(t *testing.T) {
 		t.Errorf("%d requests are open", len(open))
 	}
 }
+
+func TestBesideASilentZoneAFailedDiskMayTakeLongToReplace(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3)
+	d.longSilence, d.promiseTerm = "1s", "6s"
+	d.begin().pause(2)
+	d.awaitGuarantors(0, 1)
+	check(unix.Prlimit(d.running[1].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1, Max: 1}, nil))
+	go d.client.PutCached(d.ctx, store.Digest{}, "filler", []byte("a write"))
+	d.await("it has stopped voting", func(h store.Health) bool { return h.Stores[1].Phase == store.Waiting })
+	d.stop(1)
+	d.wipe(1)
+	time.Sleep(7 * time.Second)
+	d.start(1)
+	d.expectAcceptance("after", time.Minute)
+}

@@ -119,29 +119,74 @@ func TestAStoreThatWakesGoesOnWithTheLastOfAPact(t *testing.T) {
 	}
 }
 
-// Stores 1 and 2 go on without the guarantor. It then meets store 1 with an empty disk, as it would after a plain restart.
+// The others go on without store 0. It then meets store 1 with an old or empty disk, as it would after a plain restart.
 func TestAGuarantorVouchesForNoPromiseThatHasLapsed(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).wire()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, 3).wire()
+			d.longSilence, d.promiseTerm = "1s", "6s"
+			l := d.begin().load()
+			oldDisk := d.backUp(1)
+			d.cutOff(2)
+			d.awaitGuarantors(0, 1)
+			d.part(0, 1)
+			d.part(0, 2)
+			d.reconnect(2)
+			d.decide("meanwhile", "a result")
+			d.cutOff(2)
+			if d.wipe(1); disk == "old" {
+				oldDisk()
+			}
+			d.network.resets.Add(1) // or its call for a release would still arrive
+			d.start(1)
+			d.network.parted.Clear()
+			d.await("store 1 has heard from store 0", func(h store.Health) bool {
+				return h.Stores[1].Quorum || strings.Contains(h.Stores[1].Detail, "no answer from store-3,")
+			})
+			d.expectWaiting()
+			d.reconnect(2)
+			d.awaitRedundant()
+			d.expect("meanwhile", "a result")
+			l.progress()
+			l.copy().auditAll()
+			l.settle()
+		})
+	}
+}
+
+func TestALiveMajorityGoesOnThoughAPactsRoundIsCutShort(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3)
 	d.longSilence, d.promiseTerm = "1s", "6s"
-	d.begin().cutOff(2)
+	d.begin().pause(2)
 	d.awaitGuarantors(0, 1)
-	d.part(0, 1)
-	d.part(0, 2)
-	d.reconnect(2)
-	d.decide("meanwhile", "a result")
-	d.cutOff(2)
+	d.decide("before", "a result")
+	d.stop(1)
 	d.wipe(1)
-	d.network.resets.Add(1) // or its call for a release would still arrive
+	putBack := makeUnreadable(d.files(0, "archive/blobs/*")[0]) // so that no round ends
 	d.start(1)
-	d.network.parted.Clear()
-	d.await("store 1 has heard from store 0", func(h store.Health) bool {
-		return h.Stores[1].Quorum || strings.Contains(h.Stores[1].Detail, "no answer from store-3,")
-	})
-	d.expectWaiting()
-	d.reconnect(2)
-	d.awaitRedundant()
-	d.expect("meanwhile", "a result")
+	d.await("a round has turned store 0 off", func(h store.Health) bool { return h.Stores[0].Phase == store.Waiting })
+	d.kill(1)
+	putBack()
+	d.resume(2)
+	d.expectAcceptance("after", time.Minute)
+	d.expect("before", "a result")
+}
+
+func TestAGuaranteeOutlastsAPauseOfAStoreThatKeepsItsPromise(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 5)
+	d.longSilence, d.promiseTerm = "1s", "6s"
+	d.begin().pause(3, 4)
+	d.awaitGuarantors(0, 1, 2)
+	d.stop(1)
+	d.pause(2)
+	time.Sleep(7 * time.Second)
+	d.resume(2)
+	d.start(1)
+	d.expectAcceptance("after", time.Minute)
 }
 
 func TestAGuaranteeOutlastsItsTermIfNoPromiseCanHaveLapsed(t *testing.T) {
