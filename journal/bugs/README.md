@@ -20,12 +20,12 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 
 | Letters | Test of | Letters | Test of |
 |---|---|---|---|
-| OP, TO | the operator's tools | MO, IM, RP | `prepare` and the importer |
-| ST, SA, VS | the built-in stores | CL, TL, VC | the clients |
+| OP, TO, UO, HS | the operator's tools | MO, IM, RP | `prepare` and the importer |
+| ST, SA, SS, VS, WS | the built-in stores | CL, TL, UL, VC, WC | the clients |
 | EX, XS | PostgreSQL and S3 | ZK | the proofs and cards |
-| AC, AS, VA | access and audits | GW | the gateway |
-| SC, SS | the scheduler | WB | the two pages |
-| RC, TC, VK | the promises, from outside | KB | the chart and the alerts |
+| AC, AS, VA, WA | access and audits | GW | the gateway |
+| SC, SA, SS, WK | the scheduler | WB | the two pages |
+| RC, TC, UC, VK | the promises, from outside | KB | the chart and the alerts |
 | LD, LV | leads, upgrades and retention | KN | what the project had admitted |
 | MS | other operators like those that were mended | | |
 
