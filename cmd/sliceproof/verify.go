@@ -36,7 +36,7 @@ type verifyCmd struct {
 	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
 	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records, and after commas any retired ones."`
 	Inputs          bool            `hidden:"" help:"Print the inputs that the receipt's model takes, as model inputs does, for the Python package."`
-	saltKeyFlag
+	SaltKey         string          `placeholder:"FILE" help:"If --request has no salt: the key from which submit, prove or the gateways gave it one."`
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
@@ -49,7 +49,7 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	result, err := c.verify(con, file, expect)
+	result, err := c.verify(file, expect)
 	if err != nil {
 		return err
 	}
@@ -96,25 +96,21 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	return nil
 }
 
-// verify gives a request that has no salt the one from the user's salt key, if the receipt is for that.
-func (c *verifyCmd) verify(con *console, file []byte, expect receipt.Expect) (*receipt.Result, error) {
-	result, err := receipt.Verify(file, expect)
-	if errors.Is(err, receipt.ErrMismatch) && expect.Request != nil && len(expect.Request.Salt) == 0 {
-		path, _ := c.saltKeyFile()
-		key, unread := client.ReadSaltKey(path)
-		if unread != nil && c.SaltKey != "" {
-			return nil, unread
+// verify also tries a request that has no salt with the one from --salt-key.
+func (c *verifyCmd) verify(file []byte, expect receipt.Expect) (*receipt.Result, error) {
+	result, rejection := receipt.Verify(file, expect)
+	if errors.Is(rejection, receipt.ErrMismatch) && c.SaltKey != "" && expect.Request != nil && len(expect.Request.Salt) == 0 {
+		key, err := client.ReadSaltKey(c.SaltKey)
+		if err != nil {
+			return nil, err
 		}
-		if r, malformed := receipt.ParseUnverified(file); unread == nil && malformed == nil {
+		if r, err := receipt.ParseUnverified(file); err == nil {
 			expect.Request.Salt = key.Salt(r.Entry.Tenant, r.Entry.ID)
-			if result, err := receipt.Verify(file, expect); err == nil {
-				con.note("note: the request's salt comes from %s. For anyone else to check it, add that with sliceproof salt", path)
-				return result, nil
-			}
+			result, rejection = receipt.Verify(file, expect)
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is rejected: %w", c.File, err)
+	if rejection != nil {
+		return nil, fmt.Errorf("%s is rejected: %w", c.File, rejection)
 	}
 	return result, nil
 }

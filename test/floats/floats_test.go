@@ -140,7 +140,12 @@ func submit(t *testing.T, n *e2e.Network) {
 			return code == 200
 		})
 		write(t, n, "request.json", request(i))
-		n.Run(t, 0, &result, "verify receipt --request request.json --model", model.Commitment)
+		e2e.Eventually(t, func() bool {
+			code, key := n.Call(n.Layout.Tenants["insurer-01"], "GET", n.Layout.Gateways[1]+"/v1/salt-key", "")
+			write(t, n, "gateways.key", string(key))
+			return code == 200
+		})
+		n.Run(t, 0, &result, "verify receipt --request request.json --salt-key gateways.key --model", model.Commitment)
 		check(t, i, result)
 	}
 

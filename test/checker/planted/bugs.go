@@ -240,13 +240,13 @@ var Bugs = []Bug{{
 	Story: "A gateway that reaches no store answers by the tokens on its disk, which has missed a revocation.",
 	Edits: []Edit{
 		{"internal/gateway/caller/caller.go", "lease != nil &&", "false &&"},
-		{"internal/gateway/lease/memory.go", `readFile[store.Tokens](h.path("tokens"))`, `store.Tokens{Issued: readFile[store.Tokens](h.path("tokens")).Issued}`},
+		{"internal/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{Issued: Saved(h.Node).Issued}"},
 	},
 }, {
 	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=restart-gateways-in-outage",
 	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
 	Edits: []Edit{
-		{"internal/gateway/lease/memory.go", "readFile[store.Tokens](h.path(\"tokens\"))", "store.Tokens{}"},
+		{"internal/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{}"},
 		{"internal/gateway/routes.go", " && (g.lease.Lost()", " && false && (g.lease.Lost()"},
 	},
 }, {
