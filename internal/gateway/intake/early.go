@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -46,7 +45,7 @@ func (in *Intake) RefuseEarly(ctx context.Context, tenant string, o Outline) err
 	if version.Model == (store.Digest{}) || !in.Limits(tenant).Allow(o.Model) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := in.patiently(ctx)
 	defer cancel()
 	refusal := errNoRoom
 	if !o.Crowded {

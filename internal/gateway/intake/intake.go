@@ -46,6 +46,8 @@ type Intake struct {
 	Admit func(context.Context, service.Ask) (service.Permit, service.Busy)
 	// A live request is due in Target, and a standard one in Deadline.
 	Target, Deadline time.Duration
+	// Slack returns how much longer than usual the stores may take.
+	Slack func() time.Duration
 	// Flooded reports whether the gateway is refusing very many calls.
 	Flooded func() bool
 	// Released returns a request's final status, if that is known without the stores.
@@ -107,11 +109,17 @@ func parsedSize(r *receipt.Request) int {
 	return size
 }
 
+// patiently bounds a step that comes before any refusal. Stores that are too slow to accept work must still have the time to say
+// that its ID is new, or the answer could not be busy.
+func (in *Intake) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, limit.StoreTime+in.Slack())
+}
+
 // Submit records s, or finds that it was recorded before. It returns the request's status and the values
 // that its version clamps. Afterwards s holds none of its values.
 func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, receipt.Saturations, error) {
 	defer s.dropValues()
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := in.patiently(ctx)
 	defer cancel()
 	status, err := in.accept(ctx, s)
 	if err == nil && !s.matches(status) {
@@ -138,7 +146,7 @@ func (s *Submission) dropValues() {
 // RefuseUnread is for a submission whose body there was no room to read. It returns busy if the ID is new.
 // Without the body a resubmission can't be told from a conflict, so a known ID gets ifKnown.
 func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error) error {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := in.patiently(ctx)
 	defer cancel()
 	_, err := in.refuseIfNew(ctx, key, errNoRoom)
 	err = cmp.Or(err, ifKnown)

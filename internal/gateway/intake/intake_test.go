@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/contact"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -55,6 +56,26 @@ func TestQuantizingRowsDoesNotUseUpTheStoresTime(t *testing.T) {
 		err := in.record(t.Context(), store.Version{Model: card.Commitment(), Since: 1}, rows...)
 		if p, ok := errors.AsType[*problem.Problem](err); !ok || p.Kind != problem.Unprovable {
 			t.Error(err)
+		}
+	})
+}
+
+// slowDatabase answers a read after three transactions of others, and its own.
+type slowDatabase struct{ store.Store }
+
+func (slowDatabase) Pace() time.Duration { return 4500 * time.Millisecond }
+
+func (s slowDatabase) Read(ctx context.Context, _ store.Key) (store.Status, error) {
+	time.Sleep(4 * s.Pace())
+	return store.Status{}, ctx.Err()
+}
+
+func TestASlowDatabaseHasTheTimeToSayThatAnIDIsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stores := contact.New(slowDatabase{})
+		in := &Intake{Stores: stores, Slack: stores.Slack, Observe: func(context.Context, string, int, store.Status, error) {}}
+		if err := in.RefuseUnread(t.Context(), store.Key{ID: "new"}, errKnown); err != errNoRoom {
+			t.Errorf("the refusal is %v", err)
 		}
 	})
 }

@@ -68,7 +68,7 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 	u := &upload{in: in, Job: j}
 	defer func() { in.Observe(ctx, j.Key.Tenant, max(1, u.lines), store.Status{Fresh: u.accepted}, err) }()
 	// The version is read first. If the job is then unknown, it was new when that version was active, so a refusal may rest on it.
-	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	soon, cancel := in.patiently(ctx)
 	defer cancel()
 	catalog, err := in.Catalog.Fresh(soon)
 	if err == nil {
@@ -106,7 +106,7 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 
 // knownJob returns nil for a job that is new.
 func (in *Intake) knownJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := in.patiently(ctx)
 	defer cancel()
 	status, err := in.Stores.Job(ctx, key)
 	if errors.Is(err, store.ErrNotFound) {

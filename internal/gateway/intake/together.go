@@ -129,7 +129,7 @@ func partly(id string, stands int, refusal *problem.Problem) *problem.Problem {
 // lookUp sets s.known, unless it is set, and checks it.
 func (in *Intake) lookUp(ctx context.Context, s *Submission, checkKnown func(store.Header) error) (err error) {
 	if !s.known.Known() {
-		ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+		ctx, cancel := in.patiently(ctx)
 		defer cancel()
 		var released bool
 		if s.known, released = in.Released(s.header.Key); !released {

@@ -62,7 +62,7 @@ type sending struct {
 }
 
 func (u *upload) begin(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := u.in.patiently(ctx)
 	defer cancel()
 	u.stored, err = u.in.Stores.BeginUpload(ctx, u.Key.Tenant)
 	u.piece, u.span = store.NewPiece(), store.Span{First: 1}

@@ -47,7 +47,7 @@ func TestAnUploadOutlastsALineThatTakesMinutes(t *testing.T) {
 				link.Write([]byte{b})
 			}
 		}()
-		u := &upload{in: &Intake{Stores: &sweeping{}}, card: cardOfOneValue(t), Job: &Job{
+		u := &upload{in: &Intake{Stores: &sweeping{}, Slack: func() time.Duration { return 0 }}, card: cardOfOneValue(t), Job: &Job{
 			ModelName: "m", Body: body, Parse: parseSalted, CheckToken: func() error { return nil },
 			Charge: new(quota.NewBudget(1<<30, 1).Charge("alice")), Parsing: semaphore.NewWeighted(1 << 20),
 		}}

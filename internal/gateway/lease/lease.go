@@ -97,7 +97,7 @@ func (h *Holder) Run(ctx context.Context) {
 
 // Renew makes one attempt.
 func (h *Holder) Renew(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime+h.slack())
 	defer cancel()
 	h.mu.Lock()
 	began, seen := time.Now(), h.mark
@@ -179,11 +179,13 @@ func (t term) silence() time.Duration {
 }
 
 // patience is how long the renewals may go unanswered before calls stop waiting for one.
-func (h *Holder) patience() time.Duration {
+func (h *Holder) patience() time.Duration { return usualPatience + h.slack() }
+
+func (h *Holder) slack() time.Duration {
 	if h.Slack == nil {
-		return usualPatience
+		return 0
 	}
-	return usualPatience + h.Slack()
+	return h.Slack()
 }
 
 // Check returns nil if the lease covers the start of the call. On slow stores every lease is over by the time that it

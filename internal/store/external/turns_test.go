@@ -20,7 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func slowCommits(t *testing.T, config *cluster.Config, seconds float64) {
@@ -53,7 +52,6 @@ func TestASlowDatabaseIsBusyAndNotLost(t *testing.T) {
 // A gateway may answer busy only once it has read that the ID is new.
 func TestAVerySlowDatabaseAnswersAReadInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.ByChance(t, "T3")
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
 	must(s.Head(ctx))
@@ -61,7 +59,7 @@ func TestAVerySlowDatabaseAnswersAReadInTime(t *testing.T) {
 	must(s.Head(ctx))
 	go s.Head(ctx) // as the heartbeat does
 	time.Sleep(100 * time.Millisecond)
-	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	soon, cancel := context.WithTimeout(ctx, limit.StoreTime+contact.New(s).Slack())
 	defer cancel()
 	if _, err := s.Read(soon, store.Key{ID: "new"}); err != nil {
 		t.Error(err)
