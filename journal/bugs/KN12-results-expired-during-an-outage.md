@@ -11,3 +11,5 @@
 **Test.** `checkAnOutageAgesNothing`, in `TestAChangedRetentionDeletesNothingEarly`, and `TestAnotherGatewaysStopwatchAddsNothingToAnAge`.
 
 **Cost.** Deletion is later by the length of each outage. It is also later by up to a 50th of the retention, or a minute, for each restart of the gateway that a keeper asks.
+
+**The checker.** `together.py` had excused a request that went from pending to 404, if the log had a result that could be its own. It excuses none now, and still holds each request to the log.

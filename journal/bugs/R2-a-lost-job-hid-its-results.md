@@ -10,7 +10,7 @@
 
 **Tests.** `TestALostJobKeepsItsDecidedLines`, and `TestARollbackExcusesOnlyTheRecordsOfItsOwnJobs` for the judge.
 
-**The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost.
+**The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost. The judge excuses that 410 no more, and the test of the excuse is gone with it. The fault still waits for open work to end.
 
 **Why open work stays lost.** The database has the only copy of a lone request's input, and of a job's acceptance or cancellation until its first outcome. The bucket has just their count. Two histories that differ in one claim leave the same bucket, so no go-on can bring back the right one.
 Only storing more would help. These were weighed, and none was built:

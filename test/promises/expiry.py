@@ -1,4 +1,4 @@
-"""Tells a request whose outcome expired unread from one that was lost. The log keeps each outcome's tenant, version, class and time for good."""
+"""Holds the requests that have expired to the log, which keeps each outcome's tenant, version, class and time for good."""
 import bisect
 import collections
 import io
@@ -7,10 +7,8 @@ import time
 from datetime import datetime
 from typing import Any
 
-from jobs import Call
 from rig import Clients, now, say
 
-Request = tuple[str, str]
 LIVE = 0  # the class of every lone request here, and of no job
 
 
@@ -42,13 +40,12 @@ async def logged_results(clients: Clients, auditor: str) -> dict[tuple[str, str]
     return times
 
 
-async def expired_unread(clients: Clients, auditor: str, retention: int) -> set[Request]:
-    """Returns the accepted requests that were never seen to end, and are gone. It needs their 404s, and holds every request to three rules:
+async def check_against_log(clients: Clients, auditor: str, retention: int) -> None:
+    """Holds every accepted request to two rules. It needs their 404s.
 
     1. It has a result of its own in the log, dated after it was sent, and a retention before it was gone.
-    2. It was not gone within the retention of a call that found it pending. A segment's date may be long before its commit.
-    3. If it was never read, then the gateways were not serving others while they refused it."""
-    windows, unread = [], dict[Request, list[Call]]()
+    2. It was not gone within the retention of a call that found it pending. A segment's date may be long before its commit."""
+    windows = []
     for request, calls in clients.said.items():
         if shown := [c for c in calls if "version" in c]:
             gone = min((c["to"] for c in calls if c["status"] == 404 and c["from"] > shown[0]["to"]), default=math.inf)
@@ -56,22 +53,10 @@ async def expired_unread(clients: Clients, auditor: str, retention: int) -> set[
             pending = max((c["from"] for c in shown if c["state"] == "pending"), default=-math.inf)
             clients.check(106, gone - pending >= retention, request, "is gone", gone - pending, "s after it was pending")
             windows.append((min(ended, gone - retention), calls[0]["from"], request, shown[0]["version"]))
-            if gone < ended:
-                unread[request] = [c for c in calls if pending < c["from"] < gone and c["status"] != 404]
-    results, unmatched = await logged_results(clients, auditor), False
+    results = await logged_results(clients, auditor)
     for latest, earliest, request, version in sorted(windows):  # which finds a match for all, if there is one
         times = results[request[0], version]
         i = bisect.bisect_left(times, earliest)
         if clients.check(5, i < len(times) and times[i] <= latest, request, "has no result in the log, or another of its tenant's at that time has none"):
             del times[i]
-        else:
-            unmatched = True
-    others = collections.defaultdict(list)
-    for c in (c for request, calls in clients.said.items() if request not in unread for c in calls):
-        others[c["gateway"], int(c["from"])].append(c["status"] not in (0, 503))
-    for request, refused in unread.items():
-        alone = [c for c in refused if len(served := others[c["gateway"], int(c["from"])]) >= 3 and all(served)]
-        clients.check(5, len(alone) <= 2, request, "expired unread, and was refused while others were served:", *alone[:3])  # an outage has two ends
-    say(len(unread), "requests expired unread, after the answers", dict(collections.Counter(c["status"] for calls in unread.values() for c in calls)))
     say(sum(map(len, results.values())), "of the log's results are left over, as erased tenants' are")
-    return set() if unmatched else set(unread)

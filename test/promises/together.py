@@ -22,7 +22,7 @@ import sys
 import threading
 from collections.abc import Awaitable, Callable
 
-from expiry import expired_unread
+from expiry import check_against_log
 from jobs import Call, Job, Jobs, spell
 from lanes import Lanes
 from rig import Clients, Cluster, cli, enter, now, say, tensor
@@ -207,10 +207,9 @@ async def judge() -> None:
     for table in clients.said, clients.acceptances:
         for request in [request for request in table if request[0] in erased]:
             del table[request]
-    logged = set()
     if args.retention:
         await clients.each([r for r in clients.said if "#" not in r[1]], lambda request: clients.follow(*request))
-        logged = await expired_unread(clients, AUDITOR, args.retention)
+        await check_against_log(clients, AUDITOR, args.retention)
         for calls in *clients.said.values(), *(use.calls for use in jobs.jobs):
             drop_expiry(calls)
             while calls[-1]["status"] in UNKNOWN and len(calls) > 1:
@@ -227,7 +226,7 @@ async def judge() -> None:
     check(104, args.retention or report.get("verified") == outcomes, "the audit can read other results than the", outcomes, "that are kept")
     for use in unread:
         jobs.jobs.remove(use)
-    clients.judge(logged)
+    clients.judge()
     jobs.judge()
 
 

@@ -161,7 +161,6 @@ func (s *scene) follows(server, leader string) (does bool) {
 func leadWithOldDisk(s *scene) {
 	defer s.clients.HoldChanges()()
 	primary, standbys := s.primary()
-	snapshot := s.clients.Now()
 	s.backUp(primary)
 	s.demandResult("after a snapshot")
 	s.letWorkHappen()
@@ -170,8 +169,6 @@ func leadWithOldDisk(s *scene) {
 	s.linger(1, 1)
 	s.awaitNoOpenRequest(primary)
 	s.powerOff(primary)
-	lost := history.Span{From: snapshot, To: s.clients.Now()}
-	s.clients.Edit(func(h *history.History) { h.Rollbacks = append(h.Rollbacks, lost) })
 	s.putBack(primary, len(s.nodes[primary].copies)-1)
 	if s.rng.IntN(2) == 0 { // so that only the bucket remembers
 		s.kill(s.storeClients()...)

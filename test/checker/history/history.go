@@ -48,8 +48,6 @@ type Setup struct {
 	// Losses is the stretches that a restore or a go-on may have made the cluster forget.
 	// Every node was stopped at the end of each.
 	Losses []Span
-	// Rollbacks is the stretches whose commits a database has lost, and whose results its bucket has kept.
-	Rollbacks []Span
 	// Cancelled is the jobs whose tenants asked for that.
 	Cancelled []Key
 	// Stalls is when the checker itself was kept from running.

@@ -7,7 +7,7 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
-// This file is the four ways in which a job's line is owed less than a lone request.
+// This file is the three ways in which a job's line is owed less than a lone request.
 
 // cancelled reports whether r is a line of a job whose tenant asked for that. It may then fail at any age.
 func (t *trial) cancelled(r *request) bool {
@@ -18,23 +18,6 @@ func (t *trial) cancelled(r *request) bool {
 // untimed reports whether r is owed no result within the deadline.
 func (t *trial) untimed(r *request) bool {
 	return t.cancelled(r) || slices.ContainsFunc(r.calls, func(c *history.Call) bool { return c.Bulk })
-}
-
-// withoutSpentJobs leaves out each submission that was told that its job is lost, if a rollback may have taken that job's record.
-// Its lines are owed all else: a rollback loses no outcome.
-func (t *trial) withoutSpentJobs(calls []*history.Call) []*history.Call {
-	sent, known := never, never
-	for _, c := range calls {
-		if m := meaningOf(c); m != unknown && m != absent {
-			known = min(known, c.To)
-		}
-		sent = min(sent, c.From)
-	}
-	return slices.DeleteFunc(calls, func(c *history.Call) bool {
-		return c.Kind == history.PutJob && c.Answer.Code == "job_lost" && c.From > sent && slices.ContainsFunc(t.Rollbacks, func(lost history.Span) bool {
-			return lost.Overlaps(history.Span{From: sent, To: known}) && c.To > lost.To
-		})
-	})
 }
 
 // withoutLostJobs leaves out each line whose job was first called lost after a loss. Any earlier, that answer counts as a failure.

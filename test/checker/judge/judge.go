@@ -123,7 +123,6 @@ func (t *trial) requests() []*request {
 		byKey[c.Key].calls = append(byKey[c.Key].calls, c)
 	}
 	for _, r := range byKey {
-		r.calls = t.withoutSpentJobs(r.calls)
 		slices.SortStableFunc(r.calls, func(a, b *history.Call) int { return cmp.Compare(a.To, b.To) })
 		for _, c := range slices.Backward(r.calls) {
 			switch meaningOf(c) {

@@ -35,30 +35,3 @@ func TestALossExcusesOnlyItsOwnStretch(t *testing.T) {
 		})
 	}
 }
-
-// The database loses its commits from 10 s to 20 s.
-func TestARollbackExcusesOnlyTheRecordsOfItsOwnJobs(t *testing.T) {
-	for _, c := range []struct {
-		name, script string
-		excused      bool
-	}{
-		{"sent again", "11 12 put-job j/0 202; 13 14 get j/0 200; 21 22 put-job j/0 410; 23 24 get j/0 200", true},
-		{"never answered before", "11 12 put-job j/0 503; 21 22 put-job j/0 410; 23 24 get j/0 200", true},
-		{"its result is gone", "11 12 put-job j/0 202; 13 14 get j/0 200; 21 22 get j/0 410", false},
-		{"accepted before it", "1 2 put-job j/0 202; 13 14 get j/0 200; 21 22 put-job j/0 410", false},
-		{"accepted after it", "21 22 put-job j/0 202; 23 24 get j/0 200; 25 26 put-job j/0 410", false},
-		{"lost before it ended", "11 12 put-job j/0 202; 13 14 get j/0 200; 15 16 put-job j/0 410", false},
-		{"never sent before", "19 22 put-job j/0 410", false},
-	} {
-		h := script(t, c.script)
-		h.Rollbacks = []history.Span{{From: 10 * time.Second, To: 20 * time.Second}}
-		for i, call := range h.Calls {
-			if call.Status == 410 {
-				h.Calls[i].Answer.Code = "job_lost"
-			}
-		}
-		if found := Judge(h).Violations; len(found) == 0 != c.excused {
-			t.Errorf("%s: the judge finds %v", c.name, found)
-		}
-	}
-}
