@@ -13,9 +13,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
@@ -108,4 +110,20 @@ func TestABackupFailsWithoutAVersionsWeights(t *testing.T) {
 	}
 	check(storetest.Retire(ctx, s, "fraud", v.Model, true))
 	must(backUp(t, s, lacking))
+}
+
+func TestABackupNeedsNoBodyWhoseResultsHaveExpired(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "UO8")
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
+	must(s.Finish(ctx, f))
+	must(s.Finish(ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 10, Segment: 1}}))
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: store.Disposal{Before: 20}}))
+	must(backUp(t, s, t.TempDir()))
+	lose(t, config, blobs.BodyName(store.BodyHash(must(f.Body()))))
+	if _, err := backUp(t, s, t.TempDir()); err != nil {
+		t.Error(err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // Fsck reads every segment up to the head. It checks that they form a chain, and that the database sends each
@@ -168,4 +169,37 @@ func (s *Store) checkPiece(ctx context.Context, hash store.Digest) error {
 		return err
 	}
 	return damage
+}
+
+// LostFiles reads the files of every published version, and returns a line for each that is missing or damaged.
+// It stops at the first that gets no answer.
+func (s *Store) LostFiles(ctx context.Context) (problems []string, _ error) {
+	var catalog *store.Catalog
+	refresh := func(ctx context.Context) (err error) { catalog, err = s.Catalog(ctx); return err }
+	if err := patiently(ctx, refresh); err != nil {
+		return nil, err
+	}
+	for name, versions := range catalog.Published {
+		for _, model := range versions {
+			unreadable := modelfile.Unreadable(ctx, Examiner{s}, model, stepTime)
+			if len(unreadable) > 0 && !catalog.Lives[model].Gone() { // it may have been retired meanwhile
+				if err := patiently(ctx, refresh); err != nil {
+					return problems, err
+				}
+			}
+			var outage error
+			for file, err := range unreadable {
+				if errors.Is(err, store.ErrUnavailable) {
+					outage = err
+				} else if file == store.CardFile || !catalog.Lives[model].Gone() {
+					problems = append(problems, fmt.Sprintf("the %s of %s, version %x: %v; publish the same file again to mend it", file, name, model[:], err))
+				}
+			}
+			if outage != nil {
+				return problems, outage
+			}
+		}
+	}
+	slices.Sort(problems)
+	return problems, ctx.Err()
 }

@@ -54,10 +54,9 @@ func (s *lossWatch) reportLoss(ctx context.Context, object string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
 	var catalog store.Catalog
-	absent := errors.Is(err, store.ErrNotFound) && strings.HasPrefix(object, blobs.ModelFolder)
 	s.transact(ctx, func(t *txn) { // if that fails, a later read reports it again
 		switch _, needed := versionOf(object, catalog); {
-		case absent && !needed, slices.Contains(t.Losses, object):
+		case strings.HasPrefix(object, blobs.ModelFolder) && !needed, slices.Contains(t.Losses, object):
 		case len(t.Losses) < maxLosses:
 			t.Losses = append(slices.Clone(t.Losses), object)
 		default:
@@ -131,6 +130,10 @@ func (s *lossWatch) isMended(ctx context.Context, object string, head store.Head
 		marked, err := s.bucket.ReadMarker(ctx, lost.Number)
 		return err == nil && marked != lost
 	}
+	model, needed := versionOf(object, catalog)
+	if strings.HasPrefix(object, blobs.ModelFolder) && !needed {
+		return true
+	}
 	_, err := s.bucket.Get(ctx, object)
 	if err != nil && strings.HasPrefix(object, blobs.PieceFolder) {
 		var open []store.JobStatus
@@ -140,7 +143,6 @@ func (s *lossWatch) isMended(ctx context.Context, object string, head store.Head
 	if !errors.Is(err, store.ErrNotFound) {
 		return err == nil
 	}
-	model, needed := versionOf(object, catalog)
 	if !needed {
 		return true
 	}

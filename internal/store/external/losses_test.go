@@ -6,13 +6,18 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"os"
 	"strings"
+	"sync"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -154,7 +159,10 @@ func TestARetiredVersionHasLostNothingButItsCard(t *testing.T) {
 	s, ctx := open(t, config), t.Context()
 	storetest.Activate(ctx, s, "v2")
 	check(storetest.Retire(ctx, s, "fraud", v.Model, true))
-	for _, name := range []string{store.WeightsFile(store.Digest{}, 1), store.NameFile("other")} {
+	dir := t.TempDir()
+	check(os.CopyFS(dir, fstest.MapFS{config.Cluster + "/" + blobs.FileName(v.Model, store.ManifestFile): {Data: []byte("damaged")}}))
+	check(objects.Upload(ctx, dir))
+	for _, name := range []string{store.WeightsFile(store.Digest{}, 1), store.NameFile("other"), store.ManifestFile} {
 		external.Examiner{Store: s}.File(ctx, v.Model, name)
 	}
 	card := fmt.Sprintf("models/%x/%s", v.Model, store.CardFile)
@@ -167,4 +175,22 @@ func TestARetiredVersionHasLostNothingButItsCard(t *testing.T) {
 		}
 		return strings.Contains(detail, card)
 	})
+}
+
+func TestFsckPassesAVersionThatIsRetiredMeanwhile(t *testing.T) {
+	t.Parallel()
+	config, v := withLog(t)
+	s, ctx := open(t, config), t.Context()
+	check(modelfile.Put(ctx, s, v.Model, []byte("weights"), func(io.Writer) error { return nil }))
+	storetest.Activate(ctx, s, "v2")
+	retire := sync.OnceFunc(func() { check(storetest.Retire(ctx, s, "fraud", v.Model, true)) })
+	overtaken := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, store.ONNXFile+"-") {
+			retire()
+		}
+		return false
+	}))
+	if problems := must(overtaken.LostFiles(ctx)); problems != nil {
+		t.Error(problems)
+	}
 }
