@@ -10,6 +10,8 @@ An independent reading of the documents collected these admissions.
 
 **Left.** No client can see whether disks are replicated, or whether a bucket syncs: both answer the same either way, until the power fails. Results that a replica of the bucket never got exist nowhere else, unless a backup has them.
 
-**Test.** `TestAListedServerThatCouldLoseACommitIsRefused` and `TestGoOnTakesNoRivalOnTheWordOfAnUncommittedChild`.
+**Tried for a standby that the URL leaves out.** With `pg_read_all_stats`, the primary shows how long each standby takes from writing to flushing. On a disk the median of 40 commits was 522 µs with `fsync` on, and 10 with it off. On storage that flushes at once, for which we used memory, it was 5 and 7. So that test would refuse a sound standby with a fast disk. Refusing every such standby would stop the clusters that reach their database through one address.
+
+**Test.** `TestAListedServerThatCouldLoseACommitIsRefused` and `TestGoOnTakesNoRivalOnTheWordOfAnUncommittedChild`. `TestAStandbyThatTheURLLeavesOutNeedsFsyncToo` is expected to fail.
 
 **Cost.** Each gateway logs in to each listed host every 10 s, while its health is asked for.
