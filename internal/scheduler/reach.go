@@ -17,7 +17,7 @@ import (
 // greets every scheduler, so each knows whom it could serve, and one that could serve more takes over. Comparing them needs
 // no majority, so the last gateway is still served, and a fault that all schedulers share causes no election.
 //
-// Provers count only as some or none, since anyone with the enrolment token can pass for many. A starved scheduler counts one gateway fewer.
+// Provers count only as some or none, since anyone with the enrolment token can pass for many. While the elected one is starved, it counts one gateway fewer.
 
 const (
 	// workersReach is worth more than any number of gateways.
@@ -37,7 +37,7 @@ func (c *Candidate) reach() int {
 		return 0
 	}
 	gateways, provers := c.callers.count()
-	if c.starvation.starved(time.Now()) {
+	if c.serving.Load() != nil && c.starvation.starved(time.Now()) {
 		gateways--
 	}
 	if provers > 0 && len(c.seals.Live()) > 0 {

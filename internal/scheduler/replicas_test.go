@@ -58,6 +58,7 @@ func TestCallsWithNoBodiesHoldUpNoDownload(t *testing.T) {
 		}(replica)
 	}
 	r.eventually("all those calls are open", func() bool { return r.candidates["scheduler-1"].OpenCalls() == 128 })
+	term := r.leader()
 
 	// The scheduler would wait two minutes for those bodies.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -65,6 +66,9 @@ func TestCallsWithNoBodiesHoldUpNoDownload(t *testing.T) {
 	_, err := proverapi.FileCall.Call(ctx, r.Credentials("prover-1"), r.Config("scheduler-1").Self(), &proverapi.FileRef{})
 	if _, answered := errors.AsType[*rpc.Error](err); !answered {
 		t.Error("a prover's call for a file:", err)
+	}
+	if r.leader() != term || r.candidates["scheduler-1"].OpenCalls() < 128 {
+		t.Error("it was answered only once those calls, or the term, had ended")
 	}
 	if status := r.post(ctx, replica, proverapi.FileCall.Path, bytes.NewReader(make([]byte, 1000)), 1000); status != http.StatusRequestEntityTooLarge {
 		t.Error("a body that is too long was left to wait in memory:", status)

@@ -13,8 +13,10 @@ import (
 const (
 	// A scheduler is starved if it has been kept waiting for starvedAt of about the last starvedOver.
 	starvedAt, starvedOver = 2.0 / 3, 5 * time.Second
-	// It counts as starved for starvedFor after that, since one whose own work was too much for it looks well as soon as it gives way.
-	starvedFor = 5 * time.Minute
+	// It counts as starved for starvedFor after that, so that a rival has time to notice.
+	starvedFor = 10 * time.Second
+	// It gives way at most once in givesWayEvery, since the work itself may be too much for any scheduler.
+	givesWayEvery = 5 * time.Minute
 )
 
 // starvation measures how much of its time a scheduler waits for the processor. It is safe for concurrent use.
@@ -22,6 +24,7 @@ type starvation struct {
 	mu      sync.Mutex
 	waiting float64
 	until   time.Time
+	gaveWay time.Time
 }
 
 // watchStarvation wakes as often as a term does, elected or not, until ctx ends.
@@ -32,7 +35,7 @@ func (c *Candidate) watchStarvation(ctx context.Context) {
 		}
 		now := time.Now()
 		if c.starvation.wake(now, now.Sub(last)) {
-			c.Log.Warn("this scheduler is short of processor time, and will give way to one that is not")
+			c.Log.Warn("this scheduler is short of processor time")
 		}
 		last = now
 	}
@@ -52,5 +55,13 @@ func (s *starvation) wake(now time.Time, gap time.Duration) (began bool) {
 func (s *starvation) starved(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return now.Before(s.until)
+	return now.Before(s.until) && now.Sub(s.gaveWay) > givesWayEvery
+}
+
+func (s *starvation) endTerm(now time.Time) {
+	if s.starved(now) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.gaveWay = now
+	}
 }

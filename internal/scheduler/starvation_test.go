@@ -12,11 +12,10 @@ func TestOnlyALastingLackOfTimeIsStarvation(t *testing.T) {
 		gaps    []time.Duration
 		starved bool
 	}{
-		"a busy machine":       {ticks(1000, 50*time.Millisecond), false},
-		"two long pauses":      {ticks(2, time.Hour), false},
-		"a small quota":        {ticks(200, 100*time.Millisecond), true},
-		"well for one minute":  {append(ticks(10, time.Second), ticks(2400, 25*time.Millisecond)...), true},
-		"well for ten minutes": {append(ticks(10, time.Second), ticks(24000, 25*time.Millisecond)...), false},
+		"a busy machine":      {ticks(1000, 50*time.Millisecond), false},
+		"two long pauses":     {ticks(2, time.Hour), false},
+		"a small quota":       {ticks(200, 100*time.Millisecond), true},
+		"well for one minute": {append(ticks(10, time.Second), ticks(2400, 25*time.Millisecond)...), false},
 	} {
 		var s starvation
 		now := time.Now()
@@ -26,6 +25,9 @@ func TestOnlyALastingLackOfTimeIsStarvation(t *testing.T) {
 		}
 		if s.starved(now) != c.starved {
 			t.Errorf("%s: starved is %t", name, !c.starved)
+		}
+		if s.endTerm(now); s.starved(now) {
+			t.Errorf("%s: it would give way again at once", name)
 		}
 	}
 }
