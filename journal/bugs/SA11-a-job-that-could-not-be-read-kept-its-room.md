@@ -9,4 +9,4 @@ A standard one also stayed in the backlog, and had light live work refused.
 
 **Test.** `TestAJobThatCannotBeReadKeepsNoVersionOut` and `TestAJobThatCannotBeReadTakesNoHeadroom`.
 
-**Cost.** The job's room may be given away meanwhile. So when its piece returns, it or the later work can be late.
+**Cost.** At first the job's room was given away meanwhile ([WK1](WK1-a-jobs-time-was-given-away-during-an-outage.md)).

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -215,7 +216,7 @@ func TestAJobThatCannotBeReadKeepsNoVersionOut(t *testing.T) {
 			s.steadily(time.Minute, 1)
 			lost := s.mustSubmitJob(0, class, 1000, within)
 			lost.unreadable = true
-			s.steadily(time.Minute, 0, 1)
+			s.steadily(2*time.Minute, 0, 1)
 			s.expectDoneInTime(s.submitJob(1, s.models[1], service.Bulk, 20_000, 10*time.Minute), s.idle)
 			s.idle((clock.FailMark + 1) * deadline)
 			lost.unreadable = false
@@ -231,7 +232,7 @@ func TestAJobThatCannotBeReadTakesNoHeadroom(t *testing.T) {
 	ask := service.Ask{Tenant: "0", Job: "all", Model: s.models[0].digest, Class: service.Standard, Count: 1_000_000, Within: deadline}
 	most := s.planner.AdmitJob(s.now, ask).Busy.Fit * 9 / 10
 	s.mustSubmitJob(0, service.Standard, most, deadline).unreadable = true
-	s.idle(deadline)
+	s.idle(deadline + 2*time.Second)
 	if s.trade(deadline, 100, 0); sum(s.refused) > 0 || s.quantile(0.99) > 2*prompt.Target.Seconds() {
 		t.Error("live work was refused or slow:", s)
 	}
@@ -384,4 +385,41 @@ func (s *sim) submitTightJob() (j *simJob) {
 		j = s.submitJob(0, s.version(), service.Bulk, 10, within)
 	}
 	return j
+}
+
+func TestTheLargestBulkJobHasNoLightLiveLoadRefused(t *testing.T) {
+	for _, c := range []struct {
+		provers     int
+		cores, rate float64
+		away        time.Duration
+	}{{1, 1, 1, 0}, {1, 1, 1, 50 * time.Second}, {1, 4, 20, 0}, {8, 4, 400, 0}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := newExchange(t, 0, c.provers, c.cores)
+			for lines := 1_000_000; s.submitJob(0, s.models[0], service.Bulk, lines, 2*time.Minute) == nil; {
+				lines = lines * 99 / 100
+			}
+			if c.away > 0 {
+				s.kill(s.provers...)
+				s.idle(c.away)
+				s.join(s.provers...)
+				s.idle(5 * time.Second)
+			}
+			if s.trade(2*time.Minute, c.rate, 0); sum(s.refused) > 0 {
+				t.Error("live work was refused:", cmp.Or(s.whyRefused[:]...), s)
+			}
+		})
+	}
+}
+
+func TestAJobKeepsItsRoomWhileReadsFail(t *testing.T) {
+	for class, within := range map[service.Class]time.Duration{service.Standard: deadline, service.Bulk: 10 * time.Minute} {
+		s := newExchange(t, 0, 3, 4)
+		ask := service.Ask{Tenant: "0", Job: "all", Model: s.models[0].digest, Class: class, Count: 10_000_000, Within: within}
+		j := s.mustSubmitJob(0, class, s.planner.AdmitJob(s.now, ask).Busy.Fit*9/10, within)
+		j.unreadable = true
+		if s.idle(40 * time.Second); s.submitJob(1, s.models[0], class, j.lines*3/4, within-time.Minute) != nil {
+			t.Errorf("a %v job's time was given to another", class)
+		}
+	}
 }

@@ -24,6 +24,9 @@ type pacer struct {
 // SetFrugal says whether fixed costs must keep to frugalShare. Live batches then grow, and miss the target, so that fewer requests are refused.
 func (c *Batcher) SetFrugal(frugal bool) { c.pacer.frugal = frugal }
 
+// LiveIsATrickle reports whether live requests' rows take so little time that no bulk job needs them refused.
+func (c *Batcher) LiveIsATrickle() bool { return c.liveRows.At(c.clock.Now) < frugalShare/2 }
+
 // An overhead is the seconds that a batch takes of the provers beyond its requests' rows, and of the sealers or the stores.
 type overhead struct{ provers, stores float64 }
 

@@ -52,7 +52,10 @@ func (h *Headroom) hasRoomForJob(tenant string) bool {
 // kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
 func kept(menu *capacity.Menu) float64 { return max(menu.Bulk.Pool.Spare, 1.0/9) }
 
-// admitBulk counts only on the provers that would outlast the largest zone or prover.
+// liveReserve is the part of the cluster's time that is never promised to bulk jobs, since live work may yet come.
+const liveReserve = 0.5
+
+// admitBulk counts only on the provers that would outlast the largest zone or prover, and leaves the liveReserve.
 // It leaves the last of the room to the tenants that have no bulk work yet.
 func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Verdict {
 	mark, due := clock.DueMark, h.clock.Now.Add(ask.Within)
@@ -62,17 +65,17 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 		}
 	}
 	menu := v.Menu.Short()
-	ahead, behind, kept := h.batcher.Backlog(v).Total, math.Inf(1), kept(menu)
-	h.eachBulk(v.Team, func(j *queue.OpenJob, work float64) {
+	ahead, behind, share := h.batcher.Backlog(v).Total, math.Inf(1), min(h.batcher.LeftForBulk(kept(menu)), (1-liveReserve)/clock.DueMark)
+	h.eachBulk(v.Team, true, func(j *queue.OpenJob, work float64) {
 		if j.Due.After(due) {
-			behind = min(behind, h.spare(clock.DueMark, j.Due, kept)-work)
+			behind = min(behind, h.spare(clock.DueMark, j.Due, share)-work)
 		} else {
 			ahead = work
 		}
 	})
 	// Its last batch may stall, and then wait for others to share a stack. The mark leaves no time for that before a near deadline.
 	last := menu.Cover(ask.Count)
-	room := min(h.spare(mark, due.Add(-timetable.MaxWait-clock.Duration(last.Stall)), kept)-ahead-last.Tail, behind)
+	room := min(h.spare(mark, due.Add(-timetable.MaxWait-clock.Duration(last.Stall)), share)-ahead-last.Tail, behind)
 	if work := menu.Closed(ask.Count); work > room {
 		wait := min(max(clock.Duration(work-room), time.Second), time.Minute)
 		return &admission.Verdict{Busy: service.Busy{Fit: int(float64(ask.Count) * max(0, room) / work), RetryAfter: wait}}
@@ -80,10 +83,9 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 	return &admission.Verdict{Admitted: true}
 }
 
-// spare is the seconds that the other classes should leave for bulk work, in a fraction of the time until it is due, if a
-// fraction of the fleet is kept.
-func (h *Headroom) spare(mark float64, due time.Time, kept float64) float64 {
-	return mark * due.Sub(h.clock.Now).Seconds() * h.batcher.LeftForBulk(kept)
+// spare is the seconds that bulk work has in a fraction of the time until it is due, with a share of the cluster.
+func (h *Headroom) spare(mark float64, due time.Time, share float64) float64 {
+	return mark * due.Sub(h.clock.Now).Seconds() * share
 }
 
 // A bulkSlack is how many more seconds of work could pass the bulk jobs, and leave them all on time.
@@ -102,7 +104,7 @@ func (h *Headroom) BulkIsShort() bool { return h.bulkSlack(false).short }
 // bulkSlack leaves out the jobs that the whole cluster could no longer finish in time, so nothing is refused for their sake.
 func (h *Headroom) bulkSlack(forJob bool) bulkSlack {
 	slack, notLive := bulkSlack{besideLive: math.Inf(1), afterLoss: math.Inf(1), alone: math.Inf(1), aloneHeavy: math.Inf(1)}, 1-h.batcher.PeakLiveLoad()
-	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
+	h.eachBulk(h.catalog.Fleet(), false, func(j *queue.OpenJob, work float64) {
 		left, v := j.Due.Sub(h.clock.Now).Seconds(), h.catalog.Version(j.Model)
 		if h.work.Halted(v) {
 			return
@@ -120,17 +122,21 @@ func (h *Headroom) bulkSlack(forJob bool) bulkSlack {
 		slack.afterLoss = min(slack.afterLoss, with(min(notLive, kept(menu))))
 		if forJob || j.Guarded {
 			slack.alone, slack.aloneHeavy = min(slack.alone, with(1)+cushion/2), min(slack.aloneHeavy, with(1)+cushion/4)
-			slack.short = slack.short || with(notLive) < 0 && work > clock.AdmitMark*left
+			slack.short = slack.short || with(max(notLive, clock.AdmitMark)) < 0
 		}
 	})
 	return slack
 }
 
 // eachBulk goes through the bulk jobs by due time, and gives f the seconds of a team's work up to the end of each.
-func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work float64)) {
+// Lines that can't be read count only if awaited is set.
+func (h *Headroom) eachBulk(team *catalog.Team, awaited bool, f func(j *queue.OpenJob, work float64)) {
 	work := h.batcher.Outstanding().Total
 	for _, j := range h.requests.Jobs() {
 		unloaded, loaded := j.Left()
+		if awaited {
+			unloaded += j.Awaited(h.clock.Now)
+		}
 		switch v := h.catalog.Version(j.Model); {
 		case j.Class != service.Bulk || unloaded+loaded == 0:
 		case v.Menu != nil:
@@ -147,7 +153,7 @@ func (h *Headroom) eachBulk(team *catalog.Team, f func(j *queue.OpenJob, work fl
 func (h *Headroom) FindUrgent() {
 	own, all, loaded := map[string]float64{}, 0.0, 0.0
 	upTo := map[*queue.OpenJob]float64{} // its tenant's work up to its end
-	h.eachBulk(h.catalog.Fleet(), func(j *queue.OpenJob, work float64) {
+	h.eachBulk(h.catalog.Fleet(), false, func(j *queue.OpenJob, work float64) {
 		if work > h.clock.Target.Seconds() {
 			j.Guard()
 		}
@@ -163,7 +169,7 @@ func (h *Headroom) FindUrgent() {
 		if menu := h.catalog.Version(j.Model).Menu; menu != nil {
 			work += menu.Short().Bulk.Latency()
 		}
-		if j.Due.After(last) && work > h.spare(clock.LateMark, j.Due, 1) {
+		if j.Due.After(last) && work > h.spare(clock.LateMark, j.Due, h.batcher.LeftForBulk(1)) {
 			last = j.Due
 		}
 	}

@@ -40,7 +40,7 @@ const (
 	urgentBytes = 32 << 20
 	// SlowRead is how long other jobs wait for a read.
 	SlowRead = 5 * time.Second
-	// A job is unreadable once its reads have failed for unreadableAfter.
+	// A job is unreadable once its reads have failed for unreadableAfter. Unless it is bulk, it must be late too.
 	unreadableAfter = 10 * time.Second
 	// MinRequestBytes is the memory of a small request: its header, and its share of the proofs that wait to be joined.
 	MinRequestBytes = 2 << 10
@@ -261,7 +261,7 @@ func (t *Table) Fed(now time.Time, job Job) {
 	}
 	j.read, j.lastRead, j.stuck = nil, j.read.began, job.Unloaded >= j.Unloaded
 	if j.stuck {
-		t.jobs.setUnreadable(j, now.Sub(j.stuckSince) >= unreadableAfter)
+		t.jobs.setUnreadable(j, now.Sub(j.stuckSince) >= unreadableAfter && (j.Lane == Bulk || now.After(j.Due)))
 	} else if j.unreadable {
 		// An outage may have ended, and the other jobs must have their room back before it is given away.
 		for _, other := range t.jobs.list {

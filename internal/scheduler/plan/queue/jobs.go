@@ -48,7 +48,7 @@ type OpenJob struct {
 	read     *read
 	lastRead time.Time
 	stuck    bool
-	// unreadable says that its reads have long failed, since stuckSince. Its unloaded lines then count for nothing.
+	// unreadable says that its reads have long failed, since stuckSince. Its unloaded lines then count only against new bulk jobs.
 	unreadable bool
 	stuckSince time.Time
 }
@@ -62,6 +62,14 @@ func (j *OpenJob) Left() (unloaded, loaded int) {
 		return 0, j.loaded
 	}
 	return j.Unloaded, j.loaded
+}
+
+// Awaited counts the lines that Left omits because they can't be read, if they could still be on time.
+func (j *OpenJob) Awaited(now time.Time) int {
+	if j.unreadable && !j.failing && now.Before(j.Due) {
+		return j.Unloaded
+	}
+	return 0
 }
 
 // Press sets Pressing, for good.
