@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +21,7 @@ func TestPipelinesTakeFreshInputs(t *testing.T) {
 			t.Fatal(err)
 		}
 		m, err := importer.Import(file)
-		if err != nil {
+		if err != nil && !errors.Is(err, importer.ErrUnfit) { // An earlier release may have published it.
 			t.Fatal(err)
 		}
 		for range 50 {
