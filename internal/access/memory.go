@@ -183,7 +183,11 @@ func RevokeAgain(ctx context.Context, dir string) error {
 	if err != nil || restrictions.Empty() {
 		return cmp.Or(err, unread)
 	}
-	if _, err := tellStores(ctx, dir, restrictions); err != nil {
+	known, err := tellStores(ctx, dir, store.Tokens{})
+	if err == nil {
+		_, err = tellStores(ctx, dir, restrictions.Beyond(*known)) // since years of them would take minutes
+	}
+	if err != nil {
 		return err
 	}
 	return cmp.Or(waitOut(ctx, store.LeaseEnd), unread)

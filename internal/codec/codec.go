@@ -7,7 +7,7 @@ import "github.com/fxamacker/cbor/v2"
 
 var (
 	encoding, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 20, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 20, MaxMapPairs: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
 // Marshal encodes v. Equal values give equal bytes. It panics on

@@ -27,6 +27,8 @@ type Lease struct {
 	// Tokens are committed. Pending has the tokens and revocations that some store has been sent, and is not known to
 	// have committed. Between them they have all that were committed before the call.
 	Tokens, Pending Tokens
+	// Sum, unless it is zero, is the same only in leases that have the same of both. Those may share them, so nobody may change them.
+	Sum uint64
 	// Partial says that one of the majority is not voting. Its disk may be old, so they are sure to have only the final revocations.
 	Partial bool
 }

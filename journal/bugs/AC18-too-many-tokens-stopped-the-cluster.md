@@ -10,4 +10,6 @@ An independent test of access found this.
 
 **Test.** `TestTokensAreRefusedBeforeTheyCouldStopTheCluster`, in `internal/access`.
 
-**Cost.** After about 40,000 ordinary tokens a cluster takes no more, until it is restored into a new one.
+**What is left.** After about 40,000 ordinary tokens a cluster takes no more, until it is restored into a new one. So 2,000 tenants can replace theirs twice a year for ten years, but not each quarter. An issuer's tokens need no replacing.
+We tried a bound that holds 82,000, with the fix of [AS4](AS4-tokens-within-their-bound-stopped-the-cluster.md). An idle cluster was then sound. But PostgreSQL has all the tokens in one row, as release 0.2.0 needs, and each change held calls up for 5 s and gave some 503. So the bound stays.
+`TestTwoThousandTenantsMayReplaceTheirTokensEachQuarterForTenYears` is expected to fail.

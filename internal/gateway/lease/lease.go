@@ -57,9 +57,9 @@ type Holder struct {
 	lost []grant.Grant
 
 	mu   sync.Mutex
-	mark store.Mark   // the latest state that has been seen, by this process or before it
-	met  time.Time    // when the first renewal in this incarnation ended
-	held store.Tokens // as of the last renewal
+	mark store.Mark  // the latest state that has been seen, by this process or before it
+	met  time.Time   // when the first renewal in this incarnation ended
+	held store.Lease // as of the last renewal
 	// whole is when the last renewal that was not Partial began.
 	whole time.Time
 	term
@@ -100,15 +100,17 @@ func (h *Holder) Renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime+h.slack())
 	defer cancel()
 	h.mu.Lock()
-	began, seen := time.Now(), h.mark
+	began, seen, taken := time.Now(), h.mark, h.held.Sum
 	if h.silent.IsZero() {
 		h.silent = began
 	}
 	h.mu.Unlock()
 
 	lease, err := h.Stores.Confirm(ctx, seen)
-	if err == nil {
+	if err == nil && (lease.Sum == 0 || lease.Sum != taken) {
 		h.take(lease.Tokens, lease.Pending)
+	} else if err == nil {
+		h.take(store.Tokens{}, store.Tokens{}) // since keys.json may have news
 	}
 	// A database can't tell one gateway from another, so one that is revoked must stop by itself.
 	if h.Credentials.Roster().Bars(h.Node.Name, h.Node.Role) {
@@ -120,7 +122,7 @@ func (h *Holder) Renew(ctx context.Context) error {
 	if h.failure = err; err != nil {
 		return err
 	}
-	h.silent, h.held = time.Time{}, lease.Tokens
+	h.silent, h.held = time.Time{}, *lease
 	// Another gateway may still have a lease from the incarnation before. The first has none before it, and one
 	// that is in the saved mark has been waited out already.
 	if in := lease.Mark.Incarnation; in != h.mark.Incarnation && in.Counter > 1 {

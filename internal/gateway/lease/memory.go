@@ -75,11 +75,22 @@ func (h *Holder) keepSaving(ctx context.Context) {
 // keepGivingBack has the stores commit what only this gateway, or only a minority of them, knows of. That is how
 // they learn of retired keys, too. It does not wait for a lease, so after a restore it is done while the gateways wait out the last ones.
 func (h *Holder) keepGivingBack(ctx context.Context) {
+	type pair struct {
+		own    *store.Tokens
+		stores uint64
+	}
+	var agreed pair
 	for process.Sleep(ctx, renewEvery) {
 		h.mu.Lock()
 		held, answering := h.held, h.failure == nil && !(h.began.IsZero() && h.met.IsZero())
 		h.mu.Unlock()
-		if lacking := h.Tokens.All().Beyond(held); !lacking.Empty() && answering {
+		now := pair{h.Tokens.All(), held.Sum}
+		if now == agreed && held.Sum != 0 {
+			continue
+		}
+		if lacking := now.own.Beyond(held.Tokens); lacking.Empty() {
+			agreed = now
+		} else if answering {
 			h.Change(ctx, lacking) // or else the next round does
 		}
 	}

@@ -136,6 +136,8 @@ type Confirmation struct {
 	// These are never left out, and the Sum does not cover them. Stores are as this one knows them.
 	Stores []cluster.Peer
 	Voting bool
+	// TellsNews says that the next call may give the complement of Sum. If its reply is OnlyNews, that has only the Tokens that are new.
+	TellsNews, OnlyNews bool `cbor:",omitempty"`
 }
 
 // A CatalogUpdate publishes Model under Name, or with a Switch activates it.

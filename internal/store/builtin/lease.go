@@ -41,6 +41,7 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 		}()
 	}
 	var lease store.Lease
+	told := map[uint64]*Confirmation{}
 	var failures []error
 	var confirming []cluster.Peer
 	for awaited, latest := len(stores), stores; 2*len(confirming) <= len(stores); awaited-- {
@@ -52,8 +53,7 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 			failures = append(failures, a.err)
 			continue
 		}
-		lease.Tokens.Merge(a.Tokens)
-		lease.Pending.Merge(a.Pending)
+		told[a.Sum] = a.Confirmation
 		lease.Partial = lease.Partial || !a.Voting
 		for _, peer := range a.Stores {
 			latest = cluster.WithStore(latest, peer)
@@ -63,19 +63,31 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	if lease.Mark = c.fence.mark(); lease.Mark.Incarnation != c.fence.current() {
 		return nil, fmt.Errorf("%w: this gateway has seen %v", store.ErrWentBack, lease.Mark)
 	}
+	for sum, one := range told {
+		if len(told) == 1 { // as nearly always, so that a renewal does not cost more with each token that there has been
+			lease.Tokens, lease.Pending, lease.Sum = one.Tokens, one.Pending, sum
+			break
+		}
+		lease.Tokens.Merge(one.Tokens)
+		lease.Pending.Merge(one.Pending)
+	}
 	return &lease, nil
 }
 
-// confirmAt asks one store, which sends its tokens only if they have changed.
+// confirmAt asks one store, which sends only what has changed of its tokens.
 func (c *Client) confirmAt(ctx context.Context, peer cluster.Peer) (*Confirmation, error) {
 	kept, _ := c.confirmations.LoadOrStore(peer.Name, new(Confirmation))
 	last := kept.(*Confirmation)
-	reply, err := ConfirmCall.Call(ctx, c.fence, peer, &last.Sum)
+	known := last.Sum
+	if last.TellsNews {
+		known = ^known
+	}
+	reply, err := ConfirmCall.Call(ctx, c.fence, peer, &known)
+	if err == nil && !reply.complete(last) {
+		reply, err = ConfirmCall.Call(ctx, c.fence, peer, new(uint64))
+	}
 	if err != nil {
 		return nil, err
-	}
-	if reply.Sum == last.Sum {
-		reply.Tokens, reply.Pending = last.Tokens, last.Pending
 	}
 	c.confirmations.Store(peer.Name, reply)
 	return reply, nil

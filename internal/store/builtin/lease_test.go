@@ -31,3 +31,13 @@ func TestEveryLaterLeaseHasAChangeOfLimits(t *testing.T) {
 		t.Errorf("the lease is %v: %v, %v", lease, changing, err)
 	}
 }
+
+func TestNewsThatDoNotAddUpAreNotBelieved(t *testing.T) {
+	revoking := func(entries ...string) store.Tokens { return store.Tokens{Revoked: store.Erasing(entries...)} }
+	last, now := &Confirmation{Tokens: revoking("a")}, &Confirmation{Tokens: revoking("a", "b", "c")}
+	for whole, news := range map[bool]store.Tokens{true: revoking("b", "c"), false: revoking("c")} {
+		if reply := (&Confirmation{Sum: now.Hash(), Tokens: news, OnlyNews: true}); reply.complete(last) != whole || len(last.Tokens.Revoked) != 1 {
+			t.Errorf("%v and %v gave %v", last.Tokens, news, reply.Tokens)
+		}
+	}
+}

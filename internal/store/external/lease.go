@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/marknote"
@@ -16,11 +19,11 @@ import (
 func (s *ledger) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
 	seen = s.noted.atStart().Later(seen)
 	listed := make(chan error, 1)
-	go func() { listed <- s.noticeGoOn(ctx) }()
+	go func() { listed <- againIfSlow(ctx, func() error { return s.noticeGoOn(ctx) }) }()
 	var lease store.Lease
-	var saved []store.Tokens
+	var tokens sightedTokens
 	var summaries map[uint64]store.Summary
-	err := s.try(newJob(ctx, func(t *txn) {
+	j := newJob(ctx, func(t *txn) {
 		lease.Mark = t.mark()
 		summary, known := summaries[seen.Head.Number]
 		if seen.Exceeds(lease.Mark) {
@@ -28,7 +31,8 @@ func (s *ledger) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 		} else if seen.Incarnation == t.Incarnation && known && summary.Hash != seen.Head.Hash {
 			t.Old = fmt.Sprintf("a gateway had seen another segment %d"+restoredAdvice, seen.Head.Number)
 		}
-	}, []read{readTokens(&saved), readSummaries(&summaries, seen.Head.Number, seen.Head.Number)}, false))
+	}, []read{tokens.read, readSummaries(&summaries, seen.Head.Number, seen.Head.Number)}, false)
+	err := againIfSlow(ctx, func() error { return s.try(j) })
 	if errors.Is(err, errOld) {
 		return nil, fmt.Errorf("%w: %w", store.ErrWentBack, err)
 	}
@@ -38,8 +42,11 @@ func (s *ledger) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	if begun := s.seen.knowledge().begun; begun > lease.Mark.Incarnation.Counter { // which the next transaction records
 		return nil, store.Unavailable(fmt.Errorf("incarnation %d has begun", begun))
 	}
-	for _, record := range saved {
-		lease.Tokens.Merge(record)
+	if lease.Tokens, err = s.wholeTokens(ctx, tokens); err != nil {
+		return nil, err
+	}
+	if len(tokens.few) == 0 {
+		lease.Sum = xxhash.Sum64String(tokens.version)
 	}
 	return &lease, nil
 }
@@ -83,5 +90,15 @@ func (n *notedMark) write() {
 	n.mu.Unlock()
 	if note != nil {
 		note.Write(reached)
+	}
+}
+
+// againIfSlow repeats an attempt that ran out of its own time, while its caller has more.
+func againIfSlow(ctx context.Context, attempt func() error) error {
+	for {
+		began := time.Now()
+		if err := attempt(); err == nil || ctx.Err() != nil || time.Since(began) < firstPatience || errors.Is(err, errOld) {
+			return err
+		}
 	}
 }

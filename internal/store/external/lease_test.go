@@ -98,3 +98,12 @@ func TestANodeThatIsKilledAtOnceStillKnowsThatTheStorageHasGoneBack(t *testing.T
 		t.Errorf("it is told: %v", err)
 	}
 }
+
+func TestALeaseOutlastsAnAttemptThatIsTooSlow(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	slowCommits(t, config, 3.5)
+	if _, err := open(t, config).Confirm(t.Context(), store.Mark{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -29,14 +30,15 @@ type ledger struct {
 	noted   notedMark
 	queue   queue
 	pace    pace
-	moves   *rate.Limiter // from a server that fails at once, since each takes new logins
+	tokens  *cache.Cache[string, store.Tokens] // by their version, if they are many
+	moves   *rate.Limiter                      // from a server that fails at once, since each takes new logins
 
 	commits, objects *monitor
 	commitTime       prometheus.Histogram
 }
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
-	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3)}
+	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
 	if s.bucket, err = blobs.Open(config.External.Blobs, config.Cluster, s.rememberHead); err != nil {
 		return nil, err
 	}

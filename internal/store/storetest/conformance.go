@@ -45,6 +45,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"an expiry frees IDs and jobs":          anExpiryFreesIDsAndJobs,
 		"tokens only grow":                      tokensOnlyGrow,
 		"a lease has every revocation":          aLeaseHasEveryRevocation,
+		"a renewal reads no token again":        aRenewalReadsNoTokenAgain,
 		"the life of a job":                     lifeOfAJob,
 		"only a whole upload is accepted":       onlyAWholeUploadOfTheActiveVersionIsAccepted,
 		"each line is decided once":             racingSchedulersDecideEachLineOnce,

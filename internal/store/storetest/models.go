@@ -146,11 +146,7 @@ func aLeaseHasEveryRevocation(ctx context.Context, t *testing.T, connect Connect
 	var seen store.Mark
 	for _, token := range []string{"a", "b"} {
 		check(operator.Revoke(ctx, map[string]bool{token: true}))
-		lease, err := gateway.Confirm(ctx, seen)
-		for errors.Is(err, store.ErrUnavailable) && ctx.Err() == nil { // it makes one attempt, so a gateway asks again too
-			lease, err = gateway.Confirm(ctx, seen)
-		}
-		check(err)
+		lease := must(gateway.Confirm(ctx, seen))
 		if seen = lease.Mark; !lease.Tokens.Revoked[token] || seen.Incarnation != must(gateway.Incarnation(ctx)) {
 			t.Errorf("after %s was revoked, the lease is %+v", token, lease)
 		}

@@ -27,9 +27,10 @@ func (s *server) confirm(_ context.Context, known uint64) (builtin.Confirmation,
 	if notes == nil {
 		return builtin.Confirmation{}, errors.New("this store has yet to read a state, so it knows of no revocation")
 	}
-	reply := builtin.Confirmation{Sum: notes.Sum, Stores: s.peers.Stores(), Voting: voting}
-	if notes.Sum != known {
-		reply.Tokens, reply.Pending = notes.Tokens, notes.Pending
+	reply := builtin.Confirmation{Sum: notes.Sum, Stores: s.peers.Stores(), Voting: voting, TellsNews: true}
+	if notes.Sum != known && notes.Sum != ^known {
+		reply.Pending = notes.Pending
+		reply.Tokens, reply.OnlyNews = notes.Since(^known)
 	}
 	return reply, s.stopped()
 }

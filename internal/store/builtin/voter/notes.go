@@ -1,12 +1,10 @@
 package voter
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
@@ -19,6 +17,26 @@ import (
 type Notes struct {
 	builtin.Confirmation
 	Stop state.Stop // zero unless the disk has one
+
+	steps []step // the latest that led to these notes
+}
+
+// A step is what was applied between the notes that had some sum, and the next.
+type step struct {
+	from   uint64
+	gained store.Tokens
+}
+
+// Since returns the tokens that have been applied since the notes had some sum, or else all of them.
+func (n *Notes) Since(sum uint64) (tokens store.Tokens, onlyNews bool) {
+	first := slices.IndexFunc(n.steps, func(s step) bool { return s.from == sum })
+	if first < 0 {
+		return n.Tokens, false
+	}
+	for _, s := range n.steps[first:] {
+		tokens.Merge(s.gained)
+	}
+	return tokens, true
 }
 
 // Notes returns nil until a state has been read. The caller must not change them.
@@ -78,6 +96,13 @@ func (n *notebook) add(c state.Command) {
 
 func (n *notebook) publish() {
 	c := builtin.Confirmation{Tokens: n.applied, Pending: n.logged.Beyond(n.applied)}
-	c.Sum = xxhash.Sum64(codec.Marshal(c))
-	n.notes.Store(&Notes{c, n.stop})
+	c.Sum = c.Hash()
+	notes := &Notes{Confirmation: c, Stop: n.stop}
+	if last := n.notes.Load(); last != nil {
+		const keptSteps = 32
+		next := step{from: last.Sum}
+		next.gained.Merge(n.applied.Beyond(last.Tokens)) // which would keep the room of all
+		notes.steps = append(slices.Clone(last.steps[max(len(last.steps)-keptSteps, 0):]), next)
+	}
+	n.notes.Store(notes)
 }
