@@ -270,6 +270,9 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	if r.Erased > r.Expired {
 		fmt.Fprintf(&text, "\nOutcomes of erased tenants, which can't be verified: %d. They are of %q.", r.Erased-r.Expired, r.ErasedTenants)
 	}
+	if r.Unowned > 0 {
+		fmt.Fprintf(&text, "\nOf those, release 0.1.0 logged %d with no owner, so only the operator says whose they were.", r.Unowned)
+	}
 	if r.Earlier > 0 {
 		fmt.Fprintf(&text, "\nOutcomes that no earlier audit saw, and that are dated before the period: %d.", r.Earlier)
 	}

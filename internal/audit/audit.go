@@ -44,6 +44,8 @@ type Report struct {
 	DeletedAcceptances int `json:"deleted_acceptances,omitempty"`
 	// Erased counts the outcomes of the period whose keys the operator has destroyed.
 	Erased int `json:"erased"`
+	// Unowned counts those of erased tenants that are of release 0.1.0, whose log does not show whose they were.
+	Unowned int `json:"unowned,omitempty"`
 	// ErasedTenants have such outcomes. Only they can confirm that they are no longer served.
 	ErasedTenants []string `json:"erased_tenants,omitempty"`
 	// Expired counts those among them that were deleted for their age. Retention is the shortest that the log records, in seconds.

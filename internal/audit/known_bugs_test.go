@@ -18,6 +18,18 @@ func TestAPeriodsAuditFindsAnIDOfAnEarlierPeriod(t *testing.T) {
 
 func TestAnErasureHidesNoOtherTenantsOldOutcome(t *testing.T) {
 	knownbug.Expect(t, "AC13")
+	if r := auditOfAHiddenOldOutcome(t); r.ProblemCount == 0 {
+		t.Errorf("%d outcomes pass for the erased tenant's", r.Erased)
+	}
+}
+
+func TestAnAuditCountsTheErasedOutcomesWhoseOwnersItCannotCheck(t *testing.T) {
+	if r := auditOfAHiddenOldOutcome(t); r.Unowned != 2 {
+		t.Errorf("it counts %d", r.Unowned)
+	}
+}
+
+func auditOfAHiddenOldOutcome(t *testing.T) *Report {
 	h := logtest.New().Add(march, nil, failureOf("acme", "a"), failureOf("rival", "a"))
 	kept := Log{Checkpoints: checkpointOf(t, h)}
 	h.Segments[0] = must(twin.Make(t.Context(), vault.NewKeys(h, vault.NoMaster), 0, h.Segments[0], nil))
@@ -27,7 +39,5 @@ func TestAnErasureHidesNoOtherTenantsOldOutcome(t *testing.T) {
 		h.Segments[0].Outcomes[i].Header.Key.Tenant = "acme"
 	}
 	kept.Source, kept.Last = h, h.Size()
-	if r := must(kept.Audit(t.Context(), Options{})); r.ProblemCount == 0 {
-		t.Errorf("%d outcomes pass for the erased tenant's", r.Erased)
-	}
+	return must(kept.Audit(t.Context(), Options{}))
 }

@@ -60,6 +60,8 @@ func (r *Report) count(f findings) {
 	r.Misdated += f.misdated
 	if r.Erased += f.erased; f.expired {
 		r.Expired += f.erased
+	} else if f.unbound {
+		r.Unowned += f.erased
 	}
 	for _, tenant := range f.keyless {
 		if f.inPeriod && !slices.Contains(r.ErasedTenants, tenant) {

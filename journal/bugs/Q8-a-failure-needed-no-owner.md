@@ -7,6 +7,6 @@ An audit refuses such a tree after any later one, so this worked only before the
 
 **Fix.** The client gives `FailureOf` the card, which must then be of format 1. A job's line always needs its owner.
 
-**Left.** `Failure` and `VerifyFailure` have no card, and still take a lone request's.
+**Left.** `Failure` and `VerifyFailure` have no card, and still take a lone request's. Nothing in the file tells such a failure from a true one of 0.1.0, since the operator chooses its date and the commitment hides its format. To refuse it would refuse the files that tenants of 0.1.0 have kept. `TestNoFunctionTakesANewFailureWithNoOwner` is expected to fail.
 
 **Tests.** `TestOnlyAFailureOfRelease010MayHaveNoOwner`, and `TestAFailureMustBeInTheLog`.
