@@ -13,7 +13,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
-	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
@@ -48,14 +47,9 @@ func TestCallsWithNoBodiesHoldUpNoDownload(t *testing.T) {
 	var replica *rpc.Credentials
 	for range 128 {
 		replica = r.enrol()
-		go func(replica *rpc.Credentials) {
-			// A scheduler that is starved may lose its term, which ends its calls.
-			for more := true; more; more = process.Sleep(t.Context(), time.Second) {
-				never, sender := io.Pipe()
-				context.AfterFunc(t.Context(), func() { sender.Close() })
-				r.post(t.Context(), replica, proverapi.FileCall.Path, never, 100)
-			}
-		}(replica)
+		never, sender := io.Pipe()
+		defer sender.Close()
+		go r.post(t.Context(), replica, proverapi.FileCall.Path, never, 100)
 	}
 	r.eventually("all those calls are open", func() bool { return r.candidates["scheduler-1"].OpenCalls() == 128 })
 	term := r.leader()

@@ -107,7 +107,9 @@ async def job() -> None:
 
 
 async def erase() -> None:
-    cluster.tokens[tenant] = json.loads((await command(85, "tenant", "add", tenant := clients.new_id("t"))).stdout)["token"]
+    if (added := await command(85, "tenant", "add", tenant := clients.new_id("t"))).returncode:
+        return  # which has been noted as a broken promise, with the command's reason
+    cluster.tokens[tenant] = json.loads(added.stdout)["token"]
     await asyncio.gather(clients.score(tenant), jobs.put(Job(tenant, "first"), jobs.file(60)))
     body = {"model": "fraud", "inputs": tensor([clients.claim()[0]])}
     sending = clients.offer(5, 4, lambda: clients.call("PUT", f"/v1/requests/{clients.new_id()}", tenant, body, token=cluster.tokens[tenant]))
