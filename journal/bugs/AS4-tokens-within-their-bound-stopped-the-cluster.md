@@ -12,4 +12,4 @@ We also worked out the other tables of access, for 2,000 tenants and ten years. 
 
 **Tests.** "a renewal reads no token again" in `internal/store/storetest`, `TestAChangeOfOneTokenSendsNoOthers`, `TestNewsThatDoNotAddUpAreNotBelieved`, and the one in `internal/codec`.
 
-**Cost.** A store keeps its last 32 changes in memory. Near the bound, a change still holds calls up for a few seconds.
+**Cost.** A store keeps its last 32 changes in memory. With 20,000 tokens or more and a whole cluster on three cores, a change still held calls up for 1 to 3 s, and gave one of 36 a 503.
