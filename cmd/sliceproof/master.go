@@ -62,26 +62,43 @@ func addMasterKey(ctx context.Context, con *console, dir, path string) (deploy.U
 	return deploy.AddMasterKey(ctx, dir, keys[0])
 }
 
-// fitKeyring returns a backup's keyring as the operator's cluster can open it, or says why it can't be.
-// backups has the backup's own master key, if that was given. The folder may not have heard that its own is among the retired.
-func fitKeyring(record store.Keyring, operator *cluster.Config, backups []pki.MasterKey, retired []string) (store.Keyring, error) {
+var errOldFolder = errors.New("the master key has been replaced since this folder was laid out or copied, and the old one must read nothing later. " +
+	"Lay the new cluster out again, or use the newest folder. If that is lost, first run `keys replace master-key --master-key FILE --keep-old` here")
+
+// fitKeyring returns an earlier keyring as the operator's cluster can open it, or says why it can't be.
+// given has the keyring's own master key, if that was named. The folder may not have heard that its own is among the retired.
+func fitKeyring(record store.Keyring, operator *cluster.Config, given []pki.MasterKey, retired []string) (store.Keyring, error) {
 	held, err := deploy.MasterKeys(operator)
-	if err != nil || record.Serial == 0 {
+	if err != nil {
 		return record, err
 	}
-	ring, master, err := keyring.Open(record, vault.Given(slices.Concat(held, backups, []pki.MasterKey{{}})...)()...)
+	ring, master, err := keyring.Open(record, vault.Given(slices.Concat(held, given, []pki.MasterKey{{}})...)()...)
 	own := slices.DeleteFunc(vault.Given(held...)(), func(key keyring.Key) bool { return slices.Contains(retired, pki.MasterKey(key).Fingerprint()) })
+	var old error
+	if len(own) == 0 {
+		old = errOldFolder
+	}
 	switch {
-	case master != keyring.NoMaster && len(held) == 0, err != nil && len(held)+len(backups) == 0:
-		return record, errors.New("the backup is encrypted under a master key, and this cluster has none: lay it out with `init --master-key FILE`")
+	case record.Serial == 0:
+		return record, old
+	case master != keyring.NoMaster && len(held) == 0, err != nil && len(held)+len(given) == 0:
+		return record, errors.Join(old, errors.New("the backup is encrypted under a master key, and this cluster has none: lay it out with `init --master-key FILE`"))
+	case old != nil:
+		return record, old
 	case err != nil:
 		return record, fmt.Errorf("%w; name the key that the cluster had when the backup was taken or the disks were copied, with --master-key", err)
-	case len(own) == 0:
-		return record, errors.New("the master key has been replaced since this folder was laid out or copied, and the old one must read nothing later. " +
-			"Lay the new cluster out again, or use the newest folder. If that is lost, first run `keys replace master-key --master-key FILE --keep-old` here")
-	}
-	if slices.Contains(own, master) {
+	case slices.Contains(own, master):
 		return record, nil
 	}
-	return ring.Renewed().Wrap(own[0]), nil // so that the backup's master key reads nothing later
+	return ring.Renewed().Wrap(own[0]), nil // so that the earlier master key reads nothing later
+}
+
+// fitStoredKeyring is fitKeyring for one that nodes may be using. It takes that from under a master key only if the key is known to be retired.
+func fitStoredKeyring(record store.Keyring, operator *cluster.Config, given []pki.MasterKey, retired []string) (store.Keyring, error) {
+	fitted, err := fitKeyring(record, operator, given, retired)
+	if _, _, locked := keyring.Open(record, keyring.NoMaster); locked != nil && fitted.Serial != record.Serial && given != nil && !slices.Contains(retired, given[0].Fingerprint()) {
+		return record, errors.New("nothing shows that the named master key is older than this folder's. Use the newest folder. " +
+			"If this is that one, take a backup, and restore it with --master-key")
+	}
+	return fitted, err
 }

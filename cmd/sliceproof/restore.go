@@ -56,7 +56,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	var stores []*cluster.Config
 	var err error
 	if c.ForHosts {
-		return c.prepareHosts(con)
+		return c.prepareHosts(ctx, con)
 	} else if operator == nil || operator.External == nil {
 		if stores, err = deploy.Stores(c.Dir, c.Stores); err != nil {
 			return usageError(err)
@@ -89,7 +89,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}
 	erasures := access.ListedErasures(c.Dir, held)
-	if err := c.fitKeys(con, m, held, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
+	if err := c.fitKeys(ctx, con, m, held, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
 		return err
 	}
 	inherited, ended := access.Inherited(ctx, c.Dir, held)
@@ -158,25 +158,28 @@ func warnOfUndoneDeletions(con *console) {
 
 // fitKeys makes sure that the cluster will be able to read the backup, and gives no node the backup's master key. Stores that
 // are not restored together must all get one keyring, so cluster.json carries that to their hosts.
-func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, held *store.Contents, operator *cluster.Config, together bool) error {
+func (c *restoreCmd) fitKeys(ctx context.Context, con *console, m *history.Manifest, held *store.Contents, operator *cluster.Config, together bool) error {
 	record := m.Inventory.Keyring
 	given, err := readMasterKey(c.MasterKey)
-	if err != nil || record.Serial == 0 {
+	if err != nil {
 		return err
 	}
 	layout, _ := deploy.Load(c.Dir) // a store's host need not have it
 	layout, name := cmp.Or(layout, new(deploy.Layout)), fmt.Sprintf("%x", sha256.Sum256(record.Wrapped))
 	switch {
 	case layout.Keyrings[name] != nil:
-		return codec.Unmarshal(layout.Keyrings[name], &m.Inventory.Keyring)
-	case operator == nil && (given != nil || m.Time.Before(layout.MasterKeySince)):
+		if err := codec.Unmarshal(layout.Keyrings[name], &m.Inventory.Keyring); err != nil || operator == nil {
+			return err
+		}
+		record = m.Inventory.Keyring
+	case operator == nil && record.Serial > 0 && (given != nil || m.Time.Before(layout.MasterKeySince)):
 		return errors.New("the backup is from before the present master key, which this host lacks. In the operator's folder, first run `restore --for-hosts`, " +
 			"with --master-key if the backup had one. Then copy its cluster.json here, and run this again without --master-key")
 	case operator == nil:
 		return nil
 	}
-	m.Inventory.Keyring, err = fitKeyring(record, operator, given, access.RetiredMasterKeys(layout, held))
-	if err != nil || !c.ForHosts && (together || m.Inventory.Keyring.Serial == record.Serial) {
+	m.Inventory.Keyring, err = fitKeyring(record, operator, given, access.RetiredMasterKeys(ctx, layout, held))
+	if err != nil || record.Serial == 0 || !c.ForHosts && (together || m.Inventory.Keyring.Serial == record.Serial) {
 		return err
 	}
 	con.note("Copy cluster.json to each store's host before you restore there, since it now has the backup's keyring.")
@@ -186,7 +189,7 @@ func (c *restoreCmd) fitKeys(con *console, m *history.Manifest, held *store.Cont
 	})
 }
 
-func (c *restoreCmd) prepareHosts(con *console) error {
+func (c *restoreCmd) prepareHosts(ctx context.Context, con *console) error {
 	operator, err := loadAdmin(c.Dir)
 	if err != nil {
 		return err
@@ -197,7 +200,7 @@ func (c *restoreCmd) prepareHosts(con *console) error {
 	}
 	held, err := m.Contents(false)
 	if err == nil {
-		err = c.fitKeys(con, m, held, operator, false)
+		err = c.fitKeys(ctx, con, m, held, operator, false)
 	}
 	if err == nil {
 		con.result(describeBackup(m), "Nothing has been restored yet.")

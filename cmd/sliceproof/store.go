@@ -94,7 +94,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		return err
 	}
 	if operator.External != nil {
-		return goOnExternal(ctx, con, operator, c.Without, func() error { _, err := c.finish(ctx, operator, given); return err })
+		return goOnExternal(ctx, con, operator, c.Without, func() error { _, err := c.finish(ctx, con, operator, given); return err })
 	}
 	refusal := admin.GoOn(ctx, operator, c.Without)
 	if errors.Is(refusal, store.ErrUnavailable) {
@@ -105,7 +105,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		}
 	}
 	// Stores that have a quorum already may owe that to a go-on that was interrupted.
-	switch refitted, err := c.finish(ctx, operator, given); {
+	switch refitted, err := c.finish(ctx, con, operator, given); {
 	case err != nil || refusal != nil && !refitted:
 		return cmp.Or(err, refusal)
 	case refusal != nil:
@@ -118,15 +118,19 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 }
 
 // finish gives storage that has gone back the later revocations and master key. It reports whether that lacked the key.
-func (c *goOnCmd) finish(ctx context.Context, operator *cluster.Config, given []pki.MasterKey) (refitted bool, err error) {
+func (c *goOnCmd) finish(ctx context.Context, con *console, operator *cluster.Config, given []pki.MasterKey) (refitted bool, err error) {
 	if err = access.RevokeAgain(ctx, c.Dir); err != nil {
 		return false, unreachableError(fmt.Errorf("the stores have gone on, but may have lost revocations, so run this again: %w", err))
 	}
-	refitted, err = access.FitKeyring(ctx, c.Dir, func(stored store.Keyring) (store.Keyring, error) { return fitKeyring(stored, operator, given, nil) })
-	if errors.Is(err, store.ErrUnavailable) {
+	refitted, err = access.FitKeyring(ctx, c.Dir, func(stored store.Keyring, retired []string) (store.Keyring, error) {
+		return fitStoredKeyring(stored, operator, given, retired)
+	})
+	if errors.Is(err, errOldFolder) { // so the storage has not gone back past it
+		con.note("warning: this folder is an old copy, whose master key has been retired. The stored keys are left as they are.")
+	} else if errors.Is(err, store.ErrUnavailable) {
 		return false, unreachableError(fmt.Errorf("the stores have gone on, but their keys are unchecked, so run this again: %w", err))
 	} else if err != nil {
-		return false, fmt.Errorf("the stores have gone on, but no gateway can start until you run this again: %w", err)
+		return false, fmt.Errorf("the stores have gone on, but this folder's master key does not open their data: %w", err)
 	}
 	return refitted, nil
 }

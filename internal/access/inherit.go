@@ -15,7 +15,9 @@ import (
 )
 
 // Recall adds to an old cluster's layout, in memory, the restrictions that its cluster.json lacks.
-func Recall(ctx context.Context, old *deploy.Layout) error { return remember(old, copiesOf(ctx, old)) }
+func Recall(ctx context.Context, old *deploy.Layout) error {
+	return remember(old, copiesOf(ctx, old, true))
+}
 
 // Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
 // new tokens of the tenants that have been revoked there since.
@@ -28,7 +30,7 @@ func Inherited(ctx context.Context, dir string, backup *store.Contents) (none st
 	if old == nil || old == l {
 		return none, nil
 	}
-	all, ended := copiesOf(ctx, old), map[string]bool{}
+	all, ended := copiesOf(ctx, old, true), map[string]bool{}
 	all.Merge(backup.Tokens)
 	if known, err := ledger(old, all); err == nil {
 		works := map[string]bool{}
@@ -50,7 +52,8 @@ type remnants interface {
 }
 
 // copiesOf unites what a cluster's storage, its nodes' disks on this machine, its folder and the user's have of its tokens.
-func copiesOf(ctx context.Context, l *deploy.Layout) *store.Tokens {
+// It waits for a quorum only if the cluster may be running.
+func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) *store.Tokens {
 	all, _ := remembered(l)
 	for _, n := range l.Nodes {
 		config, err := cluster.LoadConfig(n.Config)
@@ -72,6 +75,10 @@ func copiesOf(ctx context.Context, l *deploy.Layout) *store.Tokens {
 	withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error {
 		var asking sync.WaitGroup
 		asking.Go(func() { all.Merge(stores.Store.(remnants).RemainingTokens(ctx)) })
+		if !mayRun {
+			asking.Wait()
+			return nil
+		}
 		known, err := stores.Tokens(ctx, store.Tokens{})
 		if asking.Wait(); err == nil {
 			all.Merge(*known)

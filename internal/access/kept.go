@@ -41,7 +41,7 @@ func Keep(r api.Restrictions) error {
 		return err
 	}
 	defer lock.Unlock()
-	all, _ := kept(r.Cluster) // one that is damaged is replaced
+	all, _ := readKept(r.Cluster) // one that is damaged is replaced
 	all.Merge(news)
 	data, err := json.Marshal(all)
 	if err != nil {
@@ -51,7 +51,16 @@ func Keep(r api.Restrictions) error {
 }
 
 // kept returns the user's copy of a cluster's restrictions, which may be empty.
-func kept(clusterID string) (none store.Tokens, _ error) {
+func kept(clusterID string) (store.Tokens, error) {
+	all, err := readKept(clusterID)
+	// Only the cluster's folder has the successors of keys and nodes, so only that may retire them.
+	for _, prefix := range []string{store.RetiredKey(""), store.MasterKeyEntry(""), store.NodeEntry("")} {
+		maps.DeleteFunc(all.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, prefix) })
+	}
+	return all, err
+}
+
+func readKept(clusterID string) (none store.Tokens, _ error) {
 	path, homeless := keptFile(clusterID)
 	if homeless != nil {
 		return none, nil
@@ -59,10 +68,6 @@ func kept(clusterID string) (none store.Tokens, _ error) {
 	var all store.Tokens
 	if err := cluster.ReadJSON(path, &all); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return none, fmt.Errorf("%w: mend or delete that copy of the cluster's revocations", err)
-	}
-	// Only the cluster's folder has the successors of keys and nodes, so only that may retire them.
-	for _, prefix := range []string{store.RetiredKey(""), store.MasterKeyEntry(""), store.NodeEntry("")} {
-		maps.DeleteFunc(all.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, prefix) })
 	}
 	return all.Restrictions(), nil
 }

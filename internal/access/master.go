@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/keyring"
@@ -25,24 +26,33 @@ func RetireMasterKeys(ctx context.Context, dir string, force bool) (deploy.Untol
 	})
 }
 
-// RetiredMasterKeys returns the fingerprints of those that a backup knows of, or the folder that a new cluster was laid out from.
-func RetiredMasterKeys(l *deploy.Layout, backup *store.Contents) []string {
-	retired := backup.Tokens.RetiredMasterKeys()
-	if own := folderOf(backup.Cluster, l); own != nil {
-		retired = append(retired, own.RetiredMasterKeys...)
+// A folder may be an old copy, so it never decides alone which master key is the cluster's.
+
+// RetiredMasterKeys returns the fingerprints of those that a backup knows of, or any copy of its cluster's restrictions that is left.
+func RetiredMasterKeys(ctx context.Context, l *deploy.Layout, backup *store.Contents) []string {
+	users, _ := readKept(backup.Cluster) // Remembered reports a damaged one
+	retired := slices.Concat(backup.Tokens.RetiredMasterKeys(), users.RetiredMasterKeys())
+	if own := folderOf(backup.Cluster, l); own != nil && own.Dir != "" {
+		retired = slices.Concat(retired, own.RetiredMasterKeys, copiesOf(ctx, own, false).RetiredMasterKeys())
 	}
 	return retired
 }
 
-// FitKeyring replaces the stored keyring by what fit makes of it, and reports whether that is another.
-func FitKeyring(ctx context.Context, dir string, fit func(store.Keyring) (store.Keyring, error)) (changed bool, err error) {
+// FitKeyring replaces the stored keyring by what fit makes of it, and reports whether that is another. fit is given the
+// fingerprints of the master keys that the storage or the folder knows to be retired.
+func FitKeyring(ctx context.Context, dir string, fit func(_ store.Keyring, retired []string) (store.Keyring, error)) (changed bool, _ error) {
+	l, err := loadIfAny(dir)
+	if err != nil {
+		return false, err
+	}
 	err = withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
 		for next := store.LatestKeyring; ; changed = true {
-			stored, err := stores.Keyring(ctx, next)
-			if err != nil {
+			stored, noRing := stores.Keyring(ctx, next)
+			known, err := stores.Tokens(ctx, store.Tokens{})
+			if err := cmp.Or(noRing, err); err != nil {
 				return err
 			}
-			if next, err = fit(stored); err != nil || bytes.Equal(next.Wrapped, stored.Wrapped) {
+			if next, err = fit(stored, append(known.RetiredMasterKeys(), l.RetiredMasterKeys...)); err != nil || bytes.Equal(next.Wrapped, stored.Wrapped) {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"testing"
@@ -51,7 +52,7 @@ func TestARestorePutsNothingUnderARetiredMasterKey(t *testing.T) {
 	e.Run(t, 0, nil, "backup --dir cluster --out earlier")
 	e.Run(t, 0, nil, "init --dir new --from cluster --base-port", e2e.Must(deploy.FreeBlock()), "--provers 1")
 	e.Run(t, 0, nil, "init --dir database --from cluster --base-port 0", e2e.StartStorage(t).Flags(t, "claims"))
-	e2e.Check(t, exec.Command("sh", "-c", `mkdir "$1" && tar -C "$0" -c --exclude data --exclude node.log . | tar -C "$1" -x`, e.Path("cluster"), e.Path("copy")).Run())
+	e.copyFolder(t, "cluster", "copy")
 	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("third.key")))
 	e.Run(t, 0, nil, "backup --dir cluster --out later")
 	e2e.Check(t, e.Close())
@@ -101,4 +102,33 @@ func TestAGoOnFromBeforeTheMasterKeyLeavesAClusterThatStarts(t *testing.T) {
 	}
 	e.Run(t, 0, nil, "backup --dir cluster --out later")
 	e.Refused(t, "under another master key", "audit later --master-key first.key --model", e.model)
+}
+
+// copyFolder leaves out the nodes' data.
+func (e encrypted) copyFolder(t *testing.T, from, to string) {
+	const script = `mkdir -p "$1" && tar -C "$0" -c --exclude data --exclude node.log . | tar -C "$1" -x`
+	e2e.Check(t, exec.Command("sh", "-c", script, e.Path(from), e.Path(to)).Run())
+}
+
+func TestAnOldFolderBringsNoRetiredMasterKeyBack(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"builtin", "external"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			e := startEmpty(t, kind)
+			e.Run(t, 0, nil, "keys replace master-key --dir cluster") // which makes a keyring
+			e.Run(t, 0, nil, "backup --dir cluster --out earlier")
+			e.copyFolder(t, "cluster", "copy")
+			e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("present.key")))
+			if said, _ := e.Command(t.Context(), "store go-on --accept-loss --dir copy --master-key present.key").CombinedOutput(); !bytes.Contains(said, []byte("an old copy")) {
+				t.Errorf("a go-on says %s", said)
+			}
+			e.Run(t, 0, nil, "fsck --dir cluster") // which fails unless the present key opens the data
+			for _, node := range e.Layout.Nodes {
+				e2e.Check(t, e.Kill(node.Name))
+			}
+			e.copyFolder(t, "copy", "cluster")
+			e.Refused(t, "must read nothing later", "restore earlier --dir cluster --accept-loss")
+		})
+	}
 }
