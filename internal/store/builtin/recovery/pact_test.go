@@ -19,6 +19,7 @@ type party struct {
 	barrier   int8 // the first entry that is made after all the promises
 	awaited   Set  // those that have yet to release it
 	settlesAt int8 // the first entry that is made after a pact's round has started it
+	intact    bool
 }
 
 func pactSteps(n int, outs ...Set) (all []step) {
@@ -29,6 +30,7 @@ func pactSteps(n int, outs ...Set) (all []step) {
 		add(func(w *world) bool { return w.withdraw(i) }, i, " withdraws")
 		add(func(w *world) bool { return w.getRelease(i) }, i, " is released")
 		add(func(w *world) bool { return w.leave(i) }, i, " leaves")
+		add(func(w *world) bool { return w.resume(i) }, i, " resumes")
 	}
 	for _, out := range outs {
 		for i := range n {
@@ -142,11 +144,25 @@ func (w *world) getRelease(i int) bool {
 func (w *world) leave(i int) bool {
 	m := &w.stores[i]
 	p := &m.party
-	if !p.leaving || p.awaited != 0 && w.flaw != leaveUnasked || !w.hasApplied(m, p.settlesAt) && w.flaw != leaveUnsettled {
+	if !p.leaving || p.awaited != 0 && w.flaw != leaveUnasked || !w.hasApplied(m, p.settlesAt) && !(m.voting && p.intact) && w.flaw != leaveUnsettled {
 		return false
 	}
 	p.Leave()
 	p.settlesAt = 0
+	return true
+}
+
+func (w *world) noteIntact(m *member, freeze Call) {
+	p := &m.party
+	p.intact = w.resuming && (freeze.Without == p.Out() && (p.intact || w.hasApplied(m, p.settlesAt)) || w.flaw == allIntact)
+}
+
+func (w *world) resume(i int) bool {
+	m := &w.stores[i]
+	if m.voting || !m.party.intact {
+		return false
+	}
+	m.memory, m.party.settlesAt = memory{voting: true}, w.lastID+1
 	return true
 }
 
@@ -165,7 +181,7 @@ func (w *world) claimed(i int, without Set) {
 		return
 	}
 	p.Claimed(w.n, without, w.freshNonce(i))
-	p.settlesAt = 0
+	p.settlesAt, p.intact = 0, p.intact && without != 0
 }
 
 func (w *world) testimony(m *member, frozen Pledge) Set {
@@ -217,6 +233,9 @@ func TestEveryScheduleOfAPact(t *testing.T) {
 		{"which must still be one", 3, last, both, earlyGuarantor, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 1}, false},
 		{"nobody leaves unasked", 3, last, one, leaveUnasked, budget{elections: 1, writes: 2, losses: 1, rounds: 1, pacts: 1, leaves: 1}, false},
 		{"nobody leaves unsettled", 3, last, both, leaveUnsettled, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 2}, false},
+		{"only an intact store resumes", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 1}, false},
+		{"it resumes between two losses", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 2, rounds: 2, leaves: 1}, true},
+		{"two of five resume", 5, lastTwo, "0 is backed up; " + guaranteed(5, 2, 24), allIntact, budget{elections: 1, writes: 1, losses: 2, rounds: 1, leaves: 1}, true},
 		{"a round of all ends a pact", 3, last, one, outlastRound, budget{elections: 2, writes: 2, crashes: 1, losses: 1, joins: 1, rounds: 2}, true},
 		{"a restarted store promises again", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, crashes: 1, losses: 1, joins: 1, rounds: 1}, false},
 		{"each restarts in turn", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, losses: 2, rounds: 2, pacts: 1}, true},
@@ -236,7 +255,7 @@ func TestEveryScheduleOfAPact(t *testing.T) {
 			for _, f := range []flaw{c.flaw, sound} {
 				w := newWorld(c.n, plenty, f)
 				w.play(t, sortedSteps(c.n, more...), c.story)
-				w.left = c.budget
+				w.left, w.resuming = c.budget, c.flaw == allIntact
 				states, story := explore(w, more...)
 				if t.Logf("flaw %d, %d states: %s", f, states, strings.Join(story, "; ")); (story == nil) != (f == sound) {
 					t.Errorf("with flaw %d, an entry is lost: %v", f, story != nil)
@@ -257,8 +276,9 @@ func TestRandomSchedulesOfPacts(t *testing.T) {
 				schedules = 500_000
 			}
 			all, random := sortedSteps(n, pactSteps(n, outs...)...), rand.New(rand.NewPCG(2, uint64(n)))
-			for range schedules {
+			for i := range 2 * schedules {
 				w := newWorld(n, plenty, sound)
+				w.resuming = i >= schedules
 				w.play(t, all, "0 is backed up; "+guaranteed(n, random.IntN(2), outs[0])) // few would get so far by themselves
 				w.left.crashes, w.left.losses = int8(random.IntN(3)), int8(random.IntN(4))
 				w.wander(t, all, random)

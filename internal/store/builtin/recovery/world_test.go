@@ -14,6 +14,8 @@ type world struct {
 	flaw   flaw
 	// bridged has every round go through the last store.
 	bridged bool
+	// resuming lets a store be intact, as package member defines that.
+	resuming bool
 
 	committed  log
 	commitTerm int8
@@ -66,6 +68,7 @@ const (
 	leaveUnsettled // leave it between its round and a new entry
 	outlastRound   // stay a guarantor through a round of all the stores
 	noNewPromise   // start a store in a pact's round without its promise
+	allIntact      // take a store for intact though it was not voting
 )
 
 type entry struct{ term, id int8 }
@@ -355,6 +358,7 @@ func (w *world) call(r int) bool {
 	var pledge Pledge
 	switch c.Verb {
 	case Freeze:
+		w.noteIntact(m, c)
 		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
 		m.gate.Claim(Nonce(r + 1))
 		w.floors[r][c.Store] = m.archive
@@ -391,7 +395,8 @@ func (w *world) call(r int) bool {
 
 func (w *world) start(m *member, c Call) {
 	m.memory, m.carried = memory{voting: true}, false
-	if c.Without != 0 {
+	m.party.intact = m.party.intact && !c.Copy
+	if c.Without != 0 || w.resuming {
 		m.party.settlesAt = w.lastID + 1
 	}
 	if w.flaw != keepTerm {
