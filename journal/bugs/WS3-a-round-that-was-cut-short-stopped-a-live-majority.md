@@ -8,6 +8,6 @@
 
 **Fix.** A store that had settled before a pact's round, and whose log is unchanged, turns its voter on again when an absent store returns. `member/resume.go` has the argument.
 
-**Test.** `TestALiveMajorityGoesOnThoughAPactsRoundIsCutShort`.
+**Test.** `TestALiveMajorityGoesOnThoughAPactsRoundIsCutShort`. The model of pacts has the rule too. It lost no entry in three budgets, of up to 13 million states, and loses one if any store may resume.
 
 **Cost.** None.

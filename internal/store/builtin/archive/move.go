@@ -84,6 +84,32 @@ func upload(ctx context.Context, tier *cold.Tier, d store.Disposal, own []kept) 
 	return stubs, tier.Write(ctx, p, segments)
 }
 
+// refillOthers is for a restore. The history that it undoes may have put the same segments in other packs, and thinned those. A store
+// with an old disk can still have stubs that lead there.
+func refillOthers(ctx context.Context, tier *cold.Tier, d store.Disposal, p cold.Pack, own []kept) error {
+	listed, err := tier.List(ctx, p.First)
+	for _, other := range listed {
+		if other == p || other.First > p.Last.Number || other.Last.Number < p.First {
+			continue
+		}
+		there, err := tier.ReadPack(ctx, other)
+		changed := false
+		for _, k := range own {
+			data, _ := d.Thin(k.data)
+			if i := k.Number - other.First; i < uint64(len(there)) && store.SegmentHash(there[i]) == k.Hash && partsLeft(data) > partsLeft(there[i]) {
+				there[i], changed = data, true
+			}
+		}
+		if changed {
+			err = tier.Write(ctx, other, there)
+		}
+		if err != nil && !errors.Is(err, store.ErrColdLost) {
+			return err
+		}
+	}
+	return err
+}
+
 // partsLeft tells which of two copies of a segment has been thinned less. Their lengths don't, since a part may be shorter than its hash.
 func partsLeft(data []byte) int {
 	s, err := store.ParseSegment(data)
@@ -121,6 +147,9 @@ func (f folder) moveAll(ctx context.Context, tier *cold.Tier, d store.Disposal, 
 			return err
 		}
 		stubs, err := upload(ctx, tier, d, pack)
+		if err == nil {
+			err = refillOthers(ctx, tier, d, stubs[0].Pack, pack)
+		}
 		if err == nil {
 			err = f.leave(stubs)
 		}

@@ -246,3 +246,35 @@ func TestAnErasureReachesThePacksThatARestoreGaveUp(t *testing.T) {
 	d.setKeyring(2, "others", store.Disposal{Erased: []string{"leaver"}, Before: math.MaxInt64})
 	eventually(t, "the rest has expired", func() bool { return !has("stayer's rows of 1") })
 }
+
+func TestARestoreRefillsThePacksThatAnOldDiskLeadsTo(t *testing.T) {
+	t.Parallel()
+	d := layOutCold(t, e2e.StartBucket(t), 3, time.Second)
+	tier := d.config("store-1").Cold
+	setTier := func(cold *cluster.Cold) {
+		for _, i := range d.all() {
+			d.edit(i, func(c *cluster.Config) { c.Cold = cold })
+		}
+	}
+	setTier(nil) // until both segments can go in one pack
+	d.begin().decideIn(1, "kept")
+	backup := d.newBackup()
+	d.decideIn(2, "undone")
+	d.awaitRedundant()
+	d.stop(d.all()...)
+	setTier(tier)
+	d.start(d.all()...)
+	d.awaitAllCold(d.all()...)
+	oldDisk := d.backUp(2)
+	erasure := store.Disposal{Erased: []string{"leaver"}}
+	d.setKeyring(1, "some", erasure)
+	eventually(t, "the pack is thin", func() bool { return !erasure.FormOf(callAt(d.drill, 2, builtin.SegmentCall, 1)).TooFull })
+	d.kill(d.all()...)
+	check(d.restore(backup, true, 0, 1))
+	oldDisk()
+	d.start(d.all()...)
+	d.await("the old disk has caught up", func(h store.Health) bool { return h.Stores[2].CaughtUp })
+	if (store.Disposal{}).FormOf(callAt(d.drill, 2, builtin.SegmentCall, 1)).TooThin {
+		t.Error("it gives the segment as the undone history had left it")
+	}
+}

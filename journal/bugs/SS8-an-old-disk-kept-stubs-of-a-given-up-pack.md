@@ -1,0 +1,13 @@
+# SS8. An old disk kept stubs of a pack that was given up
+
+**Found by** `TestColdTier`'s random history.
+
+**How it showed.** After a restore, a store with an old disk gave a segment without rows that the cluster had kept.
+
+**Cause.** A restore may divide the segments into other packs than before. The undone history had thinned the earlier packs, and the old disk's stubs still led there.
+
+**Fix.** A restore puts back what any pack of its segments has lost. We first set aside only the stubs of a pack that also had undone segments. The random histories still failed, in 6 runs of 14.
+
+**Test.** `TestARestoreRefillsThePacksThatAnOldDiskLeadsTo`.
+
+**Cost.** A restore makes one listing for each pack.
