@@ -8,6 +8,8 @@
 
 **Fix.** A restore puts back what any pack of its segments has lost. We first set aside only the stubs of a pack that also had undone segments. The random histories still failed, in 6 runs of 14.
 
-**Test.** `TestARestoreRefillsThePacksThatAnOldDiskLeadsTo`.
+**Test.** `TestARestoreRefillsThePacksThatAnOldDiskLeadsTo`. Those histories then passed in 22 runs of 22.
 
 **Cost.** A restore makes one listing for each pack.
+
+**What is left.** A restore that can't reach the bucket refills nothing. The store then mends such a segment from its peers, once it has met it.
