@@ -1,4 +1,4 @@
-# SS2. Beside stores of 0.2.0, a pact or a go-on could lose data
+# SS22. Beside stores of 0.2.0, a pact or a go-on could lose data
 
 **Found by** an independent review of the fixes of [ST1](ST1-a-store-voted-without-the-jobs-inputs.md) and [OP1](OP1-a-returning-store-brought-back-an-undone-keyring.md).
 

@@ -1,4 +1,4 @@
-# SS1. A go-on lost a race with the stores' own round
+# SS21. A go-on lost a race with the stores' own round
 
 **Found by** `TestAFailingDiskDoesNotLetTwoStaleLogsStart`, on starved cores.
 
