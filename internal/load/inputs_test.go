@@ -21,7 +21,7 @@ func TestPipelinesTakeFreshInputs(t *testing.T) {
 			t.Fatal(err)
 		}
 		m, err := importer.Import(file)
-		if err != nil && !errors.Is(err, importer.ErrUnfit) { // An earlier release may have published it.
+		if err != nil && (!errors.Is(err, importer.ErrUnfit) || filepath.Base(path) != "pipeline_components.onnx") { // An earlier release may have published that.
 			t.Fatal(err)
 		}
 		for range 50 {

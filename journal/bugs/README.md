@@ -32,9 +32,27 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 ## What the fixes of 0.2.1 cost
 
 72850567 and 9d6bb76c ran in turn, three times each, on 32 cores of an AMD EPYC: `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`.
-No request was refused, late or wrong. The host was shared, and held up the last run most. Later fixes, the average hour and PostgreSQL have not been timed.
+No request was refused, late or wrong. The host was shared, and held up the last run most. The average hour and PostgreSQL have not been timed.
 
 | | Core-seconds a result | p99, in seconds |
 |---|---|---|
 | 72850567 | 0.0443, 0.0361, 0.0380 | 7.3, 5.2, 6.3 |
 | 9d6bb76c | 0.0364, 0.0355, 0.0442 | 4.6, 4.5, 13.5 |
+
+Two later comparisons used the same command. In the second, no request was refused, late or wrong. Of the first we kept only the costs.
+
+| | Core-seconds a result | p99, in seconds |
+|---|---|---|
+| 72850567 | 0.0444, 0.0346, 0.0321 | |
+| cadeb88e | 0.0353, 0.0328, 0.0340 | |
+| 72850567 | 0.0391, 0.0336, 0.0329 | 10.1, 4.7, 4.7 |
+| 5472c865 | 0.0324, 0.0328, 0.0346 | 4.3, 4.9, 4.5 |
+
+## Leads from a reading of 5472c865
+
+Nobody has tried these.
+
+- With `*`, several hosts in the URL and no `pg_read_all_stats`, one more named standby stops every commit (`postgres/senders.go`).
+- An oldest segment that is too slow to read may stop all deletion. Results still age while a bucket wrongly says that it lacks them (`retention/ages.go`).
+- A synchronous standby that the URL lacks may hide an asynchronous one that it lists (`postgres/hosts.go`).
+- A go-on may exit 0 with the keyring still under a retired key (`cmd/sliceproof/store.go`).

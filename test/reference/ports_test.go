@@ -110,7 +110,7 @@ func TestPortsGiveTheSameCodesAndValues(t *testing.T) {
 		if _, refused := errors.AsType[*importer.UnsupportedError](err); refused {
 			continue // a few of the files are there to be refused
 		}
-		if err != nil && !errors.Is(err, importer.ErrUnfit) { // An earlier release may have published it.
+		if err != nil && (!errors.Is(err, importer.ErrUnfit) || filepath.Base(file) != "pipeline_components.onnx") { // An earlier release may have published that.
 			t.Fatal(file, err)
 		}
 		for range 20 {

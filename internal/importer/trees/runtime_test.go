@@ -92,7 +92,8 @@ func must(t testing.TB, err error) {
 // load imports a file, and returns the model with a card of its ports, as a verifier would read them.
 func load(t testing.TB, file []byte) (*model.Model, *receipt.Card, error) {
 	m, err := importer.Import(file)
-	if err != nil && !errors.Is(err, importer.ErrUnfit) { // An earlier release may have published it.
+	components, _ := os.ReadFile("testdata/pipeline_components.onnx") // which an earlier release may have published
+	if err != nil && (!errors.Is(err, importer.ErrUnfit) || string(file) != string(components)) {
 		return nil, nil, err
 	}
 	text, err := json.Marshal(receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs})
