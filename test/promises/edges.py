@@ -301,7 +301,7 @@ async def evidence():
 
     [cluster.kill(name) for name in provers], time.sleep(7)
     began, done = now(), submit(["busy"], "--busy-limit", "5s")
-    check(77, done.returncode == 1 and now() < began + 25, "submit ends with", done.returncode, "after", now() - began, "s of a limit of 5")
+    check(77, done.returncode == 3 and "busy" in done.stderr and now() < began + 25, "submit ends with", done.returncode, "after", now() - began, "s of a limit of 5")
     [cluster.start(name) for name in provers], recovers()
 
     third = cluster.publish(3)
