@@ -18,8 +18,12 @@ That left 25 of the 68 tests failing, for three reasons.
 
 Keeping every small model in floats would have passed the tests too, and mended no large one.
 
-**What is left.** A large model's score may be off by ten times the tolerance, as a share of the range. The margins are measured, and not proved. The search gives a very large model only 60 requests, and tries only the samples of a file that was quantized already.
+**Large models** were still allowed ten times the tolerance, for fear that trained networks would lose their quantizing. Measuring showed no need: the worst score of any of the tests' exports was 0.28% off, and MiniLM, its reranker and DistilBERT pass at the precision that they had. But a confident perceptron of a million weights was 2.3% off in 6 of 1,000 ordinary requests. Now every size is held to two thirds of the tolerance in the search, and to all of it on the held-out samples. A large model tries the finer precisions before floats.
 
-**Test.** `test_quantized_marks.py` runs the 68 tests of hard requests with `bits=` again. 42 failed before, and none does. Its `JumpsTest` holds ordinary classifiers to 16 bits and under 1% of marks.
+The search had three more gaps. It confirmed only 256 suspects, left out most samples of a large model, and tried nothing if the original was quantized or ONNX Runtime could not load it.
 
-**Cost.** Up to 1,500 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value, and an `ArgMax` three. With `bits="auto"`, 6 of the tests' 39 exports are now kept in floats, and so is a language model that ends in an `ArgMax`.
+**What is left.** The margins are measured, and not proved. The search adds only some 40 requests to a very large model's samples.
+
+**Test.** `test_quantized_marks.py` runs the 68 tests of hard requests with `bits=` again. 42 failed before, and none does. Its `JumpsTest` holds ordinary classifiers to 16 bits and under 1% of marks. Both tests of `LargeModelsTest` failed before.
+
+**Cost.** Up to 3,000 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value, and an `ArgMax` three. With `bits="auto"`, 6 of the tests' 39 exports are now kept in floats, and so is a language model that ends in an `ArgMax`.

@@ -56,6 +56,23 @@ class JumpsTest(test_prepare.PrepareTest):
         self.assertEqual([self.marked_unless_right(model, {"x": np.float32([[x]])}) for x in (9999, 10_000, 10_001)], [0, 1, 0])
 
 
+class LargeModelsTest(test_prepare.PrepareTest):
+    """Over 2^20 weights make a model large. Its scores are steep for a few requests, which its RMS error doesn't show."""
+
+    def holds(self, bits: int | str, gain: float) -> Any:
+        text = "(float[N, 8] x) => (float[N, 1] y) { a = MatMul(x, u) h = Relu(a) b = MatMul(h, v) g = Relu(b) s = MatMul(g, w) y = Sigmoid(s) }"
+        model = self.model(text, u=normal(8, 1024) / 3, v=normal(1024, 1024) / 32, w=normal(1024, 1) * gain / 32)
+        report = self.prepare(model, {"x": normal(800, 8)}, self.out, bits=bits, quiet=True)
+        self.assertLess(self.marked_unless_right(model, {"x": normal(2000, 8)}, atol=0.01), 0.01)
+        return report
+
+    def test_a_large_model_that_misses_the_tolerance_is_kept_in_floats(self) -> None:
+        self.assertIsNone(self.holds(16, 12).bits)
+
+    def test_a_large_model_takes_a_finer_precision_if_that_will_do(self) -> None:
+        self.assertEqual(self.holds("auto", 60).bits, 16)
+
+
 def _quantized(test: Callable[[Any], None]) -> Callable[[QuantizedMarksTest], None]:
     def run(self: QuantizedMarksTest) -> None:
         with warnings.catch_warnings(action="ignore"), self.subTest():

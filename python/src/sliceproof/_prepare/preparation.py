@@ -99,10 +99,13 @@ class Preparation:
         except (Fail, InvalidArgument) as error:
             raise ValueError(f"ONNX Runtime refuses a sample: {error}") from None
 
+    @functools.cached_property
+    def _reading(self) -> Program:
+        return Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
+
     def of_graph(self, rows: Array) -> list[Array]:
         """Returns the outputs of prepare's own reading of the model."""
-        program = Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
-        outputs = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows), strict=True)
+        outputs = zip(*(self._reading.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows), strict=True)
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
         return [np.concatenate(y).astype(helper.tensor_dtype_to_np_dtype(kind)) for y, kind in zip(outputs, kinds, strict=True)]
 

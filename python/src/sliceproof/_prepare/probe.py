@@ -4,23 +4,22 @@ Samples seldom lie where rounding decides a score: on a jump or a steep slope, n
 values. So this goes there. It is a search, and can miss a place.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 import onnx
+from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
 from .graph import Array
-from .preparation import Preparation, Rejected
+from .preparation import Preparation, Proved, Rejected
 from .report import MAX_COLUMNS
 from .writer import session
 
 Request = list[Array]  # a tensor for each input
 
-WRONG = 10  # times the tolerance, as a share of an output's range: the most that any one score may be off
 _HALVINGS = 20
-_MAX_CONFIRMED = 256
 
 
 @dataclass
@@ -35,16 +34,16 @@ class Miss:
 
 
 class Probe:
-    def __init__(self, p: Preparation, rows: Array, expected: list[Array], count: int) -> None:
-        """Makes about count requests, given the float model's outputs for some samples."""
-        self._p, self._rows, self._random = p, rows, np.random.default_rng(0)
+    def __init__(self, p: Preparation, rows: Array, expected: list[Array], count: int, run: Callable[[Preparation, Array], list[Array]]) -> None:
+        """Adds about count requests to some samples. run is the float model, and expected its outputs for those."""
+        self._p, self._rows, self._run, self._random = p, rows, run, np.random.default_rng(0)
         self._outputs = [i for i, y in enumerate(expected) if y.dtype.kind == "f"]
         self._ends = [(np.fmin.reduce(x.samples), np.fmax.reduce(x.samples)) if x.samples.dtype.kind in "fi" and x.samples.itemsize > 1 else None for x in p.inputs]
         # A float that is whole in every sample may be a count or a category, and stays whole.
         self._smooth = [(np.nan_to_num(x.samples) % 1 != 0).any(0) if ends else None for x, ends in zip(p.inputs, self._ends, strict=True)]
         self._ranges = {i: _scale(expected[i]) for i in self._outputs}
         self._tried: list[tuple[Request, list[Array]]] = []
-        self._tried += [([x.samples[row, ...] for x in p.inputs], [y[k : k + 1] for y in expected]) for k, row in enumerate(rows[: count // 2])]
+        self._tried += [([x.samples[row, ...] for x in p.inputs], [y[k : k + 1] for y in expected]) for k, row in enumerate(rows)]
         for _ in range(count // (2 * _HALVINGS)):
             self._try(self._with_other_bytes(self._mixed()))
             self._close_in(self._mixed(), self._mixed())
@@ -54,21 +53,23 @@ class Probe:
 
     @property
     def requests(self) -> list[Request]:
-        return [request for request, _ in self._tried] or [[x.samples[row, ...] for x in self._p.inputs] for row in self._rows]
+        return [request for request, _ in self._tried]
 
     def worst(self, path: Path, limit: float) -> Miss | None:
         """Returns the worst of a file's misses by over some share. ONNX Runtime runs the file to find them, and sliceproof confirms them."""
-        if not self._tried:
-            return None
-        p, runner = self._p.on([request for request, _ in self._tried]), session(onnx.load(path))
+        p, runner = self._p.on(self.requests), session(onnx.load(path))
         shares = []
         for row, (_, expected) in enumerate(self._tried):
             try:
                 shares.append(self._miss(p.run(runner, np.array([row])), expected).share)
             except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. The card refuses such a request.
                 shares.append(0)
-        suspects = self._random.permutation(np.flatnonzero(np.array(shares) > limit))[:_MAX_CONFIRMED]
-        return max((miss for miss in self._confirmed(p, path, suspects) if miss.share > limit), key=lambda miss: miss.share, default=None)
+        suspects = np.flatnonzero(np.array(shares) > limit / 2)  # The two round differently.
+        return _worst(self._confirmed(p, path, suspects), limit)
+
+    def worst_of(self, proved: Proved, expected: list[Array], limit: float) -> Miss | None:
+        """Does the same for other samples, which have been run already."""
+        return _worst((self._miss([y[k] for y in proved.outputs], [y[k : k + 1] for y in expected]) for k in np.flatnonzero(~proved.marked)), limit)
 
     def _confirmed(self, p: Preparation, path: Path, rows: Array) -> Iterator[Miss]:
         try:
@@ -98,8 +99,8 @@ class Probe:
     def _try(self, request: Request) -> list[Array] | None:
         """Keeps a request, and returns the float model's outputs, if it has any."""
         try:
-            outputs = self._p.on([request]).of_original(np.zeros(1, int))
-        except ValueError:
+            outputs = self._run(self._p.on([request]), np.zeros(1, int))
+        except (ValueError, Fail, InvalidArgument):
             return None
         if not all(np.isfinite(outputs[i]).all() for i in self._outputs):
             return None
@@ -140,6 +141,10 @@ class Probe:
         equal = [model if (x.shape, x.dtype) == (model.shape, model.dtype) else x for x in request]
         for goal in [[np.zeros_like(x) for x in request], flat] + [equal] * (len(request) > 1):
             yield from (self._between(request, goal, 1 - 4.0**-k) for k in range(1, 8))
+
+
+def _worst(misses: Iterator[Miss], limit: float) -> Miss | None:
+    return max((miss for miss in misses if miss.share > limit), key=lambda miss: miss.share, default=None)
 
 
 def _scale(y: Array) -> float:

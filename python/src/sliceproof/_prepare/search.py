@@ -20,7 +20,7 @@ from .calibrate import Statistics, calibrate
 from .extremes import find_extremes
 from .graph import EXACT, INEXACT, JUMPS, MOVES, Array, Tensor, Unsupported, ancestors
 from .preparation import Preparation, Proved, Rejected
-from .probe import WRONG, Miss, Probe, Request
+from .probe import Miss, Probe, Request
 from .quantize import Inexact, Precision, Quantizer
 from .report import MAX_OF_ORIGINAL_SPREAD, Accuracy, Report, misses
 from .writer import session
@@ -35,6 +35,7 @@ _NOISE = 0.25  # of the tolerance: about what a trained network commonly bears
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # with so many, an attempt takes no time, and the finest precision costs a batch little
 _SOME_REACH = 16
+_UNSEEN = 1.5  # The worst of a million requests has about so many times the error of the worst of a thousand
 _FEW_MARKS = 0.008  # the share of the samples that may be marked near jumps and slopes: 1%, less some room for chance
 _DOUBTS = 0, 1, 4, 16, 64  # Each marks more results than the one before. The first that will do is taken _ROOM times
 
@@ -65,10 +66,7 @@ class Quantizing:
         self.guards = [guard for guard in p.guards if guard not in broken or guard.is_tie]
         self.broken = broken
         self.guards += [guards.whole(x.tensor) for x in p.inputs if x.samples.dtype.kind == "f" and x.tensor.integer and x.tensor in used]
-
-    def expected(self, rows: Array) -> list[Array]:
-        """Returns the float model's outputs."""
-        return self.p.of_original(rows) if self.p.original and not self.was_quantized else self.p.of_graph(rows)
+        self.run_floats = Preparation.of_original if p.original and not self.was_quantized else Preparation.of_graph
 
     def statistics(self, rows: Array) -> dict[Tensor, Statistics]:
         samples = {x.tensor: x.samples[rows] for x in self.p.inputs}
@@ -187,7 +185,8 @@ def prepare(
 ) -> Report:
     """Saves a file with so many bits, or with the fewest that will do. It raises Unsupported if that is not accurate.
 
-    A small model is held to the tolerance in every score, since in_floats can save it at little cost if it misses that."""
+    Every score that has no mark is held to the tolerance. A model that misses it is saved by in_floats: a small one at once,
+    since that costs little, and a large one if no finer precision will do."""
     model = Quantizing(p)
     shuffled = np.random.default_rng(0).permutation(p.rows)
     values = sum(t.size for t in ancestors(model.numeric))
@@ -195,7 +194,7 @@ def prepare(
     # The precision is chosen without the held-out samples, so that the report is no better than the truth.
     trial = calibration[: max(8, min(2000, 2**28 // values))]
     say(f"running the float model on {p.rows} samples")
-    expected, truly = model.expected(trial), model.expected(held_out)
+    expected, truly = model.run_floats(p, trial), model.run_floats(p, held_out)
     p.refuse_missing(trial, expected)
     p.refuse_missing(held_out, truly)
     statistics = model.statistics(calibration)
@@ -211,15 +210,19 @@ def prepare(
     weights = sum(x.size for t in ancestors(model.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
     precisions = [Precision(bits)] if bits else [each for each in _MARGINS if not each.utmost or weights <= _MANY_WEIGHTS]
     risks = [_label_risk(t) if y.dtype.kind == "f" and t.ndim > 1 else 1 for t, y in zip(model.numeric, expected, strict=True)]
-    probe = Probe(p, trial, expected, np.clip(2**26 // values, 40, 1000) * bool(p.original and not model.was_quantized))
+    probe = Probe(p, trial, expected, np.clip(2**26 // values, 40, 1000), model.run_floats)
 
     def marking(precision: Precision) -> tuple[Precision, Miss | None]:
         """Returns a precision with the marks that it needs, and any miss that is left."""
         precision = model.with_margins(statistics, precision, probe.requests)
-        for codes in _DOUBTS:
-            if not (miss := probe.worst(save(written(replace(precision, doubt=codes))), WRONG * tolerance)):
-                break
-        return replace(precision, doubt=_ROOM * codes), miss
+
+        @functools.cache
+        def miss(codes: int) -> Miss | None:
+            return probe.worst(save(written(replace(precision, doubt=codes))), tolerance / _UNSEEN)
+
+        if miss(0) and miss(_DOUBTS[-1]):
+            return precision, miss(_DOUBTS[-1])
+        return replace(precision, doubt=_ROOM * next(codes for codes in _DOUBTS if not miss(codes))), None
 
     def marked(precision: Precision) -> float:
         return float(p.proved(save(written(precision)), trial[:500]).marked.mean())
@@ -249,16 +252,19 @@ def prepare(
                 if report := in_floats():
                     return report
                 raise
-            if precision.bits < 16 and precisions and (miss or is_noisy):
+            if not miss:
+                proved = p.proved(save(written(guarded)), held_out) if guarded != precision else proved
+                miss = probe.worst_of(proved, truly, tolerance)
+            if precisions and (miss or is_noisy) and (precision.bits < 16 or miss and not is_small):
                 continue
             if is_noisy and not is_small and (finest := [each for each in precisions if not each.utmost][-1:]):
                 precisions = finest
                 continue
-            is_weak = is_small and (miss or is_noisy or model.broken or probe.worst(save(written(guarded)), tolerance))
-            if (is_weak or is_noisy and not bits) and (report := in_floats()):
+            is_weak = miss or is_small and model.broken or is_noisy and (is_small or not bits or guarded.doubt)
+            if is_weak and (report := in_floats()):
                 return report
             if not miss:
-                proved = p.proved(save(written(guarded)), held_out) if guarded != precision or is_small else proved
+                save(written(guarded))
                 return _report(model, guarded, proved, p.accuracies(truly, proved.outputs, held_out), len(calibration), held_out, tolerance)
             missed = [str(miss)]
         if not precisions:
