@@ -1,7 +1,7 @@
 package importer
 
 // Given the same inputs, a normalization is within one code of ONNX Runtime's with its fusions off (session.disable_quant_qdq=1),
-// plus 2^-11 + σ/2^(K+1) of its value, for a row whose deviation is σ codes. K is that of standardize.
+// plus 2^-11 + σ/2^(K+1) of its value, for a row whose deviation is σ codes. K is that of standardize. finenormalize.go is for bytes.
 
 import (
 	"errors"
@@ -49,7 +49,12 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	if epsilon == 0 {
 		return nil, errors.New("its epsilon is 0, so a row with no deviation would give NaN: make it positive")
 	}
-	t, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
+	epsilon /= float64(c.scale) * float64(c.scale)
+	standardize := r.standardize
+	if r.areBytes(in[0]) && r.fitsFine(epsilon) {
+		standardize, im.version = r.fineStandardize, laterVersion
+	}
+	t, unit := standardize(n.Op == "LayerNormalization", epsilon)
 	var y value = &activation{dims, onnx.Float, im.hold(t, c.dims, r.axes, unit).expr}
 	for i, name := range []string{"Mul", "Add"}[:len(in)-1] {
 		if in[1+i] != nil && err == nil {
@@ -82,19 +87,13 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 //	V                              if V < 4095·2^16
 //	2^16·⌊V/2^16⌋ + 2^15           otherwise
 func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, unit float32) {
-	b, n, d := r.b, r.n, r.x
-	// K is as large as leaves t in a step function's range.
-	one := float64(1 << 22)
-	for limit := int64(1000); n > limit; limit *= 4 {
-		one /= 2
-	}
+	b, n, d, one := r.b, r.n, r.x, r.one()
 	reciprocal := func(w float64) int64 { return round12(one / math.Sqrt(max(w, 0.5)/float64(n)+epsilon)) }
 	var factor model.TensorID
 	var terms []tensor.Term
 	if centered {
-		mean, remainder := b.DivMod(b.Sum(r.shape(), r.total(1, r.x), tensor.Times(n/2)), n)
-		d = b.Sum(b.Shape(r.x), tensor.Times(1, b.Whole(r.x)), tensor.Times(-1, r.across(mean)))
-		rho := b.Linear(remainder, 1, -(n / 2))
+		var rho model.TensorID
+		d, rho = r.deviations()
 		factor = r.ofDeviations(d, rho, reciprocal)
 		shift := b.Sum(r.shape(), tensor.Times(1, b.Whole(rho), b.Whole(b.Divide(factor, n))))
 		terms = []tensor.Term{tensor.Times(1, b.Whole(d), r.across(factor)), tensor.Times(-1, r.across(shift))}
@@ -111,6 +110,23 @@ func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, uni
 	s := b.Range(r.x).Hull(tensor.Range{}).Len()
 	bound := int64(1.001*one*math.Sqrt(float64(n))) + s/2 + n/2 + 3
 	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), float32(1 / one)
+}
+
+// one returns 2^K, which is as large as leaves a standardized value in a step function's range.
+func (r rows) one() float64 {
+	one := float64(1 << 22)
+	for limit := int64(1000); r.n > limit; limit *= 4 {
+		one /= 2
+	}
+	return one
+}
+
+// deviations returns standardize's d and ρ.
+func (r rows) deviations() (d, rho model.TensorID) {
+	b := r.b
+	mean, remainder := b.DivMod(b.Sum(r.shape(), r.total(1, r.x), tensor.Times(r.n/2)), r.n)
+	d = b.Sum(b.Shape(r.x), tensor.Times(1, b.Whole(r.x)), tensor.Times(-1, r.across(mean)))
+	return d, b.Linear(remainder, 1, -(r.n / 2))
 }
 
 // A sum of squares spans more octaves than one step function can tell apart, so it has three. Each gives 0 where

@@ -1,6 +1,6 @@
 package importer
 
-// ONNX Runtime computes a QLinearSoftmax in float32, so an inner one is proved far more finely than a Softmax is.
+// ONNX Runtime computes a QLinearSoftmax in float32, so an inner one is proved far more finely than a Softmax of wider codes is.
 
 import (
 	"fmt"
@@ -65,6 +65,16 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	// 2^-20. So the codes add up to at most 1.001·k before they are rounded, leaving out those that are 0 for being farthest.
 	im.distributions[y] = distribution{r.axis, float64(1.01*k) + float64((r.n+1)/2)}
 	return im.hold(y, c.dims, r.axes, q.scale).expr, nil
+}
+
+// fineExponent returns minus the logarithm of a softmax of bytes, in the unit 4/N. That leaves room for all of float32's powers.
+func fineExponent(r rows, d model.TensorID, s float64) (z model.TensorID, unit float32) {
+	const steps, underflow = fineStepsPerNat / 4, 104
+	b := r.b
+	sum, one := fineSum(r, d, s)
+	below := b.Table(d, func(d int32) int32 { return int32(math.RoundToEven(steps * min(s*float64(d), underflow))) })
+	l := b.Divide(b.Linear(fineLog(b, sum, one), 1, 2), 4)
+	return b.Sum(b.Shape(d), tensor.Times(1, b.Whole(below)), tensor.Times(1, r.across(l))), 1.0 / steps
 }
 
 // fineSum returns fineSoftmax's S and E.

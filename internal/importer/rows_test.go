@@ -132,6 +132,91 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 	}
 }
 
+// bytes quantizes to uint8 and dequantizes.
+func (g *testGraph) bytes(x string, scale, zero float64) string {
+	s, z := g.float(scale), g.tensor(onnx.Uint8, nil, zero)
+	return g.node("DequantizeLinear", g.node("QuantizeLinear", x, s, z), s, z)
+}
+
+// An output has too few bits to show such small errors, so this reads the standardized integers themselves.
+func TestANormalizationOfBytesKeepsItsBoundsAndIsAsFineAsFloat32(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 16, 63, 1000, 1001, 4000, 4096} {
+		for _, epsilon := range []float64{1e-30, 1e-5, 0.3, radix*radix/float64(n) - 255*255 - 2} {
+			for _, centered := range []bool{true, false} {
+				t.Run(fmt.Sprint(n, epsilon, centered), func(t *testing.T) {
+					t.Parallel()
+					checkFineStandardize(t, n, centered, epsilon)
+				})
+			}
+		}
+	}
+}
+
+func checkFineStandardize(t *testing.T, n int, centered bool, epsilon float64) {
+	var b model.Builder
+	x := b.Input(n)
+	y, unit := rows{&b, x, []int{0}, 0, int64(n)}.fineStandardize(centered, epsilon)
+	_, low := b.DivMod(y, 256)
+	m, err := b.Finish([]model.TensorID{x}, []model.TensorID{low})
+	if err != nil {
+		t.Fatal(err)
+	}
+	random, requests := rand.New(rand.NewPCG(uint64(n), 4)), make([][]byte, 200)
+	for k := range requests {
+		requests[k] = mapped(hostileRow(random, n, 128), func(v float64) byte { return byte(min(v, 127)+128) ^ byte(k%2*128) })
+	}
+	if err := m.CheckRanges(requests); err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range m.Ops {
+		if last, ok := o.Func.(*model.Divide); ok {
+			y = last.In
+		}
+	}
+	for _, row := range requests {
+		kept, _ := m.Forward([][]byte{row}, []model.TensorID{y})
+		got := m.Unpack(tensor.Heap, y, kept[y])
+		var sum, squares float64
+		for _, v := range row {
+			sum, squares = sum+float64(v)*truth(centered), squares+float64(v)*float64(v)
+		}
+		deviation := math.Sqrt((squares-sum*sum/float64(n))/float64(n) + epsilon)
+		for i, v := range row {
+			want := (float64(v) - sum/float64(n)) / deviation / float64(unit)
+			if math.Abs(float64(got.At(i))-want) > 1.5+math.Abs(want)*0x1p-21 {
+				t.Fatalf("with a deviation of %v, got %v, want %v", deviation, got.At(i), want)
+			}
+		}
+	}
+}
+
+func TestASoftmaxOfBytesKeepsItsBoundAndIsAsFineAsFloat32(t *testing.T) {
+	for _, n := range []int{1, 2, 33, 511, longestFineRow} {
+		for _, scale := range []float64{0x1p-16, 0x1p-5, 2} {
+			const unit = 0x1p-14
+			random, requests := rand.New(rand.NewPCG(uint64(n), 5)), make([][][]float64, 50)
+			for k := range requests {
+				requests[k] = [][]float64{mapped(hostileRow(random, n, 127), func(v float64) float64 { return v * scale }), slices.Repeat([]float64{100}, n)}
+			}
+			var g testGraph
+			p := g.wide(g.node("Softmax", g.bytes(g.input(onnx.Float, 1, n), scale, 128)), unit, 0, 1/unit)
+			mean := g.node("MatMul", p, g.wide(g.input(onnx.Float, n, 1), 1, -100, 100))
+			outputs, _ := attack(t, g.file(p, g.wide(mean, 1, -1000, 1000)), "MatMul", requests)
+			for k, request := range requests {
+				greatest, sum := slices.Max(request[0]), 0.0
+				for _, v := range request[0] {
+					sum += math.Exp(v - greatest)
+				}
+				for i, v := range request[0] {
+					if want := math.Exp(v-greatest) / sum; math.Abs(outputs[k][i]-want) > unit/2+want*(0x1p-19+float64(n)/0x1p26) {
+						t.Fatalf("in a row of %d at the scale %v: got %v, want %v", n, scale, outputs[k][i], want)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestSoftmaxKeepsItsBoundAndItsAccuracy(t *testing.T) {
 	for _, n := range []int{2, 33, 512} {
 		for _, scale := range []float64{0x1p-16, 0.0003, 0.1} {

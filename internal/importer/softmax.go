@@ -3,7 +3,7 @@ package importer
 // A Softmax or an ArgMax that ends a model is left to the verifier, as stages. Any other is proved.
 //
 // Given the same inputs, a proved softmax of n values is within one code of ONNX Runtime's with its fusions off, plus 2^-11 +
-// n²/2^29 of its value. That last term is n²/2^40 in a long row, so it is always under 1%.
+// n²/2^29 of its value. That last term is n²/2^40 in a long row, so it is always under 1%. One of bytes is as fine as a QLinearSoftmax.
 
 import (
 	"errors"
@@ -67,7 +67,7 @@ func (im *importer) inCard(n *onnx.Node, op string, x *activation, axis int) (_ 
 }
 
 func (im *importer) softmax(n *onnx.Node, in []value) (value, error) {
-	return im.softmaxBy(n, in[0], im.provedSoftmax)
+	return im.softmaxBy(n, in[0], func(c *codes, axis int) (*expr, error) { return im.provedSoftmax(in[0], c, axis) })
 }
 
 // softmaxBy takes the function that proves a softmax which is not last.
@@ -128,8 +128,9 @@ const (
 //	l = round(round(4096·ln(Σe / E)) / (4096·u))      one for each row
 //	y = exp(−u·(A·d + l))
 //
-// It returns the last line as an expression, which becomes a step function where the graph quantizes it.
-func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
+// It returns the last line as an expression, which becomes a step function where the graph quantizes it. For bytes,
+// fineExponent stands for A·d + l.
+func (im *importer) provedSoftmax(x value, c *codes, axis int) (*expr, error) {
 	b, r := &im.b, c.rows(axis)
 	a := math.Ceil(stepsPerNat * float64(c.scale))
 	u := c.scale / float32(a)
@@ -138,11 +139,17 @@ func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
 		return nil, fmt.Errorf("its input has the scale %v, which is too small", c.scale)
 	}
 	d := r.belowMax()
-	l := monotone(b, im.sumOfPowers(r, d, float64(u)*a, one), func(sum int64) int64 {
-		steps := math.RoundToEven(stepsPerNat * portable.Log(max(float64(sum), one)/one))
-		return int64(math.RoundToEven(steps / (stepsPerNat * float64(u))))
-	})
-	z := b.Sum(b.Shape(d), tensor.Times(int64(a), b.Whole(d)), tensor.Times(1, r.across(l)))
+	var z model.TensorID
+	if r.areBytes(x) && r.n <= longestFineRow {
+		z, u = fineExponent(r, d, float64(c.scale))
+		im.version = laterVersion
+	} else {
+		l := monotone(b, im.sumOfPowers(r, d, float64(u)*a, one), func(sum int64) int64 {
+			steps := math.RoundToEven(stepsPerNat * portable.Log(max(float64(sum), one)/one))
+			return int64(math.RoundToEven(steps / (stepsPerNat * float64(u))))
+		})
+		z = b.Sum(b.Shape(d), tensor.Times(int64(a), b.Whole(d)), tensor.Times(1, r.across(l)))
+	}
 	f := unary(func(z float64) float64 { return portable.Exp(-z) })
 	f.name = "Softmax"
 	f.distribution = &distribution{r.axis, 1 + float64(r.n)/(2*one)}

@@ -1,6 +1,6 @@
 # KN35: A quantized file differs from ONNX Runtime
 
-**Who found it.** The reference admitted it. **It is open.**
+**Who found it.** The reference admitted it. **Part of it is open.**
 
 **How it showed.** The tests' exports went through `quantize_static` in three ways, and 20 of the files could be compared. Twelve agreed with ONNX Runtime to 0.05% of their range. These are the others' greatest differences, as shares of the range:
 
@@ -12,16 +12,28 @@
 | A tabular transformer, QDQ | 6.1% | 7.2% | 7.2% |
 | The same, QOperator | 4.2% | 4.2% | 0 |
 
-**Cause.** The last was traced node by node. The first difference is in the rounding before its first attention's projection: 26 of 9,216 values are one code off, in 24 of 64 requests. That probably comes of the normalization before it, which is proved in fixed point. Each later rounding to 8 bits spreads it.
+**Cause.** We first took this for rounding that nobody could agree on, since ONNX Runtime's own two runs differ as much. That was wrong. The standard's reference evaluator settled it, on 2,000 requests to each QDQ file:
 
-**Fix.** None. Three were weighed.
+| Requests whose outputs are not the reference's | Tabular transformer | Vision transformer |
+|---|---|---|
+| ONNX Runtime, with no fusion | 0 | 0.05% |
+| ONNX Runtime, optimized | 45% | 55% |
+| Ours, before | 21% | 19% |
+| The reference, with each 1/deviation cut to 12 bits; 16; 20 | 17%; 0.85%; 0.1% | 17%; 0.65%; 0.1% |
+| Ours, now | 0.05% | 0 |
 
-- *Agree with it.* A QDQ file has two answers there. For a QOperator file it would take its float32 arithmetic in every bit, and would change published commitments.
-- *Mark a rounding that nearly ties.* That would mark at least the 24 of 64 ordinary requests.
-- *Refuse such files.* That would refuse every transformer from `quantize_static`.
+So both left the standard. Our normalization and softmax kept 12 bits, which moved one code in some hundreds, and each later rounding to 8 bits spread that.
 
-An inner clamp is the file's own meaning, and ONNX Runtime clamps too. Marking it would also change commitments. `prepare` has neither gap.
+**Fix.** A normalization of bytes finds its reciprocal root to 22 bits (`finenormalize.go`), and a `Softmax` of bytes takes the logarithms of `QLinearSoftmax`. `prepare` writes wider codes and measures their error, so its files keep their commitments.
 
-**Test.** `test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime` is expected to fail.
+**What is left.**
 
-**Cost.** None.
+- *Fused kernels.* A QDQ file has two answers in ONNX Runtime, so no arithmetic gives both. Refusing would refuse every QDQ transformer.
+- *Ties in the last bit,* on which the reference and ONNX Runtime differ too. A large model has one in most requests, so a mark would say nothing.
+- A normalization of over 4,128 bytes keeps 12 bits, since its sum of squares can pass 2^28.
+
+An inner clamp is the file's own meaning, in the standard and in ONNX Runtime, so its score is no wrong one. A file can ask for marks with `sliceproof.watch`.
+
+**Test.** `test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime` failed in both formats. Two tests `OfBytes` in `rows_test.go` try the bounds on which soundness rests. `test_so_is_one_whose_nodes_onnx_runtime_fuses` is expected to fail.
+
+**Cost.** The tabular transformer's estimate rose by about 15%. Such a file gets a new commitment, of the importer's version 3, and only 0.2.0 computes its old one. Published versions stay as they are, and 0.2.0 verifies the new receipts.

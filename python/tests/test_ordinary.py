@@ -4,6 +4,7 @@ import unittest
 
 import numpy as np
 import onnx
+import onnxruntime
 import pandas
 from onnx import TensorProto, helper
 from onnxruntime.quantization import QuantFormat, quantize_static
@@ -116,10 +117,22 @@ class OrdinaryTest(test_fidelity.FidelityTest):
     def test_a_picture_of_299_pixels_is_taken(self) -> None:
         self.prepare(model("(float[N, 3, 299, 299] x) => (float[N, 3, 299] y) { y = Gather<axis = 3>(x, first) }", first=0), {"x": normal(2, 3, 299, 299)})
 
-    @unittest.expectedFailure  # KN35
-    def test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime(self) -> None:
+    def transformer(self, form: QuantFormat) -> dict[str, np.ndarray]:
+        """Quantizes one with ONNX Runtime's quantizer, and returns its samples."""
         path = test_fidelity.ZOO / "ft_transformer-dynamo.onnx"
         samples = dict(np.load(path.with_suffix(".npz")))
-        quantize_static(onnx.load(path), self.out, test_prepare.Samples(samples), QuantFormat.QOperator)
+        quantize_static(onnx.load(path), self.out, test_prepare.Samples(samples), form)
         self.source = self.out
-        self.right_or_marked(samples, 0.01 * np.ptp(test_fidelity.session(onnx.load(self.out)).run(None, samples)[0]))
+        return samples
+
+    def test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime(self) -> None:
+        for form in (QuantFormat.QOperator, QuantFormat.QDQ):
+            with self.subTest(form):
+                samples = self.transformer(form)
+                self.right_or_marked(samples, 0.01 * np.ptp(test_fidelity.session(onnx.load(self.out)).run(None, samples)[0]))
+
+    @unittest.expectedFailure  # KN35
+    def test_so_is_one_whose_nodes_onnx_runtime_fuses(self) -> None:
+        samples = self.transformer(QuantFormat.QDQ)
+        (ours,), (theirs,) = sliceproof.run(self.out, samples).values(), onnxruntime.InferenceSession(self.out).run(None, samples)
+        np.testing.assert_allclose(ours, theirs, atol=0.01 * np.ptp(theirs))

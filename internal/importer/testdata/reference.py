@@ -246,6 +246,9 @@ def round12(v):
 
 
 def proved_softmax(x, axis=-1, opset=None):
+    if is_dequantized(x, np.int8, np.uint8) and x.integers.shape[axis] <= 2**14:
+        below, log = fine_logs(x, axis)
+        return np.exp(-((np.rint(2**21 * np.minimum(below, 104)) + (log + 2) // 4) / 2**21).astype(f32).astype(f64)).astype(f32)
     a = math.ceil(4096 * x.scale.item())
     u, one = f32(x.scale.item()) / f32(a), 2.0 ** (28 - (x.integers.shape[axis] - 1).bit_length())
     d = x.integers.max(axis, keepdims=True) - x.integers
@@ -256,20 +259,36 @@ def proved_softmax(x, axis=-1, opset=None):
     return np.exp(-((a * d + log).astype(f32) * u).astype(f64)).astype(f32)
 
 
-def fine_softmax(x, k, axis=-1, opset=None):
-    """Returns k times a softmax, before it is rounded."""
+def fine_logs(x, axis):
+    """Returns how far each score is below its row's greatest, and 2^23 times the logarithm of the sum of those powers."""
     s, one, steps = x.scale.item(), 2 ** (28 - (x.integers.shape[axis] - 1).bit_length()), 2**23
     d = x.integers.max(axis, keepdims=True) - x.integers
     sums = ((4096 * one * np.exp(-s * d)).astype(np.int64).sum(axis, keepdims=True) + 2048) // 4096
     gap = 2 ** (np.frexp(sums)[1].astype(np.int64) - 12)
     first = sums - sums % gap
     log = np.rint(steps * np.log(first / one)) + (((sums - first) * ((steps << 16) // (first + gap // 2)) + 2**15) >> 16)
-    return k * np.exp(-(np.rint(steps * np.minimum(s * d, 13)) + log) / steps)
+    return s * d, log
+
+
+def fine_softmax(x, k, axis=-1, opset=None):
+    """Returns k times a softmax, before it is rounded."""
+    below, log = fine_logs(x, axis)
+    return k * np.exp(-(np.rint(2**23 * np.minimum(below, 13)) + log) / 2**23)
 
 
 def qlinear_softmax(x, sx, zx, sy, zy, inner=False, **attributes):
     x, k = dequantize(x, sx, zx), np.floor(1 / sy)
     return saturate(fine_softmax(x, k.item(), **attributes), zy) if inner else quantize(once(softmax)(x, **attributes), 1 / k, zy)
+
+
+def fine_standardize(d, rho, one, epsilon):
+    n, b = d.shape[-1], 2**14
+    u = (d * d).sum(-1, keepdims=True) * b * b + round(n * epsilon * b * b) - rho * rho * b * b // n
+    p = b >> (np.frexp(u // (b * b))[1].astype(np.int64) + 1) // 2
+    top, rest = np.divmod(u * p * p // (b * b), b)
+    g, after = (np.rint(one * np.sqrt(n * b / np.maximum(m, b // 4))).astype(np.int64) for m in (top, top + 1))
+    r, f = np.divmod((g - (g - after) * rest // b) * p, b)
+    return d * r + (d * f + b // 2) // b - (rho * r + n // 2) // n
 
 
 def normalization(centered):
@@ -284,6 +303,8 @@ def normalization(centered):
         w = np.select([v <= 4096, v < 4095 << 16], [v - rho * rho % n * 4096 // n / 4096, v], (v >> 16 << 16) + (1 << 15))
         r = round12(one / np.sqrt(np.maximum(w, 0.5) / n + epsilon / x.scale.item() ** 2))
         t = d * r - rho * (r // n)
+        if is_dequantized(x, np.int8, np.uint8) and n * (255**2 + 1 + epsilon / x.scale.item() ** 2) < 2**28:
+            t = fine_standardize(d, rho, one, epsilon / x.scale.item() ** 2)
         y = t.reshape(x.integers.shape).astype(f32) * f32(1 / one) * floats(gain)
         return y if bias is None else y + floats(bias)
 
