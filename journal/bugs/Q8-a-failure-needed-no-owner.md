@@ -7,6 +7,9 @@ An audit refuses such a tree after any later one, so this worked only before the
 
 **Fix.** The client gives `FailureOf` the card, which must then be of format 1. A job's line always needs its owner.
 
-**Left.** `Failure` and `VerifyFailure` have no card, and still take a lone request's. Nothing in the file tells such a failure from a true one of 0.1.0, since the operator chooses its date and the commitment hides its format. To refuse it would refuse the files that tenants of 0.1.0 have kept. `TestNoFunctionTakesANewFailureWithNoOwner` is expected to fail.
+**The second fix.** `Failure` and `VerifyFailure` have no card, and at first still took a lone request's failure with no owner, for the sake of the files that tenants of 0.1.0 have kept. They now refuse it, and their error names `FailureOf`, which still takes those files.
+`FailureOf` also took any card of format 1, even another model's. It now requires the failure's own.
 
-**Tests.** `TestOnlyAFailureOfRelease010MayHaveNoOwner`, and `TestAFailureMustBeInTheLog`.
+**Cost.** A Go program that checks a failure of 0.1.0 must call `Open` and `FailureOf`.
+
+**Tests.** `TestOnlyAFailureOfRelease010MayHaveNoOwner`, `TestNoFunctionTakesANewFailureWithNoOwner` and `TestAFailureMustBeInTheLog`. `test/golden` opens the files of 0.1.0.

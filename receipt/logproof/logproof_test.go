@@ -155,7 +155,7 @@ func TestOnlyAFailureIsAFailure(t *testing.T) {
 	want := Failure{Tenant: "acme", ID: "1", Reason: "late"}
 	record := want.Record(Nonce{})
 	verify := func(record []byte, by note.Signer) (Failure, error) {
-		f, _, err := key.VerifyFailure(include(record, receipt.Digest{}, by).Bytes())
+		f, _, err := key.VerifyFailure(includeFor("acme", record, receipt.Digest{}, by).Bytes())
 		return f, err
 	}
 	if got := must(verify(record, signer)); got != want {
@@ -238,6 +238,15 @@ func TestOnlyAFailureOfRelease010MayHaveNoOwner(t *testing.T) {
 		_, err := must(key.Open(in.Bytes())).FailureOf(card)
 		expect(t, c.receipt+" "+c.id, err, c.want)
 	}
+}
+
+func TestNoFunctionTakesANewFailureWithNoOwner(t *testing.T) {
+	model := must(receipt.NamedModel(must(os.ReadFile("../testdata/example.receipt"))))
+	file := include(Failure{Model: model, ID: "a"}.Record(Nonce{}), receipt.Digest{}, signer).Bytes()
+	_, _, err := key.VerifyFailure(file)
+	expect(t, "with no card", err, ErrNotIncluded)
+	_, err = must(key.Open(file)).FailureOf(must(receipt.ParseUnverified(must(os.ReadFile("../testdata/format-1/perceptron.receipt")))).Card)
+	expect(t, "with the card of another, older model", err, ErrNotIncluded)
 }
 
 func TestANoticeIsReadAsItWasWritten(t *testing.T) {

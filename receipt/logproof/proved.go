@@ -116,27 +116,38 @@ func (p *Proved) checkOwner(tenant string) error {
 	return nil
 }
 
-// Failure returns the outcome if it is one (log.md, section "Formats"). The caller must check whose it is, and should use FailureOf if it has the card.
+// Failure returns the outcome if it is one, and the log has it under its tenant (log.md, section "Formats"). The caller must check whose it is.
 func (p *Proved) Failure() (Failure, error) {
+	if !p.namesOwners() {
+		return Failure{}, fmt.Errorf("%w; if it is of release 0.1.0, FailureOf can show that with its model's card", errNoOwner)
+	}
+	return p.failure()
+}
+
+// FailureOf is Failure for a request of the card's model (log.md, section "Formats"). It also takes one that release 0.1.0
+// has logged under no tenant. Only the card shows that the model is so old.
+func (p *Proved) FailureOf(card *receipt.Card) (Failure, error) {
+	f, err := p.failure()
+	switch {
+	case err != nil:
+		return Failure{}, err
+	case f.Model != card.Commitment():
+		return Failure{}, fmt.Errorf("%w: the failure in the log is another model's", ErrNotIncluded)
+	case !p.namesOwners() && (card.Format > 1 || strings.Contains(f.ID, "/")): // release 0.1.0 had no jobs
+		return Failure{}, errNoOwner
+	}
+	return f, nil
+}
+
+func (p *Proved) failure() (Failure, error) {
 	f, ok := parseFailure(p.file.Record)
 	if !ok {
 		return Failure{}, fmt.Errorf("%w: the outcome in the inclusion file is no failure", ErrNotIncluded)
-	}
-	if !p.namesOwners() && strings.Contains(f.ID, "/") { // release 0.1.0 had no jobs
-		return Failure{}, errNoOwner
 	}
 	if err := p.checkOwner(f.Tenant); err != nil {
 		return Failure{}, err
 	}
 	return f, nil
-}
-
-// FailureOf is Failure for a request of the card's model (log.md, section "Formats"). Only the card shows whether release 0.1.0 can have logged it.
-func (p *Proved) FailureOf(card *receipt.Card) (Failure, error) {
-	if !p.namesOwners() && card.Format > 1 {
-		return Failure{}, errNoOwner
-	}
-	return p.Failure()
 }
 
 // VerifyReceipt is Open and then Receipt (log.md, section "Formats").

@@ -142,7 +142,7 @@ func checkOutcomes(t *testing.T, v *vault.Vault, log *translog.Log, b *body.Body
 				t.Errorf("%v has another inclusion file, or another hash", h.Key)
 			}
 			if row.Failure != "" {
-				_, _, err = key.VerifyFailure(file)
+				_, err = e2e.Must(key.Open(file)).FailureOf(e2e.Must(cards(ctx, h.Model)))
 			} else {
 				_, err = key.VerifyReceipt(file, row.Receipt(e2e.Must(b.Tree(&row, e2e.Must(cards(ctx, h.Model))))).Bytes(), (*receipt.Digest)(&h.Fingerprint))
 			}
