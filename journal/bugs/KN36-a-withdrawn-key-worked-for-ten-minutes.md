@@ -10,5 +10,10 @@ The docs admitted this, and a review of the known issues listed it.
 
 **Cost.** Ten times as many fetches: two a minute from each gateway, while the issuer's tokens are in use.
 
-**What is left.** While the issuer can't be reached, its last keys work for an hour. Nothing then tells a withdrawn key from a good one, and refusing both would let an issuer's outage stop its tenants.
-The same entry listed that a hostile prover can make work late. Until its time is up, such a prover looks like an honest one that is at work. Only giving every task to two provers would end that, at twice the cost, and two hostile ones would bring it back.
+**The second fix.** While the issuer could not be reached, its last keys still worked for an hour. So a gateway that was only cut off from the issuer took a key that had been withdrawn.
+Nothing then tells a withdrawn key from a good one, so the gateway now does as it does with no lease: a minute after its last fetch, it answers both with 503. A fetch that fails in that minute's second half is repeated every 5 s, so an outage of 20 s refuses no token that is in steady use.
+`TestAWithdrawnKeyStopsWorkingThoughItsIssuerCannotBeReached` and `TestAShortOutageOfAnIssuerRefusesNoCall` show both.
+
+**Its cost** is availability: a longer outage stops the issuer's tenants, where before they could go on until their JWTs expired, for up to an hour. Accepted work goes on, and tokens with a secret are not affected.
+
+**What is left.** The same entry listed that a hostile prover can make work late. Until its time is up, such a prover looks like an honest one that is at work. Only giving every task to two provers would end that, at twice the cost, and two hostile ones would bring it back.

@@ -161,7 +161,7 @@ func TestAFloodOfUnknownKeysCostsOneFetchASecond(t *testing.T) {
 	})
 }
 
-func TestKeysRotateAndOutlastAnOutage(t *testing.T) {
+func TestKeysRotate(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
 		old := sign(first)
 		w.expect(t, "the first key's token", old, "acme")
@@ -170,9 +170,9 @@ func TestKeysRotateAndOutlastAnOutage(t *testing.T) {
 		time.Sleep(2 * renewAfter)
 		w.expect(t, "a withdrawn key's", old, "")
 		w.serve(http.RedirectHandler("https://stranger.invalid", http.StatusFound))
-		time.Sleep(outageTime / 2)
+		time.Sleep(renewAfter)
 		w.expect(t, "a token during an outage", sign(second), "acme")
-		time.Sleep(outageTime)
+		time.Sleep(renewAfter)
 		if w.expect(t, "one after a long outage", sign(second), tokens.Unsure); slices.Contains(w.asked, "stranger.invalid") {
 			t.Error("it followed a redirection")
 		}
@@ -210,6 +210,34 @@ func TestAWithdrawnKeyStopsWorkingWithinAMinute(t *testing.T) {
 	})
 }
 
+func TestAWithdrawnKeyStopsWorkingThoughItsIssuerCannotBeReached(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
+		token := sign(first)
+		w.expect(t, "the first key's token", token, "acme")
+		w.serve(http.NotFoundHandler())
+		time.Sleep(time.Minute - time.Millisecond)
+		w.expect(t, "that token, at the last moment", token, "acme")
+		time.Sleep(time.Millisecond)
+		w.expect(t, "that token, after a minute", token, tokens.Unsure)
+		w.expect(t, "a new one", sign(first), tokens.Unsure)
+	})
+}
+
+func TestAShortOutageOfAnIssuerRefusesNoCall(t *testing.T) {
+	for begins := 1; begins < 70; begins++ {
+		inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
+			token, sound := sign(key), w.issuer
+			for second := range 130 {
+				if w.serve(sound); begins <= second && second < begins+20 {
+					w.serve(http.NotFoundHandler())
+				}
+				w.expect(t, "a token that is in use", token, "acme")
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 func TestAnAnswerWithNoListOfKeysIsAnOutage(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
 		w.expect(t, "a good token", sign(key), "acme")
@@ -222,6 +250,6 @@ func TestAnAnswerWithNoListOfKeysIsAnOutage(t *testing.T) {
 			}
 		}))
 		time.Sleep(3 * renewAfter)
-		w.expect(t, "a good token during the outage", sign(key), "acme")
+		w.expect(t, "a good token during the outage", sign(key), tokens.Unsure)
 	})
 }

@@ -23,8 +23,8 @@ import (
 
 const (
 	// An issuer's keys are fetched again once they are renewAfter old, and are then good for as long again. So one that it has
-	// withdrawn soon stops working. While it can't be reached they are kept for outageTime.
-	renewAfter, outageTime = 30 * time.Second, time.Hour
+	// withdrawn soon stops working, even if it can't be reached. A fetch that fails meanwhile is made again after retryAfter.
+	renewAfter, retryAfter = 30 * time.Second, 5 * time.Second
 	// Up to maxWaiting calls may wait for patience for a fetch. They are strangers' until then.
 	maxWaiting, patience = 256, 5 * time.Second
 	maxDocument          = 1 << 20
@@ -65,14 +65,13 @@ func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebTok
 	last := keys.Cached()
 	known, age := last.find(token), time.Since(last.fetched)
 	if known != nil && age < 2*renewAfter {
-		keys.RenewAfter(renewAfter)
-		return known, last.fetched.Add(2 * renewAfter), nil
+		if age >= renewAfter {
+			keys.RenewAfter(retryAfter)
+		}
+		return known, last.fetched.Add(min(max(renewAfter, age+time.Second), 2*renewAfter)), nil
 	}
 	fresh, err := k.await(ctx, keys)
-	if err != nil && known != nil && age < outageTime {
-		return known, time.Now().Add(time.Minute), nil
-	}
-	return fresh.find(token), fresh.fetched.Add(2 * renewAfter), err
+	return fresh.find(token), fresh.fetched.Add(renewAfter), err
 }
 
 func (k *keyring) await(ctx context.Context, keys *latest.Value[keySet]) (keySet, error) {
