@@ -42,6 +42,8 @@ type auditCmd struct {
 	From      moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To        moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
 	Head      []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there. What follows it is verified too, up to the period's end with --dir."`
+	// PeriodOnly is as in audit.Log, which says why it is off.
+	PeriodOnly bool `group:"Archives" help:"With --dir or --gateway, don't read earlier periods. That is quicker, and misses an ID that has an outcome there too."`
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
@@ -96,7 +98,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	if c.Gateway != nil {
 		return c.auditFromOutside(ctx, options)
 	}
-	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end, Now: time.Now()}
+	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end, PeriodOnly: c.PeriodOnly, Now: time.Now()}
 	if err := c.readEvidence(&log); err != nil {
 		return nil, err
 	}
@@ -285,8 +287,8 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	if r.Segments.Last > 0 {
 		fmt.Fprintf(&text, "\nSegments read: %d to %d.", r.Segments.First, r.Segments.Last)
 	}
-	if r.Segments.First > 1 {
-		text.WriteString(" Whether one of their IDs also has an earlier outcome was not checked: for that, leave out --from.")
+	if c.PeriodOnly && r.Segments.First > 1 {
+		text.WriteString(" Whether one of their IDs also has an earlier outcome was not checked: for that, leave out --period-only.")
 	}
 	if r.Checkpoint != "" {
 		fmt.Fprintf(&text, "\nKeep the lines below in a file, for the next audit's --checkpoint.\n%s", strings.TrimSuffix(r.Checkpoint, "\n"))

@@ -27,7 +27,7 @@ func (c *auditCmd) auditFromOutside(ctx context.Context, options audit.Options) 
 		return nil, err
 	}
 	defer gateways.Close()
-	log := audit.Log{From: c.From.start, Until: c.To.end, Now: time.Now()}
+	log := audit.Log{From: c.From.start, Until: c.To.end, PeriodOnly: c.PeriodOnly, Now: time.Now()}
 	if err := c.readEvidence(&log); err != nil {
 		return nil, err
 	}

@@ -16,8 +16,9 @@ type chain struct {
 	dated           uint64 // the segment that has the latest time
 	repeats         repeats
 	deleted         *deletions
-	upgraded        bool // whether there has been a segment of a later release than 0.1.0
-	needsCheckpoint bool // which has been reported
+	upgraded        bool   // whether there has been a segment of a later release than 0.1.0
+	needsCheckpoint bool   // which has been reported
+	forIDs          uint64 // the last segment that is read only for its IDs
 }
 
 func newChain(l Log) *chain {
@@ -59,7 +60,7 @@ func (c *chain) extend(report *Report, number uint64, f findings) error {
 		c.jobs.expire(c.deleted.expired)
 		c.repeats.expire(c.deleted.expired.Segment, number)
 	}
-	if f.unbound && !c.covered(number) && !c.needsCheckpoint && slices.ContainsFunc(c.Heads, func(h Head) bool { return h.Number >= number }) {
+	if f.unbound && number > c.forIDs && !c.covered(number) && !c.needsCheckpoint && slices.ContainsFunc(c.Heads, func(h Head) bool { return h.Number >= number }) {
 		c.needsCheckpoint = true
 		report.problem("segment %d is of release 0.1.0 and has lost keys, so no head can show that it is unchanged: add a checkpoint that covers it", number)
 	}
@@ -74,9 +75,10 @@ func (c *chain) extend(report *Report, number uint64, f findings) error {
 
 // enter notes a restore if a segment is, or will be, of a later incarnation than those before it.
 func (c *chain) enter(report *Report, number, incarnation uint64) {
-	if incarnation > c.incarnation {
-		c.incarnation, report.Restores = incarnation, append(report.Restores, number)
+	if incarnation > c.incarnation && number > c.forIDs {
+		report.Restores = append(report.Restores, number)
 	}
+	c.incarnation = max(c.incarnation, incarnation)
 }
 
 func (c *chain) date(report *Report, number uint64, t time.Time) {

@@ -11,11 +11,6 @@ import (
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
-func TestAPeriodsAuditFindsAnIDOfAnEarlierPeriod(t *testing.T) {
-	knownbug.Expect(t, "KN10")
-	serving(hourly(3).Fail(hour(3), "acme", "0")).expect(t, "has an outcome in segment 1", Log{From: hour(2), Until: hour(4)})
-}
-
 func TestAnErasureHidesNoOtherTenantsOldOutcome(t *testing.T) {
 	knownbug.Expect(t, "AC13")
 	if r := auditOfAHiddenOldOutcome(t); r.ProblemCount == 0 {
@@ -29,9 +24,13 @@ func TestAnAuditCountsTheErasedOutcomesWhoseOwnersItCannotCheck(t *testing.T) {
 	}
 }
 
-func auditOfAHiddenOldOutcome(t *testing.T) *Report {
+func TestAnAcceptanceExposesAHiddenOldOutcome(t *testing.T) {
+	finds(t, `"a" of "rival" was accepted`, auditOfAHiddenOldOutcome(t, logproof.Acceptance{Tenant: "rival", ID: "a", Time: march}))
+}
+
+func auditOfAHiddenOldOutcome(t *testing.T, accepted ...logproof.Acceptance) *Report {
 	h := logtest.New().Add(march, nil, failureOf("acme", "a"), failureOf("rival", "a"))
-	kept := Log{Checkpoints: checkpointOf(t, h)}
+	kept := Log{Checkpoints: checkpointOf(t, h), Acceptances: accepted}
 	h.Segments[0] = must(twin.Make(t.Context(), vault.NewKeys(h, vault.NoMaster), 0, h.Segments[0], nil))
 	h.Decide(april, body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "acme"}.Record(logproof.Nonce{})}})
 	h.Ring = h.Ring.WithoutTenant("acme")

@@ -54,7 +54,7 @@ func (h *Head) UnmarshalText(text []byte) error {
 // A Log is a log of outcomes, and what is known of it from elsewhere.
 type Log struct {
 	Source Source
-	// Running, unless nil, is the Source as a cluster's stores. An audit of a period then reads only that, as one from outside does.
+	// Running, unless nil, is the Source as a cluster's stores. An audit of a period then searches for that, as one from outside does.
 	Running Stores
 	// Masters may be nil if the source has no master key.
 	Masters vault.Masters
@@ -80,6 +80,10 @@ type Log struct {
 	// From and Until, unless zero, bound the times of the segments whose results are
 	// counted. Until is outside the period.
 	From, Until time.Time
+	// PeriodOnly reads no earlier segments for their IDs, so that an audit's time does not grow with the log. That saves about 16 core-µs for
+	// each earlier outcome. It is off because it misses an ID that has an outcome in an earlier period too. Turn it on for frequent audits
+	// of a long log, between complete ones. See journal/bugs/KN10-a-periods-audit-misses-an-earlier-outcome.md.
+	PeriodOnly bool
 	// Now, unless zero, is the time by the auditor's own clock.
 	Now time.Time
 }

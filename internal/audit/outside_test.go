@@ -90,7 +90,7 @@ func TestFromOutsideOnlyThePeriodIsFetched(t *testing.T) {
 	h := hourly(1100)
 	for _, period := range [][2]int{{0, 1}, {250, 520}, {256, 512}, {1090, 1100}, {7, 7}, {1100, 1100}} {
 		g, want := serving(h), period[1]-period[0]
-		r := g.expect(t, "", Log{From: hour(period[0]), Until: hour(period[1])})
+		r := g.expect(t, "", Log{From: hour(period[0]), Until: hour(period[1]), PeriodOnly: true})
 		if r.Failed != want || g.segments.Load() != int64(want) || g.tiles.Load() > 12 {
 			t.Errorf("hours %v: %d outcomes, from %d segments and %d tiles", period, r.Failed, g.segments.Load(), g.tiles.Load())
 		}
@@ -131,11 +131,11 @@ func (r *running) expect(t *testing.T, want string, l Log) *Report {
 func TestBesideTheStoresOnlyThePeriodIsRead(t *testing.T) {
 	h := hourly(600)
 	stores := &running{History: h}
-	first := stores.expect(t, "", Log{From: hour(300), Until: hour(310), Checkpoints: checkpointOf(t, h.Fork(550))})
+	first := stores.expect(t, "", Log{From: hour(300), Until: hour(310), PeriodOnly: true, Checkpoints: checkpointOf(t, h.Fork(550))})
 	if first.Failed != 10 || first.Head.Number != 310 || stores.segments.Load() != 10 {
 		t.Errorf("%d segments were read, for %+v", stores.segments.Load(), first)
 	}
-	next := Log{From: hour(315), Until: hour(320), Heads: []Head{*first.Head}}
+	next := Log{From: hour(315), Until: hour(320), PeriodOnly: true, Heads: []Head{*first.Head}}
 	if r := stores.expect(t, "", next); r.Failed != 5 || r.Earlier != 5 || r.Segments != (Span{310, 320}) {
 		t.Errorf("the next audit says %+v", r)
 	}
@@ -158,7 +158,7 @@ func TestBesideTheStoresOnlyThePeriodIsRead(t *testing.T) {
 func TestAPeriodsNoticeMayLieOnEitherSideOfIt(t *testing.T) {
 	h := hourly(1).Decide(hour(1), body.Draft{Notices: [][]byte{logproof.Erasure{Tenant: "acme"}.Record(logproof.Nonce{})}}).Fail(hour(2), "acme", "late")
 	h.Ring = h.Ring.WithoutTenant("acme")
-	for _, period := range []Log{{Until: hour(1)}, {From: hour(2)}} {
+	for _, period := range []Log{{Until: hour(1)}, {From: hour(2), PeriodOnly: true}} {
 		(&running{History: h, notices: map[string]uint64{"acme": 2}}).expect(t, "", period)
 		(&running{History: h}).expect(t, "records no erasure", period)
 	}
@@ -216,17 +216,22 @@ func TestAGatewayThatFallsSilentGivesNoVerdict(t *testing.T) {
 }
 
 func TestFromOutsideTheLogIsHeldToWhatWasKept(t *testing.T) {
+	holdToWhatWasKept(t, false)
+	holdToWhatWasKept(t, true)
+}
+
+func holdToWhatWasKept(t *testing.T, periodOnly bool) {
 	h := hourly(600)
-	kept := Log{Checkpoints: checkpointOf(t, h.Fork(300)), From: hour(590)}
+	kept := Log{Checkpoints: checkpointOf(t, h.Fork(300)), From: hour(590), PeriodOnly: periodOnly}
 	serving(h).expect(t, "", kept)
 	serving(h.Fork(299)).expect(t, "only 299 of the 300", kept)
 	serving(h.Fork(299).Fail(hour(299), "acme", "another")).expect(t, "does not extend", kept)
 	serving(h.Fork(595).Fail(hour(595), "acme", "591")).expect(t, "already has an outcome in segment 592", kept)
 	// The search tries the 512th entry first, and would take all up to there to be of an earlier period.
-	serving(h.Fork(511).Fail(hour(0), "acme", "decoy")).expect(t, "512 is dated before", Log{Checkpoints: kept.Checkpoints, From: hour(300)})
+	serving(h.Fork(511).Fail(hour(0), "acme", "decoy")).expect(t, "512 is dated before", Log{Checkpoints: kept.Checkpoints, From: hour(300), PeriodOnly: periodOnly})
 
 	for id, want := range map[string]string{"5": "", "599": "", "lost": "has no outcome"} {
-		accepted := Log{From: hour(20), Until: hour(21), Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: id, Time: hour(5)}}}
+		accepted := Log{From: hour(20), Until: hour(21), PeriodOnly: periodOnly, Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: id, Time: hour(5)}}}
 		if r := serving(h).expect(t, want, accepted); r.Failed != 1 {
 			t.Errorf("the period has %d outcomes", r.Failed)
 		}

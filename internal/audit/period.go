@@ -1,7 +1,7 @@
 package audit
 
-// This file audits one period, from outside or beside the stores. It reads the period's segments, those since a kept head or checkpoint,
-// and those between an acceptance and its outcome. It reads no others but for notices, so it finds an ID's two outcomes only if both are among those.
+// This file audits one period, from outside or beside the stores. It verifies the period's segments, those since a kept head or checkpoint,
+// and the outcomes of acceptances. It also reads all earlier segments that have not expired, since any may have an ID of the period.
 
 import (
 	"context"
@@ -40,6 +40,11 @@ func (r reader) auditPeriod(ctx context.Context, report *Report, c *chain, sourc
 		return err
 	}
 	before, last, err := p.bounds()
+	if c.forIDs = before; err == nil && before > 0 && !p.PeriodOnly {
+		var expired uint64
+		expired, err = p.lastExpired(ctx)
+		before = min(before, expired)
+	}
 	if err != nil {
 		return err
 	}
@@ -136,6 +141,45 @@ func (p *period) bounds() (before, last uint64, err error) {
 	return before, max(start, last), err
 }
 
+// lastExpired returns a segment up to which the log says that all have expired, or 0. The source says where that notice is. If it lies,
+// the audit only reads more.
+func (p *period) lastExpired(ctx context.Context) (last uint64, _ error) {
+	for _, number := range p.expiryHints(ctx) {
+		if number == 0 || number > uint64(p.tree.N) {
+			continue
+		}
+		f := p.read(ctx, number, false)
+		if err := p.tie(number, &f); err != nil {
+			return 0, err
+		}
+		if f.err == nil && f.expiry.Segment > last {
+			last, p.notices[number] = f.expiry.Segment, true // which has it checked like any other
+		}
+	}
+	return last, nil
+}
+
+// expiryHints asks the ring. A gateway sends its hint with any segment whose outcomes have expired.
+func (p *period) expiryHints(ctx context.Context) []uint64 {
+	if !p.outside() {
+		notices, _ := p.ringNotices(ctx)
+		return []uint64{notices[store.OfExpiry]}
+	}
+	for number := range min(uint64(p.tree.N), readOn) {
+		if f := p.read(ctx, number+1, false); f.expired || f.err != nil || len(f.requests) > 0 {
+			return f.explained
+		}
+	}
+	return nil
+}
+
+func (p *period) ringNotices(ctx context.Context) (map[string]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTime)
+	defer cancel()
+	ring, err := p.Source.Keyring(ctx, store.Keyring{})
+	return ring.Notices, err
+}
+
 // begin holds the log to what was kept, and starts the chain after a segment.
 func (p *period) begin(before uint64) error {
 	for _, h := range slices.Concat(p.Heads, p.Ends) {
@@ -182,13 +226,11 @@ func (p *period) tie(number uint64, f *findings) error {
 // readNotices takes those that lie outside the segments that were read. One may be newer than the tree.
 func (p *period) readNotices(ctx context.Context, before, last uint64) error {
 	if !p.outside() && p.chain.deleted.unexplained() != nil {
-		asking, cancel := context.WithTimeout(ctx, readTime)
-		defer cancel()
-		ring, err := p.Source.Keyring(asking, store.Keyring{})
+		notices, err := p.ringNotices(ctx)
 		if err != nil {
 			return err
 		}
-		for subject, number := range ring.Notices {
+		for subject, number := range notices {
 			if subject == store.OfExpiry || p.chain.deleted.keyless[subject] {
 				p.notices[number] = true
 			}
