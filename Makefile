@@ -268,9 +268,10 @@ check-trained: .venv/torch build
 
 # The chart on a real control plane, with its pods run by podman: see docs/guides/kubernetes.md. It needs root.
 check-kubernetes: image servers prometheus .cache/kubernetes/installed
-	SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PATH="$(CURDIR)/bin:$(CURDIR)/.cache/kubernetes:$$PATH" \
+	set -e; for part in -skip -run; do \
+		SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PATH="$(CURDIR)/bin:$(CURDIR)/.cache/kubernetes:$$PATH" \
 		go test -v -count 1 -timeout 1h -exec 'unshare --net --mount --pid --mount-proc --kill-child catatonit --' \
-		./test/kubernetes -image $(CURDIR)/dist/sliceproof-$(VERSION)-image.tar
+		./test/kubernetes $$part OldestChart -image $(CURDIR)/dist/sliceproof-$(VERSION)-image.tar; done
 
 .cache/kubernetes/installed: test/kubernetes/tools.sh
 	$< $(@D)

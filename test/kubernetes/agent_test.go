@@ -109,9 +109,14 @@ func readSecrets() (secrets, error) {
 func (a *agent) start(ctx context.Context, p pod, all secrets) (*running, error) {
 	a.started++
 	r := &running{pod: p, ip: fmt.Sprint("10.88.1.", a.started)}
-	args, err := p.podmanArgs(r.ip, all)
-	if err != nil {
-		return nil, err
+	log, commands := must(os.Create(fmt.Sprintf("%s.%d.log", p.Metadata.Name, a.started))), map[string]*exec.Cmd{}
+	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
+		args, err := p.podmanArgs(c, r.ip, all)
+		if err != nil {
+			return nil, err
+		}
+		commands[c.Name] = exec.Command("podman", args...)
+		commands[c.Name].Stderr = log
 	}
 	if _, err := shell(`ip netns add %[1]s
 		ip link add pod%[2]d master pods up type veth peer eth0 netns %[1]s
@@ -120,23 +125,29 @@ func (a *agent) start(ctx context.Context, p pod, all secrets) (*running, error)
 		ip -n %[1]s link set lo up`, p.Metadata.UID, a.started, r.ip); err != nil {
 		return nil, err
 	}
-	cmd := exec.Command("podman", args...)
-	cmd.Stderr = must(os.Create(fmt.Sprintf("%s.%d.log", p.Metadata.Name, a.started)))
 	ctx, r.stop = context.WithCancel(ctx)
 	a.running[p.Metadata.UID] = r
 	a.pods.Go(func() {
-		if err := r.run(ctx, cmd); err != nil {
+		if err := r.run(ctx, commands); err != nil {
 			a.t.Errorf("%s: %v", p.Metadata.Name, err)
 		}
 	})
 	return r, nil
 }
 
-// run runs the container until ctx ends, and then removes the pod.
-func (r *running) run(ctx context.Context, cmd *exec.Cmd) error {
-	exited := make(chan error, 1)
-	go func() { exited <- cmd.Run() }()
+// run starts the containers in order, runs them until ctx ends, and then removes the pod.
+func (r *running) run(ctx context.Context, commands map[string]*exec.Cmd) error {
+	var lasting []container
+	exited := make(chan error, len(commands))
 	c := r.Spec.Containers[0]
+	for _, next := range slices.Concat(r.Spec.InitContainers, r.Spec.Containers) {
+		if next.Name == c.Name || next.RestartPolicy == "Always" {
+			lasting = append(lasting, next)
+			go func() { exited <- commands[next.Name].Run() }()
+		} else if err := commands[next.Name].Run(); err != nil {
+			return fmt.Errorf("%s: %w", next.Name, err)
+		}
+	}
 	ready, alive := r.watch(ctx, c.ReadinessProbe, false), r.watch(ctx, c.LivenessProbe, true)
 	for err := r.report(false); ctx.Err() == nil; {
 		if err != nil {
@@ -154,11 +165,13 @@ func (r *running) run(ctx context.Context, cmd *exec.Cmd) error {
 	}
 	delay := c.Lifecycle.PreStop.Sleep.Seconds
 	time.Sleep(time.Duration(delay) * time.Second)
-	// A pod may be deleted before podman has started its container.
-	shell("timeout 60 sh -c 'until podman ps --format {{.Names}} | grep -q %s; do sleep 0.2; done'", r.Metadata.UID)
-	shell("podman stop --time %d %s", r.Spec.TerminationGracePeriodSeconds-delay, r.Metadata.UID)
-	if err := <-exited; err != nil {
-		return fmt.Errorf("it did not stop cleanly: %w", err)
+	for _, next := range slices.Backward(lasting) {
+		// A pod may be deleted before podman has started its containers.
+		shell("timeout 60 sh -c 'until podman ps --format {{.Names}} | grep -q %s; do sleep 0.2; done'", r.nameOf(next))
+		shell("podman stop --time %d %s", r.Spec.TerminationGracePeriodSeconds-delay, r.nameOf(next))
+		if err := <-exited; err != nil {
+			return fmt.Errorf("%s did not stop cleanly: %w", next.Name, err)
+		}
 	}
 	_, err := shell("ip netns delete %s; kubectl delete pod %s --force --grace-period 0 --wait=false", r.Metadata.UID, r.Metadata.Name)
 	return err

@@ -36,7 +36,8 @@ type release struct {
 	model string // the commitment
 }
 
-func TestChart(t *testing.T) {
+// prepare starts all that the chart needs, in a new folder. It can be called once in a process.
+func prepare(t *testing.T) *release {
 	if *image == "" {
 		t.Skip("make check-kubernetes runs this")
 	}
@@ -57,12 +58,17 @@ func TestChart(t *testing.T) {
 	startControlPlane(t)
 	startPrometheus(t)
 	startAdapter(t)
-	r := &release{agent: startAgent(t)}
+	return &release{agent: startAgent(t)}
+}
+
+func TestChart(t *testing.T) {
+	r := prepare(t)
 	for _, chapter := range []struct {
 		name string
 		test func(*testing.T)
 	}{
 		{"Install", r.install},
+		{"EachNodeHasOnlyItsOwnKeys", r.ownKeys},
 		{"ScoreAClaim", r.score},
 		{"TheBudgetKeepsAGateway", r.evict},
 		{"UpgradeUnderLoad", r.upgrade},
@@ -148,6 +154,22 @@ func (r *release) install(t *testing.T) {
 		}
 		if name == "sliceproof-prover" && (strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, "postgres")) {
 			t.Error("the provers' Secret holds a key, or names the database")
+		}
+	}
+}
+
+// ownKeys looks for the nodes' keys among the files that each node's process can see.
+func (r *release) ownKeys(t *testing.T) {
+	var pods struct{ Items []pod }
+	check(t, get("pods --selector app.kubernetes.io/component!=prover", &pods))
+	all := must(readSecrets())
+	for _, p := range pods.Items {
+		seen := run(t, "find /proc/$(podman inspect --format {{.State.Pid}} %s)/root/{etc,var} -type f -name '*.json' -exec cat {} +", p.nameOf(p.Spec.Containers[0]))
+		for _, other := range pods.Items {
+			name := other.Metadata.Name
+			if has := strings.Contains(seen, strings.TrimSpace(string(all[name]["keys.json"]))); has != (name == p.Metadata.Name) {
+				t.Errorf("%s has the keys of %s: %v", p.Metadata.Name, name, has)
+			}
 		}
 	}
 }

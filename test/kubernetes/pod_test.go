@@ -21,7 +21,7 @@ type pod struct {
 	Spec struct {
 		TerminationGracePeriodSeconds int
 		SecurityContext               struct{ RunAsUser, RunAsGroup, FSGroup int }
-		Containers                    []container
+		InitContainers, Containers    []container
 		Volumes                       []volume
 	}
 }
@@ -38,8 +38,10 @@ type volume struct {
 
 type container struct {
 	Name, Image string
-	Args        []string
-	Env         []struct {
+	// RestartPolicy is set for an init container that goes on running beside the others.
+	RestartPolicy string
+	Args          []string
+	Env           []struct {
 		Name, Value string
 		ValueFrom   *struct {
 			FieldRef         struct{ APIVersion, FieldPath string }
@@ -123,14 +125,17 @@ func (p *pod) writeVolumes(all secrets) error {
 	return nil
 }
 
-// podmanArgs returns the arguments that run a pod's one container, in the network namespace named for its UID.
-func (p *pod) podmanArgs(ip string, all secrets) ([]string, error) {
+// nameOf is podman's name for one of the pod's containers.
+func (p *pod) nameOf(c container) string { return p.Metadata.UID + "-" + c.Name }
+
+// podmanArgs returns the arguments that run one of a pod's containers, in the network namespace named for its UID.
+func (p *pod) podmanArgs(c container, ip string, all secrets) ([]string, error) {
 	if len(p.Spec.Containers) != 1 {
 		return nil, fmt.Errorf("it has %d containers", len(p.Spec.Containers))
 	}
-	c, user := p.Spec.Containers[0], p.Spec.SecurityContext
+	user := p.Spec.SecurityContext
 	args := []string{
-		"run", "--rm", "--pull=never", "--cgroups=disabled", "--log-driver=none", "--name", p.Metadata.UID, "--hostname", p.Metadata.Name,
+		"run", "--rm", "--pull=never", "--cgroups=disabled", "--log-driver=none", "--name", p.nameOf(c), "--hostname", p.Metadata.Name,
 		"--network=ns:/run/netns/" + p.Metadata.UID, "--no-hosts", "--volume=/etc/hosts:/etc/hosts:ro",
 		fmt.Sprintf("--user=%d:%d", user.RunAsUser, user.RunAsGroup), fmt.Sprint("--group-add=", user.FSGroup),
 		fmt.Sprint("--read-only=", c.SecurityContext.ReadOnlyRootFilesystem), "--read-only-tmpfs=false",

@@ -13,8 +13,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func render(t *testing.T, flags string) string {
@@ -83,9 +81,11 @@ func TestTurningOnAutoscalingStopsNoProver(t *testing.T) {
 	}
 }
 
-func TestASealerHasNoOtherSealersKey(t *testing.T) {
-	knownbug.Expect(t, "KB2")
-	if mounts := strings.Count(render(t, ""), "mountPath: /etc/sliceproof/sliceproof-sealer-"); mounts > 1 {
-		t.Errorf("its pod mounts %d sealers' Secrets", mounts)
+func TestNoNodeMountsAnothersSecret(t *testing.T) {
+	for _, rest := range strings.Split(render(t, ""), " containers:\n")[1:] {
+		container, _, _ := strings.Cut(rest, " volumes:\n")
+		if mounts := strings.Count(container, "mountPath: /etc/sliceproof/sliceproof-"); mounts > 0 {
+			t.Errorf("a %s mounts %d nodes' Secrets", strings.Fields(container)[2], mounts)
+		}
 	}
 }

@@ -73,14 +73,19 @@ topologySpreadConstraints:
   valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
 {{- end }}
 
-{{/* What their containers have in common. */}}
-{{- define "sliceproof.container" -}}
+{{/* What all containers have in common. */}}
+{{- define "sliceproof.image" -}}
 image: {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* What the nodes' containers have in common. */}}
+{{- define "sliceproof.container" -}}
+{{ include "sliceproof.image" . }}
 # A node that is busy may answer slowly, and restarting it would only add to the load. So it gets a minute.
 livenessProbe:
   httpGet: {path: /livez, port: metrics}
@@ -98,7 +103,40 @@ readinessProbe:
 initialDelaySeconds: {{ semverCompare "<1.34.0-0" .Capabilities.KubeVersion.Version | ternary 30 0 }}
 {{- end }}
 
-{{/* How many nodes' Secrets a role's pods mount, given its count. It leaves room to grow, since a new mount replaces every pod. */}}
-{{- define "sliceproof.mounted" -}}
-{{ mul (div (add (max . 1) 15) 16) 16 }}
+{{/* The ordinals of the Secrets that a role's pods have. It leaves room to grow, since a new mount replaces every pod. The argument is (list $ role). */}}
+{{- define "sliceproof.ordinals" -}}
+{{ seq (mul (div (add (max (get (first .).Values (last .)).count 1) 15) 16) 16 | int) }}
+{{- end }}
+
+{{/*
+A role's pods share one template, and so each has all of their Secrets. Only these two containers, which have no port, mount those.
+They copy the pod's own to the volume "node": one before the node starts, and the other whenever it changes. The argument is (list $ role).
+*/}}
+{{- define "sliceproof.keys" -}}
+initContainers:
+  {{- range $follows := list false true }}
+  - name: {{ ternary "follow-keys" "copy-keys" $follows }}
+    {{- include "sliceproof.image" (first $) | nindent 4 }}
+    {{- if $follows }}
+    restartPolicy: Always
+    {{- end }}
+    args: [mirror, /etc/sliceproof/$(POD_NAME), /etc/sliceproof/node, --follow={{ $follows }}]
+    env:
+      - name: POD_NAME
+        valueFrom: {fieldRef: {fieldPath: metadata.name}}
+    resources:
+      limits: {cpu: 100m, memory: 128Mi}
+    volumeMounts:
+      - {name: node, mountPath: /etc/sliceproof/node}
+      {{- range include "sliceproof.ordinals" $ | splitList " " }}
+      - {name: {{ last $ }}-{{ . }}, mountPath: /etc/sliceproof/{{ (first $).Release.Name }}-{{ last $ }}-{{ . }}, readOnly: true}
+      {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- define "sliceproof.keysVolumes" -}}
+- {name: node, emptyDir: {medium: Memory}}
+{{- range include "sliceproof.ordinals" . | splitList " " }}
+- {name: {{ last $ }}-{{ . }}, secret: {secretName: {{ (first $).Release.Name }}-{{ last $ }}-{{ . }}, defaultMode: 0440, optional: true}}
+{{- end }}
 {{- end }}

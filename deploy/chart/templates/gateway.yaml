@@ -1,5 +1,4 @@
 {{- $name := printf "%s-gateway" .Release.Name }}
-{{- $ordinals := untilStep 1 (include "sliceproof.mounted" .Values.gateway.count | add1 | int) 1 }}
 # Each gateway has a name and a certificate of its own, by which the other nodes know it.
 # It keeps nothing that must last, so it has no persistent volume.
 apiVersion: apps/v1
@@ -23,13 +22,14 @@ spec:
       {{- include "sliceproof.pod" (list . "gateway") | nindent 6 }}
       {{- include "sliceproof.spread" (list . "gateway") | nindent 6 }}
       {{- include "sliceproof.storageAccount" . | nindent 6 }}
+      {{- include "sliceproof.keys" (list . "gateway") | nindent 6 }}
       containers:
         - name: gateway
           {{- include "sliceproof.container" . | nindent 10 }}
           {{- include "sliceproof.pause" $ | nindent 12 }}
           args:
             - node
-            - --config=/etc/sliceproof/$(POD_NAME)/node.json
+            - --config=/etc/sliceproof/node/node.json
             - --data=/var/lib/sliceproof
             - --metrics-listen=:8442
             - --log-level={{ .Values.logLevel }}
@@ -37,8 +37,6 @@ spec:
             - --public-key=/etc/sliceproof/public/tls.key
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
-            - name: POD_NAME
-              valueFrom: {fieldRef: {fieldPath: metadata.name}}
             {{- include "sliceproof.storageEnv" . | nindent 12 }}
             # A gateway sizes its queues by its cores. With no CPU limit, Go would count all the host's.
             - name: GOMAXPROCS
@@ -58,17 +56,12 @@ spec:
           resources: {{ toJson .Values.gateway.resources }}
           volumeMounts:
             - {name: data, mountPath: /var/lib/sliceproof}
-            {{- range $ordinals }}
-            - {name: gateway-{{ . }}, mountPath: /etc/sliceproof/{{ $name }}-{{ . }}, readOnly: true}
-            {{- end }}
+            - {name: node, mountPath: /etc/sliceproof/node, readOnly: true}
             - {name: public, mountPath: /etc/sliceproof/public, readOnly: true}
             {{- include "sliceproof.storageMount" . | nindent 12 }}
-      # All the pods share one template, so each mounts every gateway's Secret. Gateways trust each other fully.
       volumes:
         - {name: data, emptyDir: {}}
-        {{- range $ordinals }}
-        - {name: gateway-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440, optional: true}}
-        {{- end }}
+        {{- include "sliceproof.keysVolumes" (list . "gateway") | nindent 8 }}
         - {name: public, secret: {secretName: {{ .Values.gateway.tlsSecret }}, defaultMode: 0440}}
         {{- include "sliceproof.storageVolume" . | nindent 8 }}
 ---

@@ -1,7 +1,6 @@
 {{- range $role := list "scheduler" "sealer" }}
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $values := get $.Values $role }}
-{{- $ordinals := untilStep 1 (include "sliceproof.mounted" $values.count | add1 | int) 1 }}
 {{- $storage := eq $role "scheduler" }}
 ---
 # Each scheduler and each sealer has a name and a certificate of its own, as a gateway has. Only the schedulers reach the storage.
@@ -26,20 +25,19 @@ spec:
       {{- include "sliceproof.pod" (list $ $role) | nindent 6 }}
       {{- include "sliceproof.spread" (list $ $role) | nindent 6 }}
       {{- if $storage }}{{ include "sliceproof.storageAccount" $ | nindent 6 }}{{ end }}
+      {{- include "sliceproof.keys" (list $ $role) | nindent 6 }}
       containers:
         - name: {{ $role }}
           {{- include "sliceproof.container" $ | nindent 10 }}
           {{- include "sliceproof.pause" $ | nindent 12 }}
           args:
             - node
-            - --config=/etc/sliceproof/$(POD_NAME)/node.json
+            - --config=/etc/sliceproof/node/node.json
             - --data=/var/lib/sliceproof
             - --metrics-listen=:8442
             - --log-level={{ $.Values.logLevel }}
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
-            - name: POD_NAME
-              valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: GOMAXPROCS, value: {{ quote $values.cores }}}
             {{- with $values.heapLimit }}
             - {name: GOMEMLIMIT, value: {{ quote . }}}
@@ -58,15 +56,11 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/sliceproof}
             {{- if $storage }}{{ include "sliceproof.storageMount" $ | nindent 12 }}{{ end }}
-            {{- range $ordinals }}
-            - {name: {{ $role }}-{{ . }}, mountPath: /etc/sliceproof/{{ $name }}-{{ . }}, readOnly: true}
-            {{- end }}
+            - {name: node, mountPath: /etc/sliceproof/node, readOnly: true}
       volumes:
         - {name: data, emptyDir: {}}
         {{- if $storage }}{{ include "sliceproof.storageVolume" $ | nindent 8 }}{{ end }}
-        {{- range $ordinals }}
-        - {name: {{ $role }}-{{ . }}, secret: {secretName: {{ $name }}-{{ . }}, defaultMode: 0440, optional: true}}
-        {{- end }}
+        {{- include "sliceproof.keysVolumes" (list $ $role) | nindent 8 }}
 ---
 apiVersion: v1
 kind: Service

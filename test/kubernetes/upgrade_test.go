@@ -1,0 +1,45 @@
+//go:build linux
+
+package kubernetes
+
+import (
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// oldestCommit is release 0.2.0, from which an upgrade must roll.
+const oldestCommit = "72850567"
+
+// The earlier release is installed with its own program, image, chart and guide.
+func TestAnUpgradeFromTheOldestChartLosesNothing(t *testing.T) {
+	r := prepare(t)
+	run(t, `mv deploy new-deploy; mkdir old; git -C new-deploy/.. archive %s | tar -x -C old
+		GOFLAGS=-buildvcs=false make -C old --old-file wasm image; ln -s old/deploy deploy`, oldestCommit)
+	path := os.Getenv("PATH")
+	t.Setenv("PATH", must(os.Getwd())+"/old/bin:"+path)
+	r.install(t)
+	r.score(t)
+	t.Setenv("PATH", path)
+
+	const pods = "kubectl get pods --output jsonpath='{.items[*].metadata.uid}'"
+	old, before, finish := strings.Fields(run(t, pods)), must(readSecrets()), offer(t, "--rate 20 --duration 2m")
+	run(t, "rm deploy; mv new-deploy deploy; helm upgrade sliceproof deploy/chart --reuse-values --wait --timeout 10m")
+	await(t, "! %s | grep -E '%s'", pods, strings.Join(old, "|"))
+	finish()
+	r.awaitProvers(t, 2)
+	r.ownKeys(t)
+
+	run(t, "deploy/secrets.sh cluster sliceproof %s", namespace)
+	for name, now := range must(readSecrets()) {
+		if strings.HasPrefix(name, "sliceproof-") && !reflect.DeepEqual(now, before[name]) {
+			t.Errorf("the Secret %s has changed", name)
+		}
+	}
+	run(t, `sliceproof submit claims.jsonl --name fraud --model %[1]s --out again --tenant insurer-01 --dir cluster
+		sliceproof extract again claim-0 --out again.receipt
+		cmp claim-0.receipt again.receipt
+		sliceproof audit --dir cluster --model %[1]s`, r.model)
+	r.replaceKeys(t)
+}
