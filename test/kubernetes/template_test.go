@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func render(t *testing.T, flags string) string {
@@ -87,5 +89,12 @@ func TestNoNodeMountsAnothersSecret(t *testing.T) {
 		if mounts := strings.Count(container, "mountPath: /etc/sliceproof/sliceproof-"); mounts > 0 {
 			t.Errorf("a %s mounts %d nodes' Secrets", strings.Fields(container)[2], mounts)
 		}
+	}
+}
+
+func TestAHostIsGivenOnlyItsOwnSealersKey(t *testing.T) {
+	knownbug.Expect(t, "KB2")
+	if volumes := strings.Count(render(t, ""), "secretName: sliceproof-sealer-"); volumes > 1 {
+		t.Errorf("a pod names %d sealers' Secrets", volumes)
 	}
 }
