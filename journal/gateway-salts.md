@@ -19,6 +19,10 @@ A gateway of 0.2.0 would call a salted request's repeat a conflict. So salts beg
 At first each gateway went by what it had heard itself, which was wrong in both directions ([WA4](bugs/WA4-no-salts-after-an-old-gateway-had-stopped.md), [WA5](bugs/WA5-a-paused-old-gateway-called-a-repeat-a-conflict.md)). To wait for a silent gateway without end would let one dead host keep the leak open.
 If one of 0.2.0 comes back later still, it answers 409 to the repeat of a salted request. No ID gets a second outcome.
 
-Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. They send `Sliceproof-Tenant`, so that header turns the gateways' salt off ([WA2](bugs/WA2-an-unsalted-client-rejected-its-results.md) has the exception).
+Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. They send `Sliceproof-Salt: none`, and nothing else turns the gateways' salt off.
+At first a gateway took any call for theirs that had `Sliceproof-Tenant`, or Go's `User-Agent` and no `Accept-Encoding` ([WA2](bugs/WA2-an-unsalted-client-rejected-its-results.md)). That kept 0.2.0's clients working, but left other programs' requests bare, though they had not asked for that.
+
+So an unsalted client of 0.2.0 now stops with "the gateway recorded another input than was sent". We ran its `submit --no-salt` against this release, with lone requests and with a job, and both exited 1.
+Nothing was lost: the same program got all the results of both with the gateways' salt key in place of `--no-salt`, in a new folder.
 
 The operator can derive these salts, and so can still confirm a guess. A sender that minds gives its own.

@@ -7,7 +7,8 @@ import (
 )
 
 // HeaderSalt gives, on any answer to an accepted submission, the salt that the gateways have added to it, in hex.
-const HeaderSalt = "Sliceproof-Salt"
+// On a submission, the value NoSalt tells them to add none.
+const HeaderSalt, NoSalt = "Sliceproof-Salt", "none"
 
 // Salt returns that of a tenant's request under a salt key, which may be a client's or the gateways'.
 func Salt(key [32]byte, tenant, id string) []byte { return Derive(key, "salt", tenant, id) }

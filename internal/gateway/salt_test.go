@@ -51,7 +51,7 @@ func TestARequestWithNoSaltConfirmsNoGuess(t *testing.T) {
 		}
 	}
 	other.call(alice, put, strings.Replace(claim("1, 2"), "{", fmt.Sprintf(`{"parameters": {"salt": "%x"}, `, salt), 1)).is(200)
-	other.call(alice, put, claim("1, 2"), api.HeaderTenant, alice).is(200)
+	other.call(alice, put, claim("1, 2"), api.HeaderSalt, api.NoSalt).is(200)
 	other.call(alice, put, claim("1, 3")).is(409)
 	if g.call(bob, "GET /v1/salt-key", "").is(200).body == g.call(alice, "GET /v1/salt-key", "").body {
 		t.Error("two tenants have one salt key")
@@ -89,7 +89,7 @@ func TestWhatWasAcceptedWithNoSaltMayBeSentAgain(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
 	bare, line := h.inputCommitment(card, "1, 2", nil).String(), strings.Replace(claim("1, 2"), "{", `{"id": "a", `, 1)
-	for _, own := range [][]string{{api.HeaderTenant, alice}, nil} {
+	for _, own := range [][]string{{api.HeaderSalt, api.NoSalt}, nil} {
 		if salt := g.call(alice, "PUT /v1/requests/a", line, own...).is(202, bare).header.Get(api.HeaderSalt); salt != "" {
 			t.Error("it is said to have the salt", salt)
 		}
@@ -98,16 +98,19 @@ func TestWhatWasAcceptedWithNoSaltMayBeSentAgain(t *testing.T) {
 	}
 }
 
-func TestAnEarlierClientThatNamesNoTenantGetsNoSalt(t *testing.T) {
+func TestNoOtherHeaderKeepsASaltFromARequest(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
-	request, err := http.NewRequest("PUT", "http://"+g.addr+"/v1/requests/a", strings.NewReader(claim("1, 2")))
-	h.must(err)
-	request.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-	response, err := (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
-	h.must(err)
-	if response.Body.Close(); h.status("a").Header.InputCommitment != h.inputCommitment(card, "1, 2", nil) {
-		t.Error("it got one")
+	for id, header := range map[string]http.Header{"plain": {}, "named": {api.HeaderTenant: {alice}}} {
+		request, err := http.NewRequest("PUT", "http://"+g.addr+"/v1/requests/"+id, strings.NewReader(claim("1, 2")))
+		h.must(err)
+		request.Header = header
+		header.Set("Authorization", "Bearer "+h.Tenants[alice])
+		response, err := (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
+		h.must(err)
+		if response.Body.Close(); h.status(id).Header.InputCommitment != h.inputCommitment(card, "1, 2", g.saltOf(id)) {
+			t.Errorf("the %s request got none", id)
+		}
 	}
 }
 

@@ -6,8 +6,8 @@ An independent test of the fixes to access found this. No release had it.
 
 **Cause.** Such a client sent no `Sliceproof-Tenant`, so the gateway added a salt.
 
-**Fix.** The client always sends the header. A gateway knows an earlier one by Go's `User-Agent` with no `Accept-Encoding`.
+**Fix.** The client sends `Sliceproof-Salt: none`. A first fix also knew an earlier client by Go's `User-Agent` with no `Accept-Encoding`, and so gave no salt to other Go programs that turn compression off. We [removed that](../gateway-salts.md).
 
-**Test.** `TestAnEarlierClientThatNamesNoTenantGetsNoSalt`, in `internal/gateway`.
+**Test.** `TestWhatWasAcceptedWithNoSaltMayBeSentAgain` and `TestNoOtherHeaderKeepsASaltFromARequest`, in `internal/gateway`.
 
-**Cost.** Another Go program that turns compression off gets no salt either. Behind a proxy that adds `Accept-Encoding`, an earlier client needs its `Tenant`.
+**Cost.** An unsalted client of 0.2.0 must be upgraded.
