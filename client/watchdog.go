@@ -11,9 +11,10 @@ import (
 
 const (
 	// answerTime is a little more than a gateway waits for the stores. It starts again whenever another
-	// progressBytes have been sent or received, so that a slow link makes a call slow, and not impossible.
+	// progressBytes have been sent, or receivedBytes have come, so that a slow link makes a call slow, and not impossible.
 	answerTime    = 15 * time.Second
 	progressBytes = 64 << 10
+	receivedBytes = 4 << 10 // which is less, because all gateways' answers share the link
 
 	// longTime bounds the wait for an answer while bytes keep coming, since the gateway may be the cause and not
 	// the link. It doubles each time that a call overruns it, so that any link is fast enough in the end.
@@ -84,7 +85,7 @@ func (w *watchdog) expire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// On a link with room to spare, other answers come at once, and are no excuse for this one.
-	if w.link.bytes.Load()-w.bytes < progressBytes || time.Duration(w.link.waited.Load()-w.waited) < answerTime/2 {
+	if w.link.bytes.Load()-w.bytes < receivedBytes || time.Duration(w.link.waited.Load()-w.waited) < answerTime/2 {
 		w.cancel(errStalled)
 		return
 	}
@@ -93,13 +94,13 @@ func (w *watchdog) expire() {
 
 // sending watches a call's body.
 func (w *watchdog) sending(body io.Reader, extraTime time.Duration) io.Reader {
-	return &progress{Reader: body, made: func() { w.await(extraTime) }}
+	return &progress{Reader: body, step: progressBytes, made: func() { w.await(extraTime) }}
 }
 
 // receiving watches an answer's body. A gateway that has begun to answer has no more need of extra time.
 func (w *watchdog) receiving(body io.Reader) io.Reader {
 	w.await(0)
-	return &progress{Reader: metered{body, w.link}, made: func() {
+	return &progress{Reader: metered{body, w.link}, step: receivedBytes, made: func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.set(answerTime)
@@ -122,16 +123,17 @@ func (m metered) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// progress calls made each time that another progressBytes have been read.
+// progress calls made each time that another step of bytes has been read.
 type progress struct {
 	io.Reader
 	made  func()
+	step  int
 	bytes int
 }
 
 func (p *progress) Read(b []byte) (int, error) {
 	n, err := p.Reader.Read(b)
-	if p.bytes += n; p.bytes >= progressBytes {
+	if p.bytes += n; p.bytes >= p.step {
 		p.bytes = 0
 		p.made()
 	}
