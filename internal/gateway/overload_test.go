@@ -166,3 +166,22 @@ func TestInAFloodOnlyOneOfATenantsPutsWaitsForRoom(t *testing.T) {
 		t.Error("a request that nobody paid for was recorded")
 	}
 }
+
+// A burst fills a tenant's memory before anything has been refused, so the gateway does not yet know of a flood.
+func TestAPutWithNoRoomAtAllIsBusy(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/known", claim("1")).is(202)
+	until(func() bool { return g.resources.Calls.Load() == 0 })
+	others := g.resources.Budget.Charge(alice)
+	for others.Grow(1<<10, quota.Brief) {
+	}
+	for _, body := range []string{claim("1"), claim("1") + strings.Repeat(" ", 2*limit.HTTP2Window)} {
+		g.call(alice, "PUT /v1/requests/new", body).is(429)
+		g.call(alice, "PUT /v1/requests/new?wait=60", body).is(429)
+		g.call(alice, "PUT /v1/requests/known", body).is(503) // a known ID is never busy
+	}
+	if h.status("new").Known() {
+		t.Error("a request that nobody paid for was recorded")
+	}
+}

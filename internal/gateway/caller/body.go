@@ -43,9 +43,11 @@ func (c *Caller) AwaitRoomForPut(bodyBytes int64) {
 	if bodyBytes <= 0 || bodyBytes > limit.ShortBody || !c.resources.awaitingRoom.Held(c.Tenant) {
 		c.AwaitRoom(bodyBytes)
 	} else if !c.takeRoom(bodyBytes) {
-		c.ctx, c.endUnpaid = context.WithTimeout(c.ctx, limit.RoomTime)
+		c.goUnpaid()
 	}
 }
+
+func (c *Caller) goUnpaid() { c.ctx, c.endUnpaid = context.WithTimeout(c.ctx, limit.RoomTime) }
 
 // Unpaid reports whether the call is charged to nobody but its connection, and so can only be refused.
 func (c *Caller) Unpaid() bool { return c.endUnpaid != nil }

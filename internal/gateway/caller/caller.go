@@ -34,6 +34,9 @@ type Caller struct {
 	// OwnSalts says that it chooses its requests' salts, and may choose none.
 	OwnSalts bool
 
+	// IsPut says that the call names its request's ID outside its body. So it can be told busy even if it has no room at all.
+	IsPut bool
+
 	// NeedsNoLease is for the operator, who must be able to see why there is none.
 	NeedsNoLease bool
 
@@ -79,6 +82,9 @@ func (c *Caller) Admit(wait time.Duration, headBytes int) error {
 		c.Wait, c.counted = wait, &c.resources.Waits
 	case c.Charge.Grow(size, quota.Brief):
 		c.counted = &c.resources.Calls // it is still answered, only at once
+	case c.IsPut:
+		c.goUnpaid()
+		return c.CheckToken()
 	default:
 		return ErrCrowded
 	}
