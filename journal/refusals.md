@@ -110,4 +110,24 @@ In P2's scene, all of the flood's calls waited for room, for up to 4 s each. But
 
 The cost is that the flooding tenant has far less accepted, since its refusals now take its share of the core. The light tenant had none refused, and nothing was late.
 
-The flood `puts` of `make check-floods` did not change. There a stock Go client sends 10,000 calls a second over HTTP/2 and TLS, and 95% get no answer. I suspect that it dials for each waiting call, and did not trace it.
+The flood `puts` of `make check-floods` did not change. There a stock Go client sends 10,000 calls a second over HTTP/2 and TLS, and 95% get no answer.
+
+## What the open floods have in common
+
+In P2, G13, G19 and G23, more comes than a gateway has the time to refuse, and a call waits in one queue with that excess: its tenant's, its address's, its connection's, or the core's.
+A refusal can't be had for less than reading the call, and a bare server of HTTP/2 takes 280 µs for that. So one core can't answer 10,000 calls a second by any rule. A rule can only choose whose calls go unanswered, and only once it knows whose they are.
+
+I tried one change for each queue, against a gateway of one core on a crowded Xeon. Each figure is from one run of 25 s. None of the changes was kept.
+
+| Bug, and its flood | The change | Before | After |
+|---|---|---|---|
+| P2: `puts` | To find the cause, the flood's client gets `MaxConnsPerHost` of 16 | 38,222 dials, and 6% of the calls answered | 463 dials, and 10% |
+| G13: `puts-http1` with 15,000 connections, at the newcomer's address | A long lobby lets in its newest, and closes its oldest | The newcomer had 50 of 104 answered, and the flood 7,485 | 43, and 12,120 |
+| G19: `proxied`, over HTTP/2 | On a connection that has carried two tenants, a waiting call and its body move into its tenant's memory, and the reads get a share of their own | 43 of 104 unanswered, and a median of 1.6 s | 11, and 0.3 s |
+| G23: thirty tenants, on shared connections | The same | None unanswered. The newcomer's worst wait was 4.8 s, and the gateway's peak 241 MiB | None. 8.3 s and 1,395 MiB, and the flood lost 56 connections |
+
+So the stock client does dial for nearly every call, and its tenant's share goes on handshakes. Without them, it is still far beyond that share.
+
+The newest first wastes fewer handshakes on callers who have left. But the flood is turned away sooner too, and comes back, so the newcomer's part does not grow.
+
+The change for G19 helps, but it gives whoever has two tenants' tokens twice the shares, and lets a flood fill memory that it otherwise leaves in the kernel. I did not trace the 11 that were left.

@@ -11,6 +11,7 @@ A queue of handshakes gets what other callers leave unused of a round, within th
 In the same flood all 184 were answered, the median in 4 s and the slowest in 8.
 
 **Fixes that failed.** The lobby alone served 96 of the 184 within their 10 s, and with the unused shares 143. The core was then full, and the flood's handshakes were still ahead of the newcomer's.
+Letting the newest in first [served no more](../refusals.md#what-the-open-floods-have-in-common).
 
 **What is left.** A newcomer waits behind all that came before it from its address, at a few hundred handshakes a second for each core. It is closed if the lobby's 8,192 places are taken.
 A gateway can't cure that by itself. Before its handshake, an honest connection is the same as the flood's in its address and its bytes, so any rule serves both in the same proportion, and the flood chooses its own number.

@@ -8,7 +8,9 @@
 
 **Cause.** A connection's frames can be read only in order, and up to a thousand of the flood's calls are ahead of the light tenant's. Reading them is work, and waits for the flood's turns.
 
-**What was considered.** Nothing was built. Refusing the flood's calls at once, or reading them in the light tenant's turns, hands the flood more of the core, and it sends more at once. If a proxy spreads every tenant over all its connections, the wait is the flood's calls in progress, divided by the rate at which the gateway can refuse them.
+**A fix that failed.** We [read on past the calls that wait](../refusals.md#what-the-open-floods-have-in-common). That left 11 of 104 unanswered in place of 43, but made another flood worse.
+
+**What else was considered.** Refusing the flood's calls at once, or reading them in the light tenant's turns, hands the flood more of the core, and it sends more at once. If a proxy spreads every tenant over all its connections, the wait is the flood's calls in progress, divided by the rate at which the gateway can refuse them.
 Only the proxy can bound that number. With HTTP/1.1 a connection has one call at a time, and `make check-floods` has that case as the flood `proxied`.
 
 **Test.** `TestATenantIsNotHeldUpBehindAFloodOnOneConnectionOfHTTP2`, which is marked as expected to fail.
