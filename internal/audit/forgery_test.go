@@ -163,3 +163,21 @@ func TestAnOldCosignatureCannotCutAPeriodShort(t *testing.T) {
 		g.expect(t, "the log may have grown", Log{Now: hour(9)})
 	})
 }
+
+func TestAWitnessMayMissARoundButNotAll(t *testing.T) {
+	for missed, want := range map[int]string{2: "", 1000: "has not cosigned"} {
+		synctest.Test(t, func(t *testing.T) {
+			private, public, _ := note.GenerateKey(rand.Reader, "witness")
+			g := serving(hourly(2))
+			g.witnesses = make([]witness.Key, 1)
+			must(0, g.witnesses[0].UnmarshalText([]byte(public)))
+			g.lie = func(path string, answer []byte) ([]byte, error) {
+				if missed--; path != "checkpoint?witnessed=true" || missed >= 0 {
+					return answer, nil
+				}
+				return checkpointOf(t, g.History)[0].Sign(must(note.NewSigner(logtest.SigningKey)), must(cosignature.NewSignerForCosignatureV1(private)))
+			}
+			g.expect(t, want, Log{})
+		})
+	}
+}

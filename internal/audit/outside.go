@@ -12,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/body"
 	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/witness"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -52,7 +53,14 @@ type signedTree struct {
 }
 
 func (s signedTree) latest(ctx context.Context) (tlog.Tree, error) {
-	signed, err := s.Fetch(ctx, fmt.Sprint("checkpoint?witnessed=", len(s.Witnesses) > 0))
+	path := fmt.Sprint("checkpoint?witnessed=", len(s.Witnesses) > 0)
+	signed, err := s.Fetch(ctx, path)
+	// A witness may miss one round. If it misses them all, it may have seen another history.
+	for try := 1; err == nil && len(s.unwitnessed(signed)) > 0 && try < reachTries && process.Sleep(ctx, time.Second); try++ {
+		if again, err := s.Fetch(ctx, path); err == nil {
+			signed = again
+		}
+	}
 	if err != nil {
 		return tlog.Tree{}, err
 	}
@@ -60,14 +68,21 @@ func (s signedTree) latest(ctx context.Context) (tlog.Tree, error) {
 	if err != nil {
 		return tlog.Tree{}, err
 	}
-	for _, w := range s.Witnesses {
-		if err := w.CosignedSince(signed, s.until.Add(-witnessSlack)); err != nil {
-			s.report.problem("%v", err)
-		}
+	for _, err := range s.unwitnessed(signed) {
+		s.report.problem("%v", err)
 	}
 	// A later checkpoint may have segments of the period, which the next audit must read.
 	s.report.Checkpoint = cmp.Or(s.report.Checkpoint, string(signed))
 	return tlog.Tree{N: checkpoint.Size, Hash: checkpoint.Root}, nil
+}
+
+func (s signedTree) unwitnessed(signed []byte) (errs []error) {
+	for _, w := range s.Witnesses {
+		if err := w.CosignedSince(signed, s.until.Add(-witnessSlack)); err != nil {
+			errs = append(errs, err)
+		}
+	}
+	return errs
 }
 
 func (s signedTree) incarnation(context.Context) (uint64, error) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	cosignature "github.com/transparency-dev/formats/note"
@@ -61,12 +62,12 @@ func (k Key) signature(signed []byte) (note.Signature, error) {
 	return n.Sigs[0], nil
 }
 
-// A Witness is for one goroutine at a time.
+// A Witness is safe for concurrent use.
 type Witness struct {
 	URL string
 	Key Key
 
-	size uint64 // of the last checkpoint that it is known to have
+	size atomic.Uint64 // of the last checkpoint that it is known to have
 }
 
 // A Prover returns the proof that one size of the log extends another, a hash on each line.
@@ -78,23 +79,23 @@ var ErrAhead = errors.New("it has cosigned a larger checkpoint of this origin")
 // Cosign returns the line to add to a signed checkpoint.
 func (w *Witness) Cosign(ctx context.Context, c logproof.Checkpoint, signed []byte, prove Prover) ([]byte, error) {
 	for conflicts := 0; ; conflicts++ {
-		w.size = min(w.size, uint64(c.Size))
-		proof, err := prove(ctx, w.size, uint64(c.Size))
+		old := min(w.size.Load(), uint64(c.Size))
+		proof, err := prove(ctx, old, uint64(c.Size))
 		if err != nil {
 			return nil, err
 		}
-		status, answer, err := w.post(ctx, fmt.Appendf(nil, "old %d\n%s\n%s", w.size, proof, signed))
+		status, answer, err := w.post(ctx, fmt.Appendf(nil, "old %d\n%s\n%s", old, proof, signed))
 		size, badSize := strconv.ParseUint(strings.TrimSpace(string(answer)), 10, 63)
 		switch {
 		case err != nil:
 			return nil, err
 		case status == http.StatusOK:
-			w.size = uint64(c.Size)
+			w.size.Store(uint64(c.Size))
 			return w.Key.Cosignature(slices.Concat(signed, answer))
 		case status == http.StatusConflict && badSize == nil && size > uint64(c.Size):
 			return nil, ErrAhead
 		case status == http.StatusConflict && badSize == nil && conflicts < 3:
-			w.size = size
+			w.size.Store(size)
 		case status == http.StatusNotFound, status == http.StatusForbidden:
 			return nil, fmt.Errorf("its operator has yet to enrol the origin %s with the log's present key", c.Origin)
 		case status == http.StatusUnprocessableEntity:

@@ -9,6 +9,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,7 +24,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog"
-	"github.com/sliceproof/sliceproof/internal/witness"
 )
 
 const plainText = "text/plain; charset=utf-8"
@@ -46,12 +46,12 @@ type Handler struct {
 	hashing    quota.TenantLock
 	disclosing *semaphore.Weighted
 	cosigned   *latest.Value[cosigning]
-	witnesses  map[string]*witness.Witness // by their entries, for cosign alone
+	witnesses  sync.Map // of *witness.Witness, by their entries
 }
 
 // New returns a Handler that has yet to call any witness.
 func New(config Config) *Handler {
-	h := &Handler{Config: config, disclosing: semaphore.NewWeighted(maxDisclosing), witnesses: map[string]*witness.Witness{}}
+	h := &Handler{Config: config, disclosing: semaphore.NewWeighted(maxDisclosing)}
 	h.cosigned = latest.New(time.Second, h.cosign)
 	return h
 }

@@ -24,7 +24,7 @@ type cosigning struct {
 	reports      []api.Witness
 }
 
-// cosign has the witnesses cosign the latest checkpoint. Only one runs at a time.
+// cosign has the witnesses cosign the latest checkpoint. A round may begin before the last has ended.
 func (h *Handler) cosign(ctx context.Context) (round cosigning, err error) {
 	for try, behind := 0, true; try < 3 && behind && err == nil; try++ {
 		if err = h.Results.AskHead(ctx); err == nil {
@@ -51,7 +51,12 @@ func (h *Handler) cosignAt(ctx context.Context, size uint64) (round cosigning, b
 	for i, a := range added {
 		var w *witness.Witness
 		if w, errs[i] = h.witness(a); w != nil {
-			calls.Go(func() { lines[i], errs[i] = w.Cosign(ctx, checkpoint, round.checkpoint, h.Log.Consistency) })
+			calls.Go(func() {
+				if lines[i], errs[i] = w.Cosign(ctx, checkpoint, round.checkpoint, h.Log.Consistency); errs[i] != nil {
+					// Its last cosignature stands if it is of this checkpoint. That has a date, which an auditor checks.
+					lines[i], _ = w.Key.Cosignature(slices.Concat(round.checkpoint, h.cosigned.Cached().cosignatures))
+				}
+			})
 		}
 	}
 	calls.Wait()
@@ -71,14 +76,12 @@ func (h *Handler) witness(added grant.Witness) (*witness.Witness, error) {
 	if added.Problem != "" {
 		return nil, errors.New(added.Problem)
 	}
-	if h.witnesses[added.Entry] == nil {
-		w := &witness.Witness{URL: added.URL}
-		if err := w.Key.UnmarshalText([]byte(added.Key)); err != nil {
-			return nil, err
-		}
-		h.witnesses[added.Entry] = w
+	w := &witness.Witness{URL: added.URL}
+	if err := w.Key.UnmarshalText([]byte(added.Key)); err != nil {
+		return nil, err
 	}
-	return h.witnesses[added.Entry], nil
+	kept, _ := h.witnesses.LoadOrStore(added.Entry, w)
+	return kept.(*witness.Witness), nil
 }
 
 // WitnessReports says how each witness last answered this gateway.
