@@ -50,3 +50,8 @@ that nothing was lost, and say little of speed.
   to one that does, which should bound the wait however long DNS keeps the old address.
 - **Our own first mistake was in the stand-in.** It waited a minute before each stop, on a podman command that needs control groups. The upgrade passed all the same, though the last pod was replaced after the load had ended.
   The check now fails if the upgrade outlasts the load.
+
+## With 0.2.1, on three cores
+
+Every part but the autoscaler's passed, and so did an upgrade from the chart of 0.2.0. In that part the whole cluster, its storage, the control plane and the load shared three cores. Only 25,000 of the 90,000 requests reached a gateway, so the autoscaler went from one prover to two and back, and never to three.
+Outside Kubernetes the same cores verified 580 requests a second with 0.2.1 and 670 with 0.2.0, in one run each. So that part needs more cores, and we left it as it is.

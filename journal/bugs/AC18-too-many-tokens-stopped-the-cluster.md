@@ -12,4 +12,15 @@ An independent test of access found this.
 
 **What is left.** After about 40,000 ordinary tokens a cluster takes no more, until it is restored into a new one. So 2,000 tenants can replace theirs twice a year for ten years, but not each quarter. An issuer's tokens need no replacing.
 We tried a bound that holds 82,000, with the fix of [AS4](AS4-tokens-within-their-bound-stopped-the-cluster.md). An idle cluster was then sound. But PostgreSQL has all the tokens in one row, as release 0.2.0 needs, and each change held calls up for 5 s and gave some 503. So the bound stays.
+
+**A second attempt** raised the bound to 28 MiB, and tried to remove that stall. A whole cluster ran on three cores of a crowded machine, with 80,000 tokens in 21 MiB, of which 78,000 were revoked. A tenant made ten calls a second while two tokens were added and revoked. Each is one run.
+
+| Storage | Change | Calls with 503 | Longest |
+|---|---|---|---|
+| PostgreSQL | A gateway parses no revoked token again | 61 of 421 | 5.7 s |
+| PostgreSQL | That, and the new row is made outside the shared transaction, and written only if the old one's version stands | 38 of 380 | 3.7 s |
+
+The run on the built-in stores had not loaded the tokens after 150 s. We did not trace that, but each of the 85 parts has every store go through all of them.
+Refusing all tenants' calls at each change is worse than refusing a new token, so neither change was kept. Each step from the stores to a gateway's table still handles the whole set. A fix must pass only the changes, which on PostgreSQL needs a row for each token, and so a migration that 0.2.0 can't run beside.
+
 `TestTwoThousandTenantsMayReplaceTheirTokensEachQuarterForTenYears` is expected to fail.

@@ -13,6 +13,10 @@ What is left is that the holder of the enrolment token can take all the names th
 We considered giving a newcomer the place of an idle name. But an honest replica is idle too under a light load, so the holder could then also put out the honest replicas that are already there, which it can't now.
 It can also have its names do honest work until they matter. Only another secret can tell them apart: replace the token, or give the provers certificates.
 
+**No rule can end that.** `TestIdleNamesKeepOutNoHonestReplica`, which is expected to fail, has three hostile names and then an honest one. `TestReplicasBeyondTheLimitAreRefusedAndOtherProversAreNot` begins with the very same calls.
+If the fourth name displaces one in the first case, a hostile one displaces an honest one in the second, and in turn all of them.
+We also weighed an equal share for each address, and did not build it. It would hold back a single hostile host, if the scheduler's budgets of new names and of bytes were divided too. But it would let a holder with several addresses put out honest replicas that share one.
+
 **Test.** `TestProversInLeagueCannotKeepATaskFromAnHonestOne`, in which the request now takes 31 s.
 
 **Cost.** Idle provers may all work on one late task.

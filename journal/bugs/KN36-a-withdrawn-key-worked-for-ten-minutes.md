@@ -17,3 +17,4 @@ Nothing then tells a withdrawn key from a good one, so the gateway now does as i
 **Its cost** is availability: a longer outage stops the issuer's tenants, where before they could go on until their JWTs expired, for up to an hour. Accepted work goes on, and tokens with a secret are not affected.
 
 **What is left.** The same entry listed that a hostile prover can make work late. Until its time is up, such a prover looks like an honest one that is at work. Only giving every task to two provers would end that, at twice the cost, and two hostile ones would bring it back.
+`TestAProverThatTurnsHostileMakesNoWorkLate` is expected to fail. Its p99 is 130 s, and 22 s if the prover stays honest.

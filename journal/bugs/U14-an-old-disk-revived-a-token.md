@@ -1,6 +1,12 @@
 # A gateway with an old disk took a revoked token while there was no quorum
 
-**Since fixed** for gateways by [the lease](../lease.md), which also has the retired keys. `TestAGatewayWithAnOldDiskNeverTakesARevokedToken`, and the scenes `old-disk` and `old-store` of `test/promises/left-behind.py`, show it. A store or a prover from an old folder still trusts a retired authority until it reaches a gateway: SECURITY.md says so. The rest of this page is from before the lease.
+**Since fixed** for gateways by [the lease](../lease.md), which also has the retired keys. `TestAGatewayWithAnOldDiskNeverTakesARevokedToken`, and the scenes `old-disk` and `old-store` of `test/promises/left-behind.py`, show it. A store or a prover from an old folder still trusts a retired authority until it reaches a gateway: SECURITY.md says so.
+
+A gateway from an old folder also shows its status to a retired admin's token until it reaches the others. We tried refusing the status until a gateway has had its first lease, and `TestAGatewayWithNoLeaseShowsARetiredAdminsTokenNothing` then passed.
+We did not keep it. A gateway that restarts with no quorum holds the same bytes and hears the same, so its true admin would get no status either, just when that must say which store is missing. The test is expected to fail.
+For a retired authority no fix exists: its thief can answer as every gateway and store, and say that nothing has been retired. The old folder has nothing else to trust.
+
+The rest of this page is from before the lease.
 
 **Who found it.** An independent review of the fixes for revoked tokens and keys.
 
