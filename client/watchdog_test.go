@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,18 +25,22 @@ type remote struct {
 	bitsPerSecond int
 	handler       http.HandlerFunc
 
-	conns chan net.Conn
-	sent  atomic.Int64
+	changedTo atomic.Int64 // another rate, unless zero
+	closed    chan struct{}
+	conns     chan net.Conn
+	sent      atomic.Int64
 }
 
 func (r *remote) Addr() net.Addr { return new(net.TCPAddr) }
-func (r *remote) Close() error   { close(r.conns); return nil }
+func (r *remote) Close() error   { close(r.closed); return nil }
 
 func (r *remote) Accept() (net.Conn, error) {
-	if conn, ok := <-r.conns; ok {
+	select {
+	case conn := <-r.conns:
 		return thin{conn, r}, nil
+	case <-r.closed:
+		return nil, net.ErrClosed
 	}
-	return nil, net.ErrClosed
 }
 
 type thin struct {
@@ -46,7 +51,7 @@ type thin struct {
 func (c thin) Close() error { return c.Conn.Close() }
 
 func (c thin) Write(b []byte) (int, error) {
-	time.Sleep(time.Duration(8*len(b)) * time.Second / time.Duration(c.bitsPerSecond))
+	time.Sleep(time.Duration(8*len(b)) * time.Second / time.Duration(cmp.Or(c.changedTo.Load(), int64(c.bitsPerSecond))))
 	c.sent.Add(int64(len(b)))
 	return c.Conn.Write(b)
 }
@@ -62,13 +67,17 @@ func reach(t *testing.T, remotes ...*remote) *Client {
 		t.Fatal(err)
 	}
 	for i, r := range remotes {
-		r.conns = make(chan net.Conn)
+		r.conns, r.closed = make(chan net.Conn), make(chan struct{})
 		transport := c.gateways.all[i].others.Transport.(*http.Transport)
 		transport.MaxConnsPerHost = 1
 		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
-			r.conns <- far
-			return near, nil
+			select {
+			case r.conns <- far:
+				return near, nil
+			case <-r.closed: // net/http may still dial for a call that has ended
+				return nil, net.ErrClosed
+			}
 		}
 		server := &http.Server{Handler: r.handler, Protocols: transport.Protocols}
 		go server.Serve(r)
