@@ -20,7 +20,7 @@ We tried a bound that holds 82,000, with the fix of [AS4](AS4-tokens-within-thei
 | PostgreSQL | A gateway parses no revoked token again | 61 of 421 | 5.7 s |
 | PostgreSQL | That, and the new row is made outside the shared transaction, and written only if the old one's version stands | 38 of 380 | 3.7 s |
 
-The run on the built-in stores had not loaded the tokens after 150 s. We did not trace that, but each of the 85 parts has every store go through all of them.
+The run on the built-in stores had not loaded the tokens after 150 s. In a run with 40,000, each part of 256 KiB took up to 4 s: every store goes through all the tokens for it, and a call that takes over half a second is repeated at the next store.
 Refusing all tenants' calls at each change is worse than refusing a new token, so neither change was kept. Each step from the stores to a gateway's table still handles the whole set. A fix must pass only the changes, which on PostgreSQL needs a row for each token, and so a migration that 0.2.0 can't run beside.
 
 `TestTwoThousandTenantsMayReplaceTheirTokensEachQuarterForTenYears` is expected to fail.

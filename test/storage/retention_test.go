@@ -64,6 +64,12 @@ func TestRetention(t *testing.T) {
 			if e.Run(t, 0, &early, "audit", e.FromOutside(), "--model", e.model, "--to", decided[0].Format(time.RFC3339Nano)); early.Expired == 0 {
 				t.Errorf("an audit of the first period says %+v", early)
 			}
+			for _, archive := range []string{"--dir cluster", e.FromOutside()} {
+				var later audit.Report // whose IDs had expired outcomes in the first period
+				if e.Run(t, 0, &later, "audit", archive, "--model", e.model, "--from", decided[0].Add(time.Second).Format(time.RFC3339Nano)); later.Segments.First <= 1 {
+					t.Errorf("audit %s of the second period says %+v", archive, later)
+				}
+			}
 			if kind == "external" { // which covers both kinds
 				e.restoreWithExpiredIDs(t)
 			}
