@@ -218,7 +218,9 @@ def prepare(
 
         @functools.cache
         def miss(codes: int) -> Miss | None:
-            return probe.worst(save(written(replace(precision, doubt=codes))), tolerance / _UNSEEN)
+            """Each kind of room must do without the other: that of the marks, and that of the tolerance."""
+            tries = {codes: tolerance} | {_ROOM * codes: tolerance / _UNSEEN}
+            return next(filter(None, (probe.worst(save(written(replace(precision, doubt=k))), tries[k]) for k in reversed(tries))), None)
 
         if miss(0) and miss(_DOUBTS[-1]):
             return precision, miss(_DOUBTS[-1])
