@@ -37,3 +37,15 @@ An inner clamp is the file's own meaning, in the standard and in ONNX Runtime, s
 **Test.** `test_a_transformer_from_quantize_static_is_within_a_hundredth_of_onnx_runtime` failed in both formats. Two tests `OfBytes` in `rows_test.go` try the bounds on which soundness rests. `test_so_is_one_whose_nodes_onnx_runtime_fuses` is expected to fail.
 
 **Cost.** The tabular transformer's estimate rose by about 15%. Such a file gets a new commitment, of the importer's version 3, and only 0.2.0 computes its old one. Published versions stay as they are, and 0.2.0 verifies the new receipts.
+
+## Trees after PCA
+
+**How it showed.** With two or four columns of counts, 25 of 1,000 requests reached another leaf than in ONNX Runtime, with no mark.
+
+**Cause.** A tree splits midway between two training rows, and a row of whole numbers often lies exactly there. The order of the product's terms then decides.
+
+**Fix.** ONNX Runtime and NumPy both gave the bits of one fused multiply-add for each term, in order, on x86-64. A last layer of up to 8 × 8 weights before trees is now computed so. That made a row 1.4 times dearer with 2 columns and 2.3 times with 4, but 9 times with 16 and 20 times with 32. So a larger layer gets bounds, and marks. Marks alone took 2 to 25% of the requests with two columns ([WC4](WC4-a-forest-after-pca-marked-most-claims.md)).
+
+**Test.** `test_counts_reach_onnx_runtimes_leaves_after_pca` and `test_a_split_on_a_component_that_is_only_rounding_is_marked`. Both failed before.
+
+**Cost.** With 9 to 30 columns, 13 of 16 pipelines marked under 1%. A hundred deep trees on unscaled amounts marked 3%. The other two scaled one-hot columns and kept every component, so their trees split on pure rounding. One marked 77%, where 4% had been wrong, and the other was refused because all its samples were marked.

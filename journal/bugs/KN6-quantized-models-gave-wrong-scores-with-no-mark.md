@@ -26,4 +26,4 @@ The search had three more gaps. It confirmed only 256 suspects, left out most sa
 
 **Test.** `test_quantized_marks.py` runs the 68 tests of hard requests with `bits=` again. 42 failed before, and none does. Its `JumpsTest` holds ordinary classifiers to 16 bits and under 1% of marks. Both tests of `LargeModelsTest` failed before.
 
-**Cost.** Up to 3,000 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value, and an `ArgMax` three. With `bits="auto"`, 6 of the tests' 39 exports are now kept in floats, and so is a language model that ends in an `ArgMax`.
+**Cost.** Up to 3,000 more runs of both files for each precision that is tried. A marked function costs two more lookups for each value, and an `ArgMax` three. With `bits="auto"`, 6 of the tests' 39 exports are now kept in floats, and so is a language model that ends in an `ArgMax`. DINOv2 was 1.4% off in the search, and now takes the finest precision, with a file twice as large. Preparing a trained network took about twice as long on a crowded machine, and six times for DINOv2.

@@ -1,6 +1,7 @@
 """Ordinary models and samples, which prepare must take."""
 
 import unittest
+import warnings
 
 import numpy as np
 import onnx
@@ -12,6 +13,7 @@ from skl2onnx import to_onnx
 from sklearn.decomposition import PCA
 from sklearn.ensemble import RandomForestRegressor
 from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
 
 import sliceproof
 import test_fidelity
@@ -23,6 +25,13 @@ class OrdinaryTest(test_fidelity.FidelityTest):
     def test_a_constant_may_be_cast_like_an_input(self) -> None:
         for kind in (np.int64, np.float64):
             self.faithful(model("(float[N, 3] x) => (float[N, 3] y) { c = CastLike(two, x) y = Mul(x, c) }", two=kind(2)), {"x": normal(5, 3)})
+
+    def test_a_float_may_be_cast_to_a_double_to_find_its_infinities(self) -> None:
+        """As PyTorch's TorchScript exporter writes nan_to_num."""
+        text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { r = Div(a, b) d = Cast<to = 11>(r) i = IsInf(d) y = Where(i, seven, r) }"
+        self.prepare(model(text, seven=f32(7)), {"a": normal(9, 1), "b": normal(9, 1)})
+        rows = {"a": f32([[1], [-1], [3], [3e38], [3e38]]), "b": f32([[0], [0], [2], [1], [0.5]])}
+        self.assertFalse(self.right_or_marked(rows, 0).any())
 
     def test_classes_need_not_be_sorted(self) -> None:
         graph, x = model('(float[N, 2] x) => (float[N, 2] y) { y = ai.onnx.ml.ZipMap<classlabels_strings = ["ok", "fraud"]>(x) }'), normal(9, 2)
@@ -52,6 +61,21 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         x = f32(np.c_[random.lognormal(7, 1, 600).round(-1), random.integers(18, 80, 600)])
         fitted = make_pipeline(PCA(), RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
         self.assertEqual(self.prepare(to_onnx(fitted, x[:1]), {"X": x[400:]}).saturated, 0)
+
+    def forest_after_pca(self, x: np.ndarray) -> float:
+        """Holds new rows to be right or marked, and returns the share that is marked."""
+        fitted = make_pipeline(StandardScaler(), PCA(), RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
+        self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]}, tolerance=1)
+        return self.right_or_marked({"X": x[400:]}, 1e-5).mean()
+
+    def test_counts_reach_onnx_runtimes_leaves_after_pca(self) -> None:
+        for columns, values in (2, 30), (4, 5), (8, 2), (12, 5):
+            with self.subTest(columns):
+                self.assertLess(self.forest_after_pca(f32(random.integers(0, values, (1000, columns)))), 0.01)
+
+    def test_a_split_on_a_component_that_is_only_rounding_is_marked(self) -> None:
+        with warnings.catch_warnings(action="ignore"):
+            self.forest_after_pca(f32(np.eye(10)[random.integers(0, 10, (1000, 3))].reshape(-1, 30)))
 
     def test_a_file_grows_with_its_categories_and_not_their_square(self) -> None:
         text = f"(int64[N] x) => (float[N, 1] y) {{ h = ai.onnx.ml.OneHotEncoder<cats_int64s = {list(range(500))}>(x) y = MatMul(h, w) }}"

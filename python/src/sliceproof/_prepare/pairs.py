@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from .functions import div, less
-from .graph import Array, Tensor, Value, add, mul, sub, where
+from .graph import Array, Tensor, Value, add, mul, sub, take, where
 from .graph import elementwise as apply
 
 Pair = tuple[Value, Value]
@@ -66,6 +66,17 @@ def product(x: Pair, gain: Pair) -> Pair:
     high, low = gain
     rough, rest = _two_product(x[0], high)
     return _corrected(rough, add(add(mul(x[0], low), mul(x[1], high)), rest))
+
+
+def fused_sum(x: Value, weights: Array) -> Value:
+    """Adds the products along the last axis in order, with one rounding for each, as a fused multiply-add has."""
+    products = _two_product(x, weights)
+    y = take(products[0], [0], -1)
+    for i in range(1, weights.shape[-1]):
+        rough, rest = (take(part, [i], -1) for part in products)
+        y, dropped = _two_sum(y, rough)
+        y = _corrected(y, add(dropped, rest))[0]
+    return y
 
 
 def root(x: Value) -> Value:

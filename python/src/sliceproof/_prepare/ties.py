@@ -40,6 +40,7 @@ _ERRORS: dict[str, tuple[float, float]] = {
 _RANGES = {"Sigmoid": (0, 2), **dict.fromkeys(("Erf", "Sin", "Cos"), (-1, 1))}
 _FLAT = {"Sigmoid": 18, "Tanh": 10}
 _AGREED_POWER = 2**16  # Engines agree in every bit of the logarithms of the powers of two up to this.
+_MAX_IN_ORDER = 8  # rows or columns of a layer. With 16, it would make a forest ten times dearer
 _CHOICES = {"Max", "Min", "ReduceMax"}
 
 
@@ -50,9 +51,7 @@ def guards(results: Sequence[Tensor]) -> list[Tensor]:
     tensors, found = g.ancestors(results), []
     counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
     counted -= {test for t in tensors for test in _segment_tests(t)}
-    layers = [t for t in tensors if _is_layer(t)]
-    # The last layers, and then what they bound. A forest has so many thresholds that a quarter of all requests may be near one.
-    summed = set(layers) - set(g.ancestors([t.source for t in tensors if t.op == "Features"] + [t.source for t in layers]))
+    summed = _last_layers(tensors) - layers_in_order(results)  # and then what they bound
     for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
         is_near, is_summed = any(x in bounds for x in t.tensors), not summed.isdisjoint(t.tensors)
         if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
@@ -68,6 +67,20 @@ def guards(results: Sequence[Tensor]) -> list[Tensor]:
             (features if t.op == "Features" else bounds)[t] = g.noted(functools.partial(_bounds, t, bounds), double, t.origin)
             pedigrees[t] = g.noted(functools.partial(_pedigree, t, pedigrees), double, t.origin)
     return found
+
+
+def _last_layers(tensors: Sequence[Tensor]) -> set[Tensor]:
+    layers = [t for t in tensors if _is_layer(t)]
+    return set(layers) - set(g.ancestors([t.source for t in layers]))
+
+
+def layers_in_order(results: Sequence[Tensor]) -> set[Tensor]:
+    """Finds the small layers before trees. With so few terms, a quarter of all requests may be near one of a forest's thresholds.
+
+    So these get no bounds, and are computed as ONNX Runtime does."""
+    tensors = g.ancestors(results)
+    before_trees = _last_layers(tensors).intersection(g.ancestors([t for t in tensors if t.op == "Features"]))
+    return {t for t in before_trees if max(t.args[1].shape) <= _MAX_IN_ORDER}
 
 
 def _is_layer(t: Tensor) -> bool:
