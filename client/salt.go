@@ -1,11 +1,13 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,11 +53,27 @@ func ReadSaltKey(path string) (*SaltKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseSaltKey(path, text)
+}
+
+func parseSaltKey(name string, text []byte) (*SaltKey, error) {
 	key, err := hex.DecodeString(strings.TrimSpace(string(text)))
 	if err != nil || len(key) != len(SaltKey{}) {
-		return nil, fmt.Errorf("%s is not a salt key, which is 64 hex digits", path)
+		return nil, fmt.Errorf("%s is not a salt key, which is 64 hex digits", name)
 	}
 	return (*SaltKey)(key), nil
+}
+
+// GatewaysSaltKey returns the key of the salts that the gateways add to the tenant's requests that come with none.
+// Only a receipt that verifies with such a salt proves it.
+func (c *Client) GatewaysSaltKey(ctx context.Context) (key *SaltKey, _ error) {
+	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/salt-key", owed: true, expected: ErrNotFound, check: func(a *answer) (err error) {
+		if key, err = parseSaltKey("the answer", a.body); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnverified, err)
+		}
+		return nil
+	}})
+	return key, err
 }
 
 // OpenSaltKey reads a key's file, and first makes it if there is none. It never replaces

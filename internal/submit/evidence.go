@@ -31,15 +31,12 @@ func (r *run) oldLine(line Line) (Line, bool) {
 	return old, scored && (old.Fingerprint == nil || *old.Fingerprint == *line.Fingerprint && old.ModelName == line.ModelName)
 }
 
-// keepResult keeps a refusal or a failure from taking the place of the same request's line in the file of results.
+// keepResult holds the operator to the same request's result in the file of results.
 func (r *run) keepResult(line Line, err error) error {
-	switch _, scored := r.oldLine(line); {
-	case !scored || ending(err) == "" || r.AcceptNewLog:
-		return err
-	case r.doubts(err):
+	if _, scored := r.oldLine(line); scored && r.doubts(err) {
 		return disowned(r.Results, err)
 	}
-	return fmt.Errorf("%s has a result for that ID, so keep that file and name another. The network now says: %v", r.Results, err)
+	return err
 }
 
 // keepVersion returns an error if the answer to a submission gives the ID to another version than the one whose result the folder
@@ -106,9 +103,9 @@ func (r *run) disbelieve(line Line, err error) error {
 
 // findInLog settles the refusal of a request whose receipt the folder has. The refusal may be honest, since the receipt doesn't
 // say by what name the model was asked for. It takes nothing back if the log holds the result, whose inclusion file is then kept.
-func (r *run) findInLog(ctx context.Context, line Line, kept *receipt.Result, refusal error) error {
+func (r *run) findInLog(ctx context.Context, request *receipt.Request, kept *receipt.Result, refusal error) error {
 	_, err := r.fetch(ctx, client.Submission{
-		ID: line.ID, ModelName: line.ModelName, Model: kept.Model, InputCommitment: kept.InputCommitment, Fingerprint: *line.Fingerprint, Decided: true,
+		ID: request.ID, ModelName: request.Model, Model: kept.Model, InputCommitment: kept.InputCommitment, Fingerprint: request.Fingerprint(), Decided: true,
 	})
 	if errors.Is(err, client.ErrUnverified) || r.doubts(err) {
 		return disowned(r.Out, errors.Join(refusal, err))

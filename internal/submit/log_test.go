@@ -298,10 +298,51 @@ func TestACorrectedClaimIsOnlyAConflict(t *testing.T) {
 		again.Results, again.Input = first.Results, bytes.NewReader(must(c.request.MarshalJSON()))
 		again.Config.Pinned["other"] = again.Config.Pinned[corrected.Model]
 		must(first.Run(t.Context()))
+		keepsItsResults(t, name, again)
+		again.Results, again.Input = filepath.Join(t.TempDir(), "other.jsonl"), bytes.NewReader(must(c.request.MarshalJSON()))
 		if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
 			t.Errorf("%s: %v, and the refusals %v", name, err, summary.Refusals)
 		}
 	}
+}
+
+// keepsItsResults runs a job that must stop, accuse nobody, and leave its file of results as it is.
+func keepsItsResults(t *testing.T, name string, j submit.Job) {
+	t.Helper()
+	before := must(os.ReadFile(j.Results))
+	_, err := j.Run(t.Context())
+	after := must(os.ReadFile(j.Results))
+	if err == nil || errors.Is(err, submit.ErrEvidence) || !strings.Contains(err.Error(), "keep that file") || !bytes.Equal(before, after) {
+		t.Errorf("%s: %v, and the results are %s", name, err, after)
+	}
+}
+
+func TestOnlyTheSameRequestsScoreReplacesAScore(t *testing.T) {
+	honest := operator(t, history(0), signers, nil)
+	after := func(again submit.Job) submit.Job {
+		first := job(t, honest, key, again.Out, 0)
+		first.Results, first.NoReceipts = again.Results, again.NoReceipts
+		must(first.Run(t.Context()))
+		return again
+	}
+	corrected := *proved().requests[1]
+	corrected.ID = "0"
+	j := job(t, honest, key, t.TempDir())
+	j.Input = bytes.NewReader(must(corrected.MarshalJSON()))
+	keepsItsResults(t, "another request's receipt", after(j))
+
+	j = job(t, honest, key, t.TempDir(), 0)
+	j.Config.Pinned["fraud"] = []receipt.Digest{{1}}
+	keepsItsResults(t, "another version's receipt", after(j))
+
+	j = job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, t.TempDir(), 0)
+	j.NoReceipts, j.AcceptNewLog = true, true
+	keepsItsResults(t, "a refusal under a new log", after(j))
+
+	j = job(t, honest, key, t.TempDir(), 0)
+	old := submit.Line{ID: "0", Tenant: "alice", Model: new(proved().card.Commitment()), ModelName: "fraud", Fingerprint: new(corrected.Fingerprint())}
+	must(0, os.WriteFile(j.Results, must(json.Marshal(old)), 0o600))
+	keepsItsResults(t, "an ID that has expired, with other values", j)
 }
 
 func TestWithNoKeyARefusalStillReplacesNoScore(t *testing.T) {

@@ -180,8 +180,8 @@ func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item)
 	if p.summary.Verified < kept {
 		return fmt.Errorf("%w: %s has results of lines that the network now says have failed: keep that folder, and use another", client.ErrUnverified, r.Out)
 	}
-	if p.summary.Verified < r.scoredLines[p.job.ID] && !r.AcceptNewLog {
-		return fmt.Errorf("%s has results of lines that now have none, so keep that file and name another", r.Results)
+	if p.summary.Verified < r.scoredLines[p.job.ID] {
+		return fmt.Errorf("%s has results of lines that now have none, so keep that file and name another with --results", r.Results)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

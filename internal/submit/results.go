@@ -70,8 +70,11 @@ func ending(err error) (words string) {
 	return words
 }
 
-// record notes how a request ended, unless err is one that stops the job.
+// record notes how a request ended, unless err is one that stops the job. Any error does that would take the place of a score.
 func (r *run) record(line Line, result *receipt.Result, resumed bool, err error) error {
+	if _, scored := r.scored[line.ID]; scored && ending(err) != "" {
+		err = r.errScored("it would get none: " + err.Error())
+	}
 	if err != nil && ending(err) == "" {
 		return fmt.Errorf("request %s: %w", line.ID, err)
 	}
@@ -80,6 +83,10 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	r.lines[line.Index] = r.summary.count(line, result, resumed, err)
 	r.advance(1)
 	return nil
+}
+
+func (r *run) errScored(now string) error {
+	return fmt.Errorf("%s has a result for that ID, so keep that file and name another with --results. Now %s", r.Results, now)
 }
 
 // advance says that so many more requests have ended. It needs r.mu.

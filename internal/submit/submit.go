@@ -4,7 +4,8 @@
 // verified result on disk, from a version that is pinned for its model. A run trusts nothing that an
 // earlier one wrote. It verifies each kept receipt against the request as it is now, sends every other
 // request, and writes the results afresh. Nothing is scored twice, because a request has the same ID
-// and salt each time.
+// and salt each time. A score in the file of results gives way only to the same request's score: a run that would
+// put anything else there stops.
 //
 // A run that is resumed without its salt key spends no ID under another. A folder keeps to the key that it was begun
 // with. Into a new folder nothing is sent if some IDs are spent, and none of them on the same claim under this key.
@@ -117,6 +118,7 @@ type run struct {
 	Job
 	input       *input // nil if the results are only collected
 	client      *client.Client
+	gatewaysKey func() (*client.SaltKey, error)
 	folder      *receiptdir.Writer
 	verifier    receipt.Verifier
 	busy        busyWatch
@@ -204,6 +206,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	}
 	r.lines = make([]Line, input.count)
 	group, scoring := errgroup.WithContext(ctx)
+	r.gatewaysKey = sync.OnceValues(func() (*client.SaltKey, error) { return r.client.GatewaysSaltKey(scoring) })
 	saving, stopSaving := context.WithCancel(scoring)
 	group.Go(func() error { return r.acceptances.keepSaving(saving) })
 	group.Go(func() error { defer stopSaving(); return r.scoreAll(scoring, input) })
@@ -241,12 +244,15 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			if logged || err != nil {
 				return r.record(line, kept, logged, err)
 			}
+			if old, same := r.oldLine(line); kept == nil && old.Fingerprint != nil && !same { // a retention may have freed the ID
+				return r.record(line, nil, false, r.errScored("it has other values, another salt or another model"))
+			}
 			submission, err := r.client.Submit(ctx, request)
 			if err := r.keepVersion(line, kept, submission, err); err != nil {
 				return r.record(line, nil, false, err)
 			}
 			if kept != nil && r.doubts(err) {
-				return r.record(line, kept, true, r.findInLog(ctx, line, kept, err))
+				return r.record(line, kept, true, r.findInLog(ctx, request, kept, err))
 			}
 			if err != nil {
 				return r.record(line, nil, false, r.disbelieve(line, err))
@@ -271,6 +277,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 // kept returns what the folder's receipt proves of a request. It returns nil if there is
 // none, or if it is damaged and so has to be fetched again. A sound receipt of something
 // else is never replaced. logged says that the receipt needs no inclusion file, or has one.
+// A request that another program sent first, with no salt, is given the one that the gateways added.
 func (r *run) kept(ctx context.Context, request *receipt.Request) (_ *receipt.Result, logged bool, _ error) {
 	file, inclusion := r.folder.Receipt(ctx, receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID})
 	version, err := receipt.NamedModel(file)
@@ -284,6 +291,18 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (_ *receipt.Re
 		if _, err := r.verifier.Verify(file, expect); err != nil {
 			return nil, false, nil
 		}
+		if len(request.Salt) > 0 {
+			return nil, false, fmt.Errorf("%w: %w", errOtherReceipt, mismatch)
+		}
+		key, err := r.gatewaysKey()
+		if err == nil {
+			request.Salt, expect.Request = key.Salt(r.Config.Tenant, request.ID), request
+			result, mismatch = r.verifier.Verify(file, expect)
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return nil, false, err
+		}
+	}
+	if mismatch != nil {
 		return nil, false, fmt.Errorf("%w: %w", errOtherReceipt, mismatch)
 	}
 	if err := r.Config.Pinned.Check(request.Model, version); err != nil {

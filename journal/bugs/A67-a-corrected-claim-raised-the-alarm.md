@@ -10,4 +10,4 @@ An independent tester found this bug at dfa11fa.
 
 **Test.** `TestACorrectedClaimIsOnlyAConflict`.
 
-**Cost.** Those lines are 80 bytes longer. With `--no-salt` a fingerprint confirms a guess of its claim, as a receipt would. The corrected claim's line then has the conflict, in place of the old values' score.
+**Cost.** Those lines are 80 bytes longer. With `--no-salt` a fingerprint confirms a guess of its claim, as a receipt would. The corrected claim's line then had the conflict, in place of the old values' score, until YL2.

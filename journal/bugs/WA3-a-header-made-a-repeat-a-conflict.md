@@ -10,4 +10,4 @@ An independent test of the fixes to access found this. No release had it.
 
 **Test.** `TestARequestWithNoSaltConfirmsNoGuess`, in `internal/gateway`.
 
-**Cost.** Our clients still need the gateways' salt key to send a job again that `curl` sent first, and `submit` to check such a receipt in a later run.
+**Cost.** Our clients still need the gateways' salt key to send a job again that `curl` sent first. So did `submit`, to check such a receipt in a later run, until YL1.

@@ -47,7 +47,7 @@ func TestSubmit(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"FullDisk": s.fullDisk, "DamagedFolder": s.damagedFolder, "Pipe": s.pipe, "EditedInput": s.editedInput,
 		"TwoRunsInOneFolder": s.twoRuns, "OtherReceiptsDoNotPass": s.otherReceipts, "IDsThatDifferInCase": s.idCase,
-		"KeepsSecretsOut": s.secrets, "ARunThatWaitsSendsAhead": s.sendsAhead,
+		"KeepsSecretsOut": s.secrets, "ARunThatWaitsSendsAhead": s.sendsAhead, "ClaimsThatAGatewaySalted": s.gatewaySalted,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -339,6 +339,25 @@ func (s *submitter) otherReceipts(t *testing.T) {
 	s.Run(t, 1, nil, args)
 	if !bytes.Equal(kept, s.Read("other/"+receiptdir.ListFile)) {
 		t.Error("the receipts were changed")
+	}
+}
+
+func (s *submitter) gatewaySalted(t *testing.T) {
+	s.input(t, "bare", 3, func(i int, r *receipt.Request) {
+		if r.Model, r.Salt = "fraud", nil; i < 2 {
+			s.Request(t, 0, 202, "PUT", r.ID, string(e2e.Must(r.MarshalJSON())))
+		}
+	})
+	// The first run has no log's key, so the second has to fetch the inclusion files.
+	logged := s.args("bare.jsonl", "bare")
+	unlogged := strings.Replace(logged, "--dir cluster", fmt.Sprintln("--gateway", s.Layout.Gateways[0], "--token", s.Layout.Tenants["insurer-01"]), 1)
+	s.Run(t, 0, nil, unlogged, "--no-salt")
+	results := s.Read("bare/results.jsonl")
+	for _, resumed := range []int{0, 3} {
+		var summary submit.Summary
+		if s.Run(t, 0, &summary, logged, "--no-salt"); summary.Resumed != resumed || !bytes.Equal(results, s.Read("bare/results.jsonl")) {
+			t.Errorf("%d were resumed, and the results are %s", summary.Resumed, s.Read("bare/results.jsonl"))
+		}
 	}
 }
 
