@@ -14,9 +14,10 @@ A 429 says that the ID is free, so it takes a read of the stores, and a tenant t
 That is worse than with the lobby alone, when 445,000 got 429 and 131,000 got 503. A tenant's connections now become its own before they wait for its turn, and probably fill its memory sooner. [Waiting for room](../refusals.md#five-more-causes) has since ended nearly all of the 503s, and none of the time-outs.
 [Refusing all but one of those who would wait](../refusals.md#one-waits-and-the-rest-are-refused) then left 5 and 15% with no answer. Nine in ten of those were new connections that a gateway closed, probably because its lobby was full.
 
-**The last 503s.** A `PUT` whose tenant had no room at all was told busy only once the gateway had noticed a flood, and only if its body was short and another call was waiting. Now it always is, at its connection's cost.
-In the flood `puts-http1`, 1,201 of 35,523 calls got 503 before, in 45 s, and none of 18,232 after, in 25 s. `TestAPutWithNoRoomAtAllIsBusy` fails without that. If the stores are away, such a call now waits up to 4 s for its 503.
-[The calls with no answer](../refusals.md#what-the-open-floods-have-in-common) remain.
+**Fewer 503s.** A `PUT` whose tenant had no room at all was told busy only once the gateway had noticed a flood, and only if its body was short and another call was waiting. Now it always is, at its connection's cost.
+In the flood `puts-http1`, 1,201 of 35,523 calls got 503 before, and none of 38,905 after. `TestAPutWithNoRoomAtAllIsBusy` fails without that. If the stores are away, such a call now waits up to 4 s for its 503.
+[The calls with no answer](../refusals.md#what-the-open-floods-have-in-common) remain. In the first scene, squeezed onto five cores, 277,651 calls then got 429, 149,689 no answer, and 1,665 got 503. Those may be known IDs that were sent again; I did not trace them.
+An `infer` has its ID in its body, so one that has no room still gets 503: 92,059 did in the flood `infers-rows`.
 
 **Fixes that failed.** See G1's page.
 

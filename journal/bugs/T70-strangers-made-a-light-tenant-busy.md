@@ -10,3 +10,4 @@ This bug is open. An independent tester found it in the last check of the promis
 
 **Test.** The scene `strangers` of the second checker. `make check-promises` runs it, and expects it to fail.
 It passes on an AMD EPYC, most lately with all of 191 requests accepted. But [so does release 0.1.0](../refusals.md) there, so nothing shows that a change has fixed it.
+It passed again on five cores of a Xeon, as G23's flood did three times, so there was no failure to trace.
