@@ -111,7 +111,7 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 				con.note("warning: the new cluster gets no master key, since the old one's keys can't be read (%v). If that had one, add --master-key.", err)
 			}
 		}
-		if err := access.Recall(ctx, plan.From); err != nil {
+		if err := access.Recall(ctx, &plan); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
 		}
 		if plan.FromTenants, err = access.Tenants(ctx, plan.From); err != nil {

@@ -9,14 +9,18 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/lease"
+	"github.com/sliceproof/sliceproof/internal/grant"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/vault"
 )
 
-// Recall adds to an old cluster's layout, in memory, the restrictions that its cluster.json lacks.
-func Recall(ctx context.Context, old *deploy.Layout) error {
-	return remember(old, copiesOf(ctx, old, true))
+// Recall adds to a plan's old layout, in memory, the restrictions that its cluster.json lacks. The new folder gets the erasures,
+// since the old one may be gone by the time of a restore.
+func Recall(ctx context.Context, plan *deploy.Plan) error {
+	known := copiesOf(ctx, plan.From, true)
+	plan.FromErasures = store.Erasing(known.Erased()...)
+	return remember(plan.From, known)
 }
 
 // Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
@@ -34,7 +38,7 @@ func Inherited(ctx context.Context, dir string, backup *store.Contents) (none st
 	all.Merge(backup.Tokens)
 	if known, err := ledger(old, all); err == nil {
 		works := map[string]bool{}
-		for _, g := range known.All {
+		for _, g := range append(known.All, grant.All(hashesOf(old), &store.Tokens{})...) { // the folder may have the only copy of a token
 			works[g.Tenant] = works[g.Tenant] || !g.IsRevoked(all)
 		}
 		for tenant, token := range l.Tenants {

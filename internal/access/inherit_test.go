@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -25,7 +26,7 @@ func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
 	check := func(left string) {
 		old := must(deploy.Load(c.Dir))
 		inherited, _ := Inherited(t.Context(), next, &store.Contents{Cluster: id})
-		if must(0, Recall(t.Context(), old)); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
+		if must(0, Recall(t.Context(), &deploy.Plan{From: old})); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
 			t.Errorf("with %s left, it inherits %v, and %q are erased", left, inherited, old.Erased)
 		}
 	}
@@ -75,5 +76,30 @@ func TestTheUsersCopyHasOnlyWhatAGatewayCanChange(t *testing.T) {
 	}
 	if revoked := must(kept("c")).Revoked; len(revoked) != 1 || !revoked["hash"] {
 		t.Error("it has", revoked)
+	}
+}
+
+func TestAMoveKeepsAnErasureThoughTheOldFolderIsGone(t *testing.T) {
+	c, next := start(t), t.TempDir()
+	must(add(t, c.Dir, "acme", api.LimitsChange{}))
+	backup := &store.Contents{Cluster: must(deploy.LoadAdmin(c.Dir)).Cluster, Taken: time.Now(), Tokens: *must(tellStores(t.Context(), c.Dir, store.Tokens{}))}
+	must(0, EraseTenant(t.Context(), c.Dir, "acme"))
+	plan := deploy.Plan{From: must(deploy.Load(c.Dir)), Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}
+	must(0, Recall(t.Context(), &plan))
+	plan.From.Dir += "-elsewhere"
+	must(deploy.Init(next, plan))
+	if erased := new(must(Remembered(next, backup))).Erased(); !slices.Equal(erased, []string{"acme"}) {
+		t.Errorf("a restore would erase %q", erased)
+	}
+}
+
+func TestATenantThatWasAddedAgainKeepsItsNewTokenInAMove(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	backup := &store.Contents{Cluster: must(deploy.LoadAdmin(c.Dir)).Cluster}
+	must(0, RevokeTenant(t.Context(), c.Dir, "insurer-01"))
+	must(0, deploy.Edit(c.Dir, func(l *deploy.Layout) error { l.Tenants["insurer-01"] = "one that only the folder knows"; return nil }))
+	must(deploy.Init(dir, deploy.Plan{From: must(deploy.Load(c.Dir)), FromTenants: []string{"insurer-01"}, Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}))
+	if _, ended := Inherited(t.Context(), dir, backup); len(ended) > 0 {
+		t.Error("the restore would revoke", ended)
 	}
 }

@@ -193,6 +193,15 @@ func RevokeAgain(ctx context.Context, dir string) error {
 	return cmp.Or(waitOut(ctx, store.LeaseEnd), unread)
 }
 
+// hashesOf returns those of the tokens that a folder has, by their tenants.
+func hashesOf(l *deploy.Layout) map[string]string {
+	hashes := map[string]string{}
+	for tenant, token := range l.Tenants {
+		hashes[tenant] = cluster.HashToken(token)
+	}
+	return hashes
+}
+
 // Working names the tokens that work in a cluster whose stores have some changes.
 func Working(dir string, changes *store.Tokens) []string {
 	names, first := []string{}, map[string]string{}
@@ -201,9 +210,7 @@ func Working(dir string, changes *store.Tokens) []string {
 	} else if known, err := ledger(l, changes); err == nil {
 		changes = known.Tokens
 	} else { // as on a store's host
-		for tenant, token := range l.Tenants {
-			first[tenant] = cluster.HashToken(token)
-		}
+		first = hashesOf(l)
 	}
 	for _, g := range grant.All(first, changes) {
 		switch {

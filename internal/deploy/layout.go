@@ -64,6 +64,8 @@ type Plan struct {
 	// tokens, and its log goes on under a new key. The new stores serve nobody until they have been restored.
 	From        *Layout
 	FromTenants []string
+	// FromErasures are the entries of From.Revoked that outlast its tokens and keys.
+	FromErasures map[string]bool
 }
 
 // DefaultHot is the default of cluster.Cold.Hot.
@@ -239,7 +241,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 	}
 	marker := cluster.FoundingMarker
 	if p.From != nil {
-		marker, l.RetiredMasterKeys = cluster.AwaitingMarker, p.From.RetiredMasterKeys
+		marker, l.RetiredMasterKeys, l.Revoked = cluster.AwaitingMarker, p.From.RetiredMasterKeys, p.FromErasures
 		l.From, l.Erased, l.Limits, l.RetiredLogKeys = p.From.Dir, p.From.Erased, p.From.Limits, strings.Split(p.From.LogKeys(), ",")
 	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l, p.MasterKeys)
