@@ -5,6 +5,7 @@ package vault
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -42,6 +43,13 @@ func retiredEntry(key keyring.Key) string {
 
 // Rewrap puts the ring under another master key, and begins a generation that no earlier ring can read, in one step. No data is rewritten.
 func (v *Vault) Rewrap(ctx context.Context, master keyring.Key) error {
+	known, err := v.Tokens(ctx, store.Tokens{})
+	if err != nil {
+		return err
+	}
+	if known.Revoked[retiredEntry(master)] {
+		return errors.New("the stores know that master key as retired, and it must read nothing later: run `keys replace master-key` with another")
+	}
 	return v.change(ctx, func(ring *keyring.Ring, _ keyring.Key) store.Keyring { return ring.Renewed().Wrap(master) })
 }
 

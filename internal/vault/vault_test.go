@@ -222,6 +222,17 @@ type robbed struct {
 
 func (r robbed) Keyring(context.Context, store.Keyring) (store.Keyring, error) { return r.ring, nil }
 
+func TestTheRingNeverGoesBackUnderARetiredMasterKey(t *testing.T) {
+	ctx, below, _ := start(t)
+	old, next := keyring.NewKey(), keyring.NewKey()
+	operator := New(below, func() []keyring.Key { return []keyring.Key{old, next} })
+	must(0, operator.Rewrap(ctx, next))
+	must(0, operator.AnnounceRetired(ctx, next))
+	if err := operator.Rewrap(ctx, old); err == nil || must(operator.StoredRing(ctx)).Master() != next {
+		t.Error("going back ended with", err)
+	}
+}
+
 func TestAnOldRingReadsNothingThatIsWrittenUnderANewMasterKey(t *testing.T) {
 	ctx, below, version := start(t)
 	old, next := keyring.NewKey(), keyring.NewKey()
