@@ -58,20 +58,50 @@ func TestAnArchiverOfAnyNameIsNoStandby(t *testing.T) {
 	expect(t, nil, pair.Primary, pair.Standby)
 }
 
+// addStandby starts a second one, which is named far.
+func addStandby(t *testing.T, primary, first servers.Database) servers.Database {
+	far := servers.Database{Dir: first.Dir + "-2", Host: first.Host, Port: must(deploy.FreePort())}
+	check(far.Clone(primary))
+	t.Cleanup(must(servers.Start(far.Argv("cluster_name=far"), far.Dir+".log")))
+	check(primary.Await(t.Context(), `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
+	check(far.Await(t.Context(), `SELECT true`))
+	return far
+}
+
+func TestAStandbyThatTheURLLacksStopsNoCommit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "YX2")
+	pair := startPair(t.TempDir())
+	t.Cleanup(pair.Stop)
+	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Primary, pair.Standby)+"&connect_timeout=60", postgres.Trust{}))
+	defer db.Pool.Close()
+	addStandby(t, pair.Primary, pair.Standby)
+	if err := db.Commit(t.Context(), func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAListedStandbyThatIsAsynchronousIsRefused(t *testing.T) {
 	pair := ownPair(t)
 	config, ctx := newConfig(t, pair.Primary), t.Context()
-	far := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
-	check(far.Clone(pair.Primary))
-	t.Cleanup(must(servers.Start(far.Argv("cluster_name=far"), far.Dir+".log")))
-	check(pair.Primary.Await(ctx, `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
-	check(far.Await(ctx, `SELECT true`))
+	far := addStandby(t, pair.Primary, pair.Standby)
 	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby, far, pair.Standby) + "&connect_timeout=60"
 	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "FIRST 1 (walreceiver, far)": nil, "*": nil} {
 		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
 		if err := open(t, config).Found(ctx); !errors.Is(err, want) {
 			t.Errorf("with %s, the refusal is %v", names, err)
 		}
+	}
+	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
+	check(far.Await(ctx, `SELECT pg_has_role('sliceproof', 'pg_read_all_stats', 'USAGE')`))
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, far) + "&connect_timeout=60"
+	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "far": nil, "*": nil} {
+		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
+		db := must(postgres.Open(config.External.Database, postgres.Trust{}))
+		if err := db.CheckListed(ctx); !errors.Is(err, want) {
+			t.Errorf("with %s, and only the far standby listed, the refusal is %v", names, err)
+		}
+		db.Pool.Close()
 	}
 }
 

@@ -92,7 +92,7 @@ func (db *DB) CheckListed(ctx context.Context) error {
 	if db.trust.Trial || db.hosts == 1 {
 		return nil
 	}
-	before, err := db.countConfirming(ctx)
+	before, err := db.confirming(ctx)
 	if err != nil {
 		return nil
 	}
@@ -103,27 +103,44 @@ func (db *DB) CheckListed(ctx context.Context) error {
 			return fmt.Errorf("%w, since fsync is off on the standby %s", ErrUnsafe, standby.address)
 		}
 	}
-	// One may have joined or left meanwhile.
-	if after, err := db.countConfirming(ctx); err == nil && len(listed) > max(before, after) {
+	after, err := db.confirming(ctx) // one may have joined or left meanwhile
+	if left := min(leftOut(listed, before), leftOut(listed, after)); err == nil && left > 0 {
 		slices.Sort(addresses)
-		return fmt.Errorf("%w (%d of %s): name each in synchronous_standby_names, or take it out of the URL",
-			ErrAsynchronous, len(listed)-max(before, after), strings.Join(addresses, ", "))
+		return fmt.Errorf("%w (%d of %s): name each in synchronous_standby_names, or take it out of the URL", ErrAsynchronous, left, strings.Join(addresses, ", "))
 	}
 	return nil
 }
 
-// countConfirming returns how many of the primary's standbys may confirm a commit.
-func (db *DB) countConfirming(ctx context.Context) (int, error) {
+// confirming returns those of the primary's standbys that may confirm a commit.
+func (db *DB) confirming(ctx context.Context) ([]sender, error) {
 	var now Settings
 	var senders []sender
 	err := db.Pool.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, "0/0").Scan(append([]any{&senders}, now.fields()...)...)
-	return len(slices.DeleteFunc(senders, func(w sender) bool { return !now.isStandby(w) || !now.mayConfirm(w) })), err
+	return slices.DeleteFunc(senders, func(w sender) bool { return !now.isStandby(w) || !now.mayConfirm(w) }), err
+}
+
+// leftOut returns how many of the listed standbys can't be among the senders.
+func leftOut(listed map[int64]listedStandby, senders []sender) (count int) {
+	free := map[string]int{}
+	for _, w := range senders {
+		free[w.Name]++
+	}
+	for _, standby := range listed {
+		if free[standby.name]--; standby.name != "" && free[standby.name] < 0 {
+			count++
+		}
+	}
+	return max(count, len(listed)-len(senders))
 }
 
 type listedStandby struct {
 	address string
 	fsync   bool
+	name    string // as the primary knows it, or empty if the role may not see that
 }
+
+// nameColumn takes only a name that the primary shows unchanged. The settings have an application_name before its fallback.
+const nameColumn = `coalesce(substring(substring(conninfo from 'application_name=(.*)') from '^([!-~]{1,63}) [a-z_]+='), '')`
 
 // listedStandbys returns the URL's hosts that answer and receive a log. Two may be one server, so they are by the time of its start.
 func (db *DB) listedStandbys(ctx context.Context) map[int64]listedStandby {
@@ -143,8 +160,8 @@ func (db *DB) listedStandbys(ctx context.Context) map[int64]listedStandby {
 			var started time.Time
 			standby := listedStandby{address: fmt.Sprintf("%s:%d", config.Host, config.Port)}
 			// A reader that shares the primary's disks, as on Aurora, receives no log.
-			row := conn.QueryRow(ctx, `SELECT pg_postmaster_start_time(), current_setting('fsync')::boolean FROM pg_stat_wal_receiver`)
-			if row.Scan(&started, &standby.fsync) == nil {
+			row := conn.QueryRow(ctx, `SELECT pg_postmaster_start_time(), current_setting('fsync')::boolean, `+nameColumn+` FROM pg_stat_wal_receiver`)
+			if row.Scan(&started, &standby.fsync, &standby.name) == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				standbys[started.UnixMicro()] = standby
