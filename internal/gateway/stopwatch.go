@@ -38,7 +38,7 @@ func (g *gateway) serving() bool {
 	case <-g.stopping:
 		return false
 	default:
-		return !g.lease.Lost() && g.stores.HeardLately()
+		return !g.lease.Lost() && g.stores.HeardLately() && g.outcomes.Readable()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,8 +26,6 @@ type mark struct {
 type savedMarks struct {
 	Reading
 	Marks []mark
-	// Outage says that the outcomes could not be read then, so the time until the next reading does not count.
-	Outage bool `cbor:",omitempty"`
 }
 
 const marksName = "retention"
@@ -36,7 +33,6 @@ const marksName = "retention"
 type ages struct {
 	marks   map[store.Head]time.Duration // by the stopwatch of now
 	now     Reading                      // the last
-	outage  bool                         // at that reading
 	savedAt time.Duration
 }
 
@@ -46,23 +42,15 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var head store.Heading
-	unreadable := k.checkReadable(ctx)
-	if unreadable == nil {
-		if head, err = k.head(ctx); err != nil {
-			return 0, err
-		}
+	head, err := k.head(ctx)
+	if err != nil {
+		return 0, err
 	}
 	now, err := k.Stopwatch(ctx)
 	if err != nil {
 		return 0, err
 	}
-	k.retime(now, unreadable != nil, k.list(), saved)
-	if k.outage || saved.Outage {
-		if err := cmp.Or(k.saveMarks(ctx), unreadable); err != nil {
-			return 0, err
-		}
-	}
+	k.retime(now, k.list(), saved)
 	maps.DeleteFunc(k.marks, func(h store.Head, _ time.Duration) bool { return h.Number > head.Number || h.Number < k.keyless })
 	_, marked := k.marks[head.Head()]
 	if marked = marked || head.Number == 0; !marked {
@@ -89,29 +77,12 @@ func (k *Keeper) oldEnough(ctx context.Context) (uint64, error) {
 	return old.Number, err
 }
 
-// checkReadable reads the oldest segment that is kept, which is the first to move to a cold bucket. It takes the loss of that
-// for no outage, or nothing would ever age again.
-func (k *Keeper) checkReadable(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, min(max(cmp.Or(k.Vault.Retention/50, passTime), 2*time.Second), passTime/2))
-	defer cancel()
-	head, noHead := k.Vault.Head(ctx)
-	expired, err := k.Vault.Expired(ctx)
-	if err = cmp.Or(noHead, err); err == nil && expired.Segment < head {
-		_, err = k.Vault.Segment(ctx, expired.Segment+1)
-	}
-	if err == nil || store.IsLoss(err) {
-		return nil
-	}
-	return fmt.Errorf("no outcome ages while they can't be read: %w", err)
-}
-
-// retime puts the marks of some lists on the stopwatch of a later reading. The time since a list's own reading counts only if it is on that stopwatch,
-// and neither was in an outage.
-func (a *ages) retime(now Reading, outage bool, lists ...savedMarks) {
-	a.marks, a.now, a.outage = map[store.Head]time.Duration{}, now, outage
+// retime puts the marks of some lists on the stopwatch of a later reading. The time since a list's own reading counts only if it is on that stopwatch.
+func (a *ages) retime(now Reading, lists ...savedMarks) {
+	a.marks, a.now = map[store.Head]time.Duration{}, now
 	for _, list := range lists {
 		shift := now.Elapsed - list.Elapsed
-		if list.Stopwatch == now.Stopwatch && !outage && !list.Outage {
+		if list.Stopwatch == now.Stopwatch {
 			shift = min(shift, 0)
 		}
 		for _, m := range list.Marks {
@@ -136,7 +107,7 @@ func (a *ages) thin() {
 
 // list has the oldest mark first.
 func (a *ages) list() savedMarks {
-	list := savedMarks{Reading: a.now, Outage: a.outage}
+	list := savedMarks{Reading: a.now}
 	for h, by := range a.marks {
 		list.Marks = append(list.Marks, mark{h, by})
 	}

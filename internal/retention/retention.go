@@ -40,8 +40,8 @@ const passTime = time.Minute
 // Run makes passes until ctx ends. An outcome waits for a mark and for two passes, which makes it at most 8% late.
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 	sometimes := rate.Sometimes{Interval: time.Minute}
-	for start := time.Now(); process.Sleep(ctx, k.pause(time.Since(start))); {
-		pass, cancel := context.WithTimeout(ctx, passTime)
+	for start := time.Now(); process.Sleep(ctx, pause(k.Vault.Retention, time.Since(start))); {
+		pass, cancel := context.WithTimeout(store.Unasked(ctx), passTime)
 		if err := k.Pass(pass); err != nil && ctx.Err() == nil && k.Vault.Retention > 0 {
 			sometimes.Do(func() { log.Warn("can't delete the outcomes that are older than the retention", "error", err) })
 		}
@@ -50,9 +50,9 @@ func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 }
 
 // pause is short while the keeper is new, so that a young cluster's marks suit a short retention.
-func (k *Keeper) pause(running time.Duration) time.Duration {
+func pause(retention, running time.Duration) time.Duration {
 	const longest = time.Minute
-	return min(cmp.Or(k.Vault.Retention/50, longest), max(running/50, time.Second), longest)
+	return min(cmp.Or(retention/50, longest), max(running/50, time.Second), longest)
 }
 
 // Pass does whatever is due.

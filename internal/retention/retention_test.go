@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +79,11 @@ func (w *world) run(hours int) {
 }
 
 func (w *world) sleep(hours time.Duration) {
-	w.wall, w.stopwatch.Elapsed = w.wall.Add(hours*time.Hour), w.stopwatch.Elapsed+hours*time.Hour
+	w.wall = w.wall.Add(hours * time.Hour)
+	var outcomes Probe
+	if outcomes.try(w.ctx, w.gateway, time.Hour); outcomes.Readable() {
+		w.stopwatch.Elapsed += hours * time.Hour
+	}
 }
 
 func (w *world) accept(i int, fingerprint byte) store.Request {
@@ -314,27 +319,36 @@ func TestTheRingForgetsANoticeThatAGoOnHasLost(t *testing.T) {
 	}
 }
 
-// unreadable stores give no segment.
+// unreadable stores give no segment up to the last.
 type unreadable struct {
 	store.Store
-	why error
+	why  error
+	last uint64
 }
 
-func (s unreadable) Segment(context.Context, uint64) (*store.Segment, error) {
+func (s unreadable) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	if number > s.last {
+		return s.Store.Segment(ctx, number)
+	}
 	return nil, store.Unavailable(s.why)
 }
 
 func TestNoOutcomeAgesWhileItsBucketIsDown(t *testing.T) {
-	for why, want := range map[error]store.State{store.ErrCold: store.Decided, store.ErrColdLost: store.Absent} {
-		t.Run(why.Error(), func(t *testing.T) {
+	for fault, want := range map[unreadable]store.State{
+		{why: store.ErrCold, last: 1}: store.Decided, {why: store.ErrColdLost, last: 1}: store.Absent, {why: store.ErrColdLost, last: 2}: store.Decided,
+	} {
+		t.Run(fmt.Sprint(fault.why, fault.last), func(t *testing.T) {
 			w := newWorld(t)
 			w.decide(w.accept(0, 1))
+			w.decide(w.accept(1, 1))
 			w.run(40)
-			w.keeper.Vault.Store = unreadable{w.below, why}
+			fault.Store = w.below
+			w.keeper.Vault.Store, w.gateway.Store = fault, fault
 			for range 50 {
 				w.sleep(2)
 				w.keeper.Pass(w.ctx)
 			}
+			w.gateway.Store = w.below
 			w.restart()
 			w.run(56)
 			w.expect("after the outage", want)

@@ -1,7 +1,7 @@
 package retention
 
 // A tenant must have the whole retention in which to fetch an outcome. So ages are timed by a gateway's stopwatch, which runs only
-// while that gateway may answer.
+// while that gateway may answer, and can read them.
 
 import (
 	"context"

@@ -12,4 +12,4 @@
 
 **Cost.** Each scheduler reads a segment once a minute, or more often in its first hour or under a short retention.
 
-**What is left.** An outage still counts if no keeper meets it: one that is shorter than a pass, or in which the schedulers are down too. A lost segment also ages, or it would stop all deletion for good.
+**What is left.** An outage that no keeper met still counted, until [YO1](YO1-a-scheduler-that-missed-an-outage-deleted-early.md) moved the check to the gateways. A lost segment also ages, or it would stop all deletion for good.

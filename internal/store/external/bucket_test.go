@@ -293,3 +293,17 @@ func TestAWriteIsNotStuckBecauseItsCallerAllowsLessThanWritesTake(t *testing.T) 
 		t.Errorf("it keeps failing to %v", stuck)
 	}
 }
+
+func TestAReadThatNobodyAskedForIsNeverStuck(t *testing.T) {
+	t.Parallel()
+	b := bucketOf(failing(t, found(t, shared.Primary), "bodies/"))
+	eventually(t, "a read is stuck", func() bool {
+		b.Get(t.Context(), "another")
+		b.Get(store.Unasked(t.Context()), "bodies/old")
+		b.Get(t.Context(), "bodies/wanted")
+		return b.Stuck().Name != ""
+	})
+	if stuck := b.Stuck(); stuck.Name != "bodies/wanted" {
+		t.Errorf("it keeps failing to %v", stuck)
+	}
+}

@@ -30,7 +30,7 @@ func (s *outcomes) keepThin(ctx context.Context) {
 	again := lap{next: rand.Uint64(), pace: rate.NewLimiter(rate.Every(5*time.Second), 1)}
 	for pause := time.Second; process.Sleep(ctx, pause); {
 		var busy bool
-		err := patiently(ctx, func(ctx context.Context) (err error) { busy, err = s.thinSome(ctx, &again); return err })
+		err := patiently(store.Unasked(ctx), func(ctx context.Context) (err error) { busy, err = s.thinSome(ctx, &again); return err })
 		switch pause = 2 * time.Second; {
 		case err != nil && ctx.Err() == nil:
 			s.objects.log.Warn("can't delete what has expired or been erased", "error", err)

@@ -109,7 +109,9 @@ func (b *Bucket) Check(ctx context.Context) error {
 func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	began := time.Now()
 	data, err := b.read(ctx, name)
-	b.troubles.note(Transfer{Name: name}, err, began, time.Now())
+	if !store.IsUnasked(ctx) {
+		b.troubles.note(Transfer{Name: name}, err, began, time.Now())
+	}
 	return data, err
 }
 
