@@ -76,6 +76,8 @@ func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
 		return nil, err
 	}
 	a.wrong.full, a.wrong.thin = map[uint64]bool{}, map[Item]gap{}
+	a.trouble.lost = map[cold.Pack]loss{}
+	a.scrubbed.listAgain.Store(true)
 	a.keyring.Store(new(a.dir.keyring()))
 	a.dir.dropPartial()
 	a.findMoved()

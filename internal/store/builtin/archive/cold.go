@@ -7,8 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -57,8 +59,9 @@ func (a *Archive) Probe(ctx context.Context) {
 			a.thinAgain(lost)
 		}
 		a.noteForm(kept{Heading: k.Heading, data: data})
-	} else if a.tier.Silent() {
-		a.tier.List(ctx, moved)
+	} else if a.tier.Silent() || a.trouble.down() {
+		_, err := a.tier.List(ctx, moved)
+		a.trouble.noteList(err)
 	}
 }
 
@@ -79,10 +82,7 @@ func (a *Archive) findMoved() {
 // Tier returns nil if the archive has none.
 func (a *Archive) Tier() *cold.Tier { return a.tier }
 
-// maxLost bounds the lost packs that are remembered.
-const maxLost = 1000
-
-// troubles are the cold bucket's. The zero value is none.
+// troubles are the cold bucket's.
 type troubles struct {
 	mu              sync.Mutex
 	moving, reading error // how the last attempt ended
@@ -105,18 +105,13 @@ func (t *troubles) noteMove(err error) {
 func (t *troubles) noteRead(ctx context.Context, s *Stub, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.lost == nil {
-		t.lost = map[cold.Pack]loss{}
-	}
 	switch {
 	case err == nil:
 		if t.reading = nil; t.lost[s.Pack].segment == s.Number { // a damaged pack may still give its other segments
 			delete(t.lost, s.Pack)
 		}
 	case errors.Is(err, store.ErrColdLost):
-		if t.reading = nil; len(t.lost) < maxLost {
-			t.lost[s.Pack] = loss{s.Number, err}
-		}
+		t.reading, t.lost[s.Pack] = nil, loss{s.Number, err}
 	case ctx.Err() == nil:
 		t.reading = noVerdict(err)
 	}
@@ -132,10 +127,36 @@ func (t *troubles) anyLost() uint64 {
 	return 0
 }
 
-func (t *troubles) forgetLosses() {
+func (t *troubles) noteLoss(s *Stub, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	clear(t.lost)
+	t.lost[s.Pack] = loss{s.Number, err}
+}
+
+func (t *troubles) lostPacks() []cold.Pack {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.lost))
+}
+
+func (t *troubles) forgetLoss(p cold.Pack) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.lost, p)
+}
+
+// down reports whether the last read got no answer.
+func (t *troubles) down() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.reading != nil
+}
+
+// noteList is for a listing that was not cancelled.
+func (t *troubles) noteList(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reading = noVerdict(err)
 }
 
 func (t *troubles) worst() error {

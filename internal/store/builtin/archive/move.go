@@ -14,6 +14,7 @@ package archive
 //  4. The ledger knows nothing of tiers. Rounds and incarnations treat a stub as they do a file.
 //  5. Only the bucket's own answer shows a loss, and a loss is a 503, never a 404.
 //  6. A store writes a pack only once a majority have confirmed its incarnation, after it has read what is there.
+//  7. A store takes a stub that it can't follow only if no peer gives more, and is not sound while it knows of one (lost.go).
 //
 // Each store reads a random cold segment every few seconds, to notice a loss. It does not wait for a bucket that it knows to be
 // silent, since a tenant's new results queue behind its old ones.

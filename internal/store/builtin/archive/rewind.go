@@ -70,7 +70,6 @@ func (a *Archive) Rewind(keep uint64, aside string) (moved int, _ error) {
 		}
 		moved++
 	}
-	a.trouble.forgetLosses()
 	a.damageMu.Lock()
 	defer a.damageMu.Unlock()
 	for item := range a.damage {

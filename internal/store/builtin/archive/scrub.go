@@ -20,6 +20,9 @@ const scrubShare = 64
 type scrubCursor struct {
 	segment uint64 // 0 begins a lap
 	table   string
+	// hundreds have yet to be listed in the bucket, and listAgain asks for another lap of that.
+	hundreds  uint64
+	listAgain atomic.Bool
 	// These say that a lap has ended since the archive was opened.
 	allSegments, allTables atomic.Bool
 }
@@ -40,6 +43,7 @@ func (a *Archive) Scrub(ctx context.Context) (read int64) {
 		at.allSegments.Store(true)
 	}
 	a.scrubIndex(ctx, at)
+	a.scrubPacks(ctx, at)
 	return read
 }
 

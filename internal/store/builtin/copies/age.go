@@ -46,6 +46,21 @@ func (s *Syncer) age(ctx context.Context) {
 	}
 }
 
+// replaceLost asks the other stores for the segments whose stubs lead nowhere, until ctx ends. It spends little time on a loss that lasts.
+func (s *Syncer) replaceLost(ctx context.Context) {
+	copies := func(segment archive.Item) []archive.Held {
+		held, _ := s.allCopies(ctx, segment) // a store that is silent is asked the next time
+		return held
+	}
+	const often, seldom = 250 * time.Millisecond, time.Minute
+	for pause := often; process.Sleep(ctx, pause); {
+		began := time.Now()
+		if pause = often; s.Wanted().Revision > 0 && s.Diverged() == nil && s.archive.ReplaceLost(ctx, copies) != nil {
+			pause = min(time.Second+10*time.Since(began), seldom)
+		}
+	}
+}
+
 // watchCold keeps the archive's view of the cold bucket up to date, until ctx ends.
 func (s *Syncer) watchCold(ctx context.Context) {
 	var before error

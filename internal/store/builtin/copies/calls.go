@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,6 +142,7 @@ func (s *Syncer) restore(ctx context.Context, item archive.Item) error {
 // committed, since its segment is last looked for among those that this store has set aside, and in the cold bucket.
 //
 // A segment comes in the keyring's form. One that is too thin is the last resort, since this store's keyring may only be behind.
+// Just before that come stubs that this store can't follow, so that it catches up without the bucket.
 func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
@@ -154,7 +156,14 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 		}
 		return nil
 	}
-	var tooThin *archive.Held
+	var unfollowed, tooThin *archive.Held
+	lastResort := func() archive.Held {
+		held := cmp.Or(unfollowed, tooThin)
+		if s.fetched.Add(held.Size()); held.Stubs != nil {
+			s.archive.Doubt(ctx, held.Stubs)
+		}
+		return *held
+	}
 	isRight := func(held *archive.Held) bool {
 		if held == nil || item.Number == 0 {
 			return held != nil
@@ -162,6 +171,10 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 		d := s.Wanted().Keyring.Disposal
 		if held.Data, _ = d.Thin(held.Data); held.TooThin(d) {
 			tooThin = held
+			return false
+		}
+		if !s.archive.CanFollow(ctx, held.Stubs) {
+			unfollowed = held
 			return false
 		}
 		return held.Size() > 0 && !d.Stale(held.Data)
@@ -181,12 +194,12 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 			}
 			failed++
 		case <-time.After(time.Second):
-			if tooThin != nil && len(s.peers.Answering(0)) <= failed {
-				return *tooThin, nil
+			if cmp.Or(unfollowed, tooThin) != nil && len(s.peers.Answering(0)) <= failed {
+				return lastResort(), nil
 			}
 		}
 	}
-	if item.Number > 0 && item.Hash != (store.Digest{}) {
+	if item.Number > 0 && item.Hash != (store.Digest{}) && unfollowed == nil {
 		if held := (archive.Held{Data: s.archive.FindAside(item)}); isRight(&held) {
 			return held, nil
 		}
@@ -194,8 +207,8 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 			return held, nil
 		}
 	}
-	if tooThin != nil {
-		return *tooThin, nil
+	if cmp.Or(unfollowed, tooThin) != nil {
+		return lastResort(), nil
 	}
 	return archive.Held{}, errNotAtHand(item)
 }

@@ -27,6 +27,7 @@ func (s *Syncer) Run() {
 	defer background.Wait()
 	background.Go(func() { s.scrub(ctx) })
 	background.Go(func() { s.age(ctx) })
+	background.Go(func() { s.replaceLost(ctx) })
 	if s.archive.Tier() != nil {
 		background.Go(func() { s.watchCold(ctx) })
 	}

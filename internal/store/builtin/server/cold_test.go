@@ -278,3 +278,44 @@ func TestARestoreRefillsThePacksThatAnOldDiskLeadsTo(t *testing.T) {
 		t.Error("it gives the segment as the undone history had left it")
 	}
 }
+
+func TestAnOldDisksStubsDoNotOutliveTheirBucket(t *testing.T) {
+	t.Parallel()
+	bucket := e2e.StartBucket(t)
+	for name, hot := range map[string]time.Duration{"no bucket": 0, "another bucket": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := layOutCold(t, bucket, 3, time.Second)
+			r := request("a", d.begin().version)
+			must(d.client.Accept(d.ctx, r, d.version))
+			f := results("kept", r)
+			f.Time = time.Now() // so that the restore does not move it again
+			must(d.client.Finish(d.ctx, f))
+			d.awaitAllCold(d.all()...)
+			backup := d.newBackup()
+			d.stop(d.all()...)
+			check(d.bucket.Delete(d.ctx, d.config("admin").Cluster, func(string) bool { return true }))
+			for i := range d.nodes {
+				d.edit(i, func(c *cluster.Config) {
+					if c.Cold.Hot.Duration = hot; hot == 0 {
+						c.Cold = nil
+					}
+				})
+			}
+			check(d.restore(backup, true, 0, 1))
+			d.start(d.all()...)
+			for _, i := range []int{2, 0, 1} {
+				if i != 2 {
+					d.wipe(i)
+					d.start(i)
+				}
+				d.awaitRedundant()
+				if f := durable.Glob(d.nodes[i].Data, "archive/stubs/*/*.stubs"); len(f) > 0 {
+					t.Fatalf("the cluster is redundant with %v", f)
+				}
+				callAt(d.drill, i, builtin.SegmentCall, 1)
+			}
+			d.expect("a", "kept")
+		})
+	}
+}
