@@ -6,23 +6,16 @@ package external
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A workKind is what every segment shows of an outcome's request.
-type workKind struct {
-	tenant string
-	model  store.Digest
-	class  service.Class
-}
-
 // openWork is what the database had open when a repair began to extend its log.
 type openWork struct {
-	requests, plain, jobs map[workKind][]store.Key // plain are the requests of release 0.1.0
-	numbers               map[uint64]bool          // of all jobs
+	requests, plain, jobs map[store.WorkKind][]store.Key // plain are the requests of release 0.1.0
+	numbers               map[uint64]bool                // of all jobs
 }
 
 func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
@@ -31,19 +24,11 @@ func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
 	if err := r.scan(ctx, readRecords(&requests, `SELECT record FROM open_requests`), readAllJobs(&jobs)); err != nil {
 		return nil, err
 	}
-	w := &openWork{map[workKind][]store.Key{}, map[workKind][]store.Key{}, map[workKind][]store.Key{}, map[uint64]bool{}}
-	for _, request := range requests {
-		key := request.Header.Key
-		kind := workKind{key.Tenant, request.Header.Model, request.Class}
-		if w.requests[kind] = append(w.requests[kind], key); request.Ciphertext == nil {
-			w.plain[kind] = append(w.plain[kind], key)
-		}
-	}
+	w := &openWork{numbers: map[uint64]bool{}}
+	w.requests, w.jobs = store.OpenByKind(requests, jobs)
+	w.plain, _ = store.OpenByKind(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
 	for _, j := range jobs {
-		if w.numbers[j.Number] = true; j.Open() {
-			kind := workKind{j.Key.Tenant, j.Model, j.Class}
-			w.jobs[kind] = append(w.jobs[kind], j.Key)
-		}
+		w.numbers[j.Number] = true
 	}
 	return w, nil
 }
@@ -52,9 +37,9 @@ const dropRequest = `DELETE FROM open_requests WHERE tenant = $1 AND id = $2`
 
 // dropUnnamed forgets the open work that a segment may have decided without naming it, which would otherwise get a second outcome.
 func (r *repair) dropUnnamed(t *txn, segment *store.Segment) {
-	drop := func(statement string, open map[workKind][]store.Key) {
+	drop := func(statement string, open map[store.WorkKind][]store.Key) {
 		for _, o := range segment.Outcomes {
-			kind := workKind{o.Header.Key.Tenant, o.Header.Model, o.Class}
+			kind := o.Kind()
 			for _, key := range open[kind] {
 				t.Queue(statement, []byte(key.Tenant), []byte(key.ID))
 			}

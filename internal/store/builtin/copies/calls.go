@@ -16,12 +16,13 @@ import (
 )
 
 // The calls by which stores copy segments and blobs to each other. Each is answered by the method
-// whose name it has. FetchCall and FindCall need no common incarnation, since they ask by hash.
+// whose name it has. FetchCall and FindCall need no common incarnation, since they ask by hash, and nor does ListedCall.
 var (
 	StageCall     = rpc.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
 	HoldCall      = rpc.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: peers.StoresOnly}
 	FetchCall     = rpc.Method[archive.Item, archive.Held]{Path: "/peer/fetch", Callers: peers.StoresOnly, MaxReply: maxItem}
 	CommittedCall = rpc.Method[uint64, archive.Held]{Path: "/peer/committed", Callers: peers.StoresOnly, MaxReply: maxItem}
+	ListedCall    = rpc.Method[store.ModelKey, []store.Digest]{Path: "/peer/listed", Callers: peers.StoresOnly}
 	FindCall      = rpc.Method[FindRequest, store.Head]{Path: "/peer/find", Callers: peers.StoresOnly}
 )
 
@@ -74,6 +75,16 @@ func (s *Syncer) Find(_ context.Context, r FindRequest) (store.Head, error) {
 		return store.Head{}, fmt.Errorf("a store that was asked does not have segment %d yet", r.Chain.Number)
 	}
 	return s.archive.Find(r.Number)
+}
+
+// Listed returns a file's blobs as the archive's own list has them, or none. That list outlasts a state that is lost.
+func (s *Syncer) Listed(_ context.Context, file store.ModelKey) ([]store.Digest, error) {
+	for _, list := range s.archive.Files() {
+		if list.File == file {
+			return list.Blobs, nil
+		}
+	}
+	return nil, nil
 }
 
 // StageOnMajority returns once a majority have a copy on disk. See state.Barrier for when those count.

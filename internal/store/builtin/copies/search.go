@@ -73,6 +73,28 @@ func (s Search) Secure(ctx context.Context, inventory archive.Inventory, start s
 	return lost, failure
 }
 
+// Recover finds a file that the state lacks in the archives' lists, and returns once a majority hold its blobs. It is only for a
+// file that is the same in every history. It returns ErrLost if no store that answers has it.
+func (s Search) Recover(ctx context.Context, file store.ModelKey) (store.FileBlobs, error) {
+	list := store.FileBlobs{File: file}
+	list.Blobs, _ = s.Listed(ctx, file)
+	for others := s.answering(); len(list.Blobs) == 0; others = others[1:] {
+		if len(others) == 0 {
+			return list, ErrLost
+		}
+		var err error
+		if list.Blobs, err = callPeer(ctx, s.Syncer, ListedCall, others[0], file); err != nil && !errors.Is(err, rpc.ErrNoSuchCall) { // as in release 0.2.0
+			return list, err
+		}
+	}
+	for _, hash := range list.Blobs {
+		if _, err := s.secure(ctx, archive.Item{Hash: hash}); err != nil {
+			return list, err
+		}
+	}
+	return list, s.HoldOnMajority(ctx, list.Blobs)
+}
+
 // await returns once the syncer has fetched all that lacking lists. It returns ErrLost if that holds of all that are left.
 func (s Search) await(ctx context.Context, lacking func() []archive.Item) error {
 	mayCome := func(item archive.Item) bool {

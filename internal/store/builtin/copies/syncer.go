@@ -148,6 +148,18 @@ func (s *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, st
 	return segment, head, err
 }
 
+// Heading is Segment for its heading alone.
+func (s *Syncer) Heading(ctx context.Context, number uint64) (store.Heading, error) {
+	if _, err := s.Reach(ctx, number); err != nil {
+		return store.Heading{}, err
+	}
+	headings, err := s.archive.Headings(number, 1)
+	if err != nil {
+		return store.Heading{}, err
+	}
+	return headings[0], nil
+}
+
 // Lookup returns each key's outcome. Those that are Absent have none in the segments up to
 // checked, which is at least atLeast.
 func (s *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {

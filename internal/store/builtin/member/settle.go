@@ -118,25 +118,6 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 	return err
 }
 
-// raiseHead commits again the segments that some archive has and the state lacks, so that no outcome is undone.
-func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head) error {
-	for meta := v.Machine().Meta(); meta.Head.Number < floor.Number; meta = v.Machine().Meta() {
-		m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Head: floor})
-		segment, head, err := m.Syncer.Segment(ctx, meta.Head.Number+1)
-		if err != nil {
-			return err
-		}
-		if segment.Parent != meta.Head.Hash {
-			return m.Syncer.Diverge()
-		}
-		m.Log.Warn("the log is behind an archive", "head", meta.Head.Number, "archive", floor.Number)
-		if _, err := v.Propose(ctx, state.Command{Commit: state.NewCommit(meta, segment, head, nil)}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // raiseHeadBeyondGap is raiseHead for a segment whose chain may be broken. If the log ends before it, a majority of the
 // disks are lost or old. The store then answers nothing until the chain is whole, or an operator has given it up.
 func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last store.Head) error {
