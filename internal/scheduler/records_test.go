@@ -81,8 +81,11 @@ func TestOpenRequestsAreServedOnceTheirManifestIsBack(t *testing.T) {
 
 // acceptJob records a bulk job, as a gateway would, with so many lines in each of its pieces.
 func (r *rig) acceptJob(pieces ...int) store.Key {
+	return r.acceptJobAs(store.Key{Tenant: "insurer-1", ID: rand.Text()}, pieces...)
+}
+
+func (r *rig) acceptJobAs(key store.Key, pieces ...int) store.Key {
 	ctx, active := r.Context(), must(r.store.Catalog(r.Context())).Active["fraud"]
-	key := store.Key{Tenant: "insurer-1", ID: rand.Text()}
 	upload := must(r.store.BeginUpload(ctx, key.Tenant))
 	job := store.Job{
 		Key: key, ModelName: "fraud", Model: active.Model, Class: service.Bulk, Accepted: time.Now().UTC(), Due: time.Now().Add(time.Hour).UTC(),
@@ -91,7 +94,7 @@ func (r *rig) acceptJob(pieces ...int) store.Key {
 	for _, lines := range pieces {
 		data := store.NewPiece()
 		for i := range lines {
-			q := store.Request{Codes: make([]byte, receipt.Width(demo().manifest.Card().Inputs))}
+			q := store.Request{Codes: make([]byte, receipt.Width(r.models["fraud"].manifest.Card().Inputs))}
 			q.Header.Key.ID, q.Header.InputCommitment = strconv.Itoa(job.Lines+i), receipt.Claim{Codes: q.Codes}.Commitment()
 			data = store.AppendLine(data, &q)
 		}
