@@ -24,7 +24,7 @@ The aim was that a scheduler keeps its office only while most gateways reach it,
 - Beside slow provers, or one batch that can't be proved, none finishes work. Each election would throw away tasks that were nearly done.
 
 So schedulers are compared, and only the better one takes over. That needs standbys to know whom they could serve, hence the greetings: one small call a second from each node to each scheduler.
-Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none. "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
+Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none, [unless the elected one is halted](bugs/YC5-one-useless-prover-kept-a-cut-off-scheduler-in-office.md). "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
 
 ## Measured
 

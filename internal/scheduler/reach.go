@@ -17,33 +17,40 @@ import (
 // greets every scheduler, so each knows whom it could serve, and one that could serve more takes over. Comparing them needs
 // no majority, so the last gateway is still served, and a fault that all schedulers share causes no election.
 //
-// Provers count only as some or none, since anyone with the enrolment token can pass for many. While the elected one is starved, it counts one gateway fewer.
+// While the elected one is starved, it counts one gateway fewer. The number of provers only breaks a tie, and only while the
+// elected one can get no work done: anyone with the enrolment token can pass for many, and greet the standby alone.
 
 const (
 	// workersReach is worth more than any number of gateways.
 	workersReach = 1000
+	// allProvers stands for any number of them, and is worth less than one gateway.
+	allProvers = 1<<16 - 1
 	// A scheduler has no reach once a write of outcomes has been stuck for stuckLimit, which allows for a large one and its retry.
 	stuckLimit = 20 * time.Second
 )
 
-func (c *Candidate) reach() int {
+func (c *Candidate) reach(elected bool) int {
 	if c.revoked() {
 		return store.Vacant
 	}
 	if c.CutOff != nil && c.CutOff() { // it may still renew its office, through one store
 		return 0
 	}
-	if t := c.serving.Load(); t != nil && t.recorder.writes.stuckFor(time.Now()) > stuckLimit {
+	t := c.serving.Load()
+	if t != nil && t.recorder.writes.stuckFor(time.Now()) > stuckLimit {
 		return 0
 	}
 	gateways, provers := c.callers.count()
-	if c.serving.Load() != nil && c.starvation.starved(time.Now()) {
+	if t != nil && c.starvation.starved(time.Now()) {
 		gateways--
 	}
-	if provers > 0 && len(c.seals.Live()) > 0 {
-		return 1 + gateways + workersReach
+	if provers == 0 || len(c.seals.Live()) == 0 {
+		return 1 + gateways
 	}
-	return 1 + gateways
+	if elected && (t == nil || !t.halted.Load()) {
+		provers = allProvers
+	}
+	return (1+gateways+workersReach)*(allProvers+1) + min(provers, allProvers)
 }
 
 // offer takes a sealer's greeting. A seal is a call in the other direction, so the sealer counts only if it answers one.
