@@ -48,6 +48,7 @@ type Clock struct {
 
 	mu       sync.Mutex
 	readings map[string]reading // by peer
+	umpired  map[string]reading // by umpire
 }
 
 // A reading is a peer's wall clock at some moment between two of our monotonic times.
@@ -57,7 +58,7 @@ type reading struct{ wall, asked, answered time.Time }
 func New(config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) *Clock {
 	return &Clock{
 		credentials: credentials, name: config.Name, log: log,
-		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{},
+		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{}, umpired: map[string]reading{},
 	}
 }
 
@@ -103,33 +104,52 @@ func (c *Clock) peers() []cluster.Peer {
 	return slices.DeleteFunc(all, func(p cluster.Peer) bool { return p.Name == c.name })
 }
 
+// umpires vote only in a tie, which a database leaves likely: two gateways, of which one is down, are enough.
+func (c *Clock) umpires() []cluster.Peer {
+	if c.database == nil {
+		return nil
+	}
+	peers := c.peers()
+	return slices.DeleteFunc(slices.Clone(c.credentials.Schedulers()), func(p cluster.Peer) bool { return p.Name == c.name || slices.Contains(peers, p) })
+}
+
 func (c *Clock) readPeers(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { c.read(ctx, c.peers(), c.readings) })
+	if c.database != nil {
+		ctx, cancel := context.WithTimeout(ctx, compareTime)
+		defer cancel()
+		asked := time.Now()
+		if wall, err := c.database.Time(ctx); err == nil {
+			c.note(c.readings, "database", reading{wall, asked, time.Now()})
+		}
+	}
+	wg.Wait()
+	if _, offsets, _ := c.offsets(); slices.ContainsFunc(offsets, far) {
+		c.read(ctx, c.umpires(), c.umpired)
+	}
+}
+
+func (c *Clock) read(ctx context.Context, peers []cluster.Peer, into map[string]reading) {
 	ctx, cancel := context.WithTimeout(ctx, compareTime)
 	defer cancel()
 	var wg sync.WaitGroup
-	for _, peer := range c.peers() {
+	for _, peer := range peers {
 		wg.Go(func() {
 			asked := time.Now()
 			wall, err := rpc.ClockCall.Call(ctx, c.credentials, peer, &struct{}{})
 			if err == nil {
-				c.note(peer.Name, reading{*wall, asked, time.Now()})
+				c.note(into, peer.Name, reading{*wall, asked, time.Now()})
 			}
 		})
-	}
-	if c.database != nil {
-		asked := time.Now()
-		wall, err := c.database.Time(ctx)
-		if err == nil {
-			c.note("database", reading{wall, asked, time.Now()})
-		}
 	}
 	wg.Wait()
 }
 
-func (c *Clock) note(name string, r reading) {
+func (c *Clock) note(into map[string]reading, name string, r reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readings[name] = r
+	into[name] = r
 }
 
 var (
@@ -156,33 +176,49 @@ func (c *Clock) Now(ctx context.Context) (time.Time, error) {
 }
 
 func (c *Clock) agree() (time.Time, error) {
-	own, offsets := c.offsets()
+	own, offsets, umpires := c.offsets()
 	if len(offsets) == 1 && (len(c.peers()) > 0 || c.database != nil) {
 		return time.Time{}, errUnchecked
 	}
 	slices.Sort(offsets)
-	near := slices.DeleteFunc(slices.Clone(offsets), func(d time.Duration) bool { return d.Abs() > MaxSkew })
-	if 2*len(near) <= len(offsets) {
+	near := slices.DeleteFunc(slices.Clone(offsets), far)
+	// One umpire may share this node's host, and so its clock.
+	if ahead := lead(offsets); ahead < 0 || ahead == 0 && lead(umpires) < 2 {
 		return time.Time{}, fmt.Errorf("%w, which are ahead of it by %v", errSkewed, offsets)
 	}
 	return own.Add(near[len(near)/2]), nil
 }
 
-// offsets returns this node's wall clock, and how far each clock is ahead of it, its own included.
+func far(offset time.Duration) bool { return offset.Abs() > MaxSkew }
+
+// lead is how many more of some clocks agree with this node's than don't.
+func lead(offsets []time.Duration) int {
+	votes := len(offsets)
+	for _, offset := range offsets {
+		if far(offset) {
+			votes -= 2
+		}
+	}
+	return votes
+}
+
+// offsets returns this node's wall clock, and how far each clock is ahead of it: its own and the peers', and the umpires'.
 // Of the offsets that a slow call leaves possible, it takes the nearest to zero.
-func (c *Clock) offsets() (own time.Time, offsets []time.Duration) {
+func (c *Clock) offsets() (own time.Time, offsets, umpires []time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := time.Now()
 	own = c.credentials.WallClock()
 	after := time.Now()
-	offsets = []time.Duration{0}
-	for _, r := range c.readings {
-		if after.Sub(r.asked) < readingLifetime {
-			least := r.wall.Add(before.Sub(r.answered)).Sub(own)
-			most := r.wall.Add(after.Sub(r.asked)).Sub(own)
-			offsets = append(offsets, min(max(0, least), most).Round(time.Millisecond))
+	add := func(offsets []time.Duration, readings map[string]reading) []time.Duration {
+		for _, r := range readings {
+			if after.Sub(r.asked) < readingLifetime {
+				least := r.wall.Add(before.Sub(r.answered)).Sub(own)
+				most := r.wall.Add(after.Sub(r.asked)).Sub(own)
+				offsets = append(offsets, min(max(0, least), most).Round(time.Millisecond))
+			}
 		}
+		return offsets
 	}
-	return own, offsets
+	return own, add([]time.Duration{0}, c.readings), add(nil, c.umpired)
 }
