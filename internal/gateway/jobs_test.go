@@ -455,3 +455,14 @@ func TestALongAnswerReadsItsSegmentOnce(t *testing.T) {
 		t.Errorf("%d lines took %d readings: %.200s", sent, reads.Load()-before, answer.Body)
 	}
 }
+
+func TestAWrongClockDoesNotJudgeAJobsDeadline(t *testing.T) {
+	const bulk = putNight + "&service_class=bulk&deadline="
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, bulk+"2999-01-01", jobFile(1)).is(400, "deadline: must be within 3650 days")
+	h.clockOffset.Store(int64(time.Hour))
+	for _, deadline := range []string{"2001-01-01", "2999-01-01"} {
+		g.call(alice, bulk+deadline, jobFile(1)).is(503, "clock")
+	}
+}

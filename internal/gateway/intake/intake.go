@@ -232,9 +232,9 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 	// The stores' time begins only now. A busy gateway may take longer than that to quantize many rows.
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
-	now, err := in.Clock.Now(ctx)
+	now, err := in.now(ctx)
 	if err != nil {
-		return problem.New(problem.Unavailable, "%v; send it to another gateway", err)
+		return err
 	}
 	class, _ := service.Parse(all[0].request.ServiceClass) // none is live
 	ask := service.Ask{Tenant: all[0].header.Key.Tenant, Model: version.Model, Class: class, Count: len(all), Within: in.Within(class, version)}

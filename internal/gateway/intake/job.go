@@ -81,9 +81,10 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 		return status, nil
 	case status != nil && status.ModelName != j.ModelName:
 		return nil, errJobConflict
-	case status == nil && !j.Deadline.IsZero() && time.Now().After(j.Deadline):
-		return nil, problem.New(problem.Invalid, "deadline: it has passed")
 	case status == nil:
+		if err := in.checkDeadline(soon, j.Deadline); err != nil {
+			return nil, err
+		}
 		version := catalog.Active.For(j.ModelName, j.Key.Tenant)
 		if u.card, err = in.cardFor(soon, j.Key.Tenant, j.ModelName, j.Commitments, version); err != nil {
 			return nil, err
@@ -102,6 +103,31 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 		err = errJobConflict
 	}
 	return status, err
+}
+
+// longestDeadline is that of every duration.
+const longestDeadline = 3650 * 24 * time.Hour
+
+// checkDeadline goes by the agreed time, since a client takes its refusal as final.
+func (in *Intake) checkDeadline(ctx context.Context, deadline time.Time) error {
+	switch now, err := in.now(ctx); {
+	case err != nil || deadline.IsZero():
+		return err
+	case now.After(deadline):
+		return problem.New(problem.Invalid, "deadline: it has passed")
+	case deadline.Sub(now) > longestDeadline:
+		return problem.New(problem.Invalid, "deadline: must be within 3650 days")
+	}
+	return nil
+}
+
+// now returns the agreed time, or the answer of a gateway that can't tell it.
+func (in *Intake) now(ctx context.Context) (time.Time, error) {
+	now, err := in.Clock.Now(ctx)
+	if err != nil {
+		return now, problem.New(problem.Unavailable, "%v; send it to another gateway", err)
+	}
+	return now, nil
 }
 
 // knownJob returns nil for a job that is new.
@@ -154,9 +180,9 @@ func (u *upload) accept(ctx context.Context, version store.Version) (*store.JobS
 	if !u.in.Limits(u.Key.Tenant).Allow(u.ModelName) { // any longer, since an upload may take half an hour
 		return nil, NoModel(u.ModelName)
 	}
-	now, err := u.in.Clock.Now(ctx)
+	now, err := u.in.now(ctx)
 	if err != nil {
-		return nil, problem.New(problem.Unavailable, "%v; send it to another gateway", err)
+		return nil, err
 	}
 	due := now.Add(u.in.Within(service.Standard, version))
 	if u.Class == service.Bulk {

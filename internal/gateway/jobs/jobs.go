@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
@@ -53,9 +52,6 @@ func (h *Handler) Put(c *call.Call) (err error) {
 	return h.send(c, job, withAcceptance || job.Open())
 }
 
-// longestDeadline is that of every duration.
-const longestDeadline = 3650 * 24 * time.Hour
-
 func readJob(q *call.Query) *core.Job {
 	j := &core.Job{Class: service.Standard}
 	if j.ModelName, _ = q.Text("model"); j.ModelName == "" {
@@ -68,8 +64,6 @@ func readJob(q *call.Query) *core.Job {
 	}
 	if _, j.Deadline = q.Time("deadline"); !j.Deadline.IsZero() && j.Class != service.Bulk {
 		q.Refuse("deadline", "only a bulk job has its own: add service_class=bulk")
-	} else if time.Until(j.Deadline) > longestDeadline {
-		q.Refuse("deadline", "must be within 3650 days")
 	}
 	if joined, given := q.Text("commitments"); given {
 		for text := range strings.SplitSeq(joined, ",") {
