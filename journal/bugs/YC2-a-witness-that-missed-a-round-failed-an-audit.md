@@ -7,7 +7,7 @@ An independent test of the core found this.
 **Cause.** A failed round replaced the gateway's cosignature, and the audit asked only once.
 
 **Fix.** A gateway keeps a cosignature for as long as the checkpoint is the same. The audit checks its date as before, and asks up to six times. The second round needs only one call.
-The same test noticed, by reading, that two rounds can overlap and shared a map with no lock. That is mended too, and has no test.
+The same test noticed, by reading, that two rounds can overlap and shared a map with no lock. That is mended too, as [NC2](NC2-two-rounds-of-cosigning-raced.md).
 
 **Tests.** `TestACosignatureOutlastsItsWitness` and `TestAWitnessMayMissARoundButNotAll`.
 
