@@ -5,6 +5,7 @@ import tempfile
 import unittest
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import onnx
@@ -18,6 +19,29 @@ from test_frames import port, read
 
 PORTS = [port("x", width=2, columns=["amount", "days"])]
 FRAME = pd.DataFrame({"id": [1, 2, 3], "days": [7.0, 8.0, 9.0], "amount": [10.0, 20.0, 30.0]})
+
+
+class SparkRow(tuple):
+    __fields__ = ("days", "amount")
+
+
+class ArrowCategories:
+    """As in a chunked array of pyarrow, NumPy gets the last category in place of a null."""
+
+    type = SimpleNamespace(index_type="int32", value_type="double")
+
+    def __array__(self, dtype: object = None, copy: object = None) -> np.ndarray:
+        return np.array([7.0, 7.0])
+
+    def cast(self, _: str) -> np.ndarray:
+        return np.array([7.0, np.nan])
+
+
+class ArrowTable:
+    """As in pyarrow, its columns are arrays, and not their names."""
+
+    def __init__(self, **columns: object) -> None:
+        self.column_names, self.columns = list(columns), list(columns.values())
 
 
 class TestLabels(unittest.TestCase):
@@ -48,6 +72,24 @@ class TestLabels(unittest.TestCase):
             self.assertEqual(read(PORTS, {"x": rows}), {"x": [10, 7, 20, 8, 30, 9]})
         with self.assertRaisesRegex(ValueError, "different labels"):
             read(PORTS, {"x": [frame.iloc[0], [1, 2]]})
+
+    def test_rows_of_spark_go_by_name(self) -> None:
+        self.assertEqual(read(PORTS, {"x": [SparkRow((7.0, 10.0)), SparkRow((8.0, 20.0))]}), {"x": [10, 7, 20, 8]})
+        joined = SparkRow((7.0, 10.0, 8.0))
+        joined.__fields__ = ("days", "amount", "days")
+        with self.assertRaisesRegex(ValueError, "two columns"):
+            read(PORTS, {"x": [joined]})
+
+    def test_a_table_of_arrow_goes_by_name(self) -> None:
+        table = ArrowTable(**{name: FRAME[name].to_numpy() for name in FRAME})
+        for inputs in table, {"x": table}:
+            self.assertEqual(read(PORTS, inputs), read(PORTS, FRAME))
+            self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
+        self.assertEqual(read(PORTS, {"x": [ArrowTable(days=[7.0], amount=[10.0])]}), {"x": [10, 7]})
+
+    def test_a_null_among_arrows_categories_stays_missing(self) -> None:
+        for inputs in {"days": ArrowCategories()}, ArrowTable(days=ArrowCategories()), {"days": ArrowTable(days=ArrowCategories())}:
+            np.testing.assert_equal(read([port("days")], inputs), {"days": [7, np.nan]})
 
     def test_rows_in_different_orders_are_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "different orders"):

@@ -7,6 +7,7 @@ from uuid import UUID
 
 import numpy as np
 
+from ._arrow import from_arrow
 from ._frames import Port, find_id
 
 
@@ -15,7 +16,7 @@ def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], 
     if ids is not None:
         check_aligned([ids, *(inputs.values() if isinstance(inputs, Mapping) else [inputs])])
         return ids
-    parts = [(own_frame(values), values) for values in inputs.values()] if isinstance(inputs, Mapping) else [(inputs, inputs)]
+    parts = [(own_frame(values), values) for values in inputs.values()] if isinstance(inputs, Mapping) else [(from_arrow(inputs), inputs)]
     found = [own for frame, values in parts if (own := _ids_of(frame, _index_of(values), ports)) is not None]
     if any(own != found[0] for own in found):
         raise ValueError("the inputs' data frames have different IDs: give them the same rows, in the same order")
@@ -75,15 +76,37 @@ def _without_index(row: dict[str, Any]) -> dict[str, Any]:
     return dict(list(row.items())[1:]) if list(row)[:1] == ["Index"] else row
 
 
+@dataclass(frozen=True)
+class _Row:
+    """One row, whose labels may repeat, as after a join."""
+
+    columns: list[str]
+    values: tuple[Any, ...]
+
+    def __getitem__(self, label: str) -> Any:
+        return self.values[self.columns.index(label)]
+
+    def __len__(self) -> int:
+        return 1
+
+
+def _labelled(row: Any) -> Any:
+    """Returns a row in a form that shows its labels, if it has any, as its keys or columns."""
+    if isinstance(row, tuple) and hasattr(row, "__fields__"):  # of Spark
+        return _Row(list(row.__fields__), row)
+    return _without_index(row._asdict()) if hasattr(row, "_asdict") else from_arrow(row)
+
+
 def own_frame(values: Any) -> Any:
     """Returns one input's values as a data frame, or None if they have no names for several columns."""
+    values = from_arrow(values)
     if hasattr(getattr(values, "dtype", None), "fields") and hasattr(values, "struct"):  # of Polars
         values = values.struct.unnest()
     if hasattr(values, "columns"):
         return values if len(values.columns) > 1 else None
     if not isinstance(values, Collection) or isinstance(values, (Mapping, memoryview)) or hasattr(values, "__array__"):
         return None
-    rows = [_without_index(row._asdict()) if hasattr(row, "_asdict") else row for row in values]
+    rows = [_labelled(row) for row in values]
     labels = [list(row.keys()) if hasattr(row, "keys") else list(getattr(row, "columns", [])) for row in rows]
     widths = [len(getattr(row, "_fields", own)) for row, own in zip(values, labels, strict=True)]
     if not any(width > 1 and any(isinstance(label, str) for label in own) for width, own in zip(widths, labels, strict=True)):

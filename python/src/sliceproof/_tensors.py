@@ -12,6 +12,7 @@ from typing import IO, Any, Protocol, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._arrow import from_arrow
 from ._frames import DTYPES, Port, convert, from_frame
 from ._labels import check_aligned, own_frame
 from ._program import Refused
@@ -42,7 +43,7 @@ def _unmasked(name: str, values: ArrayLike) -> Any:
     if isinstance(values, (list, tuple)) and values and not isinstance(values[0], (str, int, float)):
         return [_unmasked(name, part) for part in values]
     if not np.ma.is_masked(values):
-        return values
+        return from_arrow(values)
     masked: np.ma.MaskedArray[Any, Any] = np.ma.asarray(values)
     if masked.dtype.kind != "f":
         raise TypeError(f"{name} is {masked.dtype}, and has a masked value: only a float can be missing")
@@ -95,7 +96,7 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
 def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_order: bool = False) -> tuple[Arrays, int]:
     """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame, or an array of objects, calls ports."""
     if hasattr(inputs, "columns"):
-        inputs, doubles = from_frame(inputs, ports(), in_order), True  # the model's own types need no rounding
+        inputs, doubles = from_frame(from_arrow(inputs), ports(), in_order), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     check_aligned(list(inputs.values()))
