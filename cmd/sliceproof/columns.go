@@ -47,12 +47,12 @@ func (f columnsFlag) nameColumns(inputs []receipt.Port) error {
 	places, at := map[string][]int{}, 0 // of the names that the model has
 	for _, p := range inputs {
 		for i, name := range p.Names() {
-			places[strings.ToLower(name)] = append(places[strings.ToLower(name)], at+i)
+			places[csvinput.Fold(name)] = append(places[csvinput.Fold(name)], at+i)
 		}
 		at += p.Width()
 	}
 	for i, name := range names {
-		if own := places[strings.ToLower(name)]; own != nil && !slices.Contains(own, i) {
+		if own := places[csvinput.Fold(name)]; own != nil && !slices.Contains(own, i) {
 			return fmt.Errorf("value %d would get the column %q, which is another input's name or column: give the names in the model's order", i+1, name)
 		}
 	}

@@ -25,7 +25,7 @@ type layout struct {
 	names map[string]bool
 }
 
-func (l *layout) isName(cell string) bool { return l.names[fold(cell)] }
+func (l *layout) isName(cell string) bool { return l.names[Fold(cell)] }
 
 // isHeader reports whether a row has the header's names, in any order.
 func (l *layout) isHeader(cells []string) bool {
@@ -34,13 +34,13 @@ func (l *layout) isHeader(cells []string) bool {
 		if !strings.ContainsFunc(cells[column], unicode.IsLetter) || !l.isName(cells[column]) {
 			return slices.Equal(cells, l.header)
 		}
-		seen[fold(cells[column])] = true
+		seen[Fold(cells[column])] = true
 	}
 	return len(seen) == len(l.values) && len(seen) > 1 || slices.Equal(cells, l.header)
 }
 
-// fold drops what people don't mean by a name: its case, and how its spaces and accents are written.
-func fold(name string) string {
+// Fold drops what people don't mean by a name: its case, and how its spaces and accents are written.
+func Fold(name string) string {
 	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(name), " ")))
 }
 
@@ -54,7 +54,7 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 		names = append(names, p.Names()...)
 		nameless += p.Width() - len(p.Names())
 		if p.Names() == nil {
-			vectors[fold(p.Name)] = true
+			vectors[Fold(p.Name)] = true
 		}
 	}
 	columns, err := find(header, append(names, "id"))
@@ -101,7 +101,7 @@ func match(header []string, inputs []receipt.Port) (_ *layout, found int, _ erro
 		l.values, *from = append(l.values, (*from)[:p.Width()]...), (*from)[p.Width():]
 	}
 	for _, column := range l.values {
-		l.names[fold(header[column])] = true
+		l.names[Fold(header[column])] = true
 	}
 	if found == 0 && id < 0 && l.mayBeAClaim(inputs) {
 		return nil, 0, errNoHeader
@@ -115,8 +115,8 @@ var errOrder = errors.New("put the columns in the model's order, and number them
 func checkOrder(header []string, columns []int, p receipt.Port, vectors map[string]bool) error {
 	last := -1
 	for _, column := range columns {
-		name := fold(header[column])
-		if suffix, ok := strings.CutPrefix(name, fold(p.Name)); ok && numberedAs.MatchString(suffix) {
+		name := Fold(header[column])
+		if suffix, ok := strings.CutPrefix(name, Fold(p.Name)); ok && numberedAs.MatchString(suffix) {
 			n, _ := strconv.Atoi(strings.TrimLeft(suffix, " ._"))
 			if n < last {
 				return fmt.Errorf("the column %q comes after a higher number: %w", header[column], errOrder)
@@ -156,10 +156,10 @@ func find(header, names []string) (columns []int, err error) {
 	}
 	exactly, last := func(name string) string { return name }, len(names)-1
 	pass(0, last, exactly)
-	pass(0, last, fold)
+	pass(0, last, Fold)
 	pass(last, len(names), exactly)
-	pass(last, len(names), func(name string) string { return strings.TrimPrefix(fold(name), "# ") }) // as NumPy writes a header
-	if same := slices.IndexFunc(names, func(name string) bool { return fold(name) == names[last] }); columns[last] < 0 {
+	pass(last, len(names), func(name string) string { return strings.TrimPrefix(Fold(name), "# ") }) // as NumPy writes a header
+	if same := slices.IndexFunc(names, func(name string) bool { return Fold(name) == names[last] }); columns[last] < 0 {
 		columns[last] = columns[same]
 	}
 	return columns, err
@@ -184,9 +184,9 @@ func (l *layout) mayBeAClaim(inputs []receipt.Port) bool {
 	onlyStrings, numbered, columns := true, true, l.values
 	for _, p := range inputs {
 		for _, column := range columns[:p.Width()] {
-			cell := fold(l.header[column])
+			cell := Fold(l.header[column])
 			if p.Datatype == "BYTES" {
-				suffix, ok := strings.CutPrefix(cell, fold(p.Name))
+				suffix, ok := strings.CutPrefix(cell, Fold(p.Name))
 				numbered = numbered && ok && numberedAs.MatchString(suffix)
 				continue
 			}

@@ -132,7 +132,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 	for _, field := range schema.Fields() {
 		header = append(header, field.Name())
 	}
-	isIndex := func(name string) bool { return fold(name) == fold(index) }
+	isIndex := func(name string) bool { return Fold(name) == Fold(index) }
 	wanted := isIndex("id") || slices.ContainsFunc(t.card.Inputs, func(p receipt.Port) bool { return slices.ContainsFunc(p.Names(), isIndex) })
 	if wanted && !slices.ContainsFunc(header, isIndex) {
 		header = append(header, index)
