@@ -81,13 +81,15 @@ func offer[T any](ctx context.Context, to chan<- T, value T) bool {
 	}
 }
 
-// join returns nil only once it has written a line for every request.
+// join returns nil only once it has written a line for every request. An expiry that has left no result is the run's error.
 func (r *run) join(ctx context.Context, parts <-chan *part, results io.Writer) error {
 	written := 0
+	var expiry error
 	for p := range parts {
 		if err := r.await(ctx, p); err != nil {
 			return p.explain(err)
 		}
+		expiry = cmp.Or(expiry, p.explain(p.expiry))
 		if err := p.appendTo(results); err != nil {
 			return err
 		}
@@ -95,6 +97,9 @@ func (r *run) join(ctx context.Context, parts <-chan *part, results io.Writer) e
 	}
 	if written < r.summary.Requests {
 		return errCutShort
+	}
+	if r.summary.Verified == 0 {
+		return expiry
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (in *input) read(fit *fitter) (err error) {
 		if err := in.admit(request); err != nil {
 			return fmt.Errorf("line %d %w", line, err)
 		}
-		ids.add(request.ID)
+		ids = ids.with(request.ID)
 		return cmp.Or(fit.add(row{line, request}), rows.Encode(row{line, request}))
 	}
 	switch {

@@ -98,7 +98,7 @@ func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmissio
 		return r.client.SubmitJob(ctx, job)
 	}
 	card, kept := r.keptList(ctx, &old.JobSubmission)
-	whole := card != nil && kept == old.Lines
+	whole := card != nil && len(kept) == old.Lines
 	var err error
 	if card == nil {
 		card, err = r.client.JobCard(ctx, &old.JobSubmission)
@@ -120,14 +120,14 @@ func (r *run) sendJob(ctx context.Context, job client.Job) (*client.JobSubmissio
 	return r.client.SubmitJob(ctx, job)
 }
 
-// keptList returns the card of the folder's receipts of a job, or nil, and counts them. They are verified when they are collected.
-func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *receipt.Card, receipts int) {
+// keptList returns the card of the folder's receipts of a job, or nil, and their IDs. They are verified when they are collected.
+func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *receipt.Card, ids idHashes) {
 	folder := r.folder.Reader()
 	for e, err := range folder.Packed(listName(job)) {
 		if err != nil {
 			break
 		}
-		if receipts++; receipts > 1 {
+		if ids = ids.with(e.ID); len(ids) > 1 {
 			continue
 		}
 		file, _ := folder.Receipt(ctx, e)
@@ -135,7 +135,7 @@ func (r *run) keptList(ctx context.Context, job *client.JobSubmission) (card *re
 			card = first.Card
 		}
 	}
-	return card, receipts
+	return card, ids
 }
 
 // keepJob adds a job to JobsFile, and returns it as it is there. That leaves out its lines, which would fill the memory.

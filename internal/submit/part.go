@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/parallel"
@@ -31,6 +32,8 @@ type part struct {
 
 	lines   *os.File // as in the file of results
 	summary Summary
+	scored  idHashes
+	expiry  error // is set if some lines have expired
 }
 
 func newPart(r *run, job *client.JobSubmission, first int) *part {
@@ -51,7 +54,7 @@ func (p *part) collect(ctx context.Context) (err error) {
 	}
 	if p.reread(ctx) != nil {
 		_, kept := r.keptList(ctx, p.job)
-		p.sound = p.summary.Verified == kept
+		p.sound = p.summary.Verified == len(kept)
 		if err = p.download(ctx, kept); errors.Is(err, errNeedsInput) && r.input != nil {
 			if err = p.tie(ctx); err == nil {
 				err = p.download(ctx, kept)
@@ -87,7 +90,7 @@ func (p *part) tie(ctx context.Context) error {
 	return err
 }
 
-func (p *part) download(ctx context.Context, kept int) error {
+func (p *part) download(ctx context.Context, kept idHashes) error {
 	if err := p.begin(); err != nil {
 		return err
 	}
@@ -97,7 +100,7 @@ func (p *part) download(ctx context.Context, kept int) error {
 	}
 	same := errors.New("the list has these results") // and perhaps their inclusion files, which this run may lack
 	err := p.run.folder.Pack(ctx, listName(p.job), func(keep func([]receiptdir.Item) error) error {
-		if err := fetch(keep); err != nil || !p.sound || p.summary.Verified > kept || p.run.logKey != nil {
+		if err := fetch(keep); err != nil || !p.sound || p.summary.Verified > len(kept) || p.run.logKey != nil {
 			return err
 		}
 		return same
@@ -121,7 +124,7 @@ func (p *part) discard() {
 	if p.lines != nil {
 		discard(p.lines)
 	}
-	p.lines, p.summary = nil, Summary{}
+	p.lines, p.summary, p.scored, p.expiry = nil, Summary{}, nil, nil
 }
 
 // reread reports the folder's list of the job. It returns an error unless that has a result for every line.
@@ -158,11 +161,11 @@ func (p *part) reread(ctx context.Context) error {
 }
 
 // fetch reports the outcomes that the network sends, which must have at least so many results as the folder has kept.
-func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item) error) error {
+func (p *part) fetch(ctx context.Context, kept idHashes, keep func([]receiptdir.Item) error) error {
 	r := p.run
 	for page, err := range r.client.Outcomes(ctx, cmp.Or(p.tied, p.job)) {
-		if errors.Is(err, client.ErrExpired) && p.summary.Verified > 0 && p.summary.Verified+len(p.summary.Refusals) == p.job.Lines {
-			if err := p.checkRemainder(kept, err); err != nil {
+		if errors.Is(err, client.ErrExpired) {
+			if err := p.keepRemainder(kept, err); err != nil {
 				return err
 			}
 			break
@@ -177,10 +180,10 @@ func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item)
 			return err
 		}
 	}
-	if p.summary.Verified < kept {
+	if p.scored.lacks(kept) {
 		return fmt.Errorf("%w: %s has results of lines that the network now says have failed: keep that folder, and use another", client.ErrUnverified, r.Out)
 	}
-	if p.summary.Verified < r.scoredLines[p.job.ID] {
+	if p.scored.lacks(r.scoredLines[p.job.ID]) {
 		return fmt.Errorf("%s has results of lines that now have none, so keep that file and name another with --results", r.Results)
 	}
 	r.mu.Lock()
@@ -188,15 +191,17 @@ func (p *part) fetch(ctx context.Context, kept int, keep func([]receiptdir.Item)
 	return r.saveCheckpoint()
 }
 
-// checkRemainder returns nil if the lines that have not expired may stand for the job.
-func (p *part) checkRemainder(kept int, expiry error) error {
+// keepRemainder lets the lines that have not expired stand for the job, if they may. There may be none.
+func (p *part) keepRemainder(kept idHashes, expiry error) error {
 	switch r := p.run; {
-	case p.summary.Verified < max(kept, r.scoredLines[p.job.ID]): // they would replace results that the network no longer has
+	case p.scored.lacks(kept) || p.scored.lacks(r.scoredLines[p.job.ID]): // they would replace results that the network no longer has
 		return expiry
-	case p.tied == nil && !r.summary.Untied:
+	case p.summary.Verified > 0 && p.tied == nil && !r.summary.Untied:
 		return errNeedsInput
 	}
-	return nil
+	p.expiry = expiry
+	unseen := p.job.Lines - p.summary.Verified - len(p.summary.Refusals)
+	return p.report(slices.Repeat([]client.Outcome{{Err: client.ErrExpired}}, unseen), false)
 }
 
 var errNeedsInput = fmt.Errorf("%w: some lines have expired, so only the input can show that the others are yours. Run submit again with it", client.ErrExpired)
@@ -207,7 +212,7 @@ func (p *part) report(page []client.Outcome, resumed bool) error {
 	for i, o := range page {
 		var result *receipt.Result
 		if o.Result != nil {
-			result = &o.Result.Result
+			result, p.scored = &o.Result.Result, p.scored.with(o.ID)
 		}
 		index := p.first + p.summary.Verified + len(p.summary.Refusals)
 		lines[i] = p.summary.count(Line{Index: index, ID: o.ID, ModelName: p.job.ModelName}, result, resumed, o.Err)

@@ -6,15 +6,25 @@ import (
 	"slices"
 )
 
-// idHashes find a repeated ID in eight bytes a request. A set of the IDs would take ten times that.
+// idHashes find a repeated or missing ID in eight bytes a request. A set of the IDs would take ten times that.
 type idHashes []uint64
 
 var idSeed = maphash.MakeSeed()
 
-func (h *idHashes) add(id string) {
-	if id != "" {
-		*h = append(*h, maphash.String(idSeed, id))
+func (h idHashes) with(id string) idHashes {
+	if id == "" {
+		return h
 	}
+	return append(h, maphash.String(idSeed, id))
+}
+
+// lacks reports whether one of the others is not among h.
+func (h idHashes) lacks(others idHashes) bool {
+	slices.Sort(h)
+	return slices.ContainsFunc(others, func(other uint64) bool {
+		_, found := slices.BinarySearch(h, other)
+		return !found
+	})
 }
 
 // checkRepeats reads the input again if two hashes are equal, and compares those IDs themselves.

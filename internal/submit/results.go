@@ -59,9 +59,6 @@ var refusals = []struct {
 
 // ending returns the words for an error that concerns one request alone, and otherwise none.
 func ending(err error) (words string) {
-	if errors.Is(err, client.ErrFailed) && errors.Is(err, client.ErrExpired) { // which is one line of a job
-		return client.ErrExpired.Error()
-	}
 	for _, refusal := range refusals {
 		if errors.Is(err, refusal.err) {
 			words = refusal.words
@@ -100,6 +97,9 @@ func (r *run) advance(requests int) {
 func (s *Summary) count(line Line, result *receipt.Result, resumed bool, err error) Line {
 	if err != nil {
 		line.ModelName, line.Fingerprint, line.Error = "", nil, ending(err)
+		if errors.Is(err, client.ErrExpired) { // which ends only a job's line
+			line.Error = client.ErrExpired.Error()
+		}
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
 		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
@@ -149,7 +149,7 @@ func (r *run) checkOldResults(in *input) error {
 			r.scored[line.ID] = Line{Model: line.Model, ModelName: line.ModelName, Fingerprint: line.Fingerprint}
 		} else {
 			job, _, _ := strings.Cut(line.ID, "/")
-			r.scoredLines[job]++
+			r.scoredLines[job] = r.scoredLines[job].with(line.ID)
 		}
 		return nil
 	})

@@ -125,8 +125,8 @@ type run struct {
 	logKey      *logproof.Key // nil if the log is not checked
 	acceptances *acceptances
 	sentJobs    *sentJobs
-	scored      map[string]Line // the old file of results' lines with no error, by ID, without their outputs
-	scoredLines map[string]int  // the same for jobs: how many each has
+	scored      map[string]Line     // the old file of results' lines with no error, by ID, without their outputs
+	scoredLines map[string]idHashes // the same for jobs: those lines' IDs, by job
 
 	mu      sync.Mutex
 	lines   []Line
@@ -139,7 +139,7 @@ type run struct {
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j, scored: map[string]Line{}, scoredLines: map[string]int{}}
+	r := &run{Job: j, scored: map[string]Line{}, scoredLines: map[string]idHashes{}}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	if err == nil && r.Scores != "" && !r.Detach {

@@ -16,4 +16,4 @@ Keeping every line until the job's last is due was the other option. The log exp
 
 **Cost.** None.
 
-**What is left.** If a file was cut into several jobs and one has expired whole, fetch the others one by one, as `--job NAME.1`.
+**What was left.** A job that had expired whole still hid its file's others, until NL2.

@@ -3,18 +3,23 @@ package submit
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -70,5 +75,43 @@ func TestAJobsExpiredLinesHideNoOthers(t *testing.T) {
 	var audited struct{ Verified int }
 	if n.Run(t, 0, &audited, "audit sent --model", published.Commitment); audited.Verified != 3 {
 		t.Errorf("%d receipts are left", audited.Verified)
+	}
+}
+
+func TestAnExpiredJobHidesNoOtherOfItsFile(t *testing.T) {
+	t.Parallel()
+	n := startNightly(t)
+	// The folder is as if one file had been cut into two jobs.
+	c := e2e.Must(client.New(client.Config{
+		Gateways: n.Layout.Gateways[:1], Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: client.Pins{"fraud": {n.version}}, Unsalted: true,
+	}))
+	var sent []byte
+	for i, line := range slices.Collect(bytes.Lines(n.Read("lines.jsonl"))) {
+		job := client.Job{ID: fmt.Sprint("cut.", i), Model: "fraud", Requests: []*receipt.Request{e2e.Must(receipt.ParseRequest(line))}, More: i == 0}
+		sent = fmt.Appendf(sent, "{\"more\":%t,%s\n", job.More, e2e.Must(json.Marshal(e2e.Must(c.SubmitJob(t.Context(), job))))[1:])
+	}
+	e2e.Check(t, errors.Join(os.Mkdir(n.Path("cut"), 0o700), os.WriteFile(n.Path("cut/"+submit.JobsFile), sent, 0o600)))
+	without := func(jobs string) string {
+		return n.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			gone := strings.HasPrefix(r.URL.Path, "/v1/jobs/"+jobs)
+			if gone {
+				w.WriteHeader(http.StatusNotFound)
+				json.NewEncoder(w).Encode(api.Problem{Detail: "you have no job of that name", ExpiredUntil: time.Now()})
+			}
+			return gone
+		})
+	}
+	n.Refused(t, "its retention has deleted", "fetch", n.job("cut"), without("cut"))
+	n.Refused(t, "1 of 2 requests have no result", "fetch", n.job("cut"), without("cut.0"))
+	first, second, _ := strings.Cut(string(n.Read("cut/results.jsonl")), "\n")
+	if !strings.Contains(first, client.ErrExpired.Error()) || !strings.HasPrefix(second, `{"index":1,"id":"cut.1/claim-1","tenant"`) {
+		t.Errorf("the results are %s and %s", first, second)
+	}
+	n.Run(t, 0, nil, "audit cut --model", n.version)
+	// Word of an expiry is not final, and replaces no score.
+	n.Run(t, 0, nil, "fetch --no-receipts", n.job("cut"), n.through(t))
+	results := n.Read("cut/results.jsonl")
+	if n.Refused(t, "its retention has deleted", "fetch", n.job("cut"), without("cut.0")); !bytes.Equal(results, n.Read("cut/results.jsonl")) {
+		t.Errorf("the results are %s", n.Read("cut/results.jsonl"))
 	}
 }

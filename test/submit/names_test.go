@@ -235,4 +235,7 @@ func (n nightly) fewerScores(t *testing.T) {
 	results := n.Read("fewer/results.jsonl")
 	e2e.Check(t, os.WriteFile(n.Path("fewer/results.jsonl"), slices.Concat(results, bytes.Replace(results, []byte("/x"), []byte("/y"), 1)), 0o600))
 	n.Refused(t, "keep that file", "submit tuesday.csv --no-receipts", n.job("fewer"), n.through(t))
+	// As many scores, of other lines, are no better.
+	e2e.Check(t, os.WriteFile(n.Path("fewer/results.jsonl"), bytes.Replace(results, []byte("/x"), []byte("/y"), 1), 0o600))
+	n.Refused(t, "keep that file", "submit tuesday.csv --no-receipts --accept-new-log", n.job("fewer"), n.through(t))
 }
