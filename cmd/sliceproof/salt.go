@@ -37,11 +37,13 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	key, err := client.ReadSaltKey(path)
-	if err != nil {
-		return err
+	var salt []byte
+	key, noKey := client.ReadSaltKey(path)
+	if noKey == nil {
+		salt = key.Salt(c.Tenant, c.ID)
+	} else if c.Request == "" || c.Receipt == "" { // a receipt may show that the claim has no salt from the key
+		return noKey
 	}
-	salt := key.Salt(c.Tenant, c.ID)
 	if c.Request == "" {
 		con.result(map[string]string{"salt": hex.EncodeToString(salt)}, "%x", salt)
 		return nil
@@ -51,7 +53,9 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 		read = c.findRequest
 	}
 	request, err := read(salt)
-	if err != nil {
+	if err != nil && noKey != nil {
+		return fmt.Errorf("%w (%w)", err, noKey)
+	} else if err != nil {
 		return err
 	}
 	if request.ID != "" && request.ID != c.ownID() {
@@ -88,7 +92,7 @@ func (c *saltCmd) readRequest(salt []byte) (*receipt.Request, error) {
 	if csvinput.Named(c.Request) {
 		return nil, usageError(errors.New("a .csv file needs --receipt, whose card says how its columns are read"))
 	}
-	file, err := readAtMost(c.Request, receipt.MaxRequestSize)
+	file, err := readRequestFile(c.Request)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +117,20 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 	var claim *receipt.Request
 	found := errors.New("it has been found")
 	try := func(_ int, request *receipt.Request) error {
-		if len(request.Salt) == 0 { // the salt then ties it to the ID, however that was read
-			request.ID = ""
+		forms := []receipt.Request{*request} // as it is, which is how --no-salt sends it
+		if len(request.Salt) == 0 && salt != nil {
+			request.ID, request.Salt = "", salt // the salt ties it to the ID, however that was read
+			forms = append(forms, *request)
 		}
-		claim = withSalt(request, salt)
-		quantized, err := r.Card.Quantize(claim) // this may fail for a claim to another model
-		if err == nil && quantized.Commitment() == r.Entry.InputCommitment && cmp.Or(claim.ID, c.ownID()) == c.ownID() {
-			return found
+		for _, form := range forms {
+			if cmp.Or(form.ID, c.ownID()) != c.ownID() {
+				continue
+			}
+			quantized, err := r.Card.Quantize(&form) // this may fail for a claim to another model
+			if err == nil && quantized.Commitment() == r.Entry.InputCommitment {
+				claim = &form
+				return found
+			}
 		}
 		return nil
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -156,7 +157,7 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		if csvinput.Named(*c.Request) {
 			return e, usageError(errors.New("--request can't be a table: make the claim's file with sliceproof salt --receipt"))
 		}
-		file, err := readAtMost(*c.Request, receipt.MaxRequestSize)
+		file, err := readRequestFile(*c.Request)
 		if err != nil {
 			return e, err
 		}
@@ -166,6 +167,14 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		e.ID = cmp.Or(e.ID, lineID(file, e.Request.ID))
 	}
 	return e, nil
+}
+
+func readRequestFile(path string) ([]byte, error) {
+	file, err := readAtMost(path, receipt.MaxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(csvinput.Text(bytes.NewReader(file)))
 }
 
 // readAtMost reads a file, unless it is longer than limit or has no end.

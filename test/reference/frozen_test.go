@@ -76,6 +76,9 @@ import { verify } from "./index.js";
 const results = [];
 for (const f of JSON.parse(readFileSync("frozen.json"))) {
   const expected = { model: f.Result.model_commitment, id: f.Result.id, request: Buffer.from(f.Request, "base64") };
+  for (const encoding of f.Name.endsWith("1/trees") ? ["utf8", "utf16le"] : []) {
+    await verify(Buffer.from(f.Receipt, "base64"), { ...expected, request: Buffer.from("\ufeff" + expected.request, encoding) });
+  }
   results.push(await verify(Buffer.from(f.Receipt, "base64"), expected).catch((cause) => { throw new Error(f.Name, { cause }); }));
 }
 console.log(JSON.stringify(results));

@@ -11,9 +11,14 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"syscall/js"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -39,7 +44,7 @@ func main() {
 				return string(text)
 			}
 		}
-		file, request, inclusion := bytesOf(args[0]), bytesOf(args[2]), bytesOf(args[3])
+		file, request, inclusion := bytesOf(args[0]), textOf(args[2]), bytesOf(args[3])
 		var id string
 		if len(args) > 5 {
 			id = args[5].String()
@@ -63,6 +68,15 @@ func bytesOf(array js.Value) []byte {
 	b := make([]byte, array.Length())
 	js.CopyBytesToGo(b, array)
 	return b
+}
+
+// textOf reads a user's file as the commands do: a byte order mark decides its encoding.
+func textOf(array js.Value) []byte {
+	if array.IsNull() {
+		return nil
+	}
+	text, _ := io.ReadAll(transform.NewReader(bytes.NewReader(bytesOf(array)), unicode.BOMOverride(transform.Nop))) // neither can fail
+	return text
 }
 
 func verify(file []byte, model, id string, request []byte) verdict {
