@@ -59,3 +59,43 @@ func TestAfterAFullStopNodesWithEmptyDisksWaitForOneThatRemembers(t *testing.T) 
 	}
 	e2e.Eventually(t, func() bool { return put("y", "2") == 200 })
 }
+
+// The stores may be a snapshot from before that node first ran.
+func TestAfterAFullStopNodesWithEmptyDisksWaitForOneThatTheStoresHaveNeverMet(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	late := n.Nodes(cluster.Gateway)[1].Name
+	restart := func() {
+		e2e.Check(t, n.Close())
+		for _, node := range n.Layout.Nodes {
+			if node.Role == cluster.Gateway || node.Role == cluster.Scheduler {
+				e2e.Check(t, errors.Join(os.RemoveAll(node.Data), os.Truncate(node.LogPath(), 0)))
+			}
+			if node.Name != late {
+				e2e.Check(t, n.Start(node.Name))
+			}
+		}
+	}
+	put := func(id string) int {
+		code, _ := n.Call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/requests/"+id,
+			`{"model": "fraud", "inputs": [{"name": "claim", "shape": [1, 4], "datatype": "FP32", "data": [1, 0, 0, 0]}]}`)
+		return code
+	}
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 4")
+	n.Run(t, 0, nil, "model publish m.onnx --slices 2 --activate --dir cluster --name fraud")
+	n.Run(t, 0, nil, "backup --dir cluster --out backup")
+	e2e.Check(t, n.Close())
+	n.Run(t, 0, nil, "restore backup --dir cluster --accept-loss")
+	restart()
+	e2e.Eventually(t, func() bool { return put("x") == 200 }) // since a new incarnation waits for no such node
+
+	restart()
+	e2e.Eventually(t, func() bool {
+		if put("y") == 202 {
+			t.Fatal("a claim is accepted, though no node that runs can tell whether its ID was spent")
+		}
+		return strings.Contains(string(e2e.Must(os.ReadFile(n.Nodes(cluster.Scheduler)[0].LogPath()))), `"nodes":["gateway-2"]`)
+	})
+	e2e.Check(t, n.Start(late))
+	e2e.Eventually(t, func() bool { return put("y") == 200 })
+}

@@ -41,7 +41,7 @@ func Saved(node *cluster.Config) store.Tokens { return readFile[store.Tokens](pa
 func (h *Holder) load() {
 	h.Tokens.Merge(Saved(h.Node), store.Tokens{})
 	h.mark = readFile[store.Mark](h.path("mark"))
-	h.witness.Store(readFile[bool](h.path("witness")) && h.mark != store.Mark{})
+	h.witness.Store(!readFile[bool](h.path("unsure")) && h.mark != store.Mark{}) // so a disk of release 0.2.0 is a witness's
 }
 
 // keepSaving writes each file when it has changed, until ctx ends, and then once more.
@@ -51,14 +51,17 @@ func (h *Holder) keepSaving(ctx context.Context) {
 		defer close(done)
 		var savedTokens *store.Tokens
 		var savedMark store.Mark
-		var savedWitness bool
+		savedUnsure := readFile[bool](h.path("unsure"))
 		for more, failing := true, false; more; {
 			more = process.Sleep(ctx, renewEvery)
 			h.mu.Lock()
 			mark := h.mark
 			h.mu.Unlock()
-			err := errors.Join(update(h.path("tokens"), &savedTokens, h.Tokens.Committed()), update(h.path("mark"), &savedMark, mark),
-				update(h.path("witness"), &savedWitness, h.witness.Load()))
+			err := update(h.path("unsure"), &savedUnsure, !h.witness.Load())
+			if err == nil { // since a mark by itself makes a witness
+				err = update(h.path("mark"), &savedMark, mark)
+			}
+			err = errors.Join(err, update(h.path("tokens"), &savedTokens, h.Tokens.Committed()))
 			if err != nil && !failing {
 				h.Log.Warn("the tokens, or the state of the stores, could not be saved", "error", err)
 			}

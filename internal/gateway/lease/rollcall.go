@@ -5,7 +5,9 @@ package lease
 // every node that could be a witness has. A scheduler stands for election only as a witness, so no work is accepted until then.
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +46,21 @@ func (h *Holder) keepCallingRoll(ctx context.Context) {
 	}
 }
 
+// possibleWitnesses lists every gateway and scheduler, since stores that have gone back can't say which have run. But until an
+// incarnation has its first segment, it lists only those that have run in it, so that a new or a restored cluster can start without some.
+func (h *Holder) possibleWitnesses(ctx context.Context) ([]string, error) {
+	settings, unread := retention.ReadSettings(ctx, h.Stores, h.Credentials.Roster())
+	now, unknown := h.Stores.Incarnation(ctx)
+	head, err := h.Stores.Head(ctx)
+	if err := cmp.Or(unread, unknown, err); err != nil || head == 0 {
+		return settings.Declarers(), err
+	}
+	if last, err := h.Stores.Headings(ctx, head, 1); err == nil && last[0].Incarnation != now {
+		return settings.Declarers(), nil
+	}
+	return slices.Sorted(maps.Keys(settings)), nil
+}
+
 // awaitRoll returns false if ctx ends first.
 func (h *Holder) awaitRoll(ctx context.Context, stores rollCaller) bool {
 	sometimes := rate.Sometimes{Interval: time.Minute}
@@ -52,10 +69,10 @@ func (h *Holder) awaitRoll(ctx context.Context, stores rollCaller) bool {
 			continue
 		}
 		soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
-		settings, err := retention.ReadSettings(soon, h.Stores, h.Credentials.Roster())
+		expected, err := h.possibleWitnesses(soon)
 		cancel()
 		roll := stores.CallRoll(ctx, false)
-		absent := slices.DeleteFunc(settings.Declarers(), func(node string) bool { return slices.Contains(roll.Present, node) })
+		absent := slices.DeleteFunc(expected, func(node string) bool { return slices.Contains(roll.Present, node) })
 		if roll.Witnessed || err == nil && len(absent) == 0 {
 			return true
 		}
