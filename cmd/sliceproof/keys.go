@@ -83,6 +83,9 @@ func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
 	var untold deploy.Untold
 	if c.Kind == deploy.MasterKey {
 		untold, err = access.RetireMasterKeys(ctx, c.Dir, c.Force)
+		if unkept := access.KeepRetiredMasterKeys(c.Dir); unkept != nil && err == nil {
+			con.note("warning: only the cluster and its folder have a record that the old key is retired: %v", unkept)
+		}
 	} else {
 		untold, err = deploy.RetireKey(ctx, c.Dir, c.Kind, c.Force)
 	}

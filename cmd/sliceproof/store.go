@@ -117,16 +117,27 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 	return nil
 }
 
+var errAllWentBack = errors.New("the stores have gone on, but they and this folder have gone back to a master key that has been retired. " +
+	"Run this again from the newest folder. If that is lost, start every node and run `keys replace master-key` before tenants send anything")
+
 // finish gives storage that has gone back the later revocations and master key. It reports whether that lacked the key.
 func (c *goOnCmd) finish(ctx context.Context, con *console, operator *cluster.Config, given []pki.MasterKey) (refitted bool, err error) {
 	if err = access.RevokeAgain(ctx, c.Dir); err != nil {
 		return false, unreachableError(fmt.Errorf("the stores have gone on, but may have lost revocations, so run this again: %w", err))
 	}
 	refitted, err = access.FitKeyring(ctx, c.Dir, func(stored store.Keyring, retired []string) (store.Keyring, error) {
-		return fitStoredKeyring(stored, operator, given, retired)
+		fitted, err := fitStoredKeyring(stored, operator, given, retired)
+		if errors.Is(err, errOldFolder) {
+			if _, locked := fitKeyring(stored, operator, nil, nil); locked == nil {
+				err = errAllWentBack
+			}
+		}
+		return fitted, err
 	})
 	if errors.Is(err, errOldFolder) { // so the storage has not gone back past it
 		con.note("warning: this folder is an old copy, whose master key has been retired. The stored keys are left as they are.")
+	} else if errors.Is(err, errAllWentBack) {
+		return false, err
 	} else if errors.Is(err, store.ErrUnavailable) {
 		return false, unreachableError(fmt.Errorf("the stores have gone on, but their keys are unchecked, so run this again: %w", err))
 	} else if err != nil {

@@ -29,9 +29,16 @@ func keptFile(clusterID string) (string, error) {
 // Keep adds a gateway's answer to the user's copy.
 func Keep(r api.Restrictions) error {
 	var news store.Tokens
-	path, err := keptFile(r.Cluster)
+	if err := json.Unmarshal(r.Record, &news); err != nil {
+		return err
+	}
+	return keep(r.Cluster, news)
+}
+
+func keep(clusterID string, news store.Tokens) error {
+	path, err := keptFile(clusterID)
 	if err == nil {
-		err = errors.Join(json.Unmarshal(r.Record, &news), durable.MakeDir(filepath.Dir(path)))
+		err = durable.MakeDir(filepath.Dir(path))
 	}
 	if err != nil {
 		return err
@@ -41,7 +48,7 @@ func Keep(r api.Restrictions) error {
 		return err
 	}
 	defer lock.Unlock()
-	all, _ := readKept(r.Cluster) // one that is damaged is replaced
+	all, _ := readKept(clusterID) // one that is damaged is replaced
 	all.Merge(news)
 	data, err := json.Marshal(all)
 	if err != nil {

@@ -28,6 +28,20 @@ func RetireMasterKeys(ctx context.Context, dir string, force bool) (deploy.Untol
 
 // A folder may be an old copy, so it never decides alone which master key is the cluster's.
 
+// KeepRetiredMasterKeys adds a folder's to the user's copy, for the day when the folder goes back together with the nodes' disks.
+func KeepRetiredMasterKeys(dir string) error {
+	l, unread := deploy.Load(dir)
+	own, err := deploy.LoadAdmin(dir)
+	if err := cmp.Or(unread, err); err != nil {
+		return err
+	}
+	news := store.Tokens{Revoked: map[string]bool{}}
+	for _, fingerprint := range l.RetiredMasterKeys {
+		news.Revoked[store.MasterKeyEntry(fingerprint)] = true
+	}
+	return keep(own.Cluster, news)
+}
+
 // RetiredMasterKeys returns the fingerprints of those that a backup knows of, or any copy of its cluster's restrictions that is left.
 func RetiredMasterKeys(ctx context.Context, l *deploy.Layout, backup *store.Contents) []string {
 	users, _ := readKept(backup.Cluster) // Remembered reports a damaged one
@@ -39,12 +53,17 @@ func RetiredMasterKeys(ctx context.Context, l *deploy.Layout, backup *store.Cont
 }
 
 // FitKeyring replaces the stored keyring by what fit makes of it, and reports whether that is another. fit is given the
-// fingerprints of the master keys that the storage or the folder knows to be retired.
+// fingerprints of the master keys that the storage, the folder or the user knows to be retired.
 func FitKeyring(ctx context.Context, dir string, fit func(_ store.Keyring, retired []string) (store.Keyring, error)) (changed bool, _ error) {
 	l, err := loadIfAny(dir)
 	if err != nil {
 		return false, err
 	}
+	own, err := deploy.LoadAdmin(dir)
+	if err != nil {
+		return false, err
+	}
+	users, _ := readKept(own.Cluster) // RevokeAgain reports a damaged one
 	err = withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
 		for next := store.LatestKeyring; ; changed = true {
 			stored, noRing := stores.Keyring(ctx, next)
@@ -52,7 +71,7 @@ func FitKeyring(ctx context.Context, dir string, fit func(_ store.Keyring, retir
 			if err := cmp.Or(noRing, err); err != nil {
 				return err
 			}
-			if next, err = fit(stored, append(known.RetiredMasterKeys(), l.RetiredMasterKeys...)); err != nil || bytes.Equal(next.Wrapped, stored.Wrapped) {
+			if next, err = fit(stored, slices.Concat(known.RetiredMasterKeys(), l.RetiredMasterKeys, users.RetiredMasterKeys())); err != nil || bytes.Equal(next.Wrapped, stored.Wrapped) {
 				return err
 			}
 		}

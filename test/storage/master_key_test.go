@@ -132,3 +132,33 @@ func TestAnOldFolderBringsNoRetiredMasterKeyBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAGoOnFailsIfTheFolderHasGoneBackPastAMasterKeyWithTheStores(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster") // which makes a keyring
+	e2e.Check(t, e.Close())
+	e2e.Check(t, exec.Command("cp", "-a", e.Path("cluster"), e.Path("copy")).Run())
+	e.StartAll(t)
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("present.key")))
+	e2e.Check(t, e.Close())
+	e2e.Check(t, os.RemoveAll(e.Path("cluster")))
+	e2e.Check(t, os.Rename(e.Path("copy"), e.Path("cluster")))
+	for _, store := range e.Nodes(cluster.Store)[:2] {
+		e2e.Check(t, e.Start(store.Name))
+	}
+	const goOn = "store go-on --dir cluster --accept-loss --without store-3"
+	e2e.Eventually(t, func() bool {
+		command := e.Command(t.Context(), goOn)
+		said, _ := command.CombinedOutput()
+		code := command.ProcessState.ExitCode()
+		if code != 3 && (code != 1 || !bytes.Contains(said, []byte("a master key that has been retired"))) {
+			t.Fatalf("the go-on exits %d, and says %s", code, said)
+		}
+		return code != 3
+	})
+	e2e.Check(t, e.Close())
+	e.StartAll(t)
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key present.key")
+	e.Run(t, 0, nil, "fsck --dir cluster")
+}
