@@ -29,6 +29,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/service"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
@@ -144,6 +145,8 @@ func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *rec
 	_, err = h.stores.WritingRing(ctx) // as the encryption of its weights would
 	h.must(err)
 	h.must(h.stores.PutFile(ctx, card.Commitment(), store.CardFile, card.Bytes()))
+	h.must(h.stores.PutFile(ctx, card.Commitment(), store.ManifestFile, nil))
+	h.must(modelfile.Put(ctx, h.stores, card.Commitment(), nil, func(io.Writer) error { return nil }))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
 	h.must(storetest.Switch(ctx, h.stores.Store, card.Commitment())) // with no notice, so the log has only the test's segments
 	return card

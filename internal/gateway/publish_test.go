@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
@@ -239,4 +241,12 @@ func TestAModelIsPublishedWhileTheTenantsHoldAllTheirMemory(t *testing.T) {
 	g.exhaust(alice, quota.Brief)
 	g.exhaust(bob, quota.Brief)
 	g.publishAgain()
+}
+
+func TestAVersionThatHasLostItsWeightsIsNotActivated(t *testing.T) {
+	h := newHarness(t)
+	g, lost, _ := h.start(), h.activate(1).Commitment(), h.activate(2)
+	list := modelfile.List{File: modelfile.File{Model: lost, Size: 1, Pieces: []store.Digest{{1}}}}
+	h.must(h.stores.PutFile(t.Context(), lost, store.ONNXFile, codec.Marshal(list)))
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", h.switchTo(lost, "")).is(422, "lost files")
 }

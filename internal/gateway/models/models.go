@@ -261,7 +261,7 @@ func (h *Handler) switchFor(c *call.Call, name string, v api.Version) (to store.
 	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: v.BoundNonce()}, nil
 }
 
-// checkRoom refuses a switch after which the provers could not hold all the active versions.
+// checkRoom refuses a switch after which the provers could not load and hold all the active versions.
 func (h *Handler) checkRoom(c *call.Call, to store.Switch) error {
 	ctx, cancel := c.StoreContext()
 	defer cancel()
@@ -275,6 +275,11 @@ func (h *Handler) checkRoom(c *call.Call, to store.Switch) error {
 	// A switch that follows an earlier one than the last is a repeat or a conflict, and the stores tell which.
 	if to.After < fresh.Active.Last(to.Name) || keepsVersions(fresh.Active, after) && keepsVersions(after, fresh.Active) {
 		return nil
+	}
+	soon, cancel := context.WithTimeout(ctx, limit.StoreTime/4) // since a switch must not need a bucket that is down
+	defer cancel()
+	if complete, err := h.Stores.HasFiles(soon, to.Model, fresh.Lives[to.Model]); err == nil && !complete {
+		return problem.New(problem.Unprovable, "not activated: the version has lost files, so publish the same file again")
 	}
 	if why := h.Provers.WhyNoRoom(c.Context(), fresh.Active.Models(), after.Models()); why != "" {
 		return problem.New(problem.Unprovable, "not activated: %s", why)

@@ -102,6 +102,9 @@ func anOvertakenUploadSpoilsNoLaterCopy(ctx context.Context, t *testing.T, conne
 		check(errors.Join(c.PutFile(ctx, model, store.CardFile, []byte("card")), c.PutFile(ctx, model, store.ManifestFile, []byte("manifest"))))
 		check(c.Publish(ctx, "fraud", model))
 	}
+	if must(c.HasFiles(ctx, model, store.Life{})) {
+		t.Error("a version has its files before they are stored")
+	}
 	for range 2 { // the second upload begins after a retirement too
 		check(modelfile.Put(ctx, c, model, []byte("weights"), func(io.Writer) error {
 			publish()
@@ -110,7 +113,7 @@ func anOvertakenUploadSpoilsNoLaterCopy(ctx context.Context, t *testing.T, conne
 			return Retire(ctx, c, "fraud", model, false)
 		}))
 		check(c.ChangeLife(ctx, model, must(c.Catalog(ctx)).Lives[model])) // so that the late pieces are deleted now
-		if lost := modelfile.Unreadable(ctx, connect(), model, time.Minute); len(lost) > 0 {
+		if lost := modelfile.Unreadable(ctx, connect(), model, time.Minute); len(lost) > 0 || !must(c.HasFiles(ctx, model, must(c.Catalog(ctx)).Lives[model])) {
 			t.Fatal(lost)
 		}
 	}
