@@ -91,4 +91,4 @@ The run took 153 core-hours, of which 96 were wasted: the machines stood idle fo
 
 ## Still to run
 
-Was the generator's queue the whole cause of those late lines? The run has not been repeated.
+Was the generator's queue the whole cause of those late lines? The run has not been repeated. In simulation, six provers that lost a zone under three loads up to an overload, with and without an election, had none of 108 standard jobs late.
