@@ -52,6 +52,13 @@ func (s *starvation) wake(now time.Time, gap time.Duration) (began bool) {
 	return began
 }
 
+// prolong is for a lack of something other than processor time.
+func (s *starvation) prolong(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.until = now.Add(starvedFor)
+}
+
 func (s *starvation) starved(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
