@@ -7,7 +7,7 @@ An independent test of the operator's tools found it.
 **Cause.** The go-on took the archive's segments and keyring, and none of its files. `backup` looks for lost cards only if a published version lacks one.
 
 **Fix.** Before a store commits a segment again, it finds the card of each result in the archives' own lists, and links it. It keeps no progress, so it may be killed. A card is in the clear and the same in every history, so any archive's will do.
-If no store has it, the version is published with no files, so that `backup` names it.
+The version is [listed as retired](ZS4-an-auditor-got-no-card-after-a-go-on.md), so if no store has the card, `backup` names it.
 
 **Test.** `TestAGoOnKeepsTheCardsOfTheResultsThatItKeeps`.
 

@@ -136,7 +136,7 @@ func (a *Archive) replaceStub(ctx context.Context, s *Stub, copies func(Item) []
 	if _, err := a.readCold(ctx, s); a.tier != nil && !errors.Is(err, store.ErrColdLost) { // the pack may have been put back
 		return err
 	}
-	var found [][]byte
+	found := [][]byte{a.FindCold(ctx, s.Head())} // since a restore may divide the segments into other packs
 	for _, held := range copies(s.Head()) {
 		if last := len(held.Stubs) - 1; last >= 0 && held.Stubs[last].Pack != s.Pack {
 			held.Data, _ = fetchCold(ctx, a.tier, &held.Stubs[last])

@@ -72,12 +72,13 @@ func (r *recommitter) linkCard(ctx context.Context, h store.Header) error {
 		if !errors.Is(err, store.ErrNotFound) {
 			return err
 		}
+		if err := r.listRetired(ctx, h); err != nil {
+			return err
+		}
 		link := &state.Link{Epoch: r.v.Machine().Meta().Epoch, NoteReplaced: true}
 		if link.List, err = r.Syncer.NewSearch(ctx).Recover(ctx, card); errors.Is(err, copies.ErrLost) {
-			// A backup looks for lost files only among the published versions.
 			r.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", h.Model))
-			_, err = r.v.Propose(ctx, state.Command{Catalog: &builtin.CatalogUpdate{Name: h.ModelName, Model: h.Model}})
-			return err
+			return nil
 		} else if err != nil {
 			return err
 		}
@@ -85,6 +86,20 @@ func (r *recommitter) linkCard(ctx context.Context, h store.Header) error {
 			return err
 		}
 	}
+}
+
+// listRetired enters a version whose publication was lost, as one that has no weights. Gateways give auditors only the cards
+// of the versions in the catalog, and a backup misses no others.
+func (r *recommitter) listRetired(ctx context.Context, h store.Header) error {
+	catalog, err := voter.Read(r.v, (*state.View).Catalog)
+	if err != nil || catalog.NamesOf(h.Model) != nil {
+		return err
+	}
+	gone := &builtin.LifeChange{Model: h.Model, Next: store.Life{Serial: 1, Floor: 1, Retired: []string{h.ModelName}}}
+	if _, err = r.v.Propose(ctx, state.Command{Life: gone}); err == nil {
+		_, err = r.v.Propose(ctx, state.Command{Catalog: &builtin.CatalogUpdate{Name: h.ModelName, Model: h.Model}})
+	}
+	return err
 }
 
 // commitExpired also forgets the open work that the segment may have decided, which would otherwise get a second outcome, or none

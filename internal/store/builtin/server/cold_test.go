@@ -20,8 +20,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A coldDrill is one whose stores have a cold tier.
@@ -317,5 +319,41 @@ func TestAnOldDisksStubsDoNotOutliveTheirBucket(t *testing.T) {
 			}
 			d.expect("a", "kept")
 		})
+	}
+}
+
+func TestAStubThatLeadsNowhereIsMendedFromAnotherPack(t *testing.T) {
+	t.Parallel()
+	d := layOutCold(t, e2e.StartBucket(t), 1, time.Second)
+	d.begin()
+	var segments [][]byte
+	for number := uint64(1); number <= 2; number++ {
+		d.decide(fmt.Sprint(number), "kept")
+		d.awaitAllCold(0)
+		segments = append(segments, callAt(d.drill, 0, builtin.SegmentCall, number))
+	}
+	d.stop(0)
+	check(d.bucket.Delete(d.ctx, d.config("admin").Cluster, func(string) bool { return true }))
+	check(must(cold.Open(d.config("store-1"))).Write(d.ctx, cold.Pack{First: 1, Last: store.BlobOf(2, segments[1])}, segments))
+	d.start(0)
+	d.awaitRedundant()
+	d.expect("1", "kept")
+	d.expect("2", "kept")
+}
+
+func TestAGoOnFromAnOldLogNeedsNoBucket(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "ZS2")
+	d := layOutCold(t, e2e.StartBucket(t), 3, time.Second)
+	d.begin().awaitRedundant()
+	d.stop(0)
+	d.decide("a", "kept")
+	d.awaitAllCold(2)
+	d.kill(1, 2)
+	d.lose(2, "state")
+	d.front.Set(servers.Refusing)
+	d.start(0, 2)
+	if err := d.tryGoOn(10*time.Second, "store-2"); err != nil {
+		t.Error(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // goOnFromAnOldLog goes on with the state of the first store, which is stopped, and the archive of the third.
@@ -77,12 +78,42 @@ func TestAGoOnKeepsTheCardsOfTheResultsThatItKeeps(t *testing.T) {
 			}
 			d.goOnFromAnOldLog()
 			d.expect("a", "proof")
+			if catalog := must(d.client.Catalog(d.ctx)); catalog.NamesOf(d.version.Model) == nil {
+				t.Error("the version is not listed, so a gateway would give an auditor no card")
+			}
 			card, err := d.client.File(d.ctx, d.version.Model, store.CardFile)
 			if backup := d.takeBackup(t.TempDir()); lost {
 				d.refuses(backup, "have lost their card")
 			} else if err := errors.Join(err, backup); err != nil || string(card) != "v2" {
 				t.Errorf("the card is %q: %v", card, err)
 			}
+			check(storetest.Retire(d.ctx, d.client, "fraud", d.version.Model, false))
+			activate(d.ctx, d.client, "v2")
+			check(d.takeBackup(t.TempDir()))
 		})
+	}
+}
+
+func TestAGoOnKeepsAJobThatFinishedAfterAnotherHadExpired(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "ZS3")
+	d := layOut(t, 3).begin()
+	first, second := d.acceptJob("first"), d.acceptJob("second")
+	d.awaitRedundant()
+	d.stop(0)
+	finish := func(j store.Job, period int64) uint64 {
+		f := storetest.Lines(j, 1, 2)
+		f.Period.Time, f.Outcomes[0].Class, f.Outcomes[1].Class = period, j.Class, j.Class
+		return must(d.client.Finish(d.ctx, f))
+	}
+	must(d.client.Finish(d.ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 1, Segment: finish(first, 1)}}))
+	disposal := store.Disposal{Before: 2}
+	d.setKeyring(1, "some", disposal)
+	last := finish(second, 2)
+	d.await("the third has it all", func(h store.Health) bool { return h.Stores[2].Segments == last })
+	eventually(t, "it has deleted the IDs", func() bool { return !disposal.FormOf(callAt(d, 2, builtin.SegmentCall, 1)).TooFull })
+	d.goOnFromAnOldLog()
+	if jobs := must(d.client.ListJobs(d.ctx, second.Key.Tenant, 0, 9)); len(jobs) != 1 || jobs[0].Lost {
+		t.Errorf("the jobs are %+v", jobs)
 	}
 }
