@@ -94,6 +94,10 @@ func TestFromOutsideOnlyThePeriodIsFetched(t *testing.T) {
 		if r.Failed != want || g.segments.Load() != int64(want) || g.tiles.Load() > 12 {
 			t.Errorf("hours %v: %d outcomes, from %d segments and %d tiles", period, r.Failed, g.segments.Load(), g.tiles.Load())
 		}
+		g = serving(h)
+		if r := g.expect(t, "", Log{From: hour(period[0]), Until: hour(period[1])}); r.Failed != want || g.segments.Load() > int64(period[1]+1) {
+			t.Errorf("hours %v, with earlier IDs: %d outcomes, from %d segments", period, r.Failed, g.segments.Load())
+		}
 	}
 	for _, size := range []int{0, 1, 256} {
 		if r := serving(h.Fork(size)).expect(t, "", Log{}); r.Failed != size {
@@ -129,14 +133,19 @@ func (r *running) expect(t *testing.T, want string, l Log) *Report {
 }
 
 func TestBesideTheStoresOnlyThePeriodIsRead(t *testing.T) {
+	auditBesideTheStores(t, true, 10, Span{310, 320})
+	auditBesideTheStores(t, false, 310, Span{1, 320})
+}
+
+func auditBesideTheStores(t *testing.T, periodOnly bool, reads int64, nextReads Span) {
 	h := hourly(600)
 	stores := &running{History: h}
-	first := stores.expect(t, "", Log{From: hour(300), Until: hour(310), PeriodOnly: true, Checkpoints: checkpointOf(t, h.Fork(550))})
-	if first.Failed != 10 || first.Head.Number != 310 || stores.segments.Load() != 10 {
+	first := stores.expect(t, "", Log{From: hour(300), Until: hour(310), PeriodOnly: periodOnly, Checkpoints: checkpointOf(t, h.Fork(550))})
+	if first.Failed != 10 || first.Head.Number != 310 || stores.segments.Load() != reads {
 		t.Errorf("%d segments were read, for %+v", stores.segments.Load(), first)
 	}
-	next := Log{From: hour(315), Until: hour(320), PeriodOnly: true, Heads: []Head{*first.Head}}
-	if r := stores.expect(t, "", next); r.Failed != 5 || r.Earlier != 5 || r.Segments != (Span{310, 320}) {
+	next := Log{From: hour(315), Until: hour(320), PeriodOnly: periodOnly, Heads: []Head{*first.Head}}
+	if r := stores.expect(t, "", next); r.Failed != 5 || r.Earlier != 5 || r.Segments != nextReads {
 		t.Errorf("the next audit says %+v", r)
 	}
 	for want, forged := range map[string]*logtest.History{
@@ -162,6 +171,11 @@ func TestAPeriodsNoticeMayLieOnEitherSideOfIt(t *testing.T) {
 		(&running{History: h, notices: map[string]uint64{"acme": 2}}).expect(t, "", period)
 		(&running{History: h}).expect(t, "records no erasure", period)
 	}
+	// An audit that reads earlier periods meets the notice there, so only a log with none fails.
+	(&running{History: h, notices: map[string]uint64{"acme": 2}}).expect(t, "", Log{From: hour(2)})
+	silent := hourly(3)
+	silent.Ring = silent.Ring.WithoutTenant("acme")
+	(&running{History: silent}).expect(t, "records no erasure", Log{From: hour(2)})
 }
 
 func TestAnAuditHoldsOnlyAFewSegmentsAndHashes(t *testing.T) {

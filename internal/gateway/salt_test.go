@@ -51,6 +51,7 @@ func TestARequestWithNoSaltConfirmsNoGuess(t *testing.T) {
 		}
 	}
 	other.call(alice, put, strings.Replace(claim("1, 2"), "{", fmt.Sprintf(`{"parameters": {"salt": "%x"}, `, salt), 1)).is(200)
+	other.call(alice, put, claim("1, 2"), api.HeaderTenant, alice).is(200)
 	other.call(alice, put, claim("1, 2"), api.HeaderSalt, api.NoSalt).is(200)
 	other.call(alice, put, claim("1, 3")).is(409)
 	if g.call(bob, "GET /v1/salt-key", "").is(200).body == g.call(alice, "GET /v1/salt-key", "").body {

@@ -335,7 +335,8 @@ func (s unreadable) Segment(ctx context.Context, number uint64) (*store.Segment,
 
 func TestNoOutcomeAgesWhileItsBucketIsDown(t *testing.T) {
 	for fault, want := range map[unreadable]store.State{
-		{why: store.ErrCold, last: 1}: store.Decided, {why: store.ErrColdLost, last: 1}: store.Absent, {why: store.ErrColdLost, last: 2}: store.Decided,
+		{why: store.ErrCold, last: 1}: store.Decided, {why: store.ErrCold, last: 2}: store.Decided,
+		{why: store.ErrColdLost, last: 1}: store.Absent, {why: store.ErrColdLost, last: 2}: store.Decided,
 	} {
 		t.Run(fmt.Sprint(fault.why, fault.last), func(t *testing.T) {
 			w := newWorld(t)

@@ -249,7 +249,11 @@ func TestAnAnswerWithNoListOfKeysIsAnOutage(t *testing.T) {
 				answer.Write([]byte(`{"error": "down for maintenance"}`))
 			}
 		}))
-		time.Sleep(3 * renewAfter)
+		for range 2*renewAfter/retryAfter - 1 {
+			time.Sleep(retryAfter)
+			w.expect(t, "a good token while its key is kept", sign(key), "acme")
+		}
+		time.Sleep(renewAfter + retryAfter)
 		w.expect(t, "a good token during the outage", sign(key), tokens.Unsure)
 	})
 }
