@@ -43,6 +43,7 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 	case to == onnx.Bool && from != onnx.Double:
 		nonzero := unary(func(x float64) float64 { return truth(x != 0) }, 0)
 		nonzero.name = "Cast to bool"
+		im.watchCastToBool(&nonzero, x.expr)
 		e, err := newCall(&nonzero, x.expr)
 		return &activation{x.dims, to, e}, err
 	case to == onnx.Float && x.contains(func(e *expr) bool { return e.kind == call && e.function.integer }):

@@ -41,6 +41,7 @@ type floats struct {
 	// proved has the names of the proved activations. Their expressions only join and rearrange floats and literals. One of
 	// an integer type is held as the float that was cast, and is truncated when it is used.
 	proved  map[string]bool
+	inexact map[string]bool // the floats that follow a function whose last bits may differ
 	weights map[*constant]*float.Weights
 	joined  map[*activation]*activation // the same values, as one float
 }
@@ -50,7 +51,7 @@ func (im *importer) newFloats() *floats {
 		im.budget.workLeft -= work
 		return im.afford(bytes)
 	}
-	return &floats{float.NewBuilder(&im.b, afford), map[string]bool{}, map[*constant]*float.Weights{}, map[*activation]*activation{}}
+	return &floats{float.NewBuilder(&im.b, afford), map[string]bool{}, map[string]bool{}, map[*constant]*float.Weights{}, map[*activation]*activation{}}
 }
 
 // movesOnly lists the operators that treat a proved float as they do any activation, since they only read its shape or move its elements.
@@ -67,6 +68,7 @@ func (im *importer) applyInFloats(n *onnx.Node, op operator, in []value) error {
 	if err != nil {
 		return err
 	}
+	im.checkCastInFloats(n)
 	fromProof := slices.ContainsFunc(n.In, func(name string) bool { return im.floats.proved[name] })
 	for _, name := range n.Out {
 		if x, ok := im.values[name].(*activation); ok && name != "" && !x.has(ending) {

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -28,7 +29,7 @@ func TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			for seed := first; seed < first+group; seed++ {
 				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
 				m, err := importer.Import(read(t, path))
-				if err != nil {
+				if err != nil && !errors.Is(err, importer.ErrUnfit) { // An unfit file may be published already.
 					continue
 				}
 				importer.CheckPromises(t, m)
@@ -70,6 +71,7 @@ func unmarked(t *testing.T, m *model.Model, all trial) trial {
 
 // judgeFloats lets a few values differ by more than rounding, since a jump or a pole may follow a sum that is rounded otherwise.
 // Beyond the files that make test takes, it leaves out a value that ONNX Runtime reaches or passes once its approximations are nudged.
+// There a file may also differ if Import refuses it as unfit.
 func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 	refused, values, far := 0, 0, 0
 	for i, theirs := range askOracle(t, trials...) {
@@ -109,7 +111,11 @@ func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 				}
 			}
 			if values, far = values+len(mine), far+count; count > 1+len(mine)/20 {
-				t.Errorf("%s has two meanings: %d of %d values differ", file, count, len(mine))
+				if _, err := importer.Import(read(t, ours.Path)); err == nil || !mayTrace {
+					t.Errorf("%s has two meanings: %d of %d values differ", file, count, len(mine))
+				} else {
+					t.Logf("%s has two meanings, and is refused: %v", file, err)
+				}
 			}
 		}
 	}
