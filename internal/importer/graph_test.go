@@ -122,7 +122,7 @@ var sampleGraphs = []func(g *testGraph) []string{
 		e := g.node("Gather", g.floats([]int{4}, 1, 0.5, -7), g.cast(g.node("Div", h, g.node("ReduceSum", x, g.ints(1))), onnx.Int64))
 		e = g.with("Concat", map[string]any{"axis": 0}, g.node("Where", g.node("Less", e, x), h, g.float(2)), g.floats([]int{1, 3}, 4))
 		y := g.node("ReduceMax", g.node("MatMul", g.node("Exp", e), g.node("Transpose", e)), g.ints(0))
-		return []string{g.node("Softmax", g.border(y)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.cast(y, onnx.Int64))}
+		return []string{g.node("Softmax", g.border(y)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.cast(h, onnx.Int64))}
 	},
 }
 
