@@ -289,11 +289,11 @@ var Bugs = []Bug{{
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
 	Story: "Requests age by the scheduler's wall clock, and fail at two deadlines.",
 	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); {\n\tcase p.noQuorum || passed > maxTick:\n\tcase p.holding:", "20 * p.clock.Now.Round(0).Sub(p.counted); {\ncase false:"},
-		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+		{"internal/wallclock/clock.go", "\town, offsets, umpires := c.offsets()\n", "\town, offsets, umpires := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
-	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets, umpires := c.offsets()\n", "\town, offsets, umpires := c.offsets()\nreturn own, nil\n"}},
 }, {
 	// The stores were once like this.
 	Name: "reads-wait-for-disks", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
