@@ -417,7 +417,9 @@ type countedSegments struct {
 }
 
 func (s countedSegments) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
-	s.reads.Add(1)
+	if !store.IsUnasked(ctx) { // as the stopwatch's are
+		s.reads.Add(1)
+	}
 	return s.Store.Segment(ctx, number)
 }
 
