@@ -55,6 +55,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	var readAgainAt time.Time
+	var silent recovery.Set // in the last survey
 	lastFine, lastWhole, patience := time.Now(), time.Now(), firstPatience
 	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		m.turnOffIfUnfit()
@@ -62,6 +63,10 @@ func (m *Member) Run(ctx context.Context) error {
 			return <-m.fatal
 		}
 		reports := m.Peers.Survey(ctx, m.report)
+		// A survey waits for a silent store, so it may have heard one that has since died beside one that has since woken.
+		// A round of all would then stop this store's voter for nothing.
+		steady := recovery.Silent(reports) == silent
+		silent = recovery.Silent(reports)
 		own := reports[m.Peers.Self]
 		pause = 100 * time.Millisecond
 		if own.Led {
@@ -90,7 +95,7 @@ func (m *Member) Run(ctx context.Context) error {
 			// The first store that answers convenes. The others step in later, in case it can't reach everyone. Rounds spoil
 			// each other, so none begins while another store reports one, however long that takes.
 			before := m.others((1<<m.Peers.Self - 1) &^ recovery.Silent(reports))
-			if time.Since(lastFine) >= pause+time.Duration(len(before))*convenerStagger {
+			if steady && time.Since(lastFine) >= pause+time.Duration(len(before))*convenerStagger {
 				m.explain(ctx, "convening", m.holdRound(ctx, round))
 				lastFine = time.Now()
 			}
