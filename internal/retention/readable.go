@@ -48,7 +48,7 @@ func (p *Probe) try(ctx context.Context, v *vault.Vault, next time.Duration) err
 }
 
 // readOldest takes the keyring, and the oldest segment that is kept, which is the first to move to a cold bucket.
-// If that one is lost the newest stands in for it, or nothing would ever age again.
+// If that one is lost the middle one stands in for it, or nothing would ever age again. The newest would not be in that bucket.
 func readOldest(ctx context.Context, v *vault.Vault) error {
 	head, noHead := v.Head(ctx)
 	expired, err := v.Expired(ctx)
@@ -56,7 +56,7 @@ func readOldest(ctx context.Context, v *vault.Vault) error {
 		return err
 	}
 	if _, err = v.Segment(ctx, expired.Segment+1); store.IsLoss(err) {
-		_, err = v.Segment(ctx, head)
+		_, err = v.Segment(ctx, (expired.Segment+head)/2+1)
 	}
 	_, locked := v.Ring(ctx)
 	return cmp.Or(err, locked)

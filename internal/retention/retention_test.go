@@ -367,3 +367,24 @@ func TestAnOutcomeThatNoKeeperHasTimedGoesAtItsAge(t *testing.T) {
 	w.run(10)
 	w.expect("at twice its retention", store.Absent)
 }
+
+// denyCold has a bucket deny its segments for a whole retention. It holds the first few of four.
+func denyCold(w *world, cold uint64) {
+	for i := range 4 {
+		w.decide(w.accept(i, 1))
+	}
+	w.run(0)
+	w.gateway.Store = unreadable{Store: w.below, why: store.ErrColdLost, last: cold}
+	w.sleep(100)
+	w.gateway.Store = w.below
+	w.run(10)
+	w.expect("once the bucket has them again", store.Decided)
+}
+
+func TestNoOutcomeAgesWhileABucketDeniesMostSegments(t *testing.T) { denyCold(newWorld(t), 3) }
+
+func TestNoOutcomeAgesWhileABucketDeniesItsOnlySegment(t *testing.T) {
+	w := newWorld(t)
+	knownbug.Expect(t, "ZA2")
+	denyCold(w, 1)
+}

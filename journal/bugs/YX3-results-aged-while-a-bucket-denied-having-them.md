@@ -10,4 +10,4 @@
 
 **Test.** `TestNoOutcomeAgesWhileItsBucketIsDown`. Its case of a loss had lost every segment, and now has both forms.
 
-**Cost.** None. A cold bucket that wrongly denies having its packs still looks like one that has lost them, since the newest segment is on the stores.
+**Cost.** None. [ZA2](ZA2-results-age-while-a-cold-bucket-denies-them.md) is what this left of the cold tier.
