@@ -16,7 +16,7 @@ An ID's letter names the review that found the bug.
 | F | faults, before 0.2.0 | B | the rules of 0.2.0 |
 | Q | the features of 0.2.0, used together | R | the long checks, before the release of 0.2.0 |
 
-IDs of two letters are from the tests of 0.2.0, and of the fixes that followed it.
+IDs of two letters are from the tests of 0.2.0, and of the fixes that followed it. Where they are not in this table, the page names the test.
 
 | Letters | Test of | Letters | Test of |
 |---|---|---|---|
@@ -32,7 +32,7 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 ## What the fixes of 0.2.1 cost
 
 72850567 and 9d6bb76c ran in turn, three times each, on 32 cores of an AMD EPYC: `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`.
-No request was refused, late or wrong. The host was shared, and held up the last run most. The average hour and PostgreSQL have not been timed.
+No request was refused, late or wrong. The host was shared, and held up the last run most. PostgreSQL has not been timed.
 
 | | Core-seconds a result | p99, in seconds |
 |---|---|---|
@@ -48,11 +48,22 @@ Two later comparisons used the same command. In the second, no request was refus
 | 72850567 | 0.0391, 0.0336, 0.0329 | 10.1, 4.7, 4.7 |
 | 5472c865 | 0.0324, 0.0328, 0.0346 | 4.3, 4.9, 4.5 |
 
-## Leads from a reading of 5472c865
+The average hour ran in the same way: `bench --scene average-hour --provers 3 --duration 100s`. In each run, none of the 50,041 requests was refused, late or wrong.
 
-Nobody has tried these.
+| | Core-seconds a result | The large model's p99, in seconds |
+|---|---|---|
+| 72850567 | 0.0423, 0.0424, 0.0398 | 5.3, 3.8, 4.8 |
+| e862c3b3 | 0.0414, 0.0440, 0.0419 | 4.5, 3.9, 4.8 |
 
-- With `*`, several hosts in the URL and no `pg_read_all_stats`, one more named standby stops every commit (`postgres/senders.go`).
-- An oldest segment that is too slow to read may stop all deletion. Results still age while a bucket wrongly says that it lacks them (`retention/ages.go`).
-- A synchronous standby that the URL lacks may hide an asynchronous one that it lists (`postgres/hosts.go`).
-- A go-on may exit 0 with the keyring still under a retired key (`cmd/sliceproof/store.go`).
+## Leads from the tests of a50f4105 and its forebears
+
+Nobody has traced these.
+
+- `audit --dir` stalled twice when the authority was replaced during it.
+- Once, two stores missed a migration straight after a restore, and may have kept plain weights in `set-aside`.
+- `init --from` may give new tokens to tenants whose tokens have all expired.
+- With the counting gateway away, each gateway may allow jobs a tenant's whole rate.
+- A store that reboots with its clock 25 s off may end a pact.
+- With over 6,400 cold segments, `redundant` may come before the stubs have been checked. A go-on that links a lost card may list a private name openly.
+- Python reads labelled rows by position if they are nested in a second list. `prepare` may misread a null in a chunked Arrow dictionary.
+- `bits="auto"` refuses some small pipelines that it could keep in floats. `--scores` overwrites another input's table.

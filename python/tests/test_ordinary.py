@@ -10,7 +10,7 @@ import pandas
 from onnx import TensorProto, helper
 from onnxruntime.quantization import QuantFormat, quantize_static
 from skl2onnx import to_onnx
-from sklearn.decomposition import PCA
+from sklearn.decomposition import PCA, TruncatedSVD
 from sklearn.ensemble import RandomForestRegressor
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
@@ -62,11 +62,22 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         fitted = make_pipeline(PCA(), RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
         self.assertEqual(self.prepare(to_onnx(fitted, x[:1]), {"X": x[400:]}).saturated, 0)
 
-    def forest_after_pca(self, x: np.ndarray) -> float:
+    def forest_after_pca(self, x: np.ndarray, *steps: object) -> float:
         """Holds new rows to be right or marked, and returns the share that is marked."""
-        fitted = make_pipeline(StandardScaler(), PCA(), RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
+        steps = steps or (StandardScaler(), PCA())
+        fitted = make_pipeline(*steps, RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
         self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]}, tolerance=1)
         return self.right_or_marked({"X": x[400:]}, 1e-5).mean()
+
+    @unittest.expectedFailure  # ZM2
+    def test_trees_after_two_projections_are_right_or_marked(self) -> None:
+        for _ in range(3):
+            self.forest_after_pca(f32(random.integers(0, 10, (1400, 3))), TruncatedSVD(2, random_state=0), PCA())
+
+    @unittest.expectedFailure  # ZM3
+    def test_years_before_a_projection_mark_few_requests(self) -> None:
+        x = np.c_[2000 + random.integers(0, 25, 1400), random.integers(0, 10, (1400, 9))]
+        self.assertLess(self.forest_after_pca(f32(x), TruncatedSVD(5, random_state=0)), 0.01)
 
     def test_counts_reach_onnx_runtimes_leaves_after_pca(self) -> None:
         for columns, values in (2, 30), (4, 5), (8, 2), (12, 5):
