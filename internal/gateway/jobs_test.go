@@ -162,7 +162,9 @@ type countedExpiries struct {
 }
 
 func (s countedExpiries) Expired(ctx context.Context) (store.Position, error) {
-	s.calls.Add(1)
+	if !store.IsUnasked(ctx) {
+		s.calls.Add(1)
+	}
 	return s.Store.Expired(ctx)
 }
 
