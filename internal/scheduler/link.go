@@ -43,8 +43,6 @@ func (c *Candidate) watchLink(ctx context.Context) {
 		asked := time.Now()
 		if _, err := rpc.ClockCall.Call(ctx, c.Credentials, peer, &struct{}{}); err == nil {
 			l.note(peer, slices.Contains(c.Credentials.Gateways(), peer), asked, time.Now())
-			if d := time.Since(asked); d > 100*time.Millisecond {
-			}
 		}
 	})
 	for was := false; process.Sleep(ctx, time.Second); {
