@@ -257,3 +257,39 @@ func TestAnAnswerWithNoListOfKeysIsAnOutage(t *testing.T) {
 		w.expect(t, "a good token during the outage", sign(key), tokens.Unsure)
 	})
 }
+
+// A silence is a network in which one host never answers.
+type silence struct {
+	http.RoundTripper
+	host string
+}
+
+func (s silence) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != s.host {
+		return s.RoundTripper.RoundTrip(r)
+	}
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestASilentIssuerShutsOutNoOther(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
+		rival := api.Token{Name: "rival", Role: api.Tenant, Tenant: "rival", Issuer: "https://silent.invalid", Subject: "robot", Audience: "sliceproof"}
+		w.table.Merge(grant.Issue(rival, cluster.HashToken("rival"), ""), store.Tokens{})
+		w.keys.client.Transport = brief{silence{w, "silent.invalid"}}
+		token, answers := sign(newKey("rival"), "iss", rival.Issuer), make(chan string, maxWaiting+10)
+		for range cap(answers) {
+			go func() { answers <- w.holder(token) }()
+		}
+		if synctest.Wait(); len(answers) != 10 {
+			t.Errorf("%d calls wait, want %d", cap(answers)-len(answers), maxWaiting)
+		}
+		w.expect(t, "a sound issuer's token", sign(key), "acme")
+		for range cap(answers) {
+			if got := <-answers; got != tokens.Unsure {
+				t.Errorf("the silent issuer's token is held by %q", got)
+			}
+		}
+		time.Sleep(time.Minute) // for the fetches to end
+	})
+}

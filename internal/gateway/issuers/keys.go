@@ -25,7 +25,7 @@ const (
 	// An issuer's keys are fetched again once they are renewAfter old, and are then good for as long again. So one that it has
 	// withdrawn soon stops working, even if it can't be reached. A fetch that fails meanwhile is made again after retryAfter.
 	renewAfter, retryAfter = 30 * time.Second, 5 * time.Second
-	// Up to maxWaiting calls may wait for patience for a fetch. They are strangers' until then.
+	// Up to maxWaiting calls may wait for patience for each issuer's keys. They are strangers' until then.
 	maxWaiting, patience = 256, 5 * time.Second
 	maxDocument          = 1 << 20
 )
@@ -34,10 +34,15 @@ var errCrowded = errors.New("too many calls are waiting for an issuer's keys")
 
 // A keyring has the keys of each issuer that has been asked for.
 type keyring struct {
-	issuers sync.Map // of *latest.Value[keySet]
-	waiting *semaphore.Weighted
+	issuers sync.Map // of issuerKeys
 	client  *http.Client
 	log     *slog.Logger
+}
+
+// issuerKeys are one issuer's keys, and the places of the calls that wait for them.
+type issuerKeys struct {
+	*latest.Value[keySet]
+	waiting *semaphore.Weighted
 }
 
 type keySet struct {
@@ -48,20 +53,20 @@ type keySet struct {
 func newKeyring(log *slog.Logger) *keyring {
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	client := &http.Client{Transport: brief{http.DefaultTransport}, CheckRedirect: stay}
-	return &keyring{waiting: semaphore.NewWeighted(maxWaiting), client: client, log: log}
+	return &keyring{client: client, log: log}
 }
 
 // find returns the key that a token's header names and that has signed it, and until when that may be relied on. It returns none if the issuer has none such.
 // Of the header it reads only kid and alg, and never an address or a key.
 func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebToken) (*jose.JSONWebKey, time.Time, error) {
-	kept, _ := k.issuers.LoadOrStore(issuer, latest.New(time.Second, func(ctx context.Context) (keySet, error) {
+	kept, _ := k.issuers.LoadOrStore(issuer, issuerKeys{latest.New(time.Second, func(ctx context.Context) (keySet, error) {
 		set, err := k.fetch(ctx, issuer)
 		if err != nil {
 			k.log.Warn("an issuer's keys could not be fetched", "issuer", issuer, "error", fmt.Sprintf("%.300v", err))
 		}
 		return set, err
-	}))
-	keys := kept.(*latest.Value[keySet])
+	}), semaphore.NewWeighted(maxWaiting)})
+	keys := kept.(issuerKeys)
 	last := keys.Cached()
 	known, age := last.find(token), time.Since(last.fetched)
 	if known != nil && age < 2*renewAfter {
@@ -70,18 +75,18 @@ func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebTok
 		}
 		return known, last.fetched.Add(min(max(renewAfter, age+time.Second), 2*renewAfter)), nil
 	}
-	fresh, err := k.await(ctx, keys)
+	fresh, err := keys.await(ctx)
 	return fresh.find(token), fresh.fetched.Add(renewAfter), err
 }
 
-func (k *keyring) await(ctx context.Context, keys *latest.Value[keySet]) (keySet, error) {
+func (k issuerKeys) await(ctx context.Context) (keySet, error) {
 	if !k.waiting.TryAcquire(1) {
 		return keySet{}, errCrowded
 	}
 	defer k.waiting.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return keys.Fresh(ctx)
+	return k.Fresh(ctx)
 }
 
 // find takes a header with no kid only if there is one key, as OpenID Connect Core says in section 10.1.
