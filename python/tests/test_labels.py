@@ -80,6 +80,12 @@ class TestLabels(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "two columns"):
             read(PORTS, {"x": [joined]})
 
+    def test_a_row_in_a_list_of_its_own_goes_by_name(self) -> None:
+        frame = FRAME[["days", "amount"]]
+        for rows in [row for _, row in frame.iterrows()], list(frame.itertuples()), frame.to_dict("records"), [SparkRow(row) for row in frame.to_numpy()]:
+            for nested in [[row] for row in rows], [([row],) for row in rows]:
+                self.assertEqual(read(PORTS, {"x": nested}), {"x": [10, 7, 20, 8, 30, 9]})
+
     def test_a_table_of_arrow_goes_by_name(self) -> None:
         table = ArrowTable(**{name: FRAME[name].to_numpy() for name in FRAME})
         for inputs in table, {"x": table}:

@@ -90,6 +90,11 @@ class _Row:
         return 1
 
 
+def _unwrapped(row: Any) -> Any:
+    """Returns what is in a batch of one."""
+    return _unwrapped(row[0]) if type(row) in (list, tuple) and len(row) == 1 else row
+
+
 def _labelled(row: Any) -> Any:
     """Returns a row in a form that shows its labels, if it has any, as its keys or columns."""
     if isinstance(row, tuple) and hasattr(row, "__fields__"):  # of Spark
@@ -106,6 +111,7 @@ def own_frame(values: Any) -> Any:
         return values if len(values.columns) > 1 else None
     if not isinstance(values, Collection) or isinstance(values, (Mapping, memoryview)) or hasattr(values, "__array__"):
         return None
+    values = [_unwrapped(row) for row in values]
     rows = [_labelled(row) for row in values]
     labels = [list(row.keys()) if hasattr(row, "keys") else list(getattr(row, "columns", [])) for row in rows]
     widths = [len(getattr(row, "_fields", own)) for row, own in zip(values, labels, strict=True)]
