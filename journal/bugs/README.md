@@ -64,6 +64,6 @@ Nobody has traced these.
 - `init --from` may give new tokens to tenants whose tokens have all expired.
 - With the counting gateway away, each gateway may allow jobs a tenant's whole rate.
 - A store that reboots with its clock 25 s off may end a pact.
-- With over 6,400 cold segments, `redundant` may come before the stubs have been checked. A go-on that links a lost card may list a private name openly.
+- A go-on that links a lost card may list a private name openly.
 - Python reads labelled rows by position if they are nested in a second list. `prepare` may misread a null in a chunked Arrow dictionary.
 - `bits="auto"` refuses some small pipelines that it could keep in floats. `--scores` overwrites another input's table.

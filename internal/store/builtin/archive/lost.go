@@ -68,18 +68,19 @@ func (a *Archive) noteMissing(ctx context.Context, stubs []Stub) (found bool, _ 
 const scrubHundreds = 64
 
 // scrubPacks looks for every stub's pack, newest first. Listings cost money, so it makes one lap, and leaves later losses to Probe.
-func (a *Archive) scrubPacks(ctx context.Context, at *scrubCursor) {
+func (a *Archive) scrubPacks(ctx context.Context, at *scrubCursor) (more bool) {
 	if moved := a.moved.Load(); at.hundreds == 0 && moved > 0 && (at.listAgain.Swap(false) || a.tier == nil) {
 		at.hundreds = moved/cold.Hundred + 1
 	}
 	for left := scrubHundreds; at.hundreds > 0 && left > 0 && ctx.Err() == nil; at.hundreds-- {
 		stubs, _ := a.dir.stubs((at.hundreds - 1) * cold.Hundred) // a damaged file is fetched again
 		if found, err := a.noteMissing(ctx, stubs); err != nil {
-			return
+			return false
 		} else if !found {
 			left--
 		}
 	}
+	return at.hundreds > 0
 }
 
 // ReplaceLost gives a file to each segment whose pack is known to be lost, if one of its copies can be read. Move then makes a new pack.

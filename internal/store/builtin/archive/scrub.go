@@ -23,6 +23,8 @@ type scrubCursor struct {
 	// hundreds have yet to be listed in the bucket, and listAgain asks for another lap of that.
 	hundreds  uint64
 	listAgain atomic.Bool
+	// unlisted says that the last turn left some for lack of time, and not of an answer.
+	unlisted atomic.Bool
 	// These say that a lap has ended since the archive was opened.
 	allSegments, allTables atomic.Bool
 }
@@ -43,12 +45,14 @@ func (a *Archive) Scrub(ctx context.Context) (read int64) {
 		at.allSegments.Store(true)
 	}
 	a.scrubIndex(ctx, at)
-	a.scrubPacks(ctx, at)
+	at.unlisted.Store(a.scrubPacks(ctx, at))
 	return read
 }
 
-// Checked reports whether the scrub has read all of the archive since that was opened.
-func (a *Archive) Checked() bool { return a.scrubbed.allSegments.Load() && a.scrubbed.allTables.Load() }
+// Checked reports whether the scrub has read all of the archive since that was opened, and sought every pack if the bucket answers.
+func (a *Archive) Checked() bool {
+	return a.scrubbed.allSegments.Load() && a.scrubbed.allTables.Load() && !a.scrubbed.unlisted.Load()
+}
 
 // scrubSegment returns how many bytes the segment counts as.
 func (a *Archive) scrubSegment(w *walk, number uint64) int64 {
