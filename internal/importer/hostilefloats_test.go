@@ -71,7 +71,7 @@ func unmarked(t *testing.T, m *model.Model, all trial) trial {
 
 // judgeFloats lets a few values differ by more than rounding, since a jump or a pole may follow a sum that is rounded otherwise.
 // Beyond the files that make test takes, it leaves out a value that ONNX Runtime reaches or passes once its approximations are nudged.
-// There a file may also differ if Import refuses it as unfit.
+// There a file may also differ if Import refuses it for a cast that those decide.
 func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 	refused, values, far := 0, 0, 0
 	for i, theirs := range askOracle(t, trials...) {
@@ -111,7 +111,7 @@ func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 				}
 			}
 			if values, far = values+len(mine), far+count; count > 1+len(mine)/20 {
-				if _, err := importer.Import(read(t, ours.Path)); err == nil || !mayTrace {
+				if _, err := importer.Import(read(t, ours.Path)); !mayTrace || !strings.Contains(fmt.Sprint(err), "can decide this cast") {
 					t.Errorf("%s has two meanings: %d of %d values differ", file, count, len(mine))
 				} else {
 					t.Logf("%s has two meanings, and is refused: %v", file, err)

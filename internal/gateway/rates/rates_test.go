@@ -89,18 +89,21 @@ func TestAJobsLinesCountAtARaisedRate(t *testing.T) {
 
 func TestJobsAndLoneRequestsShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, taken := New("a", nil, nil, func() string { return "a" }), 0
-		for range 1000 {
-			if _, ok := l.Take(t.Context(), "acme", 20, 1); ok {
-				taken++
+		l := New("a", nil, nil, func() string { return "a" })
+		for _, most := range []int{200 + 1, 200, 200} { // the first job comes before the lone requests have used the rate, and must hold none of them up
+			taken := 0
+			for range 1000 {
+				if _, ok := l.Take(t.Context(), "acme", 20, 1); ok {
+					taken++
+				}
+				if _, wait := l.TakeJob(t.Context(), "acme", 20, 1); wait == 0 {
+					taken++
+				}
+				time.Sleep(10 * time.Millisecond)
 			}
-			if _, wait := l.TakeJob(t.Context(), "acme", 20, 1); wait == 0 {
-				taken++
+			if taken > most {
+				t.Error(taken, "were taken in 10 s")
 			}
-			time.Sleep(10 * time.Millisecond)
-		}
-		if taken > 200+1 { // the first job comes before the lone requests have used the rate, and must hold none of them up
-			t.Error(taken, "were taken in 10 s")
 		}
 	})
 }

@@ -59,7 +59,8 @@ func TestAVerySlowDatabaseAnswersAReadInTime(t *testing.T) {
 	must(s.Head(ctx))
 	go s.Head(ctx) // as the heartbeat does
 	time.Sleep(100 * time.Millisecond)
-	soon, cancel := context.WithTimeout(ctx, limit.StoreTime+contact.New(s).Slack())
+	const clientsPatience = 15 * time.Second
+	soon, cancel := context.WithTimeout(ctx, min(limit.StoreTime+contact.New(s).Slack(), clientsPatience))
 	defer cancel()
 	if _, err := s.Read(soon, store.Key{ID: "new"}); err != nil {
 		t.Error(err)

@@ -35,3 +35,23 @@ func TestALossExcusesOnlyItsOwnStretch(t *testing.T) {
 		})
 	}
 }
+
+func TestNoJobMayBeCalledLostWithoutALoss(t *testing.T) {
+	for name, calls := range map[string]string{
+		"sent again":            "11 12 put-job j/0 202; 13 14 get j/0 200; 21 22 put-job j/0 410; 23 24 get j/0 200",
+		"never answered before": "11 12 put-job j/0 503; 21 22 put-job j/0 410; 23 24 get j/0 200",
+		"its result is gone":    "11 12 put-job j/0 202; 13 14 get j/0 200; 21 22 get j/0 410",
+		"not read again":        "1 2 put-job j/0 202; 13 14 get j/0 200; 21 22 put-job j/0 410",
+		"never sent before":     "19 22 put-job j/0 410",
+	} {
+		h := script(t, calls)
+		for i, call := range h.Calls {
+			if call.Status == 410 {
+				h.Calls[i].Answer.Code = "job_lost"
+			}
+		}
+		if len(Judge(h).Violations) == 0 {
+			t.Errorf("%s: the judge finds nothing", name)
+		}
+	}
+}

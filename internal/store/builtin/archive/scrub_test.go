@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,10 @@ func TestACopyMendsAllOfAnEarlierOne(t *testing.T) {
 		os.Truncate(folder(dir).segment(1), 10)
 		os.Remove(folder(dir).segment(2))
 		os.Truncate(folder(dir).segment(3), 10)
+		f, _ := CheckCopy(t.Context(), dir, want, time.Time{}, false)
+		if last.Number > 0 && !slices.ContainsFunc(f.Problems, func(p string) bool { return strings.HasPrefix(p, "segment 1:") }) {
+			t.Errorf("before the update, found %q", f.Problems)
+		}
 		err := (&Copy{Dir: dir, From: FolderSource(a.Dir(), store.Keyring{}), Last: last}).Extend(t.Context(), want)
 		if f, _ := CheckCopy(t.Context(), dir, want, time.Time{}, false); err != nil || len(f.Problems) > 0 {
 			t.Errorf("found %q: %v", f.Problems, err)

@@ -113,7 +113,7 @@ func TestAStoreThatWakesGoesOnWithTheLastOfAPact(t *testing.T) {
 			d.decide("before", "a result")
 			d.kill(1)
 			d.resume(asleep...)
-			d.expectAcceptance("after", time.Minute)
+			d.expectAcceptance("after", 15*time.Second)
 			d.expect("before", "a result")
 		})
 	}
