@@ -52,7 +52,7 @@ func openLedger(config *cluster.Config) (_ *ledger, err error) {
 
 // Close waits for the calls in progress, and closes the connections.
 func (s *ledger) Close() {
-	s.db.Pool.Close()
+	s.db.Close()
 	s.bucket.Close()
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,53 +39,106 @@ func archiveLogAs(t *testing.T, primary servers.Database, name string) {
 	check(primary.Await(t.Context(), `SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = '`+name+`'`))
 }
 
+// commitOnce makes an empty transaction, as a process that has just started.
+func commitOnce(ctx context.Context, name string, listed ...servers.Database) error {
+	db := must(postgres.Open(servers.URL(name, listed...)+"&connect_timeout=60", postgres.Trust{}))
+	defer db.Close()
+	return db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil })
+}
+
 func TestAnArchiverOfAnyNameIsNoStandby(t *testing.T) {
 	pair := ownPair(t)
 	config, ctx := found(t, pair.Primary), t.Context()
+	check(pair.Standby.Await(ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby) + "&connect_timeout=60"
 	archiveLogAs(t, pair.Primary, "vault")
-	expect := func(t *testing.T, want error, listed ...servers.Database) {
-		db := must(postgres.Open(servers.URL(config.Cluster, listed...)+"&connect_timeout=60", postgres.Trust{}))
-		defer db.Pool.Close()
-		if err := db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); !errors.Is(err, want) {
-			t.Errorf("the commit ended with %v", err)
-		}
+	s := open(t, config)
+	put := func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
+	check(put(timeLimit(t, hang)))
+
+	// The standby is connected, and is sent nothing. The archiver confirms each commit.
+	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
+	check(put(timeLimit(t, hang)))
+	var receiver int
+	check(pair.Standby.Query(ctx, `SELECT pid FROM pg_stat_wal_receiver`, &receiver))
+	check(syscall.Kill(receiver, syscall.SIGSTOP))
+	unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
+	check(syscall.Kill(receiver, syscall.SIGCONT))
+	check(put(timeLimit(t, hang)))
+
+	// One follower is left, as the URL would have it. A process that never saw two must not believe that one either.
+	pair.StopStandby()
+	check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{vault}' FROM pg_stat_replication`))
+	if err := commitOnce(ctx, config.Cluster, pair.Primary, pair.Standby); !errors.Is(err, postgres.ErrUnsafe) {
+		t.Errorf("with only the archiver, the commit ended with %v", err)
 	}
-	expect(t, postgres.ErrUnsafe, pair.Primary, pair.Standby)
 	t.Run("behind one address", func(t *testing.T) {
 		knownbug.Expect(t, "VA3")
-		expect(t, postgres.ErrUnsafe, pair.Primary)
+		if err := commitOnce(ctx, config.Cluster, pair.Primary); !errors.Is(err, postgres.ErrUnsafe) {
+			t.Errorf("the commit ended with %v", err)
+		}
 	})
+	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
 	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
-	expect(t, nil, pair.Primary, pair.Standby)
+	check(put(timeLimit(t, hang)))
 }
 
-// addStandby starts a second one, which is named far.
-func addStandby(t *testing.T, primary, first servers.Database) servers.Database {
-	far := servers.Database{Dir: first.Dir + "-2", Host: first.Host, Port: must(deploy.FreePort())}
+// The listed standby is then far ahead of the old primary, by its position and by its counter.
+func TestAStandbyOfANewerPrimaryShowsNoCommitOfTheOldOne(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	archiveLog(t, pair.Primary)
+	third := promote(t, pair)
+	newer := *config
+	newer.External = new(*config.External)
+	newer.External.Database = servers.URL(config.Cluster, pair.Standby)
+	s := open(t, &newer)
+	for range 50 {
+		check(s.PutCached(timeLimit(t, hang), store.Digest{}, "name", nil))
+	}
+	addStandby(t, pair.Primary) // so the old one is not alone
+	if err := commitOnce(timeLimit(t, 3*time.Second), config.Cluster, pair.Primary, third); err == nil {
+		t.Error("the old primary confirmed a commit")
+	}
+}
+
+// addStandby starts another, which is named far.
+func addStandby(t *testing.T, primary servers.Database) servers.Database {
+	far := servers.Database{Dir: primary.Dir + "-far", Host: primary.Host, Port: must(deploy.FreePort())}
 	check(far.Clone(primary))
 	t.Cleanup(must(servers.Start(far.Argv("cluster_name=far"), far.Dir+".log")))
-	check(primary.Await(t.Context(), `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
+	check(primary.Await(t.Context(), `SELECT count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming' AND application_name = 'far'`))
 	check(far.Await(t.Context(), `SELECT true`))
 	return far
 }
 
-func TestAStandbyThatTheURLLacksStopsNoCommit(t *testing.T) {
+func TestAFollowerThatTheURLLacksStopsNoCommit(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "YX2")
-	pair := startPair(t.TempDir())
-	t.Cleanup(pair.Stop)
-	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Primary, pair.Standby)+"&connect_timeout=60", postgres.Trust{}))
-	defer db.Pool.Close()
-	addStandby(t, pair.Primary, pair.Standby)
-	if err := db.Commit(t.Context(), func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err != nil {
-		t.Error(err)
+	followers := map[string]func(*testing.T, servers.Database){
+		"a standby": func(t *testing.T, primary servers.Database) { addStandby(t, primary) }, "an archiver": archiveLog,
+	}
+	for name, follow := range followers {
+		t.Run(name, func(t *testing.T) {
+			pair := ownPair(t)
+			config := found(t, pair.Primary)
+			check(pair.Standby.Await(t.Context(), `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
+			follow(t, pair.Primary)
+			if err := commitOnce(t.Context(), config.Cluster, pair.Primary, pair.Standby); err != nil {
+				t.Error(err)
+			}
+			config = newConfig(t, pair.Primary)
+			config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby) + "&connect_timeout=60"
+			if err := open(t, config).Found(t.Context()); err != nil {
+				t.Errorf("a new cluster was refused: %v", err)
+			}
+		})
 	}
 }
 
 func TestAListedStandbyThatIsAsynchronousIsRefused(t *testing.T) {
 	pair := ownPair(t)
 	config, ctx := newConfig(t, pair.Primary), t.Context()
-	far := addStandby(t, pair.Primary, pair.Standby)
+	far := addStandby(t, pair.Primary)
 	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby, far, pair.Standby) + "&connect_timeout=60"
 	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "FIRST 1 (walreceiver, far)": nil, "*": nil} {
 		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
@@ -101,7 +155,7 @@ func TestAListedStandbyThatIsAsynchronousIsRefused(t *testing.T) {
 		if err := db.CheckListed(ctx); !errors.Is(err, want) {
 			t.Errorf("with %s, and only the far standby listed, the refusal is %v", names, err)
 		}
-		db.Pool.Close()
+		db.Close()
 	}
 }
 
@@ -191,14 +245,15 @@ func TestAServerThatComesBackEmptyIsPassedOver(t *testing.T) {
 	}
 }
 
-// promote makes the standby a primary, with a standby of its own.
-func promote(t *testing.T, pair *servers.Pair) {
+// promote makes the standby a primary, and returns a standby of its own.
+func promote(t *testing.T, pair *servers.Pair) servers.Database {
 	check(pair.Standby.Await(t.Context(), `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
 	third := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
 	check(third.Clone(pair.Standby))
 	t.Cleanup(must(servers.Start(third.Argv(), third.Dir+".log")))
 	check(pair.Standby.Set(t.Context(), "synchronous_standby_names", "*"))
 	check(pair.Standby.Query(t.Context(), `CHECKPOINT`)) // so the checkpointer has read that
+	return third
 }
 
 func TestAPrimaryThatIsMadeReadOnlyIsPassedOver(t *testing.T) {
@@ -219,7 +274,7 @@ func TestNoCallWaitsOnADeposedPrimaryOnceAnotherHasAnswered(t *testing.T) {
 	pair := ownPair(t)
 	ctx := timeLimit(t, hang)
 	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Primary, pair.Standby)+"&connect_timeout=60", postgres.Trust{}))
-	defer db.Pool.Close()
+	defer db.Close()
 	commit := func() error { return db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }) }
 	check(commit())
 	promote(t, pair)

@@ -140,7 +140,7 @@ func TestAStandbyThatAnswersAtOnceIsSeen(t *testing.T) {
 func TestAWaitIsSeenByAProcessThatSeldomRuns(t *testing.T) {
 	pair := ownPair(t)
 	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, staggered(t, pair.Primary))+"&connect_timeout=60", postgres.Trust{}))
-	defer db.Pool.Close()
+	defer db.Close()
 	if err := db.Commit(t.Context(), func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }); err != nil {
 		t.Error(err)
 	}
@@ -154,7 +154,7 @@ func TestTheWatchKeepsNoCoreBusy(t *testing.T) {
 	defer holder.Close(ctx)
 	must(holder.Exec(ctx, `BEGIN; ALTER SEQUENCE sliceproof.flushes CACHE 1`))
 	db, committed := must(postgres.Open(config.External.Database+"&connect_timeout=60", postgres.Trust{})), make(chan error)
-	defer db.Pool.Close()
+	defer db.Close()
 	go func() { committed <- db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil }) }()
 	watcher := ` FROM pg_stat_activity WHERE datname = '` + config.Cluster + `' AND state = 'idle' AND query LIKE '%SyncRep%'`
 	check(shared.Primary.Await(ctx, `SELECT count(*) = 1`+watcher))
@@ -250,7 +250,7 @@ func TestAPoolThatSpansTwoPrimariesStartsAfresh(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hang)
 	defer cancel()
 	db := must(postgres.Open(servers.URL(found(t, pair.Primary).Cluster, pair.Standby, pair.Primary), postgres.Trust{}))
-	defer db.Pool.Close()
+	defer db.Close()
 	check(postgres.OutlastLogins(ctx, func() error { return db.Pool.Ping(ctx) }))
 
 	promote(t, pair)

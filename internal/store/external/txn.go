@@ -27,7 +27,7 @@ type state struct {
 	Loading string
 	// Claimed is the last counter that a repair has chosen for its incarnation.
 	Claimed uint64
-	// Server is the start of the server that made the last commit, in microseconds. Since is the counter of its first.
+	// Server is the start of the server that made the last commit, in microseconds, which package postgres reads too. Since is the counter of its first.
 	Server, Since int64
 
 	Head     store.Head

@@ -98,12 +98,13 @@ type Txn struct {
 	Counter  int64     // of transactions, with this one
 	Started  time.Time // when the server did
 	Settings Settings
-	// Record is the JSON in the state's row.
+	// Record is the JSON in the state's row. The caller must keep Started there as Server, in microseconds.
 	Record []byte
 	// Tentative, if the caller sets it, has Commit return before the transaction is durable. It is once a later one is.
 	Tentative bool
 
-	writes pgx.Batch
+	followers int64 // the most that any process has counted at once
+	writes    pgx.Batch
 }
 
 // Queue adds a statement to those that are sent together with the commit.
@@ -141,9 +142,10 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 
 	t := new(Txn)
 	var first pgx.Batch
-	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), ` + settingsColumns).
+	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, coalesce((record->>'Followers')::bigint, 0),
+		pg_postmaster_start_time(), ` + settingsColumns).
 		QueryRow(func(row pgx.Row) error {
-			return row.Scan(append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...)...)
+			return row.Scan(append([]any{&t.Counter, &t.Record, &t.followers, &t.Started}, t.Settings.fields()...)...)
 		})
 	reads(&first)
 	err := conn.SendBatch(ctx, &first).Close()
@@ -169,6 +171,9 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	if err := f(t); err != nil {
 		return err
 	}
+	if seen := db.followers.Load(); seen > t.followers {
+		t.Queue(`UPDATE state SET record = record || jsonb_build_object('Followers', $1::bigint) WHERE one`, seen)
+	}
 	notices := conn.Conn().PgConn().CustomData()
 	delete(notices, warningKey)
 	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
@@ -192,7 +197,7 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	if !db.trust.needsStandby() {
 		return nil
 	}
-	return db.awaitStandby(ctx, conn, t.Settings, position)
+	return db.awaitStandby(ctx, conn, t, position)
 }
 
 // Snapshot makes the reads from one snapshot, which holds up no transaction, and may not be durable.

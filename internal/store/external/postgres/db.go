@@ -1,5 +1,5 @@
 // Package postgres makes transactions on PostgreSQL that are durable, and in one order. It knows one table, whose one row
-// every transaction takes, and nothing of what is kept there.
+// every transaction takes, and of its record only the fields Server and Followers.
 //
 // It promises that Commit returns nil only once the synchronous standbys, or the replicated disks, have the commit.
 // Of the project it imports only package process.
@@ -33,6 +33,8 @@ type DB struct {
 	turn   atomic.Uint32               // of those, the one to try first
 	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
+	listed       []*pgxpool.Pool // one for each host
+	followers    atomic.Int64    // the most that this process has counted at once
 	reign        reign
 	paddedInVain atomic.Pointer[time.Time] // when seeWait last did
 }
@@ -51,9 +53,18 @@ func Open(url string, trust Trust) (_ *DB, err error) {
 	db.paddedInVain.Store(new(time.Time))
 	db.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	if db.Pool, err = newPool(url, &db.turn); err == nil {
-		db.hosts = len(hostsOf(&db.Pool.Config().ConnConfig.Config))
+		db.listed, err = openListed(db.Pool)
+		db.hosts = len(db.listed)
 	}
 	return db, err
+}
+
+// Close waits for the calls in progress, and closes the connections.
+func (db *DB) Close() {
+	db.Pool.Close()
+	for _, host := range db.listed {
+		host.Close()
+	}
 }
 
 // connect is Connect to the first host that can write, from the one whose turn it is.
@@ -92,7 +103,10 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, `SELECT `+sendersColumn, "0/0").Scan(&senders); err != nil {
 		return err
 	}
-	return now.checkSenders(senders, db.hosts)
+	if err := now.checkSenders(senders); db.hosts == 1 || err == errAlone {
+		return err
+	}
+	return nil // a listed standby may show each commit
 }
 
 // endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise

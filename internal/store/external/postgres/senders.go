@@ -6,7 +6,6 @@ package postgres
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,30 +43,55 @@ func (s Settings) isStandby(w sender) bool {
 // mayConfirm reports whether synchronous_standby_names matches a sender.
 func (s Settings) mayConfirm(w sender) bool { return s.names("*") || s.names(w.Name) }
 
-// checkSenders returns an error if the end of a commit's wait might not mean that a standby has it. The URL has so many hosts.
-func (s Settings) checkSenders(senders []sender, hosts int) error {
-	const advice = "name only standbys in synchronous_standby_names, or grant pg_read_all_stats to the role"
+const advice = "name only standbys in synchronous_standby_names, or grant pg_read_all_stats to the role"
+
+// checkSenders returns errAlone, or ErrUnsafe if the end of a commit's wait may have been the word of what is plainly no standby.
+func (s Settings) checkSenders(senders []sender) error {
 	if !slices.ContainsFunc(senders, s.isStandby) {
 		return errAlone
 	}
-	var known int
-	strangers := map[string]bool{} // of which only the name can be seen. One that has connected again may have two sessions.
+	for _, w := range senders {
+		if s.mayConfirmUnseen(w) && !s.isStandby(w) {
+			return fmt.Errorf("%w, since %q is no standby, and may confirm one: "+advice, ErrUnsafe, w.Name)
+		}
+	}
+	return nil
+}
+
+// mayConfirmUnseen passes over a base backup, since to stop for one would make each new standby an outage.
+func (s Settings) mayConfirmUnseen(w sender) bool {
+	return !s.seesStandbys && s.mayConfirm(w) && !slices.Contains(copiers, w.Name)
+}
+
+// followers returns how many pass for standbys and may confirm a commit, if one of them has a name that an archiver could have. Otherwise it returns 0.
+func (s Settings) followers(senders []sender) (count int) {
+	strangers := map[string]bool{} // one that has connected again may have two sessions
 	for _, w := range senders {
 		switch {
-		case s.seesStandbys || !s.mayConfirm(w):
-		case slices.Contains(copiers, w.Name): // to stop for one would make each new standby an outage
-		case !s.isStandby(w):
-			return fmt.Errorf("%w, since %q is no standby, and may confirm one: "+advice, ErrUnsafe, w.Name)
+		case !s.mayConfirmUnseen(w) || !s.isStandby(w):
 		case w.Name == unnamedStandby || s.names(w.Name):
-			known++
+			count++
 		default:
 			strangers[w.Name] = true
 		}
 	}
-	if hosts > 1 && len(strangers) > 0 && known+len(strangers) >= hosts {
-		return fmt.Errorf("%w, since more may confirm one than the URL has standbys, among them %q: "+advice, ErrUnsafe, slices.Sorted(maps.Keys(strangers)))
+	if len(strangers) == 0 {
+		return 0
 	}
-	return nil
+	return count + len(strangers)
+}
+
+// doubt returns ErrUnsafe if only a listed standby can show that a transaction is durable. Once the URL has been unable to account for
+// the followers, that stays so: when fewer are left, the one that went may be the standby.
+func (db *DB) doubt(t *Txn, senders []sender) error {
+	count := int64(t.Settings.followers(senders))
+	for seen := db.followers.Load(); count > seen && !db.followers.CompareAndSwap(seen, count); seen = db.followers.Load() {
+	}
+	err := t.Settings.checkSenders(senders)
+	if err == nil && db.hosts > 1 && !t.Settings.seesStandbys && t.Settings.names("*") && max(db.followers.Load(), t.followers) >= int64(db.hosts) {
+		return fmt.Errorf("%w, since more have followed the database than the URL has standbys, and too few of those show it: list them all, "+advice, ErrUnsafe)
+	}
+	return err
 }
 
 // isReplicated reports whether enough standbys have reached the position. Where something else has a synchronous place, the next in line stands in.

@@ -112,8 +112,9 @@ func commitWatched(ctx context.Context, session *pgconn.PgConn, statement string
 	return err
 }
 
-// awaitStandby follows a commit that began under the given settings, and ended by a position.
-func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Settings, position string) error {
+// awaitStandby follows a transaction that ended by a position.
+func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, t *Txn, position string) error {
+	before := t.Settings
 	if !before.seesStandbys {
 		if err := db.seeWait(ctx, conn); err != nil {
 			return err
@@ -128,8 +129,12 @@ func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before Setti
 			return err
 		case !after.loaded.Equal(before.loaded):
 			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
-		case before.checkSenders(senders, db.hosts) != nil:
-			return before.checkSenders(senders, db.hosts)
+		}
+		switch err := db.doubt(t, senders); {
+		case errors.Is(err, ErrUnsafe) && db.hosts > 1 && db.awaitListed(ctx, t):
+			return nil
+		case err != nil:
+			return cmp.Or(ctx.Err(), err)
 		case !before.seesStandbys || before.isReplicated(senders):
 			return nil
 		case !process.Sleep(ctx, pause):
