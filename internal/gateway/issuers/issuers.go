@@ -76,14 +76,34 @@ func (v *Verifier) recall(token string) (p pass) {
 
 func mayBeJWT(token string) bool { return len(token) <= maxToken && strings.Count(token, ".") == 2 }
 
-// Examine is Glance, after verifying a token that is an issuer's. It calls takeTurn before that work. It fails only if it can't tell.
-func (v *Verifier) Examine(ctx context.Context, token string, takeTurn func(cost time.Duration)) (tokens.Credential, error) {
+// Examine is Glance, after verifying a token that is an issuer's. It calls takeTurn before that work.
+//
+// It also returns a function for the rest of the call, which says who holds the token by then, as it would for a new call.
+func (v *Verifier) Examine(ctx context.Context, token string, takeTurn func(cost time.Duration)) (_ tokens.Credential, holder func() string) {
+	first, failure := v.examine(ctx, token, takeTurn)
+	return first, func() string {
+		shown, err := first, failure
+		if first.Claims != nil {
+			shown, err = v.examine(ctx, token, nil)
+		}
+		if err != nil {
+			return tokens.Unsure
+		}
+		return v.table.Holder(ctx, shown)
+	}
+}
+
+// examine fails only if it can't tell. takeTurn is nil if this call's token has passed before, and so is no stranger's.
+func (v *Verifier) examine(ctx context.Context, token string, takeTurn func(cost time.Duration)) (tokens.Credential, error) {
 	known := v.recall(token)
 	if !mayBeJWT(token) || time.Now().Before(known.until) && (known.under == weak.Pointer[store.Tokens]{} || known.under.Value() == v.table.All()) {
 		return known.Credential, nil
 	}
-	takeTurn(checkWork)
-	p, err := v.verify(ctx, token)
+	stranger := takeTurn != nil
+	if stranger {
+		takeTurn(checkWork)
+	}
+	p, err := v.verify(ctx, token, stranger)
 	if p.Hash = known.Hash; p.Claims != nil {
 		v.verified.Add(p.Hash, p)
 	} else if known.Claims != nil {
@@ -93,7 +113,7 @@ func (v *Verifier) Examine(ctx context.Context, token string, takeTurn func(cost
 }
 
 // verify returns no claims for a token that is not valid. Whether one has expired is for the table to say, at each use.
-func (v *Verifier) verify(ctx context.Context, token string) (pass, error) {
+func (v *Verifier) verify(ctx context.Context, token string, stranger bool) (pass, error) {
 	var said jwt.Claims
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	if err != nil || parsed.UnsafeClaimsWithoutVerification(&said) != nil || said.Expiry == nil {
@@ -116,7 +136,7 @@ func (v *Verifier) verify(ctx context.Context, token string) (pass, error) {
 	if err != nil || said.NotBefore.Time().After(now.Add(earlyBy)) {
 		return pass{}, err
 	}
-	key, until, err := v.keys.find(ctx, said.Issuer, parsed)
+	key, until, err := v.keys.find(ctx, said.Issuer, parsed, stranger)
 	if key == nil {
 		return pass{}, err
 	}

@@ -92,13 +92,13 @@ func sign(key jose.SigningKey, changes ...any) string {
 	return token
 }
 
-func (w *world) holder(token string) string {
-	shown, err := w.Examine(context.Background(), token, func(time.Duration) {})
-	if err != nil {
-		return tokens.Unsure
-	}
-	return w.table.Holder(context.Background(), shown)
+// begin starts a call, and returns its later checks.
+func (w *world) begin(token string) func() string {
+	_, holder := w.Examine(context.Background(), token, func(time.Duration) {})
+	return holder
 }
+
+func (w *world) holder(token string) string { return w.begin(token)() }
 
 func (w *world) expect(t *testing.T, what, token, want string) {
 	t.Helper()
@@ -220,6 +220,62 @@ func TestAWithdrawnKeyStopsWorkingThoughItsIssuerCannotBeReached(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		w.expect(t, "that token, after a minute", token, tokens.Unsure)
 		w.expect(t, "a new one", sign(first), tokens.Unsure)
+	})
+}
+
+func TestALongCallEndsAsANewOneWouldBegin(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, first jose.SigningKey) {
+		token := sign(first)
+		checks, answers := make([]func() string, 2*maxWaiting), make(chan string, 2*maxWaiting)
+		for i := range checks {
+			checks[i] = w.begin(token)
+		}
+		expect := func(when, want string) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			for _, check := range checks {
+				go func() { answers <- check() }()
+			}
+			got := map[string]int{}
+			for range checks {
+				got[<-answers]++
+			}
+			if got[want] != len(checks) {
+				t.Errorf("%s, the holders are %v", when, got)
+			}
+		}
+		w.keys.client.Transport = brief{delay{w}}
+		expect("while the key is in use", "acme")
+		w.serve(http.NotFoundHandler())
+		expect("during an outage", tokens.Unsure)
+		w.rotate("second")
+		expect("once the key is withdrawn", "")
+	})
+}
+
+// A delay is a network in which each answer takes a second.
+type delay struct{ http.RoundTripper }
+
+func (d delay) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(time.Second)
+	return d.RoundTripper.RoundTrip(r)
+}
+
+func TestQueuedCallsDoNotEachWaitForASilentIssuer(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, key jose.SigningKey) {
+		check := w.begin(sign(key))
+		w.keys.client.Transport = brief{silence{w, "issuer.invalid"}}
+		time.Sleep(time.Minute)
+		began := time.Now()
+		for range 10 {
+			if got := check(); got != tokens.Unsure {
+				t.Errorf("the token is held by %q", got)
+			}
+		}
+		if took := time.Since(began); took > patience {
+			t.Errorf("they took %v", took)
+		}
+		time.Sleep(time.Minute) // for the fetches to end
 	})
 }
 

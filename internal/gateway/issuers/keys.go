@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -25,12 +26,15 @@ const (
 	// An issuer's keys are fetched again once they are renewAfter old, and are then good for as long again. So one that it has
 	// withdrawn soon stops working, even if it can't be reached. A fetch that fails meanwhile is made again after retryAfter.
 	renewAfter, retryAfter = 30 * time.Second, 5 * time.Second
-	// Up to maxWaiting calls may wait for patience for each issuer's keys. They are strangers' until then.
+	// Up to maxWaiting new calls may wait for patience for each issuer's keys. They are strangers' until then.
 	maxWaiting, patience = 256, 5 * time.Second
 	maxDocument          = 1 << 20
 )
 
-var errCrowded = errors.New("too many calls are waiting for an issuer's keys")
+var (
+	errCrowded = errors.New("too many calls are waiting for an issuer's keys")
+	errSilent  = errors.New("an issuer does not answer")
+)
 
 // A keyring has the keys of each issuer that has been asked for.
 type keyring struct {
@@ -43,6 +47,7 @@ type keyring struct {
 type issuerKeys struct {
 	*latest.Value[keySet]
 	waiting *semaphore.Weighted
+	silent  *atomic.Int64 // when a call last ran out of patience, in Unix nanoseconds
 }
 
 type keySet struct {
@@ -58,14 +63,14 @@ func newKeyring(log *slog.Logger) *keyring {
 
 // find returns the key that a token's header names and that has signed it, and until when that may be relied on. It returns none if the issuer has none such.
 // Of the header it reads only kid and alg, and never an address or a key.
-func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebToken) (*jose.JSONWebKey, time.Time, error) {
+func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebToken, stranger bool) (*jose.JSONWebKey, time.Time, error) {
 	kept, _ := k.issuers.LoadOrStore(issuer, issuerKeys{latest.New(time.Second, func(ctx context.Context) (keySet, error) {
 		set, err := k.fetch(ctx, issuer)
 		if err != nil {
 			k.log.Warn("an issuer's keys could not be fetched", "issuer", issuer, "error", fmt.Sprintf("%.300v", err))
 		}
 		return set, err
-	}), semaphore.NewWeighted(maxWaiting)})
+	}), semaphore.NewWeighted(maxWaiting), new(atomic.Int64)})
 	keys := kept.(issuerKeys)
 	last := keys.Cached()
 	known, age := last.find(token), time.Since(last.fetched)
@@ -75,18 +80,28 @@ func (k *keyring) find(ctx context.Context, issuer string, token *jwt.JSONWebTok
 		}
 		return known, last.fetched.Add(min(max(renewAfter, age+time.Second), 2*renewAfter)), nil
 	}
-	fresh, err := keys.await(ctx)
+	fresh, err := keys.await(ctx, stranger)
 	return fresh.find(token), fresh.fetched.Add(renewAfter), err
 }
 
-func (k issuerKeys) await(ctx context.Context) (keySet, error) {
-	if !k.waiting.TryAcquire(1) {
+// await gives a stranger one of the places. Any other call is charged to its tenant. It may hold that tenant's turn, so
+// a queue of them does not wait for a silent issuer one after another.
+func (k issuerKeys) await(ctx context.Context, stranger bool) (keySet, error) {
+	switch {
+	case stranger && !k.waiting.TryAcquire(1):
 		return keySet{}, errCrowded
+	case stranger:
+		defer k.waiting.Release(1)
+	case time.Since(time.Unix(0, k.silent.Load())).Abs() < retryAfter:
+		return keySet{}, errSilent
 	}
-	defer k.waiting.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSilent)
 	defer cancel()
-	return k.Fresh(ctx)
+	set, err := k.Fresh(ctx)
+	if context.Cause(ctx) == errSilent {
+		k.silent.Store(time.Now().UnixNano())
+	}
+	return set, err
 }
 
 // find takes a header with no kid only if there is one key, as OpenID Connect Core says in section 10.1.
