@@ -30,6 +30,7 @@ type gateway struct {
 	lie       func(path string, answer []byte) ([]byte, error)
 	disclose  func(*body.Disclosure)
 	witnesses []witness.Key
+	expiry    uint64
 
 	segments, tiles atomic.Int64
 }
@@ -44,6 +45,9 @@ func (g *gateway) audit(t *testing.T, l Log) (*Report, error) {
 				g.disclose(d)
 			}
 			return codec.Marshal(d), nil
+		}
+		if path == "expiry" {
+			return fmt.Appendln(nil, g.expiry), nil
 		}
 		if tile, _, err := logproof.ParseTilePath(path); err == nil {
 			g.tiles.Add(1)

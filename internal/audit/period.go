@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -36,13 +38,17 @@ type period struct {
 
 func (r reader) auditPeriod(ctx context.Context, report *Report, c *chain, source treeSource) error {
 	p := &period{reader: r, source: source, chain: c, report: report, notices: map[uint64]bool{}}
+	var hint uint64
+	if !p.PeriodOnly {
+		hint = p.expiryHint(ctx) // first, so that the tree has it
+	}
 	if err := p.advance(ctx); err != nil {
 		return err
 	}
 	before, last, err := p.bounds()
 	if c.forIDs = before; err == nil && before > 0 && !p.PeriodOnly {
 		var expired uint64
-		expired, err = p.lastExpired(ctx)
+		expired, err = p.lastExpired(ctx, hint)
 		before = min(before, expired)
 	}
 	if err != nil {
@@ -141,36 +147,29 @@ func (p *period) bounds() (before, last uint64, err error) {
 	return before, max(start, last), err
 }
 
-// lastExpired returns a segment up to which the log says that all have expired, or 0. The source says where that notice is. If it lies,
+// lastExpired returns a segment up to which the log says that all have expired, or 0. The source has said where that notice is. If it lied,
 // the audit only reads more.
-func (p *period) lastExpired(ctx context.Context) (last uint64, _ error) {
-	for _, number := range p.expiryHints(ctx) {
-		if number == 0 || number > uint64(p.tree.N) {
-			continue
-		}
-		f := p.read(ctx, number, false)
-		if err := p.tie(number, &f); err != nil {
-			return 0, err
-		}
-		if f.err == nil && f.expiry.Segment > last {
-			last, p.notices[number] = f.expiry.Segment, true // which has it checked like any other
-		}
+func (p *period) lastExpired(ctx context.Context, notice uint64) (last uint64, _ error) {
+	if notice == 0 || notice > uint64(p.tree.N) {
+		return 0, nil
 	}
-	return last, nil
+	f := p.read(ctx, notice, false)
+	if err := p.tie(notice, &f); err != nil || f.err != nil || f.expiry.Segment == 0 {
+		return 0, err
+	}
+	p.notices[notice] = true // which has it checked like any other
+	return f.expiry.Segment, nil
 }
 
-// expiryHints asks the ring. A gateway sends its hint with any segment whose outcomes have expired.
-func (p *period) expiryHints(ctx context.Context) []uint64 {
-	if !p.outside() {
-		notices, _ := p.ringNotices(ctx)
-		return []uint64{notices[store.OfExpiry]}
+// expiryHint returns the segment that is said to have the last notice of an expiry, or 0.
+func (p *period) expiryHint(ctx context.Context) uint64 {
+	if gateway, outside := p.source.(signedTree); outside {
+		text, _ := gateway.Fetch(ctx, "expiry")
+		number, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 63)
+		return number
 	}
-	for number := range min(uint64(p.tree.N), readOn) {
-		if f := p.read(ctx, number+1, false); f.expired || f.err != nil || len(f.requests) > 0 {
-			return f.explained
-		}
-	}
-	return nil
+	notices, _ := p.ringNotices(ctx)
+	return notices[store.OfExpiry]
 }
 
 func (p *period) ringNotices(ctx context.Context) (map[string]uint64, error) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -34,6 +35,7 @@ func TestAPeriodsAuditPassesOverOnlyWhatWasDueToExpire(t *testing.T) {
 		notice := logproof.Expiry{Segment: 3, Retention: retention}.Record(logproof.Nonce{})
 		h.Decide(hour(4), body.Draft{Notices: [][]byte{notice}, Expiry: store.PositionAt(hour(1), 3)}).Fail(hour(5), "acme", "0")
 		outside, inside := serving(h), &running{History: h, notices: map[string]uint64{store.OfExpiry: 6}}
+		outside.expiry = 6
 		outside.disclose = func(d *body.Disclosure) {
 			if n := must(store.ParseSegment(d.Segment)).Number; n == 2 || n == 3 {
 				d.Keys, d.Expired, d.Notices = nil, true, []uint64{6}
@@ -45,6 +47,24 @@ func TestAPeriodsAuditPassesOverOnlyWhatWasDueToExpire(t *testing.T) {
 					t.Errorf("the report is %+v", r)
 				}
 			}
+		}
+	}
+}
+
+func TestAPeriodsAuditNeedsNoSegmentThatHasExpired(t *testing.T) {
+	h := hourly(3)
+	notice := logproof.Expiry{Segment: 2, Retention: time.Hour}.Record(logproof.Nonce{})
+	h.Decide(hour(4), body.Draft{Notices: [][]byte{notice}, Expiry: store.PositionAt(hour(1), 2)}).Fail(hour(5), "acme", "5")
+	g := serving(h)
+	g.lie = func(path string, answer []byte) ([]byte, error) {
+		if path == "segments/1" || path == "segments/2" {
+			return nil, store.Unavailable(errors.New("the bucket has lost it"))
+		}
+		return answer, nil
+	}
+	for _, g.expiry = range []uint64{0, 3, 4, 5, 6} { // a false hint excuses nothing
+		if r, err := g.audit(t, Log{From: hour(5)}); g.expiry == 4 && (err != nil || r.ProblemCount > 0 || r.Failed != 1) || g.expiry != 4 && !errors.Is(err, ErrUnreachable) {
+			t.Errorf("with the hint %d: %+v, %v", g.expiry, r, err)
 		}
 	}
 }

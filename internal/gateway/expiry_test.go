@@ -5,6 +5,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -145,5 +147,21 @@ func TestA404SaysHowFarOutcomesHaveExpired(t *testing.T) {
 	h.expireAll()
 	for _, path := range []string{"requests/a/receipt", "jobs/night/results"} {
 		g.call(alice, "GET /v1/"+path, "").is(404, `"expired_until":"2001-09-09T01:46:40Z"`)
+	}
+}
+
+func TestAnAuditorIsToldWhereTheLastExpiryIs(t *testing.T) {
+	h := newHarness(t)
+	h.retention = time.Second
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+	before := g.call(tokens.Admin, "GET /v1/expiry", "").is(200).body
+	h.expireAll()
+	h.must(h.stores.DestroyPeriods(t.Context(), 0, 0))
+	head, err := h.stores.Head(t.Context())
+	h.must(err)
+	if after := g.call(tokens.Admin, "GET /v1/expiry", "").is(200).body; before != "0\n" || after != fmt.Sprintln(head) {
+		t.Errorf("the answers are %q and %q, and the notice is in segment %d", before, after, head)
 	}
 }

@@ -30,7 +30,7 @@ var mayCall = map[string][]string{
 	},
 	"tenant admin":         {"GET /v1/usage"},
 	"tenant auditor admin": {"GET /v1/checkpoint", "GET /v1/consistency", "GET /v1/tile/{level}/{index...}"},
-	"auditor admin":        {"GET /v1/segments/{number}"},
+	"auditor admin":        {"GET /v1/segments/{number}", "GET /v1/expiry"},
 	"tenant owner auditor admin": {
 		"GET /v1/models", "GET /v1/models/{commitment}/card", "GET /v2/models/{name}", "GET /v2/models/{name}/ready",
 		"GET /v2/models/{name}/versions/{version}", "GET /v2/models/{name}/versions/{version}/ready", "gRPC ModelMetadata", "gRPC ModelReady",

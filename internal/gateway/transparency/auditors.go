@@ -2,12 +2,14 @@ package transparency
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
@@ -40,6 +42,14 @@ func (h *Handler) Segment(c *call.Call) error {
 		return err
 	}
 	return c.Send(http.StatusOK, "application/cbor", answer)
+}
+
+// Expiry sends the number of the segment that has the last notice of an expiry, or 0. An audit needs nothing that has expired.
+func (h *Handler) Expiry(c *call.Call) error {
+	return h.sendFromLog(c, plainText, true, func(ctx context.Context) ([]byte, error) {
+		ring, err := h.Keyring(ctx, store.LatestKeyring)
+		return fmt.Appendln(nil, ring.Notices[store.OfExpiry]), err
+	})
 }
 
 func (h *Handler) disclose(c *call.Call, number uint64) ([]byte, error) {

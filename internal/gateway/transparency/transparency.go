@@ -34,7 +34,8 @@ type Config struct {
 	Results *results.Reader
 	// Head asks the stores for the number of the last segment.
 	Head func(context.Context) (uint64, error)
-	// Disclose is the vault's.
+	// Keyring and Disclose are the vault's.
+	Keyring   func(context.Context, store.Keyring) (store.Keyring, error)
 	Disclose  func(ctx context.Context, segment uint64) (*body.Disclosure, error)
 	Witnesses func() []grant.Witness
 }
