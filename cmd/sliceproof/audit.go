@@ -106,6 +106,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	if err != nil {
 		return nil, err
 	}
+	log.Masters = vault.Given(masters...)
 	var tier *cold.Tier
 	if c.Dir != "" {
 		operator, err := loadAdmin(c.Dir)
@@ -115,13 +116,13 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		if err != nil {
 			return nil, err
 		}
-		credentials, err := rpc.LoadCredentials(operator)
+		credentials, err := rpc.LoadOperator(operator)
 		if err != nil {
 			return nil, err
 		}
 		defer credentials.Close()
 		if masters == nil {
-			masters = credentials.Keys().MasterKeys
+			log.Masters = vault.MastersOf(credentials)
 		}
 		stores, closeStores, err := connect.Store(operator, credentials)
 		if err != nil {
@@ -138,7 +139,6 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 			log.Source, log.AdmitsLoss = external.Examiner{Store: database}, true
 		}
 	}
-	log.Masters = vault.Given(masters...)
 	if c.Folder == "" {
 		return log.Audit(ctx, options)
 	}

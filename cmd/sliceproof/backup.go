@@ -71,7 +71,7 @@ func noteBackup(ctx context.Context, operator *cluster.Config, credentials *rpc.
 
 // withStorage reads a running cluster, on either kind of storage.
 func withStorage(operator *cluster.Config, use func(history.Storage, *rpc.Credentials) error) error {
-	credentials, err := rpc.LoadCredentials(operator)
+	credentials, err := rpc.LoadOperator(operator)
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func checkStopped(ctx context.Context, m *migration) error {
 // quorum as any write does, and a store that misses it catches up later. Stores on loopback are run in this process.
 // Those with hosts of their own are the operator's to run.
 func reachStores(ctx context.Context, m *migration) error {
-	credentials, err := rpc.LoadCredentials(m.admin)
+	credentials, err := rpc.LoadOperator(m.admin)
 	if err != nil {
 		return err
 	}

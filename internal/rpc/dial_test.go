@@ -85,6 +85,25 @@ func TestACallToANodeEndsWhenItsAuthorityIsRetired(t *testing.T) {
 	}
 }
 
+func TestACommandOutlastsAReplacementOfTheAuthority(t *testing.T) {
+	t.Parallel()
+	dir := layOut(t)
+	store := load(dir, "store-1")
+	serve(t, store)
+	operator := must(rpc.LoadOperator(must(deploy.LoadAdmin(dir))))
+	defer operator.Close()
+	must(whoCall.Call(t.Context(), operator, store.Self(), &struct{}{}))
+	must(deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil))
+	must(deploy.RetireKey(t.Context(), dir, deploy.Authority, true))
+	for end := time.Now().Add(20 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := whoCall.Call(t.Context(), operator, store.Self(), &struct{}{}); err == nil {
+			return
+		} else if time.Now().After(end) {
+			t.Fatal(err)
+		}
+	}
+}
+
 // shorten has a node's certificate expire soon, and returns when.
 func shorten(dir string, node *cluster.Config, life time.Duration) time.Time {
 	var authority pki.Pair

@@ -1,0 +1,13 @@
+# EA1. A long command did not outlast its authority
+
+An independent test of the operator's tools left this as a lead.
+
+**How it showed.** `audit --dir` was paused, `keys replace authority` ran, and the audit then stalled. The stores refused its old certificate, while its check that they could be reached read the new one.
+
+**Cause.** Only a process that serves read its `keys.json` again.
+
+**Fix.** `audit`, `backup` and `store migrate` follow that file too, and the audit takes its master keys from it.
+
+**Test.** `TestACommandOutlastsAReplacementOfTheAuthority`. On a real cluster the paused audit now ends at once, also after a replacement of the master key.
+
+**Cost.** None.
