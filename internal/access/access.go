@@ -249,14 +249,14 @@ func ledger(l *deploy.Layout, changes *store.Tokens) (*grant.Ledger, error) {
 	return nil, failure
 }
 
-// Tenants lists those that have a token. cluster.json has only their first tokens, and misses what was done through a gateway.
+// Tenants lists those that have a token which works. cluster.json has only their first tokens, and misses what was done through a gateway.
 func Tenants(ctx context.Context, l *deploy.Layout) (names []string, _ error) {
 	known, err := knownTokens(ctx, l)
 	if err != nil {
 		return nil, err
 	}
 	for _, g := range known.All {
-		if g.Role == api.Tenant && !g.IsRevoked(known.Tokens) && !l.Revoked[g.Hash] {
+		if g.Role == api.Tenant && !g.IsRevoked(known.Tokens) && !l.Revoked[g.Hash] && g.Ended(nil, known.Now) == "" {
 			names = append(names, g.Tenant)
 		}
 	}

@@ -39,7 +39,7 @@ func Inherited(ctx context.Context, dir string, backup *store.Contents) (none st
 	if known, err := ledger(old, all); err == nil {
 		works := map[string]bool{}
 		for _, g := range append(known.All, grant.All(hashesOf(old), &store.Tokens{})...) { // the folder may have the only copy of a token
-			works[g.Tenant] = works[g.Tenant] || !g.IsRevoked(all)
+			works[g.Tenant] = works[g.Tenant] || !g.IsRevoked(all) && g.Ended(nil, backup.Taken) == ""
 		}
 		for tenant, token := range l.Tenants {
 			if still, had := works[tenant]; had && !still {

@@ -68,6 +68,26 @@ func TestATenantThatIsRevokedDuringAMoveLosesItsNewToken(t *testing.T) {
 	}
 }
 
+func TestAnExpiredTokenEarnsNoNewOneInAMove(t *testing.T) {
+	t.Parallel()
+	c, dir := storetest.Start(t, deploy.Plan{Tenants: 2}), t.TempDir()
+	for name, expires := range map[string]time.Duration{"gone": -time.Hour, "insurer-02": -time.Hour, "trial": time.Hour} {
+		token := api.Token{Name: name + "-2027", Role: api.Tenant, Tenant: name, Expires: time.Now().Add(expires)}
+		must(c.Client().Tokens(t.Context(), grant.Issue(token, cluster.HashToken(name), "")))
+	}
+	old := must(deploy.Load(c.Dir))
+	tenants := must(Tenants(t.Context(), old))
+	if !slices.Equal(tenants, []string{"insurer-01", "insurer-02", "trial"}) {
+		t.Errorf("%q get new tokens", tenants)
+	}
+	next := must(deploy.Init(dir, deploy.Plan{From: old, FromTenants: tenants, Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}))
+	must(0, RevokeToken(t.Context(), c.Dir, "insurer-02"))
+	_, ended := Inherited(t.Context(), dir, &store.Contents{Cluster: c.Config("store-1").Cluster, Taken: time.Now()})
+	if len(ended) != 1 || !ended[cluster.HashToken(next.Tenants["insurer-02"])] {
+		t.Error("the restore would revoke", ended)
+	}
+}
+
 func TestTheUsersCopyHasOnlyWhatAGatewayCanChange(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", "")
