@@ -59,10 +59,7 @@ The average hour ran in the same way: `bench --scene average-hour --provers 3 --
 
 Nobody has traced these.
 
-- `audit --dir` stalled twice when the authority was replaced during it.
 - Once, two stores missed a migration straight after a restore, and may have kept plain weights in `set-aside`.
-- `init --from` may give new tokens to tenants whose tokens have all expired.
-- With the counting gateway away, each gateway may allow jobs a tenant's whole rate.
 - A store that reboots with its clock 25 s off may end a pact.
 - A go-on that links a lost card may list a private name openly.
 - Python reads labelled rows by position if they are nested in a second list. `prepare` may misread a null in a chunked Arrow dictionary.

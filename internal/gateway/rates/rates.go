@@ -142,7 +142,11 @@ func (l *Limiter) forward(ctx context.Context, r request) time.Duration {
 			return *wait
 		}
 	}
-	r.Rate = max(1, r.Rate/max(1, len(gateways)))
+	share := func(rate int) int { return max(1, rate/max(1, len(gateways))) }
+	if r.Rate = share(r.Rate); r.Pace > 0 {
+		r.Pace = share(r.Pace)
+		r.Longer = longer(r.Lines, r.Pace)
+	}
 	return l.count(r)
 }
 

@@ -87,6 +87,16 @@ func TestAJobsLinesCountAtARaisedRate(t *testing.T) {
 	}
 }
 
+func TestWithNoCounterJobsGetAShareOfTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New("a", func() []cluster.Peer { return []cluster.Peer{{Name: "a"}, {Name: "b"}} }, nil, func() string { return "" })
+		l.TakeJob(t.Context(), "acme", 10, 100)
+		if _, wait := l.TakeJob(t.Context(), "acme", 10, 1); wait != 20*time.Second {
+			t.Errorf("the next job waits %v", wait)
+		}
+	})
+}
+
 func TestJobsAndLoneRequestsShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New("a", nil, nil, func() string { return "a" })
