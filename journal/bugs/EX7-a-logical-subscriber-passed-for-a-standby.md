@@ -10,4 +10,4 @@ An independent test of external storage found it.
 
 **Test.** `TestOnlyAServerThatCanTakeOverCountsAsAStandby`.
 
-**Cost.** A cluster whose role lacks the grant, and whose setting matches a subscriber, stops until one of the two is changed. [VA3](VA3-an-archiver-confirmed-commits-beside-a-standby.md) extends that to archivers.
+**Cost.** A cluster whose role lacks the grant, and whose setting matches a subscriber, stops until one of the two is changed, unless [its URL lists a standby](YX2-one-more-standby-stops-every-commit.md).

@@ -6,10 +6,8 @@ An independent test of the fixes found it.
 
 **Cause.** The fix for EX7 refused a matched sender only if it was logical.
 
-**Fix.** It refuses a known archiver too. For one of another name it counts: a commit is refused if `*` matches a stranger, and more sessions may confirm it than the URL has standbys. Such a cluster can't work while all is well, so it is mended before any standby hangs. Since [YX2](YX2-one-more-standby-stops-every-commit.md), a listed standby's having the commit takes the place of that refusal.
+**First fix.** It refused a known archiver too. For one of another name it counted, and refused a commit if more might confirm it than the URL had standbys. That stopped sound clusters ([YX2](YX2-one-more-standby-stops-every-commit.md)), and a URL with one address gave nothing to count.
 
-**Left.** A URL with one address gives nothing to count. All that such a role sees of a sender is its name, its user and its database, and an archiver's can be a standby's. Refusing `*` there would stop every cluster that has named its only standby and reaches it through a proxy. Nor do the nodes stop for a base backup, whose stream `*` also matches. The grant closes both, and so does naming the standbys.
+**Fix.** A commit that a follower of an unknown name may confirm must be replayed, which no archiver or base backup reports. YX2's page has the rest, and the cost. An archiver still counts if the setting names it, or if it calls itself `walreceiver`.
 
-**Test.** `TestOnlyAServerThatCanTakeOverCountsAsAStandby`, and `TestAnArchiverOfAnyNameIsNoStandby`, whose case of one address is expected to fail.
-
-**Cost.** Behind one address, a known archiver stops the cluster until it names its standbys, or gives the grant.
+**Tests.** `TestOnlyAServerThatCanTakeOverCountsAsAStandby` and `TestAnArchiverOfAnyNameIsNoStandby`. The latter used to expect the refusal while all was well. It now expects no answer while the standby hangs or is gone, with one address or two.

@@ -6,17 +6,17 @@
 
 **Cause.** [VA3's fix](VA3-an-archiver-confirmed-commits-beside-a-standby.md) took a follower that the URL can't account for as a possible archiver, and refused to commit. To such a role the two look alike.
 
-**Fix.** Where it refused, it now looks for the commit on the listed standbys (`postgres/listed.go`). So does it beside a known archiver or a subscriber. The state's row has the counter of the last commit and the start of the server that made it. A standby whose row has this server's start, and at least this counter, has the commit.
+**Fix.** An archiver replays nothing. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such a commit alone is a standby, and is not asked again.
 
-The refusal had also made the operator mend such a cluster while all was well. Now it runs on, and when its standby goes the archiver is the one follower that the URL allows for. So the state keeps the most followers that any process has counted, and the doubt outlasts a restart.
+A subscriber does report what it applies, and an archiver may hold the only synchronous place. Beside either, the nodes look for the commit on the listed standbys (`postgres/listed.go`). The state's row has the counter of the last commit and the start of the server that made it. A standby whose row has this server's start, and at least this counter, has the commit.
 
 | Option | Why not |
 |---|---|
 | Undo VA3's fix | An archiver's word then loses accepted requests, which is worse than a stop |
 | Ask the listed standbys for their positions | One that follows a newer primary has a later position without the commit, and the role can't see its timeline |
-| Ask them whenever `*` matches a name | Debian names every server. An ordinary cluster would then stop whenever its nodes can't reach a standby |
+| Read the state's row on them whenever the URL can't account for the followers | We built this first. It had to keep the count in the database, since the follower that goes may be the standby. It still stopped while only an unlisted standby was up, and missed an archiver that came while a standby was away |
 | Refuse `*` without the grant at `init` | It would refuse most sound clusters |
 
-**Tests.** `TestAFollowerThatTheURLLacksStopsNoCommit`. `TestAStandbyOfANewerPrimaryShowsNoCommitOfTheOldOne` fails if the server's start is not compared. `TestAnArchiverOfAnyNameIsNoStandby` used to expect the refusal. It now expects no answer while the standby hangs, and a refusal by a new process once the standby is gone.
+**Tests.** `TestAFollowerThatTheURLLacksStopsNoCommit` and `TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp`. `TestAStandbyOfANewerPrimaryShowsNoCommitOfTheOldOne` fails if the server's start is not compared.
 
-**Cost.** Only such a cluster pays: a session on each host, and a query and the standby's replay for each commit. It stops while no listed standby answers, though an unlisted one may have the commit. Listing every standby, naming them or giving the grant ends that.
+**Cost.** Only a role without the grant pays, and only if the setting has `*` or matches a subscriber. With several followers, one of them named, each commit waits for a replay. A query on the standby can hold that up for `max_standby_streaming_delay`. With one named standby, only each process's first commit after that connects does. Beside a subscriber or a known archiver, each commit also takes a query on every listed host.

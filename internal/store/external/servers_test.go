@@ -47,40 +47,52 @@ func commitOnce(ctx context.Context, name string, listed ...servers.Database) er
 }
 
 func TestAnArchiverOfAnyNameIsNoStandby(t *testing.T) {
+	t.Parallel()
+	for _, hosts := range []int{1, 2} {
+		t.Run(fmt.Sprint(hosts, " in the URL"), func(t *testing.T) {
+			pair := ownPair(t)
+			config, ctx := found(t, pair.Primary), t.Context()
+			config.External.Database = servers.URL(config.Cluster, []servers.Database{pair.Primary, pair.Standby}[:hosts]...)
+			putter := func() func(context.Context) error {
+				s := open(t, config)
+				return func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
+			}
+			put, awhile := putter(), func(context.Context) { time.Sleep(2 * time.Second) }
+			check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
+			archiveLogAs(t, pair.Primary, "vault")
+			check(put(timeLimit(t, hang)))
+
+			var receiver int
+			check(pair.Standby.Query(ctx, `SELECT pid FROM pg_stat_wal_receiver`, &receiver))
+			check(syscall.Kill(receiver, syscall.SIGSTOP))
+			unanswered(t, put, awhile)
+			check(syscall.Kill(receiver, syscall.SIGCONT))
+			check(put(timeLimit(t, hang)))
+
+			pair.StopStandby()
+			check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{vault}' FROM pg_stat_replication`))
+			unanswered(t, put, awhile)
+			unanswered(t, putter(), awhile) // which has never seen a standby
+			pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
+			check(put(timeLimit(t, hang)))
+		})
+	}
+}
+
+func TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp(t *testing.T) {
 	pair := ownPair(t)
 	config, ctx := found(t, pair.Primary), t.Context()
-	check(pair.Standby.Await(ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
-	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby) + "&connect_timeout=60"
-	archiveLogAs(t, pair.Primary, "vault")
-	s := open(t, config)
-	put := func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
-	check(put(timeLimit(t, hang)))
-
-	// The standby is connected, and is sent nothing. The archiver confirms each commit.
-	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
-	check(put(timeLimit(t, hang)))
-	var receiver int
-	check(pair.Standby.Query(ctx, `SELECT pid FROM pg_stat_wal_receiver`, &receiver))
-	check(syscall.Kill(receiver, syscall.SIGSTOP))
-	unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
-	check(syscall.Kill(receiver, syscall.SIGCONT))
-	check(put(timeLimit(t, hang)))
-
-	// One follower is left, as the URL would have it. A process that never saw two must not believe that one either.
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
+	far, s := addStandby(t, pair.Primary), open(t, config)
+	put := func() { check(s.PutCached(timeLimit(t, hang), store.Digest{}, "name", nil)) }
+	put()
 	pair.StopStandby()
-	check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{vault}' FROM pg_stat_replication`))
-	if err := commitOnce(ctx, config.Cluster, pair.Primary, pair.Standby); !errors.Is(err, postgres.ErrUnsafe) {
-		t.Errorf("with only the archiver, the commit ended with %v", err)
-	}
-	t.Run("behind one address", func(t *testing.T) {
-		knownbug.Expect(t, "VA3")
-		if err := commitOnce(ctx, config.Cluster, pair.Primary); !errors.Is(err, postgres.ErrUnsafe) {
-			t.Errorf("the commit ended with %v", err)
-		}
-	})
-	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
-	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
-	check(put(timeLimit(t, hang)))
+	check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{far}' FROM pg_stat_replication`))
+	put()
+	put()
+	check(far.Query(ctx, `SELECT pg_wal_replay_pause()`))
+	check(far.Await(ctx, `SELECT pg_get_wal_replay_pause_state() = 'paused'`))
+	put()
 }
 
 // The listed standby is then far ahead of the old primary, by its position and by its counter.
@@ -115,14 +127,17 @@ func addStandby(t *testing.T, primary servers.Database) servers.Database {
 func TestAFollowerThatTheURLLacksStopsNoCommit(t *testing.T) {
 	t.Parallel()
 	followers := map[string]func(*testing.T, servers.Database){
-		"a standby": func(t *testing.T, primary servers.Database) { addStandby(t, primary) }, "an archiver": archiveLog,
+		"a standby": func(t *testing.T, primary servers.Database) { addStandby(t, primary) }, "an archiver": archiveLog, "a subscriber": subscribe,
 	}
 	for name, follow := range followers {
 		t.Run(name, func(t *testing.T) {
-			pair := ownPair(t)
+			t.Parallel()
+			pair := startPair(t.TempDir(), "wal_level=logical")
+			t.Cleanup(pair.Stop)
 			config := found(t, pair.Primary)
 			check(pair.Standby.Await(t.Context(), `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
 			follow(t, pair.Primary)
+			check(pair.Primary.Await(t.Context(), `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
 			if err := commitOnce(t.Context(), config.Cluster, pair.Primary, pair.Standby); err != nil {
 				t.Error(err)
 			}

@@ -38,8 +38,12 @@ var (
 
 // flush is the second transaction's statement. It overrides the settings that a role or a URL could have changed to the
 // same ill effect.
-const flush = `SELECT set_config('synchronous_commit', 'on', true), set_config('client_min_messages', 'warning', true),
-	set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1)`
+const flush = `SELECT set_config('synchronous_commit', 'on', true), ` + overrides
+
+// flushReplayed is flush for a commit that waits until it has been replayed.
+const flushReplayed = `SELECT set_config('synchronous_commit', 'remote_apply', true), ` + overrides
+
+const overrides = `set_config('client_min_messages', 'warning', true), set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1)`
 
 // withPosition adds to flush a position in the write-ahead log that is past the first transaction. Aurora refuses to give one.
 const withPosition = `, pg_current_wal_insert_lsn()::text`
@@ -103,8 +107,7 @@ type Txn struct {
 	// Tentative, if the caller sets it, has Commit return before the transaction is durable. It is once a later one is.
 	Tentative bool
 
-	followers int64 // the most that any process has counted at once
-	writes    pgx.Batch
+	writes pgx.Batch
 }
 
 // Queue adds a statement to those that are sent together with the commit.
@@ -142,10 +145,9 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 
 	t := new(Txn)
 	var first pgx.Batch
-	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, coalesce((record->>'Followers')::bigint, 0),
-		pg_postmaster_start_time(), ` + settingsColumns).
+	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), ` + settingsColumns).
 		QueryRow(func(row pgx.Row) error {
-			return row.Scan(append([]any{&t.Counter, &t.Record, &t.followers, &t.Started}, t.Settings.fields()...)...)
+			return row.Scan(append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...)...)
 		})
 	reads(&first)
 	err := conn.SendBatch(ctx, &first).Close()
@@ -171,33 +173,30 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	if err := f(t); err != nil {
 		return err
 	}
-	if seen := db.followers.Load(); seen > t.followers {
-		t.Queue(`UPDATE state SET record = record || jsonb_build_object('Followers', $1::bigint) WHERE one`, seen)
+	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
+	switch {
+	case t.Tentative:
+		return conn.SendBatch(ctx, &t.writes).Close()
+	case db.trust.needsStandby():
+		return db.replicate(ctx, conn, t)
 	}
+	return flushAfter(ctx, conn, &t.writes, flush)
+}
+
+// flushAfter sends a batch, and then the second transaction. It scans any further columns of its statement.
+func flushAfter(ctx context.Context, conn *pgxpool.Conn, b *pgx.Batch, statement string, further ...any) error {
 	notices := conn.Conn().PgConn().CustomData()
 	delete(notices, warningKey)
-	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
-	if t.Tentative {
-		return conn.SendBatch(ctx, &t.writes).Close()
-	}
-	var position string
-	t.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
-	if db.trust.needsStandby() {
-		t.writes.Queue(flush + withPosition).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, nil, &position) })
-	} else {
-		t.Queue(flush)
-	}
-	t.Queue(`COMMIT`)
-	if err := conn.SendBatch(ctx, &t.writes).Close(); err != nil {
+	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	b.Queue(statement).QueryRow(func(row pgx.Row) error { return row.Scan(append([]any{nil, nil, nil, nil}, further...)...) })
+	b.Queue(`COMMIT`)
+	if err := conn.SendBatch(ctx, b).Close(); err != nil {
 		return fmt.Errorf("a commit was not confirmed: %w", err)
 	}
 	if warning, warned := notices[warningKey]; warned {
 		return fmt.Errorf("a commit may not have been replicated: %s", warning)
 	}
-	if !db.trust.needsStandby() {
-		return nil
-	}
-	return db.awaitStandby(ctx, conn, t, position)
+	return nil
 }
 
 // Snapshot makes the reads from one snapshot, which holds up no transaction, and may not be durable.

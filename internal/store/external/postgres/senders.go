@@ -16,6 +16,7 @@ var errAlone = errors.New("no standby is connected to the database")
 
 // A sender is a session that is sent the write-ahead log.
 type sender struct {
+	Process int
 	Name    string
 	Logical bool
 	// Only a role with pg_read_all_stats sees the rest.
@@ -25,7 +26,7 @@ type sender struct {
 }
 
 // sendersColumn takes a position. Only a logical sender is connected to a database.
-const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Name', application_name, 'Logical', datid IS NOT NULL,
+const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Process', pid, 'Name', application_name, 'Logical', datid IS NOT NULL,
 		'State', sync_state, 'Replays', replay_lsn IS NOT NULL, 'Reached', flush_lsn >= $1::text::pg_lsn)), '[]')
 	FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid))`
 
@@ -43,55 +44,32 @@ func (s Settings) isStandby(w sender) bool {
 // mayConfirm reports whether synchronous_standby_names matches a sender.
 func (s Settings) mayConfirm(w sender) bool { return s.names("*") || s.names(w.Name) }
 
-const advice = "name only standbys in synchronous_standby_names, or grant pg_read_all_stats to the role"
-
 // checkSenders returns errAlone, or ErrUnsafe if the end of a commit's wait may have been the word of what is plainly no standby.
 func (s Settings) checkSenders(senders []sender) error {
+	const advice = "name only standbys in synchronous_standby_names, or grant pg_read_all_stats to the role"
 	if !slices.ContainsFunc(senders, s.isStandby) {
 		return errAlone
 	}
 	for _, w := range senders {
-		if s.mayConfirmUnseen(w) && !s.isStandby(w) {
+		// To stop for a base backup would make each new standby an outage.
+		if !s.seesStandbys && s.mayConfirm(w) && !s.isStandby(w) && !slices.Contains(copiers, w.Name) {
 			return fmt.Errorf("%w, since %q is no standby, and may confirm one: "+advice, ErrUnsafe, w.Name)
 		}
 	}
 	return nil
 }
 
-// mayConfirmUnseen passes over a base backup, since to stop for one would make each new standby an outage.
-func (s Settings) mayConfirmUnseen(w sender) bool {
-	return !s.seesStandbys && s.mayConfirm(w) && !slices.Contains(copiers, w.Name)
-}
-
-// followers returns how many pass for standbys and may confirm a commit, if one of them has a name that an archiver could have. Otherwise it returns 0.
-func (s Settings) followers(senders []sender) (count int) {
-	strangers := map[string]bool{} // one that has connected again may have two sessions
+// strangers returns how many may confirm a commit unseen, and the processes of those among them that could be archivers.
+func (s Settings) strangers(senders []sender) (confirming int, processes []int) {
 	for _, w := range senders {
-		switch {
-		case !s.mayConfirmUnseen(w) || !s.isStandby(w):
-		case w.Name == unnamedStandby || s.names(w.Name):
-			count++
-		default:
-			strangers[w.Name] = true
+		if s.seesStandbys || !s.mayConfirm(w) {
+			continue
+		}
+		if confirming++; w.Name != unnamedStandby && !s.names(w.Name) {
+			processes = append(processes, w.Process)
 		}
 	}
-	if len(strangers) == 0 {
-		return 0
-	}
-	return count + len(strangers)
-}
-
-// doubt returns ErrUnsafe if only a listed standby can show that a transaction is durable. Once the URL has been unable to account for
-// the followers, that stays so: when fewer are left, the one that went may be the standby.
-func (db *DB) doubt(t *Txn, senders []sender) error {
-	count := int64(t.Settings.followers(senders))
-	for seen := db.followers.Load(); count > seen && !db.followers.CompareAndSwap(seen, count); seen = db.followers.Load() {
-	}
-	err := t.Settings.checkSenders(senders)
-	if err == nil && db.hosts > 1 && !t.Settings.seesStandbys && t.Settings.names("*") && max(db.followers.Load(), t.followers) >= int64(db.hosts) {
-		return fmt.Errorf("%w, since more have followed the database than the URL has standbys, and too few of those show it: list them all, "+advice, ErrUnsafe)
-	}
-	return err
+	return confirming, processes
 }
 
 // isReplicated reports whether enough standbys have reached the position. Where something else has a synchronous place, the next in line stands in.

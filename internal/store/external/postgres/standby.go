@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -112,12 +113,55 @@ func commitWatched(ctx context.Context, session *pgconn.PgConn, statement string
 	return err
 }
 
-// awaitStandby follows a transaction that ended by a position.
-func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, t *Txn, position string) error {
+// A follower is a sender on some server.
+type follower struct {
+	server  int64
+	process int
+}
+
+// replicate sends a transaction's writes, and returns nil once a standby has it.
+//
+// A role without pg_read_all_stats can't see who confirmed a commit. It knows a subscriber, and an archiver by its usual name, and then
+// looks at the listed standbys. Any other archiver looks like a standby, but replays nothing. So a commit that a stranger may confirm must
+// be replayed. A standby's queries can hold that up, so a stranger that has done it alone is asked no more.
+func (db *DB) replicate(ctx context.Context, conn *pgxpool.Conn, t *Txn) error {
+	replayed := db.doubted.Swap(false) && !t.Settings.seesStandbys && t.Settings.names("*")
+	var before follower // the only one, before this flush
+	for b := &t.writes; ; b, replayed = new(pgx.Batch), true {
+		statement, position := flush, ""
+		if replayed {
+			statement = flushReplayed
+		}
+		if err := flushAfter(ctx, conn, b, statement+withPosition, &position); err != nil {
+			return err
+		}
+		senders, err := db.awaitStandby(ctx, conn, t, position)
+		if err != nil {
+			return err
+		}
+		confirming, strangers := t.Settings.strangers(senders)
+		if len(strangers) == 0 {
+			return nil
+		}
+		var only follower
+		if confirming == 1 {
+			if only = (follower{t.Started.UnixMicro(), strangers[0]}); only == before {
+				db.replaying.Store(only)
+			}
+		}
+		if db.doubted.Store(confirming > 1); replayed || db.replaying.Load() == only {
+			return nil
+		}
+		before = only
+	}
+}
+
+// awaitStandby follows a transaction that ended by a position. It returns the senders on whose word that rests.
+func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, t *Txn, position string) ([]sender, error) {
 	before := t.Settings
 	if !before.seesStandbys {
 		if err := db.seeWait(ctx, conn); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
@@ -126,19 +170,19 @@ func (db *DB) awaitStandby(ctx context.Context, conn *pgxpool.Conn, t *Txn, posi
 		err := conn.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, position).Scan(append([]any{&senders}, after.fields()...)...)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case !after.loaded.Equal(before.loaded):
-			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
+			return nil, errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
 		}
-		switch err := db.doubt(t, senders); {
+		switch err := before.checkSenders(senders); {
 		case errors.Is(err, ErrUnsafe) && db.hosts > 1 && db.awaitListed(ctx, t):
-			return nil
+			return nil, nil
 		case err != nil:
-			return cmp.Or(ctx.Err(), err)
+			return nil, cmp.Or(ctx.Err(), err)
 		case !before.seesStandbys || before.isReplicated(senders):
-			return nil
+			return senders, nil
 		case !process.Sleep(ctx, pause):
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
