@@ -18,7 +18,7 @@ Each `fsync` of the standby was delayed for 40 s, under four submissions a secon
 | 2 s | 41 | 2 | 37 | 0 |
 | 4 s | 60 | 60 | 100 | 19 |
 
-Until its first slow transactions have ended, a database can't be told from one that is down, and the answer is still 503.
+Until its first slow transactions have ended, a database can't be told from one that is down, and the answer is still 503. To wait for them would hold every call for 20 s in a true outage, when its client should try elsewhere. `TestADatabaseThatSuddenlySlowsIsBusyAndNotLost` is expected to fail.
 
 **Test.** `TestASlowDatabaseIsBusyAndNotLost`, `TestAVerySlowDatabaseAnswersAReadInTime` and `TestASlowDatabaseHasTheTimeToSayThatAnIDIsNew`.
 

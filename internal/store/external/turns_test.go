@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func slowCommits(t *testing.T, config *cluster.Config, seconds float64) {
@@ -47,6 +48,20 @@ func TestASlowDatabaseIsBusyAndNotLost(t *testing.T) {
 		database := s.Health(ctx).Stores[0]
 		return database.Phase == store.Serving && strings.Contains(database.Detail, "slow")
 	})
+}
+
+func TestADatabaseThatSuddenlySlowsIsBusyAndNotLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "T3")
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	slowCommits(t, config, 4)
+	soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := s.Accept(soon, storetest.Request(1, v), v); err != nil && !errors.Is(err, store.ErrBusy) {
+		t.Errorf("the first request got %v", err)
+	}
 }
 
 // A gateway may answer busy only once it has read that the ID is new.
