@@ -85,12 +85,13 @@ func (w *world) goBackTo(s snapshot, perhaps ...request) {
 // resumeFrom makes the switches, tokens and retirements again that a snapshot lacks.
 func (w *world) resumeFrom(s snapshot) {
 	w.wentBack = w.steps
-	w.publish()
+	retired := slices.DeleteFunc(slices.Sorted(maps.Values(w.compiled)), func(version string) bool { return !w.deleted[version] || s.deleted[version] })
+	w.awaitReadyBut(w.database != "" && len(retired) > 0) // the bucket has not gone back with the database
+	w.activate()
+	w.awaitReady()
 	w.reissueSince(s.step)
-	for _, version := range slices.Sorted(maps.Values(w.compiled)) {
-		if w.deleted[version] && !s.deleted[version] {
-			w.retire(version)
-		}
+	for _, version := range retired {
+		w.retire(version)
 	}
 }
 

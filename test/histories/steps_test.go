@@ -49,6 +49,10 @@ func (w *world) generateModel() {
 // publish makes the operator's model the active one under both names, as a cluster that has gone back may need.
 func (w *world) publish() {
 	w.awaitReady()
+	w.activate()
+}
+
+func (w *world) activate() {
 	for _, name := range []string{"fraud", secondModel} {
 		_, active := w.as(w.tenants[0], "").call("GET", "/v2/models/"+name, "")
 		if version := w.compiled[w.model+w.release]; version == "" || !strings.Contains(active, version) {

@@ -70,9 +70,9 @@ func (w *world) readFiles(folder string) (files []file) {
 	return files
 }
 
-// contents leaves out the hash with which an archive's file ends.
+// contents leaves out the hash with which an archive's file or a bucket's object ends.
 func (f file) contents() []byte {
-	if strings.Contains(f.path, "/archive/") {
+	if strings.Contains(f.path, "/archive/") || strings.Contains(f.path, "/bucket/") {
 		return f.data[:max(0, len(f.data)-sha256.Size)]
 	}
 	return f.data
@@ -180,6 +180,9 @@ func (w *world) logKeyrings() {
 
 // search gives the storage time, since it deletes in the background.
 func (w *world) search() {
+	if len(w.owners) == 0 {
+		w.t.Fatal("no copy of the storage had a ciphertext that the search knows, so it would find nothing")
+	}
 	w.await(func() error {
 		folder := w.Path("searched")
 		e2e.Check(w.t, os.RemoveAll(folder))

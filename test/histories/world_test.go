@@ -206,7 +206,10 @@ func (w *world) await(wrong func() error) {
 }
 
 // awaitReady waits until the cluster is as well as it can be without the nodes that are down. With all stores up, any one disk may then go.
-func (w *world) awaitReady() {
+func (w *world) awaitReady() { w.t.Helper(); w.awaitReadyBut(false) }
+
+// awaitReadyBut does not ask for redundancy if the active version is known to be deleted, and the status says so.
+func (w *world) awaitReadyBut(activeDeleted bool) {
 	w.t.Helper()
 	isDown := func(n deploy.Node) bool { return w.down[n.Name] }
 	for _, gateway := range w.Layout.Gateways {
@@ -214,7 +217,7 @@ func (w *world) awaitReady() {
 			var s api.Status
 			code, body := w.Call(w.Layout.AdminToken, "GET", gateway+"/v1/admin/status", "")
 			json.Unmarshal(body, &s)
-			stored := s.Redundant
+			stored := s.Redundant || activeDeleted && bytes.Contains(body, []byte("files of the active version"))
 			if slices.ContainsFunc(w.stores(), isDown) {
 				stored = !slices.ContainsFunc(s.Stores, func(store api.Store) bool { return !store.CaughtUp && !w.down[store.Name] })
 			}
