@@ -94,7 +94,13 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		return err
 	}
 	if operator.External != nil {
-		return goOnExternal(ctx, con, operator, c.Without, func() error { _, err := c.finish(ctx, con, operator, given); return err })
+		return goOnExternal(ctx, con, operator, c.Without, func() error {
+			_, err := c.finish(ctx, con, operator, given)
+			if err == nil {
+				_, err = c.giveUpLost(ctx, con)
+			}
+			return err
+		})
 	}
 	refusal := admin.GoOn(ctx, operator, c.Without)
 	if errors.Is(refusal, store.ErrUnavailable) {
@@ -105,9 +111,15 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		}
 	}
 	// Stores that have a quorum already may owe that to a go-on that was interrupted.
-	switch refitted, err := c.finish(ctx, con, operator, given); {
-	case err != nil || refusal != nil && !refitted:
+	refitted, err := c.finish(ctx, con, operator, given)
+	if err != nil {
+		return err
+	}
+	switch gaveUp, err := c.giveUpLost(ctx, con); {
+	case err != nil || refusal != nil && !refitted && !gaveUp:
 		return cmp.Or(err, refusal)
+	case refusal != nil && !refitted:
+		con.result(map[string]any{"without": c.Without}, "The stores have a quorum, and no longer wait for the lost segments.")
 	case refusal != nil:
 		con.result(map[string]any{"without": c.Without}, "The stored keys are now under the cluster's master key. "+
 			"Start the gateways, and run this again if `status` says that the stores have gone back.")
@@ -115,6 +127,18 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
 	}
 	return nil
+}
+
+// giveUpLost reports whether any segment was.
+func (c *goOnCmd) giveUpLost(ctx context.Context, con *console) (bool, error) {
+	last, err := access.GiveUpLostSegments(ctx, c.Dir)
+	if err != nil {
+		return false, unreachableError(fmt.Errorf("the stores have gone on, but lost segments may still hold up the retention, so run this again: %w", err))
+	}
+	if last > 0 {
+		con.note("warning: segments up to %d are missing. Their results now age as the others do, even if they come back.", last)
+	}
+	return last > 0, nil
 }
 
 var errAllWentBack = errors.New("the stores have gone on, but they and this folder have gone back to a master key that has been retired. " +

@@ -3,6 +3,8 @@ package retention
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,15 @@ import (
 // A Probe tells a gateway whether it can read the outcomes that are kept. Its stopwatch runs only then.
 type Probe struct {
 	until atomic.Pointer[time.Time] // nil if the last read failed
+	lost  atomic.Uint64             // the segment that it found missing, if any
+}
+
+// Loss says which segment holds up the ageing of all, if one is missing.
+func (p *Probe) Loss() error {
+	if segment := p.lost.Load(); segment > 0 {
+		return lostError(segment)
+	}
+	return nil
 }
 
 // Readable is false while a read is overdue, since that may never end.
@@ -39,7 +50,9 @@ func (p *Probe) Run(ctx context.Context, v *vault.Vault, log *slog.Logger) {
 func (p *Probe) try(ctx context.Context, v *vault.Vault, next time.Duration) error {
 	ctx, cancel := context.WithTimeout(store.Unasked(ctx), passTime)
 	defer cancel()
-	if err := readOldest(ctx, v); err != nil {
+	err := readOldest(ctx, v)
+	lost, _ := errors.AsType[lostError](err)
+	if p.lost.Store(uint64(lost)); err != nil {
 		p.until.Store(nil)
 		return err
 	}
@@ -48,16 +61,26 @@ func (p *Probe) try(ctx context.Context, v *vault.Vault, next time.Duration) err
 }
 
 // readOldest takes the keyring, and the oldest segment that is kept, which is the first to move to a cold bucket.
-// If that one is lost the middle one stands in for it, or nothing would ever age again. The newest would not be in that bucket.
+// A bucket that says that it lacks that one may yet have it back, so only an operator lets the time run on without it.
 func readOldest(ctx context.Context, v *vault.Vault) error {
 	head, noHead := v.Head(ctx)
 	expired, err := v.Expired(ctx)
 	if err = cmp.Or(noHead, err); err != nil || expired.Segment >= head {
 		return err
 	}
-	if _, err = v.Segment(ctx, expired.Segment+1); store.IsLoss(err) {
-		_, err = v.Segment(ctx, (expired.Segment+head)/2+1)
+	lost, err := givenUp(ctx, v)
+	if oldest := max(expired.Segment, lost) + 1; err == nil && oldest <= head {
+		if _, err = v.Segment(ctx, oldest); store.IsLoss(err) {
+			return lostError(oldest)
+		}
 	}
 	_, locked := v.Ring(ctx)
 	return cmp.Or(err, locked)
+}
+
+// A lostError is the number of the segment.
+type lostError uint64
+
+func (e lostError) Error() string {
+	return fmt.Sprintf("no outcome ages while segment %d is missing: put it back, or give it up with `store go-on`", uint64(e))
 }

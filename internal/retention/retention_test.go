@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -334,9 +335,8 @@ func (s unreadable) Segment(ctx context.Context, number uint64) (*store.Segment,
 }
 
 func TestNoOutcomeAgesWhileItsBucketIsDown(t *testing.T) {
-	for fault, want := range map[unreadable]store.State{
-		{why: store.ErrCold, last: 1}: store.Decided, {why: store.ErrCold, last: 2}: store.Decided,
-		{why: store.ErrColdLost, last: 1}: store.Absent, {why: store.ErrColdLost, last: 2}: store.Decided,
+	for _, fault := range []unreadable{
+		{why: store.ErrCold, last: 1}, {why: store.ErrCold, last: 2}, {why: store.ErrColdLost, last: 1}, {why: store.ErrColdLost, last: 2},
 	} {
 		t.Run(fmt.Sprint(fault.why, fault.last), func(t *testing.T) {
 			w := newWorld(t)
@@ -352,7 +352,7 @@ func TestNoOutcomeAgesWhileItsBucketIsDown(t *testing.T) {
 			w.gateway.Store = w.below
 			w.restart()
 			w.run(56)
-			w.expect("after the outage", want)
+			w.expect("after the outage", store.Decided)
 			w.run(10)
 			w.expect("once it has been on offer for the retention", store.Absent)
 		})
@@ -383,8 +383,34 @@ func denyCold(w *world, cold uint64) {
 
 func TestNoOutcomeAgesWhileABucketDeniesMostSegments(t *testing.T) { denyCold(newWorld(t), 3) }
 
-func TestNoOutcomeAgesWhileABucketDeniesItsOnlySegment(t *testing.T) {
-	w := newWorld(t)
-	knownbug.Expect(t, "ZA2")
-	denyCold(w, 1)
+func TestNoOutcomeAgesWhileABucketDeniesItsOnlySegment(t *testing.T) { denyCold(newWorld(t), 1) }
+
+func TestOutcomesAgeAgainOnceALossIsGivenUp(t *testing.T) {
+	for lost := range uint64(7) {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			w := newWorld(t)
+			for i := range 7 {
+				w.decide(w.accept(i, 1))
+			}
+			w.run(0)
+			if last := must(GiveUpLost(w.ctx, unreadable{w.below, store.ErrCold, lost})); last != 0 {
+				t.Errorf("an outage gave up %d segments", last)
+			}
+			fault := unreadable{w.below, store.ErrColdLost, lost}
+			w.keeper.Vault.Store, w.gateway.Store = fault, fault
+			var outcomes Probe
+			if outcomes.try(w.ctx, w.gateway, time.Hour); (outcomes.Loss() != nil) != (lost > 0) {
+				t.Error("the status would say:", outcomes.Loss())
+			}
+			if last, again := must(GiveUpLost(w.ctx, fault)), must(GiveUpLost(w.ctx, fault)); last != lost || again != 0 {
+				t.Errorf("it gave up %d segments, and then %d", last, again)
+			}
+			w.run(98)
+			w.gateway.Store = w.below
+			w.expect("just before its age", store.Decided)
+			w.gateway.Store = fault
+			w.run(10)
+			w.expect("just after", slices.Repeat([]store.State{store.Absent}, 7)...)
+		})
+	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Clock       *wallclock.Clock
 	// MayAnswer reports whether the gateway has a lease, and a key for the log.
 	MayAnswer func() bool
+	// Outcomes says whether a lost segment holds up the retention.
+	Outcomes *retention.Probe
 	// Activity returns this gateway's recent submissions, in steps counted back from now.
 	Activity func(now time.Time) *metrics.Activity
 }
@@ -100,9 +102,12 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 		}
 		status.LastBackup, _ = store.LastBackup(ctx, h.Stores)
 		if settings, err := retention.ReadSettings(ctx, h.Stores, h.Credentials.Roster()); err == nil {
-			agreed, differ := settings.Agreed()
-			if status.Retention = agreed.Seconds(); differ != nil {
-				status.RetentionProblem = differ.Error()
+			agreed, problem := settings.Agreed()
+			if status.Retention = agreed.Seconds(); agreed > 0 {
+				problem = h.Outcomes.Loss()
+			}
+			if problem != nil {
+				status.RetentionProblem = problem.Error()
 			}
 		}
 	}
