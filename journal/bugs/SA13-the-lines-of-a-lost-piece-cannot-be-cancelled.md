@@ -12,4 +12,6 @@ We found this by reading the scheduler. **It is still open.** If every copy of a
 
 So giving the job up is left to an operator, as other losses are. Meanwhile it [takes no room](SA11-a-job-that-could-not-be-read-kept-its-room.md), and [its other lines end](SA12-a-lost-piece-held-up-the-rest-of-its-job.md).
 
-**Test.** `TestACancelledJobEndsThoughAPieceIsLost`, which is expected to fail.
+The built-in stores used to refuse that operator's go-on, since they had a quorum. They now take it if no store has a piece, and `status` names the command.
+
+**Test.** `TestGoingOnEndsAJobThatWaitsForALostPiece`. `TestACancelledJobEndsThoughAPieceIsLost` is expected to fail.

@@ -84,11 +84,15 @@ func (t *txn) expireJobs() {
 type lineJobs struct {
 	known map[store.Key]*store.JobStatus
 	reads []read // of those jobs, if there are any. A transaction with no read can share its turn with more others
+	// Only a repair has survivors, whose lines the outcomes may no longer name.
+	survivors store.Survivors
 }
 
-func jobsOf(outcomes []store.Outcome) *lineJobs {
-	l := new(lineJobs)
-	if keys := store.JobKeys(outcomes); len(keys) > 0 {
+func jobsOf(outcomes []store.Outcome) *lineJobs { return jobsAmong(outcomes, store.Survivors{}) }
+
+func jobsAmong(outcomes []store.Outcome, survivors store.Survivors) *lineJobs {
+	l := &lineJobs{survivors: survivors}
+	if keys := append(store.JobKeys(outcomes), survivors.Keys()...); len(keys) > 0 {
 		l.reads = []read{readJobs(&l.known, keys)}
 	}
 	return l
@@ -96,7 +100,7 @@ func jobsOf(outcomes []store.Outcome) *lineJobs {
 
 // decideLines is part of appending a segment. After a restore, the database may not know their jobs.
 func (t *txn) decideLines(segment *store.Segment, jobs *lineJobs) {
-	for _, d := range store.Decisions(segment.Outcomes) {
+	for _, d := range jobs.survivors.Amend(segment.Number, store.Decisions(segment.Outcomes), jobs.known) {
 		j := d.Apply(segment.Number, jobs.known[d.Job])
 		j.Lost, jobs.known[d.Job] = j.Lost && !isWhole(j), j
 		t.putJob(j)

@@ -269,6 +269,26 @@ func TestAFinishedJobOutlastsItsDatabase(t *testing.T) {
 	}
 }
 
+func TestAGoOnKeepsTheJobsThatOutlastedAnExpiry(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	var goBack func()
+	expect := storetest.OutlastAnExpiry(ctx, s, storetest.Activate(ctx, s, "v1"), func() { goBack = snapshot(t, config) })
+	for number := range uint64(3) {
+		maintainUntil(t, s, func() bool { return must(s.Segment(ctx, number+1)).Expired() })
+	}
+	goBack()
+	check(goOn(t, config))
+	expect(t, open(t, config))
+
+	emptyDatabase(t, config)
+	check(goOn(t, config))
+	if j := must(open(t, config).Job(ctx, store.Key{Tenant: "insurer-01", ID: "long"})); j.Lost || j.Done != 1 || j.Failed != 1 {
+		t.Errorf("with no database, the job whose first line has expired is %+v", j)
+	}
+}
+
 // objectsWith names the objects of a folder that show some text.
 func objectsWith(t *testing.T, config *cluster.Config, folder, text string) (names []string) {
 	objects := bucketOf(config)

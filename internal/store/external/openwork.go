@@ -16,6 +16,9 @@ import (
 type openWork struct {
 	requests, plain, jobs map[store.WorkKind][]store.Key // plain are the requests of release 0.1.0
 	numbers               map[uint64]bool                // of all jobs
+	// survivors are the bucket's. spared are the open jobs that are among those.
+	survivors store.Survivors
+	spared    map[store.WorkKind][]store.Key
 }
 
 func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
@@ -24,16 +27,27 @@ func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
 	if err := r.scan(ctx, readRecords(&requests, `SELECT record FROM open_requests`), readAllJobs(&jobs)); err != nil {
 		return nil, err
 	}
-	w := &openWork{numbers: map[uint64]bool{}}
-	w.requests, w.jobs = store.OpenByKind(requests, jobs)
-	w.plain, _ = store.OpenByKind(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
-	for _, j := range jobs {
-		w.numbers[j.Number] = true
+	survivors, err := r.bucket.ReadSurvivors(ctx)
+	if err != nil {
+		return nil, err
 	}
+	w := &openWork{numbers: map[uint64]bool{}, survivors: survivors}
+	var spared, others []store.JobStatus
+	for _, j := range jobs {
+		if w.numbers[j.Number] = true; survivors.Cover(0, &j) {
+			spared = append(spared, j)
+		} else {
+			others = append(others, j)
+		}
+	}
+	w.requests, w.jobs = store.OpenByKind(requests, others)
+	_, w.spared = store.OpenByKind(nil, spared)
+	w.plain, _ = store.OpenByKind(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
 	return w, nil
 }
 
 const dropRequest = `DELETE FROM open_requests WHERE tenant = $1 AND id = $2`
+const dropOpenJob = `DELETE FROM jobs WHERE tenant = $1 AND id = $2 AND open`
 
 // dropUnnamed forgets the open work that a segment may have decided without naming it, which would otherwise get a second outcome.
 func (r *repair) dropUnnamed(t *txn, segment *store.Segment) {
@@ -52,7 +66,10 @@ func (r *repair) dropUnnamed(t *txn, segment *store.Segment) {
 	}
 	if segment.Expired() {
 		drop(dropRequest, r.open.requests)
-		drop(`DELETE FROM jobs WHERE tenant = $1 AND id = $2 AND open`, r.open.jobs)
+		drop(dropOpenJob, r.open.jobs)
+		if segment.Number > r.open.survivors.Head.Number {
+			drop(dropOpenJob, r.open.spared)
+		}
 	}
 }
 

@@ -102,13 +102,18 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 	if err == nil && r.open == nil {
 		r.open, err = r.readOpenWork(ctx)
 	}
-	var begun []store.JobStatus
-	jobs := jobsOf(segment.Outcomes)
-	if err == nil && len(jobs.reads) > 0 {
-		begun, err = r.bucket.ReadJobs(ctx, head)
-	}
 	if err != nil {
 		return err
+	}
+	survivors := r.open.survivors
+	if segment.Expiry.Segment == 0 {
+		survivors = survivors.In(head.Number)
+	}
+	jobs, begun := jobsAmong(segment.Outcomes, survivors), survivors.Begun(head.Number)
+	if len(jobs.reads) > 0 && !segment.Expired() {
+		if begun, err = r.bucket.ReadJobs(ctx, head); err != nil {
+			return err
+		}
 	}
 	leaf := r.leafOf(ctx, segment)
 	var hashes map[string][]byte
@@ -121,6 +126,9 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 		t.append(segment, head, leaf, jobs)
 		for _, j := range jobs.known {
 			r.open.numbers[j.Number] = true
+			if j.Lost && survivors.Cover(head.Number, j) { // an expiry has taken it for ended, since its other lines are yet to come
+				t.putJob(j)
+			}
 		}
 		for name, hash := range hashes {
 			t.putCached(store.ModelKey{Name: name}, hash)

@@ -24,6 +24,8 @@ const thinnedAtOnce = 8
 type lap struct {
 	next uint64 // counted from 0
 	pace *rate.Limiter
+	// saved is the disposal for which this process has given the bucket the survivors.
+	saved store.Disposal
 }
 
 func (s *outcomes) keepThin(ctx context.Context) {
@@ -48,6 +50,12 @@ func (s *outcomes) thinSome(ctx context.Context, again *lap) (busy bool, _ error
 	hint := only(saved).Disposal
 	if err != nil || hint.Before == 0 && len(hint.Erased) == 0 {
 		return false, nil
+	}
+	if hint.Before > 0 && !again.saved.Covers(hint) {
+		if err := s.saveSurvivors(ctx, hint); err != nil {
+			return false, err
+		}
+		again.saved = hint
 	}
 	if busy, err := s.thinDraft(ctx, hint); busy || err != nil {
 		return busy, err
@@ -74,6 +82,26 @@ func (s *outcomes) thinSome(ctx context.Context, again *lap) (busy bool, _ error
 			t.Erased, t.Erasing = t.Erased+1, 0
 		}
 	})
+}
+
+// saveSurvivors writes only what is durable, and has been marked.
+func (s *outcomes) saveSurvivors(ctx context.Context, d store.Disposal) error {
+	var jobs []store.JobStatus
+	seen, err := s.snapshot(ctx, readAllJobs(&jobs))
+	if err == nil {
+		err = s.look(ctx, onlyRead)
+	}
+	if err == nil {
+		_, err = s.marked(ctx, seen.Head.Number)
+	}
+	if err != nil {
+		return err
+	}
+	survivors := store.Survivors{Head: seen.Head}
+	for _, j := range jobs {
+		survivors.Offer(j, seen.Expired, d)
+	}
+	return s.bucket.WriteSurvivors(ctx, seen.Incarnation.Counter, survivors)
 }
 
 // thinAgain takes a step of the lap, over the segments that have been thinned.

@@ -30,6 +30,7 @@ import (
 //	pieces/HASH                     a piece of a job
 //	model-files                     which blobs make up which file: a copy of what the replicated state says
 //	keyring                         a copy of the replicated state's
+//	survivors                       the jobs that have outlasted the last expiry
 //	thinned                         how far the keyring's disposal has been applied
 //	offers/                         links to the index's tables, for a peer to copy
 //	index/                          Pebble: derived from the segments, and expendable

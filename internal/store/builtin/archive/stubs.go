@@ -25,10 +25,12 @@ type Stub struct {
 	Entries []byte // compressed
 	// Erased are the tenants whose sections had been deleted when it was made.
 	Erased []string `cbor:",omitempty"`
+	// Work is encoded. Release 0.2.0 leaves it out.
+	Work []byte `cbor:",omitempty"`
 }
 
 // size is about its bytes.
-func (s *Stub) size() int { return 400 + len(s.Entries) }
+func (s *Stub) size() int { return 400 + len(s.Entries) + len(s.Work) }
 
 // These fail only for a wrong option.
 var (
@@ -42,7 +44,7 @@ func newStub(data []byte, p cold.Pack) (Stub, error) {
 	if err := cmp.Or(unparsed, err); err != nil {
 		return Stub{}, err
 	}
-	stub := Stub{Heading: h, Pack: p, Entries: compressor.EncodeAll(codec.Marshal(entriesOf(s)), nil)}
+	stub := Stub{Heading: h, Pack: p, Entries: compressor.EncodeAll(codec.Marshal(entriesOf(s)), nil), Work: codec.Marshal(workOf(s))}
 	owners := slices.CompactFunc(slices.Clone(s.Listed()), func(a, b store.Outcome) bool { return a.Header.Key.Tenant == b.Header.Key.Tenant })
 	for i := 0; i < min(len(owners), len(s.Sections)) && !s.Expired(); i++ {
 		if s.Sections[i] == nil {

@@ -131,24 +131,15 @@ func (s *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
 	}
 }
 
-// Segment returns a segment that is wanted, once the archive has it.
-func (s *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
+// Decided returns that of a segment that is wanted, once the archive has it.
+func (s *Syncer) Decided(ctx context.Context, number uint64) (archive.Decided, error) {
 	if _, err := s.Reach(ctx, number); err != nil {
-		return nil, store.Head{}, err
+		return archive.Decided{}, err
 	}
-	head, err := s.archive.Find(number)
-	if err != nil {
-		return nil, head, err
-	}
-	data, err := s.archive.Segment(ctx, number)
-	if err != nil {
-		return nil, head, err
-	}
-	segment, err := store.ParseSegment(data)
-	return segment, head, err
+	return s.archive.Decided(ctx, number)
 }
 
-// Heading is Segment for its heading alone.
+// Heading is Decided for the heading alone.
 func (s *Syncer) Heading(ctx context.Context, number uint64) (store.Heading, error) {
 	if _, err := s.Reach(ctx, number); err != nil {
 		return store.Heading{}, err

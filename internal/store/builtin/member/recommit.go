@@ -21,7 +21,7 @@ func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head
 	r := recommitter{Member: m, v: v, floor: floor, sought: map[store.Digest]bool{}}
 	for meta := v.Machine().Meta(); meta.Head.Number < floor.Number; meta = v.Machine().Meta() {
 		m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Head: floor})
-		segment, head, err := m.Syncer.Segment(ctx, meta.Head.Number+1)
+		segment, err := m.Syncer.Decided(ctx, meta.Head.Number+1)
 		if err != nil {
 			return err
 		}
@@ -29,10 +29,14 @@ func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head
 			return m.Syncer.Diverge()
 		}
 		m.Log.Warn("the log is behind an archive", "head", meta.Head.Number, "archive", floor.Number)
-		commit := state.NewCommit(meta, segment, head, nil)
-		if segment.Expired() {
+		commit := state.NewCommit(meta, &store.Segment{Number: segment.Number, Parent: segment.Parent, Time: segment.Time, Expiry: segment.Expiry}, segment.Head(), nil)
+		commit.Decided = segment.Keys
+		if commit.Lines, err = r.linesOf(ctx, segment); err != nil {
+			return err
+		}
+		if segment.Expired {
 			err = r.commitExpired(ctx, segment, commit)
-		} else if err = r.linkCards(ctx, segment); err == nil {
+		} else if err = r.linkCards(ctx, segment.Versions); err == nil {
 			_, err = v.Propose(ctx, state.Command{Commit: commit})
 		}
 		if err != nil {
@@ -50,29 +54,45 @@ type recommitter struct {
 
 	sought         map[store.Digest]bool          // the versions whose cards have been seen to
 	requests, jobs map[store.WorkKind][]store.Key // those that may still be open
+	survivors      *store.Survivors               // nil until they have been sought
 }
 
-// linkCards gives the state the card of each of a segment's results, without which no receipt can be made.
-func (r *recommitter) linkCards(ctx context.Context, segment *store.Segment) error {
-	for _, o := range segment.Outcomes {
-		if o.Failure == "" && !r.sought[o.Header.Model] {
-			if err := r.linkCard(ctx, o.Header); err != nil {
-				return fmt.Errorf("the card of version %x: %w", o.Header.Model, err)
+// linesOf returns those that a segment names, and those that only the survivors know of.
+func (r *recommitter) linesOf(ctx context.Context, segment archive.Decided) ([]store.Decision, error) {
+	if r.survivors == nil {
+		latest, err := r.Syncer.NewSearch(ctx).LatestSurvivors(ctx, r.floor)
+		if err != nil {
+			return nil, err
+		}
+		r.survivors = &latest
+	}
+	return voter.Read(r.v, func(view *state.View) ([]store.Decision, error) {
+		known, err := view.Jobs(r.survivors.In(segment.Number).Keys())
+		return r.survivors.Amend(segment.Number, segment.Lines, known), err
+	})
+}
+
+// linkCards gives the state the cards of a segment's results, without which no receipt can be made.
+func (r *recommitter) linkCards(ctx context.Context, versions []archive.Version) error {
+	for _, version := range versions {
+		if !r.sought[version.Model] {
+			if err := r.linkCard(ctx, version); err != nil {
+				return fmt.Errorf("the card of version %x: %w", version.Model, err)
 			}
-			r.sought[o.Header.Model] = true
+			r.sought[version.Model] = true
 		}
 	}
 	return nil
 }
 
-func (r *recommitter) linkCard(ctx context.Context, h store.Header) error {
+func (r *recommitter) linkCard(ctx context.Context, h archive.Version) error {
+	if err := r.listRetired(ctx, h); err != nil {
+		return err
+	}
 	card := store.ModelKey{Model: h.Model, Name: store.CardFile}
 	for {
 		_, err := voter.Read(r.v, func(view *state.View) ([]store.Digest, error) { return view.File(card) })
 		if !errors.Is(err, store.ErrNotFound) {
-			return err
-		}
-		if err := r.listRetired(ctx, h); err != nil {
 			return err
 		}
 		link := &state.Link{Epoch: r.v.Machine().Meta().Epoch, NoteReplaced: true}
@@ -90,26 +110,22 @@ func (r *recommitter) linkCard(ctx context.Context, h store.Header) error {
 
 // listRetired enters a version whose publication was lost, as one that has no weights. Gateways give auditors only the cards
 // of the versions in the catalog, and a backup misses no others.
-func (r *recommitter) listRetired(ctx context.Context, h store.Header) error {
+func (r *recommitter) listRetired(ctx context.Context, h archive.Version) error {
 	catalog, err := voter.Read(r.v, (*state.View).Catalog)
 	if err != nil || catalog.NamesOf(h.Model) != nil {
 		return err
 	}
-	gone := &builtin.LifeChange{Model: h.Model, Next: store.Life{Serial: 1, Floor: 1, Retired: []string{h.ModelName}}}
+	gone := &builtin.LifeChange{Model: h.Model, Next: store.Life{Serial: 1, Floor: 1, Retired: []string{h.Name}}}
 	if _, err = r.v.Propose(ctx, state.Command{Life: gone}); err == nil {
-		_, err = r.v.Propose(ctx, state.Command{Catalog: &builtin.CatalogUpdate{Name: h.ModelName, Model: h.Model}})
+		_, err = r.v.Propose(ctx, state.Command{Catalog: &builtin.CatalogUpdate{Name: h.Name, Model: h.Model}})
 	}
 	return err
 }
 
 // commitExpired also forgets the open work that the segment may have decided, which would otherwise get a second outcome, or none
 // for want of its input's key. It does so by deciding that work and expiring it in one command.
-func (r *recommitter) commitExpired(ctx context.Context, segment *store.Segment, c *state.Commit) error {
-	kinds := map[store.WorkKind]bool{}
-	for _, o := range segment.Outcomes {
-		kinds[o.Kind()] = true
-	}
-	if _, err := voter.Read(r.v, func(view *state.View) (any, error) { return nil, r.decideAll(view, kinds, c) }); err != nil {
+func (r *recommitter) commitExpired(ctx context.Context, segment archive.Decided, c *state.Commit) error {
+	if _, err := voter.Read(r.v, func(view *state.View) (any, error) { return nil, r.decideAll(view, segment.Kinds, c) }); err != nil {
 		return err
 	}
 	c.Horizon = segment.Number
@@ -125,16 +141,18 @@ func (r *recommitter) commitExpired(ctx context.Context, segment *store.Segment,
 	}
 	result, err := r.v.Propose(ctx, state.Command{Commit: c})
 	if err == nil && !result.Refused {
-		for kind := range kinds {
+		for _, kind := range segment.Kinds {
 			delete(r.requests, kind)
-			delete(r.jobs, kind)
+			if segment.Number > r.survivors.Head.Number {
+				delete(r.jobs, kind)
+			}
 		}
 	}
 	return err
 }
 
-// decideAll adds the open work of some kinds to a commit.
-func (r *recommitter) decideAll(view *state.View, kinds map[store.WorkKind]bool, c *state.Commit) error {
+// decideAll adds the open work of some kinds to a commit, but for the survivors.
+func (r *recommitter) decideAll(view *state.View, kinds []store.WorkKind, c *state.Commit) error {
 	if r.requests == nil {
 		held, err := view.ContentsAfter(nil)
 		if err != nil {
@@ -142,14 +160,14 @@ func (r *recommitter) decideAll(view *state.View, kinds map[store.WorkKind]bool,
 		}
 		r.requests, r.jobs = store.OpenByKind(held.Open, held.Jobs)
 	}
-	for kind := range kinds {
+	for _, kind := range kinds {
 		c.Decided = append(c.Decided, r.requests[kind]...)
 		jobs, err := view.Jobs(r.jobs[kind])
 		if err != nil {
 			return err
 		}
 		for _, j := range jobs {
-			if j != nil && j.Open() {
+			if j != nil && j.Open() && !r.survivors.Cover(c.Head.Number, j) {
 				c.Lines = append(c.Lines, store.Decision{Job: j.Key, Spans: undecided(j)})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -150,13 +151,29 @@ func (m *Member) feedSyncer(ctx context.Context, v *voter.Voter) error {
 		}
 		told.Head = meta.Head
 		if revision(meta) != told.Revision {
-			if told, err = voter.Read(v, ReadInventory); err != nil {
+			before := told.Keyring.Disposal
+			if told, err = voter.Read(v, ReadInventory); err == nil && told.Keyring.Disposal.Before > 0 && !before.Covers(told.Keyring.Disposal) {
+				err = m.saveSurvivors(v, told.Keyring.Disposal)
+			}
+			if err != nil {
 				v.MarkDamaged(err)
 				return err
 			}
 		}
 		m.Syncer.Want(m.Peers.Incarnation(), told)
 	}
+}
+
+// saveSurvivors fails only if the state can't be read. A copy that is old says less, but nothing wrong.
+func (m *Member) saveSurvivors(v *voter.Voter, d store.Disposal) error {
+	survivors, err := voter.Read(v, func(view *state.View) (store.Survivors, error) { return view.Survivors(d) })
+	if err != nil {
+		return err
+	}
+	if err := m.Syncer.SaveSurvivors(survivors); err != nil {
+		m.Log.Warn("can't save the jobs that have outlasted an expiry", "error", err)
+	}
+	return nil
 }
 
 // revision is that of a state's inventory. It is above zero even with no files, so that it replaces an older list.
@@ -185,7 +202,7 @@ func (m *Member) Inventory(ctx context.Context, _ builtin.None) (Committed, erro
 	})
 }
 
-// StuckCall asks a store with a quorum whether its index stops at a segment that no store has.
+// StuckCall asks a store with a quorum whether its index stops at a segment that no store has, or a job waits for such a piece.
 var StuckCall = rpc.Method[builtin.None, bool]{Path: "/peer/stuck", Callers: peers.StoresAndAdmin}
 
 // Stuck answers StuckCall.
@@ -195,6 +212,10 @@ func (m *Member) Stuck(ctx context.Context, none builtin.None) (bool, error) {
 	if err := cmp.Or(noQuorum, err); err != nil {
 		return false, err
 	}
-	lost, err := m.Syncer.NewSearch(ctx).Secure(ctx, archive.Inventory{Head: committed.Head}, has)
-	return lost.Segment, err
+	lost, err := m.Syncer.NewSearch(ctx).Secure(ctx, archive.Inventory{Head: committed.Head, Pieces: committed.Pieces}, has)
+	if lost.Segment || lost.Pieces == nil || err != nil {
+		return lost.Segment, err
+	}
+	committed, err = m.Inventory(ctx, none) // since a piece is deleted once its lines are decided
+	return slices.ContainsFunc(lost.Pieces, func(piece store.Digest) bool { return slices.Contains(committed.Pieces, piece) }), err
 }

@@ -21,9 +21,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A coldDrill is one whose stores have a cold tier.
@@ -343,17 +343,27 @@ func TestAStubThatLeadsNowhereIsMendedFromAnotherPack(t *testing.T) {
 
 func TestAGoOnFromAnOldLogNeedsNoBucket(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "ZS2")
 	d := layOutCold(t, e2e.StartBucket(t), 3, time.Second)
-	d.begin().awaitRedundant()
+	job := d.begin().acceptJob("night")
+	d.awaitRedundant()
 	d.stop(0)
+	d.version = activate(d.ctx, d.client, "v2")
 	d.decide("a", "kept")
+	must(d.client.Finish(d.ctx, storetest.Lines(job, 1, 2)))
 	d.awaitAllCold(2)
 	d.kill(1, 2)
 	d.lose(2, "state")
 	d.front.Set(servers.Refusing)
 	d.start(0, 2)
 	if err := d.tryGoOn(10*time.Second, "store-2"); err != nil {
-		t.Error(err)
+		t.Fatal(err)
 	}
+	must(d.client.File(d.ctx, d.version.Model, store.CardFile))
+	if j := must(d.client.Job(d.ctx, job.Key)); j.Done != 2 || j.Lost {
+		t.Errorf("the job is %+v", j)
+	}
+	d.front.Set(servers.Faithful)
+	d.start(1)
+	d.awaitRedundant()
+	d.expect("a", "kept")
 }

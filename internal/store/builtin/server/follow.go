@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
@@ -41,11 +40,11 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
 				break // send what is ready, rather than wait for this store's archive
 			}
-			segment, _, err := s.syncer.Segment(ctx, next.Segment+1)
+			segment, err := s.syncer.Decided(ctx, next.Segment+1)
 			if err != nil {
 				return none, err
 			}
-			page.Decided, size = append(page.Decided, store.Keys(segment.Outcomes)...), size+64*len(segment.Outcomes)
+			page.Decided, size = append(page.Decided, segment.Keys...), size+64*segment.Count()
 		}
 		page.More = next.Sequence < meta.Sequence || next.Segment < meta.Head.Number || next.Jobs < meta.Jobs
 		if !page.More && !page.Reset {

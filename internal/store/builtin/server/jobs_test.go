@@ -3,7 +3,9 @@ package server_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -95,5 +97,31 @@ func TestGoingOnGivesUpAJobWhoseRecordOrPieceIsLost(t *testing.T) {
 	}
 	if !must(d.client.Job(d.ctx, noPiece.Key)).Lost || d.acceptJob("no-record").Lines != 0 {
 		t.Error("a job waits for a piece that is lost, or a decided line could have a second outcome")
+	}
+}
+
+func TestGoingOnEndsAJobThatWaitsForALostPiece(t *testing.T) {
+	t.Parallel()
+	for _, stores := range []int{1, 3} {
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, stores).begin()
+			whole, stuck := d.acceptJob("whole"), d.acceptJob("stuck")
+			d.awaitRedundant()
+			d.refuses(d.tryGoOn(time.Minute), "not waiting")
+			d.stop(d.all()...)
+			for i := range stores {
+				d.lose(i, fmt.Sprintf("archive/pieces/%x", stuck.Pieces[1].Hash))
+			}
+			d.start(d.all()...)
+			d.await("all have a quorum", func(h store.Health) bool {
+				return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool { return !s.Quorum })
+			})
+			check(d.tryGoOn(time.Minute))
+			d.awaitRedundant()
+			if must(d.client.Job(d.ctx, stuck.Key)).Open() || !must(d.client.Job(d.ctx, whole.Key)).Open() {
+				t.Error("the job still waits, or another was given up")
+			}
+		})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // goOnFromAnOldLog goes on with the state of the first store, which is stopped, and the archive of the third.
@@ -61,10 +60,17 @@ func TestAGoOnOpensNoWorkThatHasExpired(t *testing.T) {
 
 func TestAGoOnKeepsTheCardsOfTheResultsThatItKeeps(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []bool{false, true} {
-		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {
+	for _, scene := range []string{"unheard of", "lost", "in its trial"} { // as the old log has the version
+		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
-			d := layOut(t, 3).begin()
+			d, lost := layOut(t, 3).begin(), scene == "lost"
+			if v2 := sha256.Sum256([]byte("v2")); scene == "in its trial" {
+				check(d.client.PutFile(d.ctx, v2, store.CardFile, []byte("v2")))
+				eventually(t, "the first has the card", func() bool {
+					_, err := must(archive.NewReader(filepath.Join(d.nodes[0].Data, archive.Folder))).File(d.ctx, v2, store.CardFile)
+					return err == nil
+				})
+			}
 			d.awaitRedundant()
 			d.stop(0)
 			d.version = activate(d.ctx, d.client, "v2")
@@ -94,26 +100,13 @@ func TestAGoOnKeepsTheCardsOfTheResultsThatItKeeps(t *testing.T) {
 	}
 }
 
-func TestAGoOnKeepsAJobThatFinishedAfterAnotherHadExpired(t *testing.T) {
+func TestAGoOnKeepsTheJobsThatOutlastedAnExpiry(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "ZS3")
 	d := layOut(t, 3).begin()
-	first, second := d.acceptJob("first"), d.acceptJob("second")
-	d.awaitRedundant()
-	d.stop(0)
-	finish := func(j store.Job, period int64) uint64 {
-		f := storetest.Lines(j, 1, 2)
-		f.Period.Time, f.Outcomes[0].Class, f.Outcomes[1].Class = period, j.Class, j.Class
-		return must(d.client.Finish(d.ctx, f))
-	}
-	must(d.client.Finish(d.ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 1, Segment: finish(first, 1)}}))
-	disposal := store.Disposal{Before: 2}
-	d.setKeyring(1, "some", disposal)
-	last := finish(second, 2)
+	expect := storetest.OutlastAnExpiry(d.ctx, d.client, d.version, func() { d.awaitRedundant(); d.stop(0) })
+	last := must(d.client.Head(d.ctx))
 	d.await("the third has it all", func(h store.Health) bool { return h.Stores[2].Segments == last })
-	eventually(t, "it has deleted the IDs", func() bool { return !disposal.FormOf(callAt(d, 2, builtin.SegmentCall, 1)).TooFull })
+	eventually(t, "it has deleted the IDs", func() bool { return must(store.ParseSegment(callAt(d, 2, builtin.SegmentCall, 3))).Expired() })
 	d.goOnFromAnOldLog()
-	if jobs := must(d.client.ListJobs(d.ctx, second.Key.Tenant, 0, 9)); len(jobs) != 1 || jobs[0].Lost {
-		t.Errorf("the jobs are %+v", jobs)
-	}
+	expect(t, d.client)
 }

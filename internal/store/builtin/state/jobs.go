@@ -209,6 +209,18 @@ func (v *View) Jobs(keys []store.Key) (map[store.Key]*store.JobStatus, error) {
 	return known, nil
 }
 
+// Survivors reads every job's record.
+func (v *View) Survivors(d store.Disposal) (store.Survivors, error) {
+	s := store.Survivors{Head: v.Meta.Head}
+	err := v.each(jobTable, func(_, value []byte) error {
+		var j store.JobStatus
+		err := codec.Unmarshal(value, &j)
+		s.Offer(j, v.Meta.Expired, d)
+		return err
+	})
+	return s, err
+}
+
 // ListJobs is that of a store.Store.
 func (v *View) ListJobs(l builtin.JobListing) (jobs []store.JobStatus, _ error) {
 	var keys []store.Key

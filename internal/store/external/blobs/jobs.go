@@ -4,6 +4,7 @@ package blobs
 // object beside it with that record, from which a go-on recovers the job. Release 0.2.0 wrote none.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -67,4 +68,39 @@ func (b *Bucket) ThinJobs(ctx context.Context, d store.Disposal, first, last uin
 		}
 	}
 	return nil
+}
+
+// survivorsObject comes after every segment's.
+const survivorsObject = jobFolder + "survivors"
+
+// WriteSurvivors replaces the bucket's, unless those are of a later incarnation or head.
+func (b *Bucket) WriteSurvivors(ctx context.Context, incarnation uint64, s store.Survivors) error {
+	return b.Rewrite(ctx, survivorsObject, func(data []byte) ([]byte, bool) {
+		var there datedSurvivors
+		codec.Unmarshal(data, &there) // an object that is lost has none
+		isLater := cmp.Or(cmp.Compare(incarnation, there.Incarnation), cmp.Compare(s.Head.Number, there.Head.Number)) >= 0
+		return codec.Marshal(datedSurvivors{s, incarnation}), isLater && len(s.Jobs)+len(there.Jobs) > 0
+	})
+}
+
+type datedSurvivors struct {
+	store.Survivors
+	Incarnation uint64
+}
+
+// ReadSurvivors returns none if the object is lost, or is not of the marked log.
+func (b *Bucket) ReadSurvivors(ctx context.Context) (none store.Survivors, _ error) {
+	var there datedSurvivors
+	var marked store.Head
+	data, err := b.Get(ctx, survivorsObject)
+	if err == nil {
+		err = codec.Unmarshal(data, &there)
+	}
+	if err == nil {
+		marked, err = b.ReadMarker(ctx, there.Head.Number)
+	}
+	if IsLoss(err) || err == nil && marked != there.Head {
+		return none, nil
+	}
+	return there.Survivors, err
 }
