@@ -1,6 +1,6 @@
 # EA1. A long command did not outlast its authority
 
-An independent test of the operator's tools left this as a lead.
+An independent test of the operator's tools left this as a lead. A later one showed it as DO1, where the audit called sound segments damaged, and as DO6, where it failed after a new master key.
 
 **How it showed.** `audit --dir` was paused, `keys replace authority` ran, and the audit then stalled. The stores refused its old certificate, while its check that they could be reached read the new one.
 

@@ -1,6 +1,6 @@
 # EA2. A move readmitted a tenant whose tokens had expired
 
-An independent test of access left this as a lead.
+An independent test of access left this as a lead, and a later one showed it as DO4.
 
 **How it showed.** `init --from` gave such a tenant a token that never expires. An expired token also saved the new one of a tenant whose other tokens were revoked before the restore.
 

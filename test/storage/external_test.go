@@ -38,6 +38,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a new database waits for its backup", s.awaitRestore)
 	t.Run("the old cluster goes on during a restore", s.changeDuringRestore)
 	t.Run("a go-on does not need a silent gateway", s.goOnBesideASilentGateway)
+	t.Run("a go-on refuses a bucket that the nodes have left", s.goOnInAFormerBucket)
 	t.Run("a go-on uses no counter again", s.goOnAboveAForgottenCounter)
 	t.Run("a lost database undoes no revocation", s.keepRevocations)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
@@ -150,6 +151,28 @@ func (s storage) goOnBesideASilentGateway(t *testing.T) {
 	defer silent.Close()
 	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss")
 	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss --without gateway-1")
+}
+
+func (s storage) goOnInAFormerBucket(t *testing.T) {
+	n := &e2e.Network{Dir: t.TempDir()}
+	n.Run(t, 0, nil, "init --dir cluster --gateways 1 --provers 0 --base-port", e2e.Must(deploy.FreeBlock()), s.Flags(t, "moved"))
+	var marked atomic.Bool
+	endpoint := fmt.Sprint("http://127.0.0.1:", s.Bucket.Ports[0])
+	onward := httputil.NewSingleHostReverseProxy(e2e.Must(url.Parse(endpoint)))
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		query := r.URL.Query()
+		if last := query.Get("prefix") + "000000000007"; marked.Load() && strings.HasSuffix(query.Get("prefix"), "/heads/") && query.Get("start-after") < last {
+			fmt.Fprintf(w, "<ListBucketResult><Name>claims</Name><IsTruncated>false</IsTruncated><Contents><Key>%s</Key></Contents></ListBucketResult>", last)
+		} else {
+			onward.ServeHTTP(w, r)
+		}
+	}))
+	defer replica.Close()
+	const config = "cluster/gateway-1/node.json"
+	e2e.Check(t, os.WriteFile(n.Path(config), bytes.ReplaceAll(n.Read(config), []byte(endpoint), []byte(replica.URL)), 0o600))
+	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss") // since it is only another way to the same bucket
+	marked.Store(true)
+	n.Refused(t, "gateway-1/node.json has 7", "store go-on --dir cluster --accept-loss")
 }
 
 // The database and the bucket both lose a go-on. Whatever still has its counter must be seen to be behind the next.

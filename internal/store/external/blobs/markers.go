@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
@@ -81,4 +82,17 @@ func (b *Bucket) CheckMarker(ctx context.Context, want store.Head) error {
 		return ErrForked
 	}
 	return err
+}
+
+// LastMarked returns the highest number that has a marker, or 0.
+func (b *Bucket) LastMarked(ctx context.Context) (_ uint64, failure error) {
+	const beyond = 1e12 // no name has more digits
+	last := sort.Search(beyond, func(number int) bool {
+		var later string
+		if failure == nil {
+			later, failure = b.Next(ctx, MarkerFolder, MarkerName(uint64(number)))
+		}
+		return later == ""
+	})
+	return uint64(last), failure
 }
