@@ -22,5 +22,6 @@ We tried a bound that holds 82,000, with the fix of [AS4](AS4-tokens-within-thei
 
 The run on the built-in stores had not loaded the tokens after 150 s. In a run with 40,000, each part of 256 KiB took up to 4 s: every store goes through all the tokens for it, and a call that takes over half a second is repeated at the next store.
 Refusing all tenants' calls at each change is worse than refusing a new token, so neither change was kept. Each step from the stores to a gateway's table still handles the whole set. A fix must pass only the changes, which on PostgreSQL needs a row for each token, and so a migration that 0.2.0 can't run beside.
+To drop the record of a revoked token, and keep only its hash, would shrink the set. But a store of 0.2.0 would keep it, and that release's gateways would send it back at each lease.
 
 `TestTwoThousandTenantsMayReplaceTheirTokensEachQuarterForTenYears` is expected to fail.

@@ -1,7 +1,14 @@
-# KN27. Results were late on PostgreSQL under faults
+# KN27. Results are late under repeated outages of the storage
 
-This was seen twice, and has not been reproduced. [An independent check of the promises](../promises-checked.md) found it.
+[An independent check of the promises](../promises-checked.md) found this, and **it is open**.
 
-**How it showed.** With the seeds 36108 and 36113 of `recorder.py --external`, 135 of 689 and 184 of 588 requests were late. Several runs shared three cores.
+**How it shows.** With the seeds 36108 and 36113 of `recorder.py --external`, 135 of 689 and 184 of 588 requests were late. Several runs shared three cores. Played again side by side on three cores, the first made 79 of 815 late, and the second none of 701.
 
-**Tried.** On three cores that it shared with one idle cluster, seed 36113 made none of 642 late, and the slowest took 45 s of the 90 allowed. Its faults take the database or the bucket away for about half of the time, and three of four provers for over a quarter. So a cluster at half that speed would be late with no fault of its own, which is the likely cause. A run on one core could not show it, since the recorder itself fell minutes behind and gave no verdict.
+**Cause.** The first has 15 faults of the database or the bucket in 120 s, and the promise of a deadline excuses those. But they cost more than their length. A scheduler resigns when a heartbeat has failed for 6 s, so that its provers are free if it is the one that is cut off. It then drops every proof that it has, though most often it is elected again. Six terms ended so in that run, and 21 of its 38 batches were proved two to four times.
+
+| Option | Why it was not built |
+|---|---|
+| Wait longer before resigning | A scheduler that is cut off would keep its provers from its successor for as long |
+| Send the provers away, but keep the term until the storage names another holder | This removes the cause. It adds a state to the election, in which the planner must neither count the provers' silence against them nor grant room. That needs the simulator and the fault tests behind it |
+
+**Test.** `TestAShortOutageOfTheStorageLosesNoProof` is expected to fail.
