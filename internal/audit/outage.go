@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -29,6 +30,12 @@ func (f findings) unanswered() bool {
 // A source that admits its losses is not suspected of that, since a fault on the way may spare all but large objects. Nor is the cold bucket.
 func (r reader) readPatiently(ctx context.Context, number uint64, ahead bool) (f findings, err error) {
 	f = r.read(ctx, number, ahead)
+	for try := 1; errors.Is(f.err, keyring.ErrLocked); try++ { // the master key has been replaced, and the new one may soon be at hand
+		if try == reachTries || !process.Sleep(ctx, time.Second) {
+			return findings{}, outage{f.err}
+		}
+		f = r.read(ctx, number, ahead)
+	}
 	for try := 0; try < maxOutages && f.unanswered() && r.Reach != nil; try++ {
 		if err := r.awaitSource(ctx); err != nil {
 			return f, outage{err}

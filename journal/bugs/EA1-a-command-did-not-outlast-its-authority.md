@@ -6,8 +6,8 @@ An independent test of the operator's tools left this as a lead. A later one sho
 
 **Cause.** Only a process that serves read its `keys.json` again.
 
-**Fix.** `audit`, `backup` and `store migrate` follow that file too, and the audit takes its master keys from it.
+**Fix.** `audit`, `backup` and `store migrate` follow that file too, and the audit takes its master keys from it. A keyring that it can't open for five seconds ends it with no verdict, as when it was given the old key by name.
 
-**Test.** `TestACommandOutlastsAReplacementOfTheAuthority`. On a real cluster the paused audit now ends at once, also after a replacement of the master key.
+**Tests.** `TestACommandOutlastsAReplacementOfTheAuthority` and `TestAMasterKeyThatIsReplacedMeanwhileIsNoFinding`. On a real cluster the paused audit now ends at once, also after a replacement of the master key.
 
 **Cost.** None.
