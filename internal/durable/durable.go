@@ -23,6 +23,16 @@ func WriteFile(path string, parts ...[]byte) error { return Replace(path, concat
 // Replace is WriteFile for data that is made piece by piece. If fill returns an error, the file stays as it was.
 func Replace(path string, fill func(io.Writer) error) error { return write(path, fill, os.Rename) }
 
+// ReplaceIf is Replace, but also leaves the file as it was if check refuses the draft, which is whole by then.
+func ReplaceIf(path string, fill func(io.Writer) error, check func(draft string) error) error {
+	return write(path, fill, func(draft, path string) error {
+		if err := check(draft); err != nil {
+			return err
+		}
+		return os.Rename(draft, path)
+	})
+}
+
 func concatenation(parts [][]byte) func(io.Writer) error {
 	return func(w io.Writer) error {
 		for _, part := range parts {

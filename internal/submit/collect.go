@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
 // collectors is how many jobs are collected at once. One job's lines are read and compressed by one core each.
@@ -53,7 +51,7 @@ func (r *run) runJobs(ctx context.Context, found []sentJob) error {
 	})
 	var unjoined error
 	group.Go(func() error {
-		unjoined = durable.Replace(r.Results, func(results io.Writer) error { return r.join(ctx, parts, results) })
+		unjoined = r.replace(r.resultsFile(), func(results io.Writer) error { return r.join(ctx, parts, results) })
 		if unjoined == errCutShort { // which must not take the place of its cause
 			return nil
 		}
@@ -84,12 +82,11 @@ func offer[T any](ctx context.Context, to chan<- T, value T) bool {
 // join returns nil only once it has written a line for every request. An expiry that has left no result is the run's error.
 func (r *run) join(ctx context.Context, parts <-chan *part, results io.Writer) error {
 	written := 0
-	var expiry error
 	for p := range parts {
 		if err := r.await(ctx, p); err != nil {
 			return p.explain(err)
 		}
-		expiry = cmp.Or(expiry, p.explain(p.expiry))
+		r.expiry = cmp.Or(r.expiry, p.explain(p.expiry))
 		if err := p.appendTo(results); err != nil {
 			return err
 		}
@@ -99,7 +96,7 @@ func (r *run) join(ctx context.Context, parts <-chan *part, results io.Writer) e
 		return errCutShort
 	}
 	if r.summary.Verified == 0 {
-		return expiry
+		return r.expiry
 	}
 	return nil
 }

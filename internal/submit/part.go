@@ -183,9 +183,6 @@ func (p *part) fetch(ctx context.Context, kept idHashes, keep func([]receiptdir.
 	if p.scored.lacks(kept) {
 		return fmt.Errorf("%w: %s has results of lines that the network now says have failed: keep that folder, and use another", client.ErrUnverified, r.Out)
 	}
-	if p.scored.lacks(r.scoredLines[p.job.ID]) {
-		return fmt.Errorf("%s has results of lines that now have none, so keep that file and name another with --results", r.Results)
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.saveCheckpoint()
@@ -194,7 +191,7 @@ func (p *part) fetch(ctx context.Context, kept idHashes, keep func([]receiptdir.
 // keepRemainder lets the lines that have not expired stand for the job, if they may. There may be none.
 func (p *part) keepRemainder(kept idHashes, expiry error) error {
 	switch r := p.run; {
-	case p.scored.lacks(kept) || p.scored.lacks(r.scoredLines[p.job.ID]): // they would replace results that the network no longer has
+	case p.scored.lacks(kept): // they would replace receipts that the network no longer has
 		return expiry
 	case p.summary.Verified > 0 && p.tied == nil && !r.summary.Untied:
 		return errNeedsInput

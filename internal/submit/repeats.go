@@ -21,10 +21,15 @@ func (h idHashes) with(id string) idHashes {
 // lacks reports whether one of the others is not among h.
 func (h idHashes) lacks(others idHashes) bool {
 	slices.Sort(h)
-	return slices.ContainsFunc(others, func(other uint64) bool {
-		_, found := slices.BinarySearch(h, other)
-		return !found
-	})
+	return slices.ContainsFunc(others, func(other uint64) bool { return !h.hasHash(other) })
+}
+
+// has and hasHash need h to be sorted.
+func (h idHashes) has(id string) bool { return h.hasHash(maphash.String(idSeed, id)) }
+
+func (h idHashes) hasHash(hash uint64) bool {
+	_, found := slices.BinarySearch(h, hash)
+	return found
 }
 
 // checkRepeats reads the input again if two hashes are equal, and compares those IDs themselves.

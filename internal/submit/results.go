@@ -2,24 +2,19 @@ package submit
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"math"
 	"net/http"
-	"os"
-	"regexp"
 	"slices"
-	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -67,11 +62,8 @@ func ending(err error) (words string) {
 	return words
 }
 
-// record notes how a request ended, unless err is one that stops the job. Any error does that would take the place of a score.
+// record notes how a request ended, unless err is one that stops the job.
 func (r *run) record(line Line, result *receipt.Result, resumed bool, err error) error {
-	if _, scored := r.scored[line.ID]; scored && ending(err) != "" {
-		err = r.errScored("it would get none: " + err.Error())
-	}
 	if err != nil && ending(err) == "" {
 		return fmt.Errorf("request %s: %w", line.ID, err)
 	}
@@ -80,10 +72,6 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	r.lines[line.Index] = r.summary.count(line, result, resumed, err)
 	r.advance(1)
 	return nil
-}
-
-func (r *run) errScored(now string) error {
-	return fmt.Errorf("%s has a result for that ID, so keep that file and name another with --results. Now %s", r.Results, now)
 }
 
 // advance says that so many more requests have ended. It needs r.mu.
@@ -127,78 +115,41 @@ func (s *Summary) add(other Summary) {
 	}
 }
 
-// checkOldResults refuses to replace a file that is not one of results, or that has a
-// result of another request: some other job has reported that file as its own.
-func (r *run) checkOldResults(in *input) error {
-	isOwn := func(id string) bool { return in.ids[id] }
-	if r.Name != "" {
-		isOwn = regexp.MustCompile(`^` + regexp.QuoteMeta(r.Name) + `(\.[0-9]+)?/`).MatchString
-	}
-	return readOld(r.Results, "results", `{"index":`, func(text []byte) error {
+func (r *run) resultsFile() scoreFile {
+	return scoreFile{r.Results, "results", `{"index":`, parseResults}
+}
+
+// parseResults passes over lines that are damaged.
+func parseResults(file io.Reader, take func(score) error) error {
+	lines := bufio.NewScanner(file)
+	for lines.Buffer(nil, math.MaxInt); lines.Scan(); {
 		var line struct {
 			Line
 			Outputs jsontext.Value `json:"outputs"` // which need not be parsed
 		}
-		if jsonv2.Unmarshal(text, &line) != nil || line.Error != "" {
-			return nil
+		if jsonv2.Unmarshal(lines.Bytes(), &line) != nil || line.Error != "" {
+			continue
 		}
-		if line.Tenant != r.Config.Tenant || !isOwn(line.ID) {
-			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
-		}
-		if r.Name == "" {
-			r.scored[line.ID] = Line{Model: line.Model, ModelName: line.ModelName, Fingerprint: line.Fingerprint}
-		} else {
-			job, _, _ := strings.Cut(line.ID, "/")
-			r.scoredLines[job] = r.scoredLines[job].with(line.ID)
-		}
-		return nil
-	})
-}
-
-// readOld passes check the lines of a file that is to be replaced, if there is one. It must begin with start, or be empty.
-func readOld(path, kind, start string, check func(line []byte) error) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%s is not a plain file, so it can't take the %s", path, kind)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	lines := bufio.NewScanner(file)
-	for lines.Buffer(nil, math.MaxInt); lines.Scan(); start = "" {
-		if !bytes.HasPrefix(lines.Bytes(), []byte(start)) {
-			return errOtherKind(path, kind)
-		}
-		if err := check(lines.Bytes()); err != nil {
+		if err := take(score{line.Line, string(cmp.Or(line.Model, &receipt.Digest{})[:]) + string(line.Outputs)}); err != nil {
 			return err
 		}
 	}
 	return lines.Err()
 }
 
-func errOtherKind(path, kind string) error {
-	return fmt.Errorf("%s is not a file of %s: remove it, or name another file for these", path, kind)
-}
-
-// writeResults replaces the file of results in one step.
 func (r *run) writeResults() error {
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	for _, line := range r.lines {
-		if err := encoder.Encode(line); err != nil {
-			return err
+	err := r.replace(r.resultsFile(), func(file io.Writer) error {
+		text := bufio.NewWriter(file)
+		encoder := json.NewEncoder(text)
+		for _, line := range r.lines {
+			if err := encoder.Encode(line); err != nil {
+				return err
+			}
 		}
+		return text.Flush()
+	})
+	if err == nil {
+		r.summary.Results = r.Results
 	}
-	if err := durable.WriteFile(r.Results, text.Bytes()); err != nil {
-		return err
-	}
-	r.summary.Results = r.Results
-	return nil
+	return err
 }

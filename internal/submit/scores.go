@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/jsonl"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -22,18 +20,25 @@ import (
 // These begin and end the header of a table of scores. The byte order mark tells a spreadsheet that it is UTF-8.
 const scoresStart, scoresEnd = "\ufeffindex,id,", ",saturated,model_commitment,error"
 
-// checkOldScores refuses to replace a file that is not a table of scores, such as the input.
-func (r *run) checkOldScores() error {
-	if r.Scores == "" {
-		return nil
+func (r *run) tableFile() scoreFile { return scoreFile{r.Scores, "scores", scoresStart, parseTable} }
+
+// parseTable leaves out the column saturated, which fetch can't fill as submit does.
+func parseTable(file io.Reader, take func(score) error) error {
+	table := csv.NewReader(file)
+	row, err := table.Read()
+	if err == nil && !strings.HasSuffix(strings.Join(row, ","), scoresEnd) { // a table of claims may begin in the same way
+		return errOtherKind
 	}
-	lines, ended := 0, false // a table of claims may begin in the same way
-	err := readOld(r.Scores, "scores", scoresStart, func(line []byte) error {
-		lines, ended = lines+1, ended || bytes.HasSuffix(line, []byte(scoresEnd))
+	for err == nil {
+		if row, err = table.Read(); err == nil && row[len(row)-1] == "" {
+			version := row[len(row)-2]
+			err = take(score{Line{ID: strings.TrimPrefix(row[1], "'")}, version + strings.Join(row[2:len(row)-3], "\n")})
+		}
+	}
+	if _, damaged := errors.AsType[*csv.ParseError](err); damaged {
+		return errOtherKind
+	} else if err == io.EOF {
 		return nil
-	})
-	if err == nil && lines > 0 && !ended {
-		return errOtherKind(r.Scores, "scores")
 	}
 	return err
 }
@@ -53,7 +58,7 @@ func (r *run) writeScores() error {
 	if err != nil && err != found {
 		return err
 	}
-	return durable.Replace(r.Scores, func(file io.Writer) error {
+	return r.replace(r.tableFile(), func(file io.Writer) error {
 		table := csv.NewWriter(file)
 		table.Write(columns)
 		err := r.eachResult(func(line Line) error {

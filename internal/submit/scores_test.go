@@ -23,7 +23,7 @@ func TestNoTextInTheScoresIsAFormula(t *testing.T) {
 	}}
 	r.Input = strings.NewReader("")
 	r.summary.Saturated = map[string]receipt.Saturations{"c": {receipt.Activation}}
-	for _, step := range []func() error{r.writeResults, r.writeScores, r.checkOldScores} {
+	for _, step := range []func() error{r.writeResults, r.writeScores, r.writeResults, r.writeScores} {
 		if err := step(); err != nil {
 			t.Fatal(err)
 		}
@@ -62,7 +62,7 @@ func TestScoresReplaceNoTableOfClaims(t *testing.T) {
 		if err := os.WriteFile(r.Scores, []byte(table), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := r.checkOldScores(); (err == nil) != replaceable {
+		if err := r.readOldScores(); (err == nil) != replaceable {
 			t.Errorf("%q: %v", table, err)
 		}
 	}

@@ -4,8 +4,7 @@
 // verified result on disk, from a version that is pinned for its model. A run trusts nothing that an
 // earlier one wrote. It verifies each kept receipt against the request as it is now, sends every other
 // request, and writes the results afresh. Nothing is scored twice, because a request has the same ID
-// and salt each time. A score in the file of results gives way only to the same request's score: a run that would
-// put anything else there stops.
+// and salt each time. The file of results, or the table of scores, is replaced only by one that still has each of its scores.
 //
 // A run that is resumed without its salt key spends no ID under another. A folder keeps to the key that it was begun
 // with. Into a new folder nothing is sent if some IDs are spent, and none of them on the same claim under this key.
@@ -125,8 +124,8 @@ type run struct {
 	logKey      *logproof.Key // nil if the log is not checked
 	acceptances *acceptances
 	sentJobs    *sentJobs
-	scored      map[string]Line     // the old file of results' lines with no error, by ID, without their outputs
-	scoredLines map[string]idHashes // the same for jobs: those lines' IDs, by job
+	scored      map[string]Line // the old file of results' lines with no error, by ID, without their outputs
+	expiry      error           // is set once a job that has been joined has lines that have expired
 
 	mu      sync.Mutex
 	lines   []Line
@@ -139,7 +138,7 @@ type run struct {
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j, scored: map[string]Line{}, scoredLines: map[string]idHashes{}}
+	r := &run{Job: j, scored: map[string]Line{}}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	if err == nil && r.Scores != "" && !r.Detach {
@@ -171,7 +170,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.chooseSaltKey(ctx, input); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.checkOldResults(input), r.checkOldScores()); err != nil {
+	if err := r.readOldScores(); err != nil {
 		return err
 	}
 	if r.acceptances, err = readAcceptances(r.Out); err != nil {
@@ -243,9 +242,6 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			kept, logged, err := r.kept(ctx, request)
 			if logged || err != nil {
 				return r.record(line, kept, logged, err)
-			}
-			if old, same := r.oldLine(line); kept == nil && old.Fingerprint != nil && !same { // a retention may have freed the ID
-				return r.record(line, nil, false, r.errScored("it has other values, another salt or another model"))
 			}
 			submission, err := r.client.Submit(ctx, request)
 			if err := r.keepVersion(line, kept, submission, err); err != nil {

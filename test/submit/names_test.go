@@ -72,6 +72,7 @@ func TestAJobIsWhatWasAcceptedAndNotItsName(t *testing.T) {
 	t.Run("TheTenantLosesTheModel", n.lostModel)
 	t.Run("AClaimIsFoundBesideBadRows", n.saltBesideBadRows)
 	t.Run("FewerScoresReplaceNoOthers", n.fewerScores)
+	t.Run("NoScoreLeavesAFile", n.noScoreLeaves)
 	t.Run("RunsShareAFolder", n.sharedFolder)
 }
 
@@ -238,4 +239,27 @@ func (n nightly) fewerScores(t *testing.T) {
 	// As many scores, of other lines, are no better.
 	e2e.Check(t, os.WriteFile(n.Path("fewer/results.jsonl"), bytes.Replace(results, []byte("/x"), []byte("/y"), 1), 0o600))
 	n.Refused(t, "keep that file", "submit tuesday.csv --no-receipts --accept-new-log", n.job("fewer"), n.through(t))
+}
+
+// noScoreLeaves has files of an earlier night, whose job had the same name and IDs, and has expired.
+func (n nightly) noScoreLeaves(t *testing.T) {
+	e2e.Check(t, os.WriteFile(n.Path("sunday.csv"), []byte("id,a,b\nx,0,1\n"), 0o600))
+	e2e.Check(t, os.WriteFile(n.Path("saturday.csv"), []byte("id,a,b\nx,1,-1\n"), 0o600))
+	n.Run(t, 0, nil, "submit saturday.csv --results saturday.jsonl --scores saturday-scores.csv", n.job("saturday"), n.through(t))
+	for flag, file := range map[string]string{"--results": "saturday.jsonl", "--scores": "saturday-scores.csv"} {
+		job := "again" + flag
+		refused := func(old []byte, want, command string) {
+			t.Helper()
+			if n.Refused(t, want, command, flag, file, "--name fraud --model", n.version, n.through(t)); !bytes.Equal(old, n.Read(file)) {
+				t.Errorf("%s left %s", command, n.Read(file))
+			}
+		}
+		refused(n.Read(file), "of another input", "submit sunday.csv --out lone")
+		refused(n.Read(file), "of another input", "submit sunday.csv --job other --out other")
+		refused(n.Read(file), "keep that file", "submit sunday.csv --job saturday.0 --out dotted"+flag)
+		old := bytes.ReplaceAll(n.Read(file), []byte("saturday.0/"), []byte(job+".0/"))
+		e2e.Check(t, os.WriteFile(n.Path(file), old, 0o600))
+		refused(old, "keep that file", "submit sunday.csv --job "+job+" --out "+job)
+		refused(old, "keep that file", "fetch --job "+job+" --out fetched"+flag)
+	}
 }
