@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // On a full link of 100 kbit/s, TCP's back-off can starve one connection for seconds, and then it gets its bytes at once.
 func TestAnAnswerMayComeInBurstsSevenSecondsApart(t *testing.T) {
 	t.Parallel()
-	knownbug.ByChance(t, "O84")
 	address, link := strings.TrimPrefix(new(gateway).start(t), "http://"), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer link.Close()
 	go func() {

@@ -73,8 +73,7 @@ type Config struct {
 	OnAccepted func(Submission)
 
 	// Patience is how long a call goes on while no gateway answers it or any other, up to ten times as long in all.
-	// Zero
-	// means a minute.
+	// Zero means a minute. If all were silent, the link may be the cause, so each is first given at least 15 seconds more.
 	Patience time.Duration
 	// OnBusy, if not nil, is called whenever Submit finds every gateway busy. If it returns an
 	// error, Submit returns that rather than try again. It may be called from several goroutines.

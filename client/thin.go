@@ -2,12 +2,15 @@ package client
 
 // A connection that is silent for seconds usually has a frozen gateway, and is dropped. But on a thin link the client's own
 // answers fill the queue, so pings and handshakes take that long. Dropping the connection would only queue those answers again.
+// So does an upload, or another program's traffic. No answer shows that, but then every gateway seems frozen.
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
@@ -42,6 +45,19 @@ func (l *linkGauge) noteRead(began time.Time) {
 	if !began.Before(l.last) {
 		l.slow, l.last = l.slow+1, time.Now()
 	}
+}
+
+// suspect counts the link as thin, because a call has found every gateway silent or down.
+func (l *linkGauge) suspect() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.slow, l.last = slowReads, time.Now()
+}
+
+// fellSilent reports whether a dial, a handshake or a ping has timed out. Package http exports no error for the last.
+func fellSilent(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout() || err != nil && strings.HasSuffix(err.Error(), "http2: client connection lost")
 }
 
 func (l *linkGauge) thin() bool {
@@ -85,17 +101,21 @@ func (l *linkGauge) close() {
 	}
 }
 
-// gauged reads an answer that its gateway sends all at once, so that any wait is the link's.
+// gauged reads an answer that its gateway sends all at once, or a stream that it sends in whole lines. Any other wait is the link's.
 type gauged struct {
 	io.Reader
-	link *linkGauge
+	link           *linkGauge
+	stream, inLine bool
 }
 
-func (g gauged) Read(b []byte) (int, error) {
+func (g *gauged) Read(b []byte) (int, error) {
 	began := time.Now()
 	n, err := g.Reader.Read(b)
 	if n > 0 {
-		g.link.noteRead(began)
+		if g.inLine || !g.stream {
+			g.link.noteRead(began)
+		}
+		g.inLine = b[n-1] != '\n'
 	}
 	return n, err
 }

@@ -1,6 +1,6 @@
 # O84: a very thin link drops connections
 
-This bug is fixed, except on a link that is full before the client begins. An independent tester found it while attacking the fix for L3.
+An independent tester found it while attacking the fix for L3.
 
 **How it showed.** On a downlink that the kernel shaped to between 45 and 100 kbit/s, `submit` of 60 claims exited 3 in seven runs of seven. At 256 kbit/s it finished. The fix for L3 had claimed 40, from a relay with no queue.
 
@@ -25,6 +25,6 @@ Here `submit` sent 60 claims to two gateways, without TLS, and the kernel shaped
 
 **Cost.** While the link counts as thin, a call leaves a frozen gateway after 15 s beyond any time that it asked to be held, in place of 6 s. A gateway that drips its answers, or a client that is starved of processor time, can make the link count so.
 
-**What is left.** A link that is silent for 6 s before any answer has come looks just like a frozen gateway.
+**What that left.** A link that is silent for 6 s before any answer has come looks just like a frozen gateway. [DL3](DL3-a-job-never-saw-that-its-link-was-thin.md) fixed that.
 
-**Tests.** `TestAThinLinkMayFallSilentForSeconds` fails without the fix, and `TestOnAFastLinkASilentGatewayIsLeftInSeconds` holds the 6 s. `TestAnAnswerMayComeInBurstsSevenSecondsApart` shows what is left, and is expected to fail.
+**Tests.** `TestAThinLinkMayFallSilentForSeconds` fails without the fix, and `TestOnAFastLinkASilentGatewayIsLeftInSeconds` holds the 6 s. `TestAnAnswerMayComeInBurstsSevenSecondsApart` shows what was left.
