@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -128,7 +128,7 @@ SEED ?= 1
 ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
-	$(MAKE) -k -j1 check-race check-floods check-importer check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
+	$(MAKE) -k -j1 check-race check-floods check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
 		check-faults check-drills check-promises check-histories
 
 # Random histories of backups, restores, upgrades, keys and old disks. make test plays the first six, at half this length.
@@ -224,6 +224,12 @@ check-importer: .venv/installed build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer/trees -run Odd -odd 50000
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/random_models.py 0 3000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
+
+# Other libraries' data frames. They stay out of .venv, since pandas changes its ways beside pyarrow.
+check-frames: .venv/installed build
+	.venv/bin/pip install --quiet --disable-pip-version-check --no-deps --upgrade --target .cache/frames \
+		pyarrow==27.0.0 polars==2.2.0 polars-runtime-32==2.2.0 xarray==2026.9.0
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests:.cache/frames .venv/bin/python -B -m unittest other_frames test_labels test_frames
 
 # PyTorch takes several GB, so make test goes without it.
 .venv/torch: .venv/installed

@@ -6,6 +6,6 @@ We found it by reading, while looking for siblings of YL3.
 
 **Cause.** Labels were looked for only one list deep.
 
-**Fix.** A list or tuple of one item stands for that item, at any depth. A claim of several labelled rows is a matrix, whose labels name no single value, so it still goes by position.
+**Fix.** A list or tuple of one item stands for that item, at any depth. A claim of several labelled rows is a matrix, whose labels name no single value, so it still went by position, until [EL2](EL2-unknown-objects-went-by-position.md).
 
 **Test.** `test_a_row_in_a_list_of_its_own_goes_by_name`.

@@ -21,7 +21,7 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 | Letters | Test of | Letters | Test of |
 |---|---|---|---|
 | OP, TO, UO, HS | the operator's tools | MO, IM, RP | `prepare` and the importer |
-| ST, SA, SS, VS, WS | the built-in stores | CL, TL, UL, VC, WC, YL, NL | the clients |
+| ST, SA, SS, VS, WS | the built-in stores | CL, TL, UL, VC, WC, YL, NL, DL, EL | the clients |
 | EX, XS | PostgreSQL and S3 | ZK | the proofs and cards |
 | AC, AS, VA, WA | access and audits | GW | the gateway |
 | SC, SA, SS, WK | the scheduler | WB | the two pages |

@@ -4,14 +4,16 @@ import pickle
 import tempfile
 import unittest
 import uuid
+from collections import deque
 from pathlib import Path
 from types import SimpleNamespace
 
+import narwhals
 import numpy as np
 import onnx
 import pandas as pd
 from skl2onnx import to_onnx
-from sklearn import tree
+from sklearn import linear_model, tree
 
 import sliceproof
 from sliceproof._labels import frame_ids
@@ -33,6 +35,9 @@ class ArrowCategories:
     def __array__(self, dtype: object = None, copy: object = None) -> np.ndarray:
         return np.array([7.0, 7.0])
 
+    def to_pylist(self) -> list[float | None]:
+        return [7.0, None]
+
     def cast(self, _: str) -> np.ndarray:
         return np.array([7.0, np.nan])
 
@@ -42,6 +47,22 @@ class ArrowTable:
 
     def __init__(self, **columns: object) -> None:
         self.column_names, self.columns = list(columns), list(columns.values())
+        self.num_rows = 3
+        self.schema = SimpleNamespace(pandas_metadata=None, field=lambda _: SimpleNamespace(metadata=None))
+
+    def __getitem__(self, name: str) -> object:
+        return self.columns[self.column_names.index(name)]
+
+
+class Unknown:
+    """An array of some library, whose labels NumPy would drop."""
+
+    def __array__(self, dtype: object = None, copy: object = None) -> np.ndarray:
+        return np.array([7.0, 10.0])
+
+
+class UnknownRow(tuple):
+    names = ("days", "amount")
 
 
 class TestLabels(unittest.TestCase):
@@ -92,6 +113,53 @@ class TestLabels(unittest.TestCase):
             self.assertEqual(read(PORTS, inputs), read(PORTS, FRAME))
             self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
         self.assertEqual(read(PORTS, {"x": [ArrowTable(days=[7.0], amount=[10.0])]}), {"x": [10, 7]})
+
+    def test_a_table_of_arrow_keeps_the_ids_that_pandas_saved_as_a_range(self) -> None:
+        table = ArrowTable(days=FRAME["days"].to_numpy(), amount=FRAME["amount"].to_numpy())
+        table.schema.pandas_metadata = {"index_columns": [{"kind": "range", "name": "id", "start": 1, "stop": 4, "step": 1}]}
+        for inputs in table, {"x": table}:
+            self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
+        table.num_rows = 2
+        with self.assertRaisesRegex(ValueError, "does not fit the table's 2 rows"):
+            frame_ids(table, None, lambda: PORTS)
+
+    def test_a_period_is_not_its_ordinal(self) -> None:
+        table = ArrowTable(days=np.array([684, 685, 686]))
+        table.schema.field = lambda _: SimpleNamespace(metadata={b"ARROW:extension:name": b"pandas.period"})
+        for inputs in table, {"days": table}:
+            with self.assertRaisesRegex(TypeError, "'days' is a pandas.period"):
+                read([port("days")], inputs)
+
+    def test_only_the_listed_types_go_by_position(self) -> None:
+        for row in [7.0, 10.0], (7.0, 10.0), deque([7.0, 10.0]), np.array([7.0, 10.0]), pd.Series([7.0, 10.0], index=[5, 5]):
+            self.assertEqual(read(PORTS, {"x": [row]}), {"x": [7, 10]})
+        for values in Unknown(), [Unknown()], [[Unknown()]], [UnknownRow((7.0, 10.0))], [pd.Series([7.0, 10.0], index=[1, 0])]:
+            with self.subTest(values), self.assertRaisesRegex((TypeError, ValueError), "may have labels|no column named"):
+                read(PORTS, {"x": values})
+
+    def test_only_the_user_can_say_that_a_matrix_is_in_order(self) -> None:
+        frame, ports = FRAME[["days", "amount"]], [port("x") | {"shape": [1, 3, 2]}]
+        for claim in frame, [row for _, row in frame.iterrows()], frame.to_dict("records"):
+            self.assertEqual(read(ports, {"x": [claim]}, in_order=True), {"x": [7, 10, 8, 20, 9, 30]})
+            with self.assertRaisesRegex(ValueError, "columns_in_order=True"):
+                read(ports, {"x": [claim]})
+        with self.assertRaisesRegex(ValueError, "different labels"):
+            read(ports, {"x": [frame, FRAME[["amount", "days"]]]}, in_order=True)
+
+    def test_narwhals_hides_no_label(self) -> None:
+        wrapped = narwhals.from_native(FRAME.set_index("id"))
+        self.assertEqual(read(PORTS, wrapped), read(PORTS, FRAME))
+        self.assertEqual(frame_ids(wrapped, None, lambda: PORTS), [1, 2, 3])
+
+    def test_prepare_reads_its_samples_as_run_does(self) -> None:
+        x = np.random.default_rng(0).normal(size=(50, 2)).astype(np.float32)
+        frame = pd.DataFrame({"days": x[:, 1], "amount": x[:, 0]})
+        with tempfile.TemporaryDirectory() as folder:
+            original, model = Path(folder, "float.onnx"), Path(folder, "m.onnx")
+            onnx.save(to_onnx(linear_model.Ridge(alpha=0).fit(x, x @ [1, 10]), x[:1]), original)
+            for samples in ArrowTable(days=x[:, 1], amount=x[:, 0]), {"X": frame.to_dict("records")}:
+                sliceproof.prepare(original, samples, model, columns=["amount", "days"], quiet=True)
+                np.testing.assert_allclose(sliceproof.run(model, samples)["variable"].ravel(), x @ [1, 10], atol=1e-3)
 
     def test_a_null_among_arrows_categories_stays_missing(self) -> None:
         for inputs in {"days": ArrowCategories()}, ArrowTable(days=ArrowCategories()), {"days": ArrowTable(days=ArrowCategories())}:

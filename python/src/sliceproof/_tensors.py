@@ -12,9 +12,9 @@ from typing import IO, Any, Protocol, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._arrow import from_arrow
 from ._frames import DTYPES, Port, convert, from_frame
-from ._labels import check_aligned, own_frame
+from ._labels import check_aligned
+from ._objects import as_table, by_name, read
 from ._program import Refused
 
 Arrays = dict[str, NDArray[Any]]
@@ -38,18 +38,6 @@ Inputs = Mapping[str, ArrayLike] | Frame
 Ports = Sequence[Port]
 
 
-def _unmasked(name: str, values: ArrayLike) -> Any:
-    """Returns values with NaN for those that are masked. np.asarray would take whatever lies under the mask."""
-    if isinstance(values, (list, tuple)) and values and not isinstance(values[0], (str, int, float)):
-        return [_unmasked(name, part) for part in values]
-    if not np.ma.is_masked(values):
-        return from_arrow(values)
-    masked: np.ma.MaskedArray[Any, Any] = np.ma.asarray(values)
-    if masked.dtype.kind != "f":
-        raise TypeError(f"{name} is {masked.dtype}, and has a masked value: only a float can be missing")
-    return masked.filled(np.nan)
-
-
 def _port(name: str, ports: Ports) -> Port:
     for port in ports:
         if port["name"] == name:
@@ -59,7 +47,6 @@ def _port(name: str, ports: Ports) -> Port:
 
 def _typed(name: str, values: ArrayLike, doubles: bool, ports: Callable[[], Ports]) -> NDArray[Any]:
     """Returns values as an array of one of the protocol's types."""
-    values = _unmasked(name, values)
     array = np.asarray(values)
     # NumPy would make a string of a NaN that is in a list of strings.
     if array.dtype.kind in "UTO":
@@ -95,15 +82,15 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
 
 def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_order: bool = False) -> tuple[Arrays, int]:
     """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame, or an array of objects, calls ports."""
-    if hasattr(inputs, "columns"):
-        inputs, doubles = from_frame(from_arrow(inputs), ports(), in_order), True  # the model's own types need no rounding
+    if (frame := as_table(inputs)) is not None:
+        inputs, doubles = from_frame(frame, ports(), in_order), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     check_aligned(list(inputs.values()))
     arrays: Arrays = {}
-    for name, values in inputs.items():
-        if (frame := own_frame(values)) is not None:
-            array = _typed(name, from_frame(frame, [_port(name, ports())], in_order)[name], True, ports)
+    for name, given in inputs.items():
+        if by_name(values := read(name, given, in_order)):
+            array = _typed(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
         else:
             array = _typed(name, values, doubles, ports)
         if array.ndim == 0 or len(array) == 0:

@@ -10,6 +10,7 @@ import numpy as np
 import onnx
 
 from .._frames import _find, _fold
+from .._objects import as_table, read
 
 Columns = Sequence[str] | Mapping[str, Sequence[str]]
 
@@ -23,12 +24,13 @@ def named_samples(samples: Any, values: Sequence[onnx.ValueInfoProto], in_file: 
         given = {inputs[0]: given}
     names = {name: [str(label) for label in labels] for name, labels in (json.loads(in_file or "{}") | dict(given or {})).items()}
     _check_places(json.loads(in_file or "{}"), names, inputs)
+    samples = as_table(samples) or samples
     is_frame, arrays = hasattr(samples, "columns"), {}
     own = _find(list(samples.columns), inputs) if is_frame else {name: name for name in inputs if name in samples}
     for name, value in zip(inputs, values, strict=True):
         width = math.prod(d.dim_value for d in value.type.tensor_type.shape.dim[1:])
         if name in own and (own[name] == name or width == 1):
-            rows = samples[own[name]]
+            rows = read(name, samples[own[name]], True)
         elif is_frame and (len(inputs) == 1 or name in names):
             rows = samples
         else:
