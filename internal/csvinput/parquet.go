@@ -30,7 +30,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 	var index rangeIndex
 	var hiddenTypes map[string]string
 	if err := unlessDamaged(func() error {
-		opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+		opened, err := openParquet(file, info.Size())
 		if err != nil {
 			return err
 		}
@@ -43,7 +43,8 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		ofArrow, err := readArrowTypes(opened)
 		if err == nil {
 			maps.Copy(hiddenTypes, ofArrow)
-			rows, count = parquet.NewGenericReader[any](opened), opened.NumRows()
+			count = opened.NumRows()
+			rows, err = rowsOf(opened)
 		}
 		return err
 	}); err != nil {

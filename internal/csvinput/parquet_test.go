@@ -3,6 +3,7 @@ package csvinput
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -91,5 +92,21 @@ func TestASearchTriesEachReadingOfANull(t *testing.T) {
 	})
 	if fmt.Sprintf("%q", got) != `["nan" ""]` || err != nil {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestDuckDBsDeltasOfUnsignedIntegersAreRead(t *testing.T) {
+	var want strings.Builder
+	for i := range 2100 {
+		amount := 4e9 - 1e6*float64(i)
+		if i == 1 {
+			amount = math.NaN()
+		} else if i >= 2048 {
+			amount = 3e9
+		}
+		fmt.Fprintf(&want, "\n%d[%v]", 4e9+int64(i), amount)
+	}
+	if got, err := readFile(t, "testdata/unsigned-duckdb.parquet", one("amount", "FP64")); got != want.String() || err != nil {
+		t.Errorf("got %.100s, %v", got, err)
 	}
 }

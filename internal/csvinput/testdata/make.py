@@ -23,3 +23,7 @@ frame = pd.DataFrame(
 frame.to_parquet("pandas.parquet", row_group_size=2)
 polars.from_pandas(frame).write_parquet("polars.parquet")
 duckdb.sql("copy (from 'pandas.parquet') to 'duckdb.parquet'")
+# Its first row group has deltas, and its second a dictionary for the amounts.
+duckdb.sql("""copy (
+    select [i, i] tags, (4000000000 + i)::uinteger id, if(i = 1, null, if(i < 2048, 4000000000 - 1000000 * i, 3000000000))::uinteger amount from range(2100) t(i)
+) to 'unsigned-duckdb.parquet' (parquet_version v2, row_group_size 2048, compression zstd)""")
