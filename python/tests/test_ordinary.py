@@ -17,6 +17,7 @@ from sklearn.preprocessing import StandardScaler
 
 import sliceproof
 import test_fidelity
+import test_labels
 import test_prepare
 from cases import f32, model, normal, random
 
@@ -50,6 +51,12 @@ class OrdinaryTest(test_fidelity.FidelityTest):
             np.testing.assert_array_equal(sliceproof.run(self.out, samples)["y"].ravel(), frame.amount - frame.age)
         self.prepare(wide, frame.rename(columns={"age": "id"}))  # The model needs this one.
 
+    def test_a_samples_gap_is_taken_for_no_value(self) -> None:
+        categories = test_labels.ArrowCategories()
+        for samples in ({"x": categories}, test_labels.ArrowTable(x=categories), {"x": np.ma.masked_equal([7.0, -1.0], -1)}):
+            with self.subTest(samples), self.assertRaisesRegex(ValueError, r"x\[1, 0\] is NaN"):
+                self.prepare(model("(float[N] x) => (float[N] y) { y = Mul(x, x) }"), samples)
+
     def test_no_name_of_the_file_goes_to_another_column(self) -> None:
         graph = model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=normal(2, 1))
         graph.metadata_props.add(key="sliceproof.columns", value='{"x": ["amount", "days"]}')
@@ -69,12 +76,10 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]}, tolerance=1)
         return self.right_or_marked({"X": x[400:]}, 1e-5).mean()
 
-    @unittest.expectedFailure  # ZM2
     def test_trees_after_two_projections_are_right_or_marked(self) -> None:
         for _ in range(3):
             self.forest_after_pca(f32(random.integers(0, 10, (1400, 3))), TruncatedSVD(2, random_state=0), PCA())
 
-    @unittest.expectedFailure  # ZM3
     def test_years_before_a_projection_mark_few_requests(self) -> None:
         x = np.c_[2000 + random.integers(0, 25, 1400), random.integers(0, 10, (1400, 9))]
         self.assertLess(self.forest_after_pca(f32(x), TruncatedSVD(5, random_state=0)), 0.01)

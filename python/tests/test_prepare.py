@@ -759,6 +759,11 @@ class HardRequestsTest(UnmarkedTest):
 class QuantizedTest(PrepareTest):
     options = QUANTIZED
 
+    def is_not_quantized(self, reason, model, samples):
+        with self.assertRaisesRegex(sliceproof.Refused, reason):
+            self.prepare(model, samples, self.out, bits=16, quiet=True)
+        self.assertIsNone(self.prepare(model, samples, self.out, quiet=True).bits)
+
     def test_exported_models_are_accurate(self):
         def check(path):
             self.accurate(path, np.load(path.with_suffix(".npz")), 0.02, self.folder / path.name)
@@ -804,8 +809,7 @@ class QuantizedTest(PrepareTest):
             w=normal(5, 1),
             b=np.float32(1e4),
         )
-        with self.assertRaisesRegex(sliceproof.Refused, "of its spread"):
-            self.prepare(model, {"x": normal(200, 5)}, self.out, quiet=True)
+        self.is_not_quantized("of its spread", model, {"x": normal(200, 5)})
 
     def test_a_small_column_beside_a_large_one_is_accurate(self):
         text = "(float[N, 4] x) => (float[N, 2] y) { %s }"
@@ -824,8 +828,7 @@ class QuantizedTest(PrepareTest):
                 expected = self.run_all(model, x)
                 np.testing.assert_array_less((sliceproof.run(self.out, x)["y"] - expected).std(0), 0.02 * expected.std(0))
         model = self.model(text % "s = Gemm(x, w, b) y = Abs(s)", **constants)
-        with self.assertRaisesRegex(sliceproof.Refused, "in some column"):
-            self.prepare(model, {"x": normal(400, 4)}, self.out, quiet=True)
+        self.is_not_quantized("in some column", model, {"x": normal(400, 4)})
 
     def test_the_report_shows_what_happens_to_the_few_scores_that_are_not_zero(self):
         # The inputs are ordinary. It is the Exp that makes a few scores far larger than the others.
@@ -833,8 +836,7 @@ class QuantizedTest(PrepareTest):
         model, x = self.model(text, w=np.float32([[1], [16]]), k=np.float32(2)), normal(2000, 2)
         x[:, 1] = np.where(random.random(2000) < 0.02, 1, random.uniform(0, 0.01, 2000))
         x[:, 0] /= 2
-        with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows"):
-            self.prepare(model, {"x": x}, self.out, quiet=True)
+        self.is_not_quantized("in its typical rows", model, {"x": x})
 
     def test_the_report_is_of_samples_that_were_not_calibrated_on(self):
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((2, 1), np.float32))
@@ -866,8 +868,7 @@ class QuantizedTest(PrepareTest):
         x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
         x[::100, 0] = random.uniform(5e6, 1e7, 20)
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { s = MatMul(x, w) y = Abs(s) }", w=np.float32([[0.8], [2]]))
-        with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows"):
-            self.prepare(model, {"x": x}, self.out, quiet=True)
+        self.is_not_quantized("in its typical rows", model, {"x": x})
 
     def test_products_are_split_where_16_bits_miss(self):
         # Large weights that cancel leave a small result, which their rounding would drown.
@@ -929,7 +930,7 @@ class QuantizedTest(PrepareTest):
         a[:4, 0] = b[:4, 0] = 200
         self.out.write_text("an earlier file")
         with self.assertRaisesRegex(sliceproof.Refused, "in its typical rows.*greater tolerance=.*leave out bits="):
-            self.prepare(model, {"a": a, "b": b}, self.out, quiet=True)
+            self.prepare(model, {"a": a, "b": b}, self.out, bits=16, quiet=True)
         self.assertEqual(self.out.read_text(), "an earlier file")
         self.assertEqual({path.name for path in self.folder.iterdir()}, {model.name, self.out.name})
 

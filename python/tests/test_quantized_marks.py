@@ -34,6 +34,23 @@ class QuantizedMarksTest(test_prepare.PrepareTest):
 
 
 class JumpsTest(test_prepare.PrepareTest):
+    def ratio(self, nodes: str) -> Any:
+        """Prepares a network of a ratio that is 0 for a count of 0, holds it to mark few claims, and returns the report."""
+        text = f"""(float[N, 1] a, float[N, 1] n) => (float[N, 1] y) {{ {nodes}
+            x = Concat<axis = 1>(m, a, n) h = MatMul(x, w) r = Relu(h) y = MatMul(r, v) }}"""
+        model = self.model(text, zero=np.float32(0), two=np.float32(2), w=normal(3, 8), v=normal(8, 1))
+        samples, later = ({"a": np.float32(1.5 + np.tanh(normal(800, 1))), "n": np.float32(np.arange(800)[:, None] % 4)} for _ in range(2))
+        report = self.prepare(model, samples, self.out, bits="auto", quiet=True)
+        self.assertLess(self.marked_unless_right(model, later, atol=0.05), 0.01)
+        return report
+
+    def test_a_quotient_that_is_dropped_marks_nothing(self) -> None:
+        self.assertIsNotNone(self.ratio("q = Div(a, n) c = Greater(n, zero) m = Where(c, q, zero)").bits)
+        self.assertIsNotNone(self.ratio("q = Div(a, n) s = Mul(q, two) c = Equal(n, zero) m = Where(c, a, s)").bits)
+
+    def test_a_small_model_that_marks_its_own_samples_is_kept_in_floats(self) -> None:
+        self.ratio("q = Div(a, n) t = Tanh(q) c = Greater(n, zero) m = Where(c, t, zero)")
+
     def test_an_ordinary_classifier_stays_quantized_and_marks_only_near_ties(self) -> None:
         w = np.eye(4, 3, dtype=np.float32) + normal(4, 3) / 10
         for nodes in ["y = ArgMax<axis = 1>(s)", "p = Softmax(s) y = ArgMax<axis = 1>(p)", "m = ReduceMax(s, last) c = Greater(m, k) y = Cast<to = 7>(c)"]:

@@ -178,12 +178,25 @@ def sub(a: Value | float, b: Value | float) -> Value:
     return add(a, mul(b, -1))
 
 
+def _if_chosen(x: Value, condition: Value, truth: bool) -> Value:
+    """Makes a quotient 0 where a test of its divisor drops it, as in Where(b > 0, a / b, 0). Otherwise 1 / 0 would mark the result."""
+    if not isinstance(x, Tensor) or not isinstance(condition, Tensor) or x.base is condition.base:
+        return x
+    leaf, gain, bias = affine(x)
+    if leaf.op != "Mul" or len(leaf.tensors) != 2:
+        return x
+    for a, b in leaf.tensors, leaf.tensors[::-1]:
+        if b.base is condition.base and any(t.op == "Div" for t in ancestors([b], [b.base])):
+            return add(mul(mul(a, elementwise("Where", condition, *((b, 0) if truth else (0, b)))), gain), bias)
+    return x
+
+
 def where(condition: Value, yes: Value, no: Value) -> Value:
     shape = np.broadcast_shapes(condition.shape, yes.shape, no.shape)
     if not isinstance(condition, Tensor) and (condition.all() or not condition.any()):
         return expand(yes if condition.all() else no, shape)
     condition, yes, no = (unexpanded(x) for x in (condition, yes, no))
-    chosen = elementwise("Where", condition, yes, no)
+    chosen = elementwise("Where", condition, _if_chosen(yes, condition, True), _if_chosen(no, condition, False))
     if isinstance(chosen, Tensor) and chosen is not condition:
         chosen.choice = condition, yes, no
     return expand(chosen, shape)

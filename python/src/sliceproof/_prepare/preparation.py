@@ -111,12 +111,14 @@ class Preparation:
 
     def broken(self, rows: Array) -> list[Tensor]:
         """Lists the guards that some samples break."""
-        if not self.guards:
-            return []
-        program, found = Program(self.guards, [x.tensor for x in self.inputs]), np.zeros(len(self.guards), bool)
+        return [guard for guard, row in zip(self.guards, self.breaks(self.guards, rows), strict=True) if row.any()] if self.guards else []
+
+    def breaks(self, guards: Sequence[Tensor], rows: Array) -> Array:
+        """Says of each guard which of some samples break it."""
+        program, found = Program(guards, [x.tensor for x in self.inputs]), []
         for some in np.array_split(rows, -(-len(rows) // 32)):
-            found |= [(check != 1).any() for check in program.run({x.tensor: x.samples[some] for x in self.inputs})]
-        return [guard for guard, is_broken in zip(self.guards, found, strict=True) if is_broken]
+            found.append([(check != 1).reshape(len(some), -1).any(1) for check in program.run({x.tensor: x.samples[some] for x in self.inputs})])
+        return np.concatenate(found, 1)
 
     def refuse_missing(self, rows: Array, outputs: list[Array]) -> None:
         """Refuses a sample whose NaN reaches an output, since no error can be measured against that."""
@@ -154,6 +156,7 @@ class Rejected(Unsupported):
 
 def _loaded(model: onnx.ModelProto) -> Any:
     try:
-        return session(model)
+        # The order in which ONNX Runtime adds leaves depends on its threads.
+        return session(model, int(any(node.op_type.startswith("TreeEnsemble") for node in model.graph.node)))
     except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. It lacks tf2onnx's Erfc, for one.
         return None

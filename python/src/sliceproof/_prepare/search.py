@@ -262,7 +262,8 @@ def prepare(
             if is_noisy and not is_small and (finest := [each for each in precisions if not each.utmost][-1:]):
                 precisions = finest
                 continue
-            is_weak = miss or is_small and model.broken or is_noisy and (is_small or not bits or guarded.doubt)
+            # The samples that set the ranges are marked only for what the model does with ordinary requests.
+            is_weak = miss or is_small and (model.broken or marked(guarded) > _FEW_MARKS) or is_noisy and (is_small or not bits or guarded.doubt)
             if is_weak and (report := in_floats()):
                 return report
             if not miss:
@@ -270,6 +271,8 @@ def prepare(
                 return _report(model, guarded, proved, p.accuracies(truly, proved.outputs, held_out), len(calibration), held_out, tolerance)
             missed = [str(miss)]
         if not precisions:
+            if not bits and (report := in_floats()):
+                return report
             raise Unsupported(_refusal(missed, precision, bits, proved))
 
 

@@ -2,7 +2,7 @@
 
 Each such function's result gets a least and a greatest value that hold ours and ONNX Runtime's. Rounding keeps the order of
 numbers, so the same nodes, run on those bounds, bound whatever follows. A jump that is the same at all of them is the model's.
-A product of matrices ends the bounds, which would grow with each layer. The last one gets new ones, for the order of its terms.
+A sum is inexact too, for the order of its terms. sums.py says which ones get bounds, and how wide.
 
 Any engine gives equal results for equal operands, so those tie everywhere. A bounded value's pedigree tells them from
 results that are equal only here: it is the same formula, with the inexact functions left out.
@@ -15,6 +15,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from . import graph as g
+from . import spell, sums
 from .functions import MAX_PRODUCTS, is_whole, less
 from .graph import Tensor, Value, add, mul, sub, where
 from .graph import elementwise as apply
@@ -27,12 +28,13 @@ _LOG_UNIT, _EXP_UNIT = 2.0**-50, 1.8e-13  # what stands for it in the card's ser
 _JUMPS = g.JUMPS | {"AtMost", "Lookup", "Remainder", "Leaves", "ArgMax"}
 # These grow with each of their operands.
 _RISING = g.MOVES | {"Concat", "Add", "Max", "Min", "Where", "Sqrt", "Single", "Widened", "Present"}
-_RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Dropped", "Features"}
+_RISING |= {"ReduceMax", "ReduceSum", "SumInOrder", "Gather", "Pick", "Dropped", "Features", "MaxPool", "Centered"}
 _EXACT = {"Mul", "Div", "Abs", "Nonzero", "LeakyRelu", "PRelu", "HardSigmoid", "HardSwish", "Softsign", "ThresholdedRelu", "Remainder"}
 # How far two engines may differ in a function: in units of its result's last place, and of that of 1.
 _ERRORS: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("Log", "Exp"), (5, 0)),
-    **dict.fromkeys(("Tanh", "Erf", "Atan", "Sinh", "Cosh", "Softplus"), (10, 0)),
+    "Tanh": (5, 0),  # ONNX Runtime's is within 2.8 for every float32, and ours within 1.5
+    **dict.fromkeys(("Erf", "Atan", "Sinh", "Cosh", "Softplus"), (10, 0)),
     "Sigmoid": (0, 2.5),
     **dict.fromkeys(("Sin", "Cos", "Tan", "Elu", "Selu", "Celu", "Gelu", "Mish"), (10, 3)),
 }
@@ -40,63 +42,90 @@ _ERRORS: dict[str, tuple[float, float]] = {
 _RANGES = {"Sigmoid": (0, 2), **dict.fromkeys(("Erf", "Sin", "Cos"), (-1, 1))}
 _FLAT = {"Sigmoid": 18, "Tanh": 10}
 _AGREED_POWER = 2**16  # Engines agree in every bit of the logarithms of the powers of two up to this.
-_MAX_IN_ORDER = 8  # rows or columns of a layer. With 16, it would make a forest ten times dearer
 _CHOICES = {"Max", "Min", "ReduceMax"}
 
 
-def guards(results: Sequence[Tensor]) -> list[Tensor]:
-    bounds: dict[Tensor, Bounds] = {}
-    features: dict[Tensor, Bounds] = {}  # of trees. Only the splits on a request's way count, so their ranks have no guards
-    pedigrees: dict[Tensor, Value] = {}
-    tensors, found = g.ancestors(results), []
+def plan(results: Sequence[Tensor], is_lavish: bool = False) -> sums.Plan:
+    return sums.plan(results, _jumps(results), _is_inexact, is_lavish)
+
+
+def _jumps(results: Sequence[Tensor]) -> set[Tensor]:
+    tensors = g.ancestors(results)
     counted = {*results, *(x for t in tensors for x in t.tensors if not (_is_clamp(t) and x is t.args[0]))}
-    counted -= {test for t in tensors for test in _segment_tests(t)}
-    summed = _last_layers(tensors) - layers_in_order(results)  # and then what they bound
-    for t in g.ancestors([t for t in tensors if t.op in _JUMPS]):
-        is_near, is_summed = any(x in bounds for x in t.tensors), not summed.isdisjoint(t.tensors)
-        if t.op in _JUMPS and t in counted and (is_near or t.op == "Leaves"):
+    return {t for t in counted if t.op in _JUMPS} - {test for t in tensors for test in _segment_tests(t)}
+
+
+def guards(results: Sequence[Tensor], how: sums.Plan, margin: float = 1) -> list[Tensor]:
+    """The margin multiplies the errors of sums."""
+    jumps, near, found = _jumps(results), _Near(how, margin), []
+    for t in g.ancestors(jumps):
+        if t in jumps and (t.op == "Leaves" or any(x in near.bounds for x in t.tensors)):
+            is_summed = not near.summed.isdisjoint(t.tensors)
             fault = f"{t.origin} is so near a jump that the last bits of an earlier function decide it"
             fault = f"{t.origin} {NEAR_TIE}" if is_summed or t.op == "ArgMax" else fault
-            found += g.noted(functools.partial(_steady, t, features if t.op == "Leaves" else bounds, pedigrees, is_summed), False, fault)
-        if t in summed:
-            low, high, pedigrees[t] = g.noted(functools.partial(_of_layer, t), False, t.origin)
-            bounds[t] = low, high
-        elif _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow", "Softmax"}:
-            summed.update([t] * is_summed)
-            double = _is_fine(t) if _is_inexact(t) else t.double
-            (features if t.op == "Features" else bounds)[t] = g.noted(functools.partial(_bounds, t, bounds), double, t.origin)
-            pedigrees[t] = g.noted(functools.partial(_pedigree, t, pedigrees), double, t.origin)
+            found += g.noted(functools.partial(_steady, t, near.features if t.op == "Leaves" else near.bounds, near.pedigrees, is_summed), False, fault)
+        near.follow(t, t in how.bounded)
     return found
 
 
-def _last_layers(tensors: Sequence[Tensor]) -> set[Tensor]:
-    layers = [t for t in tensors if _is_layer(t)]
-    return set(layers) - set(g.ancestors([t.source for t in layers]))
+class _Near:
+    """Has what is known of each inexact value. Only the nodes that some guard needs get into the file."""
+
+    def __init__(self, how: sums.Plan, margin: float) -> None:
+        self._in_order, self._margin = how.in_order, margin
+        self.bounds: dict[Tensor, Bounds] = {}
+        self.features: dict[Tensor, Bounds] = {}  # of trees. Only the splits on a request's way count, so their ranks have no guards
+        self.pedigrees: dict[Tensor, Value] = {}
+        self.summed: set[Tensor] = set()  # the values whose bounds have a sum's error
+        self._variances: dict[Tensor, Value] = {}  # of sums, and of what only shifts or clips them. The next sum needs no more
+
+    def follow(self, t: Tensor, is_sum: bool) -> None:
+        is_near = any(x in self.bounds for x in t.tensors)
+        note = functools.partial(g.noted, double=_is_fine(t) if _is_inexact(t) else t.double, origin=t.origin)
+        if is_sum and t.op in sums.COMPOUND:
+            self._follow_parts(t)
+        elif is_sum and t.op in sums.SIMPLE:
+            variances = note(lambda: [self._variance(x) for x in t.args])
+            self.bounds[t] = note(lambda: _around((t, t), mul(sums.error(t, variances), self._margin)))
+            self._variances[t], self.pedigrees[t] = note(lambda: (sums.variance(t, variances), sums.pedigree(t)))
+        elif is_near and t in self._in_order:
+            self.bounds[t], self.pedigrees[t] = note(lambda: _in_order(t, self.bounds[t.source])), note(lambda: sums.pedigree(t))
+        elif is_sum or _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow", "Softmax"}:
+            (self.features if t.op == "Features" else self.bounds)[t] = note(lambda: _bounds(t, self.bounds))
+            self.pedigrees[t] = note(lambda: _pedigree(t, self.pedigrees))
+            if t.op in ("Add", "Max", "Min") and len(t.tensors) == 1 and t.source in self._variances and t.shape == t.source.shape:
+                self._variances[t] = self._variances[t.source]
+        else:
+            return
+        self.summed.update([t] * (is_sum or not self.summed.isdisjoint(t.tensors)))
+
+    def _follow_parts(self, t: Tensor) -> None:
+        y = g.noted(lambda: spell.node(t, t.args), False, t.origin)
+        for part in g.ancestors([y], t.tensors):
+            self.follow(part, part.op in sums.SIMPLE)
+        # Engines spell it in other ways, so even an exact sum inside leaves a few roundings.
+        self.bounds[t] = g.noted(lambda: _around(self.bounds.get(y, (t, t)), mul(apply("Min", apply("Abs", t), 1e36), 2 * _UNIT)), False, t.origin)
+        self.pedigrees[t] = self.pedigrees.get(y, t)
+
+    def _variance(self, x: Value) -> Value | None:
+        if not isinstance(x, Tensor) or x not in self.bounds:
+            return None
+        if x in self._variances:
+            return self._variances[x]
+        radius = apply("Max", sub(x, self.bounds[x][0]), sub(self.bounds[x][1], x))
+        return mul(radius, radius)
 
 
-def layers_in_order(results: Sequence[Tensor]) -> set[Tensor]:
-    """Finds the small layers before trees. With so few terms, a quarter of all requests may be near one of a forest's thresholds.
-
-    So these get no bounds, and are computed as ONNX Runtime does."""
-    tensors = g.ancestors(results)
-    before_trees = _last_layers(tensors).intersection(g.ancestors([t for t in tensors if t.op == "Features"]))
-    return {t for t in before_trees if max(t.args[1].shape) <= _MAX_IN_ORDER}
+def _around(bounds: Bounds, error: Value) -> Bounds:
+    return sub(bounds[0], error), add(bounds[1], error)
 
 
-def _is_layer(t: Tensor) -> bool:
-    """Whether t is a product by trained weights. Round ones, as a scorecard has, give ties on which engines agree."""
-    return t.op == "MatMul" and not t.double and not isinstance(w := t.args[1], Tensor) and w.ndim == 2 and bool((w * 1024 % 1).any())
-
-
-def _of_layer(t: Tensor) -> list[Value]:
-    """Returns a layer's bounds and its pedigree. They hold the usual error several times over. The worst would mark ordinary requests."""
-    weights = np.asarray(t.args[1])
-    x, root = apply("Abs", t.source), np.sqrt(len(weights))
-    # A large layer's columns are alike, and are not worth a second matrix.
-    terms = g.matmul(x, np.abs(weights)) if weights.size <= 1 << 16 else g.reduce("ReduceMax", mul(x, root * np.abs(weights).max(1)), [-1])
-    error = mul(add(mul(terms, 3), mul(apply("Abs", t), root)), _UNIT / 2)
-    columns = np.random.default_rng(0).random(len(weights)) @ weights
-    return [sub(t, error), add(t, error), mul(terms, columns)]
+def _in_order(t: Tensor, ends: Bounds) -> Bounds:
+    """Bounds a sum in order, which rises with each of its terms."""
+    if t.op == "MatMul":
+        rises, rows = np.asarray(t.args[1]).T >= 0, [g.reshape(end, (-1, 1, end.shape[-1])) for end in ends]
+        ends = g.expand(where(rises, *rows), (1, *rises.shape)), g.expand(where(rises, *rows[::-1]), (1, *rises.shape))
+    return spell.ordered(t, [ends[0], *t.args[1:]]), spell.ordered(t, [ends[1], *t.args[1:]])
 
 
 def _is_clamp(t: Tensor) -> bool:
@@ -162,8 +191,8 @@ def _bounds(t: Tensor, bounds: Mapping[Tensor, Bounds]) -> Bounds:
         low, high = (_on(t, {x: bounds[x][end] for x in t.tensors if x in bounds}) for end in (0, 1))
         return (high, low) if (gain < 0).all() else (low, high)
     if t.op == "Softmax":
-        shift = mul(t, add(g.reduce("ReduceMax", apply("Present", sub(*bounds[t.source][::-1])), [-1]), 4 * _UNIT))
-        return sub(t, shift), add(t, shift)
+        width = g.reduce("ReduceMax", apply("Present", sub(*bounds[t.source][::-1])), [-1]) if t.source in bounds else 0
+        return _around((t, t), mul(t, add(width, 4 * _UNIT)))
     if t.op == "Half":  # ONNX Runtime may leave the rounding out.
         return _extremes([*_corners(t, bounds), *bounds.get(t.source, [t.source])])
     least, greatest = _extremes(_corners(t, bounds))

@@ -1,0 +1,128 @@
+"""Jumps after sums, whose terms each engine adds in an order of its own."""
+
+import unittest
+import warnings
+from typing import Any
+
+import numpy as np
+from skl2onnx import to_onnx
+from sklearn.cluster import KMeans
+from sklearn.compose import make_column_transformer
+from sklearn.decomposition import PCA, TruncatedSVD
+from sklearn.ensemble import ExtraTreesClassifier, RandomForestClassifier, RandomForestRegressor, StackingClassifier
+from sklearn.linear_model import Ridge
+from sklearn.neighbors import KNeighborsRegressor
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import KBinsDiscretizer, PowerTransformer, StandardScaler
+
+import test_fidelity
+from cases import Array, f32, model, normal, random
+
+
+def forest() -> RandomForestRegressor:
+    return RandomForestRegressor(20, max_depth=10, random_state=0)
+
+
+def years(columns: int) -> Array:
+    return np.c_[2000 + random.integers(0, 25, 1000), random.integers(0, 10, (1000, columns - 1))]
+
+
+class PipelinesTest(test_fidelity.FidelityTest):
+    def ordinary(self, x: Array, *steps: Any, y: Array | None = None, trained: int = 400, atol: float = 1e-5, **options: Any) -> None:
+        """Holds new rows to be right or marked, and few to be marked."""
+        x = f32(x)
+        fitted = make_pipeline(*steps).fit(x[:trained], normal(trained) if y is None else y[:trained])
+        with warnings.catch_warnings(action="ignore"):
+            self.prepare(to_onnx(fitted, x[:1], options=options or None), {"X": x[:100]}, tolerance=1)
+        self.assertLess(self.right_or_marked({"X": x[trained:]}, atol).mean(), 0.01)
+
+    def test_trees_after_four_projections(self) -> None:
+        self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), StandardScaler(), PCA(), TruncatedSVD(2, random_state=0), PCA(), forest())
+
+    def test_bins_between_two_layers(self) -> None:
+        self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), KBinsDiscretizer(30, encode="onehot-dense", quantile_method="linear"), Ridge())
+
+    def test_trees_after_forests(self) -> None:
+        first = [("a", RandomForestClassifier(10, random_state=0)), ("b", ExtraTreesClassifier(10, random_state=0))]
+        stack = StackingClassifier(first, RandomForestClassifier(11, random_state=0), cv=2)
+        self.ordinary(normal(1000, 3), stack, y=random.integers(0, 2, 1000), zipmap=False)
+
+    def test_neighbours_that_are_almost_equally_near(self) -> None:
+        self.ordinary(random.integers(0, 10, (700, 3)), StandardScaler(), KNeighborsRegressor(), trained=100)
+
+    def test_clusters_of_years(self) -> None:
+        self.ordinary(years(4), KMeans(5, random_state=0), atol=1e-3)
+
+    def test_auto_keeps_in_floats_what_no_precision_can_hold(self) -> None:
+        x = f32(years(4))
+        self.assertIsNone(self.prepare(to_onnx(KMeans(5, random_state=0).fit(x), x[:1]), {"X": x[:100]}, bits="auto").bits)
+        self.assertFalse(self.right_or_marked({"X": x[100:200]}, 1e-3).any())
+
+    def test_a_year_before_a_wide_projection(self) -> None:
+        self.ordinary(years(30), TruncatedSVD(10, random_state=0), forest())
+
+    def test_a_year_beside_inexact_columns(self) -> None:
+        self.ordinary(years(10), make_column_transformer((PowerTransformer(), list(range(1, 10))), remainder="passthrough"), TruncatedSVD(5, random_state=0), forest())
+
+    @unittest.expectedFailure  # ZM3
+    def test_a_year_among_three_hundred_columns(self) -> None:
+        self.ordinary(years(300), TruncatedSVD(5, random_state=0), forest())
+
+    def test_a_layer_that_marks_few_requests_stays_cheap(self) -> None:
+        x = normal(400, 32)
+        graph = to_onnx(make_pipeline(PCA(), forest()).fit(x, normal(400)), x[:1])
+        self.assertLess(self.prepare(graph, {"X": x}).row_cost, 0.01)
+
+
+class DepthTest(test_fidelity.FidelityTest):
+    def at_the_jump(self, nodes: str, shape: tuple[int, ...], **constants: Any) -> None:
+        """The nodes give one value v, which is compared. Tries requests that are as near that jump as bisection gets them."""
+        ports = f"(float[N, {', '.join(map(str, shape))}] x) => (float[N, 1] y)"
+        value = test_fidelity.session(model(f"{ports} {{ {nodes} y = Identity(v) }}", **constants), 1)
+
+        def of(x: Array) -> Array:
+            return np.concatenate([value.run(None, {"x": row[None]})[0] for row in x]).reshape(-1, *[1] * len(shape))
+
+        x = 1000 + normal(200, *shape)
+        x = x[np.argsort(of(x).ravel())]
+        low, high, limit = x[:100], x[100:], of(x[99:101]).mean()
+        for _ in range(16):
+            is_below = of(middle := (low + high) / 2) <= limit
+            low, high = np.where(is_below, middle, low), np.where(is_below, high, middle)
+        self.prepare(model(f"{ports} {{ {nodes} b = Greater(v, limit) y = Cast<to = 1>(b) }}", limit=f32(limit), **constants), {"x": x[::10]})
+        self.right_or_marked({"x": np.concatenate([low, high])}, 0)
+        self.assertLess(self.right_or_marked({"x": x}, 0).mean(), 0.05)  # Two of them define the limit, and their mean is 1,000 times their spread.
+
+    def test_layers(self) -> None:
+        w = normal(20, 20)
+        inner = "".join(f"p{i + 1} = MatMul(h{i}, u) h{i + 1} = {('Relu', 'Tanh')[i % 2]}(p{i + 1}) " for i in range(3))
+        self.at_the_jump(f"h0 = Gemm(x, w, c) {inner} v = MatMul(h3, z)", (20,), w=w, c=-1000 * w.sum(0), u=normal(20, 20) / 5, z=normal(20, 1))
+
+    def test_a_plain_sum(self) -> None:
+        self.at_the_jump("v = ReduceSum(x, last)", (10,), last=[1])
+
+    def test_round_weights(self) -> None:
+        self.at_the_jump("v = MatMul(x, w)", (80,), w=f32(random.integers(-4, 5, (80, 1))) / 2)
+
+    def test_a_normalization(self) -> None:
+        w = normal(12, 12)
+        self.at_the_jump("h = Gemm(x, w, c) n = LayerNormalization(h, g) v = MatMul(n, z)", (12,), w=w, c=-1000 * w.sum(0), g=normal(12), z=normal(12, 1))
+
+    def test_a_convolution(self) -> None:
+        w = normal(3, 2, 3)
+        nodes = "h = Conv(x, w, c) p = MaxPool<kernel_shape = [2]>(h) a = AveragePool<kernel_shape = [3]>(p) f = Flatten(a) v = MatMul(f, z)"
+        self.at_the_jump(nodes, (2, 6), w=w, c=-1000 * w.sum((1, 2)), z=normal(3, 1))
+
+    def test_a_product_of_two_activations(self) -> None:
+        self.at_the_jump("r = Unsqueeze(x, one) k = Unsqueeze(x, two) p = MatMul(r, k) v = Flatten(p)", (10,), one=[1], two=[2])
+
+    def test_exact_sums_tie_with_no_mark(self) -> None:
+        x = np.r_[f32(random.integers(0, 3, (100, 80))) / 4, np.eye(2, 80, dtype="f4") * f32(0.1)]
+        for nodes in ("s = ReduceSum(x, last)", "s = MatMul(x, w)"):
+            text = f"(float[N, 80] x) => (float[N, 3] y) {{ {nodes} b = Equal(s, limits) y = Cast<to = 1>(b) }}"
+            self.prepare(model(text, last=[1], w=np.ones((80, 1), "f4"), limits=f32([0.1, 20, 20.25])), {"x": x[:2]})
+            self.assertFalse(self.right_or_marked({"x": x}, 0).any())
+
+    def test_the_rows_of_a_fixed_batch_stay_apart(self) -> None:
+        graph = model("(float[4, 80] x) => (float[4, 1] y) { s = MatMul(x, w) r = Floor(s) y = Identity(r) }", w=np.ones((80, 1), "f4"))
+        self.assertEqual(self.prepare(graph, {"x": normal(8, 80)}).saturated, 0)
