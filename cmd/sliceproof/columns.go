@@ -27,7 +27,10 @@ type columnsFlag struct {
 }
 
 // nameColumns deals the names to the inputs. The flag may be repeated, since one argument can't hold a wide model's.
-func (f columnsFlag) nameColumns(inputs []receipt.Port) error {
+func (f columnsFlag) nameColumns(inputs []receipt.Port) error { return f.deal(inputs, false) }
+
+// deal may move a name that the model has, as release 0.2.0 did.
+func (f columnsFlag) deal(inputs []receipt.Port, mayMove bool) error {
 	if f.Columns == nil {
 		return nil
 	}
@@ -52,7 +55,7 @@ func (f columnsFlag) nameColumns(inputs []receipt.Port) error {
 		at += p.Width()
 	}
 	for i, name := range names {
-		if own := places[csvinput.Fold(name)]; own != nil && !slices.Contains(own, i) {
+		if own := places[csvinput.Fold(name)]; own != nil && !mayMove && !slices.Contains(own, i) {
 			return fmt.Errorf("value %d would get the column %q, which is another input's name or column: give the names in the model's order", i+1, name)
 		}
 	}

@@ -45,17 +45,27 @@ func (f modelFile) cuts() []int {
 
 // load returns the file, with any external data inside it, and the model in it.
 func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
-	if f.Slices < 1 {
-		return nil, nil, usageError(errors.New("--slices must be at least 1"))
-	}
-	file, err := onnx.Load(f.File)
-	if _, named := errors.AsType[*fs.PathError](err); named {
+	file, err := f.read()
+	if err != nil {
 		return nil, nil, err
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
-	}
 	m, err := importer.Import(file)
+	return file, m, f.check(con, m, err)
+}
+
+func (f modelFile) read() ([]byte, error) {
+	if f.Slices < 1 {
+		return nil, usageError(errors.New("--slices must be at least 1"))
+	}
+	file, err := onnx.Load(f.File)
+	if _, named := errors.AsType[*fs.PathError](err); err != nil && !named {
+		return nil, fmt.Errorf("%s: %w", f.File, err)
+	}
+	return file, err
+}
+
+// check takes what the importer returned, and names the model's columns.
+func (f modelFile) check(con *console, m *model.Model, err error) error {
 	if errors.Is(err, importer.ErrUnfit) && f.mayBePublished {
 		con.note("warning: %s: %v", f.File, err)
 		err = nil
@@ -64,12 +74,12 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 		con.result(map[string]any{"unsupported": unsupported.Nodes}, "")
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
+		return fmt.Errorf("%s: %w", f.File, err)
 	}
 	if err := f.nameColumns(m.Inputs); err != nil {
-		return nil, nil, usageError(fmt.Errorf("--columns: %w", err))
+		return usageError(fmt.Errorf("--columns: %w", err))
 	}
-	return file, m, nil
+	return nil
 }
 
 // manifest compiles a model, unless this program has kept the result of doing so.

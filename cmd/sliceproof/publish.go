@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -28,6 +27,9 @@ type publishCmd struct {
 	// Activate saves a second command, and nothing that was measured. It is off because tenants must pin a version's commitment before
 	// it is made active. Turn it on for a name's first version, or once they have. It has no journal entry.
 	Activate bool `help:"Also make it the active version."`
+	// Corrected is off so that publishing a file again never changes the commitment that tenants have pinned. Turn it on to replace a
+	// version that release 0.2.0 misread. See journal/bugs/ZM1-a-version-of-the-last-release-cannot-be-published-again.md.
+	Corrected bool `help:"Make a new version of a file that release 0.2.0 read otherwise. Without this flag, the name keeps the version that it has."`
 }
 
 func (c *publishCmd) Validate() error {
@@ -45,17 +47,11 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	onnx, m, err := c.load(con)
+	onnx, err := c.read()
 	if err != nil {
 		return err
 	}
-	con.note("the %s; model inspect lists them", describeCard(slices.Concat(m.Inputs, m.Outputs)))
-	// Check that the cluster answers, and could take the file, before spending minutes on compiling.
-	if err := admin.CheckRoom(ctx, len(onnx)); err != nil {
-		return clientError(err)
-	}
-	// The model is compiled here, so that the publisher need not trust a gateway for the commitment.
-	manifest, _, err := c.manifest(ctx, con, m)
+	manifests, err := c.versions(ctx, con, admin, onnx)
 	if err != nil {
 		return err
 	}
@@ -66,13 +62,15 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	} else if c.AllTenants {
 		options = append(options, client.OpenToAll())
 	}
-	if err := upload(ctx, admin, c.Name, onnx, manifest, options...); err != nil {
-		return clientError(err)
+	for _, manifest := range manifests {
+		if err := upload(ctx, admin, c.Name, onnx, manifest, options...); err != nil {
+			return clientError(err)
+		}
 	}
 	if c.Tenants != nil {
 		keepRestrictions(ctx, con, admin)
 	}
-	card := manifest.Card()
+	card := manifests[0].Card()
 	commitment, state := card.Commitment(), "published"
 	if c.Activate {
 		if err := admin.Activate(ctx, c.Name, commitment); err != nil {

@@ -144,10 +144,10 @@ var seriesWork = map[string]int{
 	"Atan": 32, "Tan": 32, "Sinh": 32, "Cosh": 32, "Pow": 32, "Softplus": 32, "Mish": 48, "Erf": 48, "Gelu": 48,
 }
 
-// work is for one run of a program.
-func (p *program) work() (work int) {
+// workOf is for one run of a program.
+func (im *importer) workOf(p *program) (work int) {
 	for _, t := range p.terms {
-		if work++; t.kind == call {
+		if work++; t.kind == call && !im.graph.Earlier {
 			work += seriesWork[t.function.name]
 		}
 	}
@@ -156,7 +156,7 @@ func (p *program) work() (work int) {
 
 // affordRuns must come before a program is run so many times.
 func (im *importer) affordRuns(p *program, runs int) error {
-	im.budget.workLeft -= runs * p.work()
+	im.budget.workLeft -= runs * im.workOf(p)
 	return im.afford(0)
 }
 

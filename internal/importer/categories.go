@@ -41,7 +41,7 @@ func (im *importer) labelEncoder(n *onnx.Node, in []value) (value, error) {
 		numbers, values, fallback, typ = doublesOf(n, "keys_tensor"), doublesOf(n, "values_tensor"), doublesOf(n, "default_tensor"), onnx.Double
 	}
 	if _, given := onnx.Lookup[*onnx.Tensor](n, "default_tensor"); given && !double { // ONNX Runtime would prefer it.
-		fallback = nil
+		im.doubt(errors.New("it has a default_tensor: " + prepareAdvice))
 	}
 	finite := !slices.ContainsFunc(slices.Concat(numbers, values, fallback), func(v float64) bool { return math.IsNaN(v) || isInfinite(v) })
 	if !ok || !finite || len(values) == 0 || len(fallback) != 1 || len(words)+len(numbers) != len(values) ||

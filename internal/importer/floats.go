@@ -68,7 +68,7 @@ func (im *importer) applyInFloats(n *onnx.Node, op operator, in []value) error {
 	if err != nil {
 		return err
 	}
-	im.checkCastInFloats(n)
+	im.checkJumpInFloats(n)
 	fromProof := slices.ContainsFunc(n.In, func(name string) bool { return im.floats.proved[name] })
 	for _, name := range n.Out {
 		if x, ok := im.values[name].(*activation); ok && name != "" && !x.has(ending) {

@@ -1,6 +1,6 @@
 package importer
 
-// This file refuses a cast to bool or to an integer that can turn the last bits of a function into a whole unit.
+// This file refuses a jump, such as a cast to bool, that can turn the last bits of a function into a whole unit.
 // For example, ONNX Runtime's Gelu of −5.5 is 0 and so false, while the true value is not.
 
 import (
@@ -17,10 +17,13 @@ var inexact = []string{
 	"Gelu", "FastGelu", "QuickGelu", "Swish", "Elu", "Celu", "Selu", "Softmax", "LogSoftmax",
 }
 
-var errInexactCast = errors.New("the last bits of a function such as Gelu or Log can decide this cast, and ONNX Runtime's differ: " + prepareAdvice)
+// jumps lists those of a file in floats, other than casts, and the ArgMax that may end any classifier.
+var jumps = []string{"Floor", "Round", "Less", "Greater", "Equal", "LabelEncoder", "TreeEnsembleRegressor"}
 
-// checkCastInFloats follows inexact results through a file in floats, one node at a time. prepare has put guards in its own files.
-func (im *importer) checkCastInFloats(n *onnx.Node) {
+var errInexactJump = errors.New("the last bits of a function such as Gelu or Log can decide its result, and ONNX Runtime's differ: " + prepareAdvice)
+
+// checkJumpInFloats follows inexact results through a file in floats, one node at a time. prepare has put guards in its own files.
+func (im *importer) checkJumpInFloats(n *onnx.Node) {
 	for _, name := range n.Out {
 		y, ok := im.values[name].(*activation)
 		if !ok || im.graph.Prepared {
@@ -29,8 +32,9 @@ func (im *importer) checkCastInFloats(n *onnx.Node) {
 		follows := slices.ContainsFunc(n.In, func(x string) bool { return im.floats.inexact[x] })
 		// Unlike a table's root, a proved one may be rounded either way.
 		im.floats.inexact[name] = y.typ.IsFloat() && (follows || n.Op == "Sqrt" || slices.Contains(inexact, n.Op))
-		if (n.Op == "Cast" || n.Op == "CastLike") && !y.typ.IsFloat() && im.floats.inexact[n.In[0]] {
-			im.doubt(errInexactCast)
+		isTestOfNaN := n.Op == "Equal" && n.In[0] == n.In[1]
+		if follows && !isTestOfNaN && (slices.Contains(jumps, n.Op) || (n.Op == "Cast" || n.Op == "CastLike") && !y.typ.IsFloat() && im.floats.inexact[n.In[0]]) {
+			im.doubt(errInexactJump)
 		}
 	}
 }
@@ -45,7 +49,7 @@ func (im *importer) watchCastToBool(f *function, x *expr) {
 	node, apply := im.b.Name, f.apply
 	f.apply = func(x arguments) float64 {
 		if x[0] != 0 && math.Abs(x[0]) < almostZero {
-			im.doubtOf(node, errInexactCast)
+			im.doubtOf(node, errInexactJump)
 		}
 		return apply(x)
 	}

@@ -218,7 +218,7 @@ func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q
 	}
 	lists, errs := make([][]model.Step, len(examples)), make([]error, len(examples))
 	var pieces atomic.Int64
-	work := max(pieceWork*len(p.terms), 2*p.work())
+	work := max(pieceWork*len(p.terms), 2*im.workOf(p))
 	parallel.For(len(examples), func(c int) {
 		if work*int(pieces.Load()) <= im.budget.workLeft {
 			lists[c], errs[c] = p.steps(examples[c], im.b.Tensor(x).RangeOf(c, len(examples)), q, &pieces)

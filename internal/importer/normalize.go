@@ -51,7 +51,7 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	}
 	epsilon /= float64(c.scale) * float64(c.scale)
 	standardize := r.standardize
-	if r.areBytes(in[0]) && r.fitsFine(epsilon) {
+	if im.provesFinely(r, in[0]) && r.fitsFine(epsilon) {
 		standardize, im.version = r.fineStandardize, laterVersion
 	}
 	t, unit := standardize(n.Op == "LayerNormalization", epsilon)

@@ -30,9 +30,9 @@ func (c *codes) rows(axis int) rows {
 	return rows{&c.im.b, c.tensor(axes...), axes, slices.Index(axes, axis), int64(c.dims[axis])}
 }
 
-// areBytes reports whether the rows of v are dequantized bytes, which are worth a finer proof than wider codes are.
-func (r rows) areBytes(v value) bool {
-	return !isWide(v) && !v.(*activation).has(accumulated) && r.b.Range(r.x).Hull(tensor.Range{}).Len() <= 256
+// provesFinely reports whether the rows of v are dequantized bytes, which are worth a finer proof than wider codes are.
+func (im *importer) provesFinely(r rows, v value) bool {
+	return !im.graph.Earlier && !isWide(v) && !v.(*activation).has(accumulated) && r.b.Range(r.x).Hull(tensor.Range{}).Len() <= 256
 }
 
 // layout lists the long axes of the shape dims in the order that a leaf's own tensor has them, if it has one.

@@ -140,7 +140,7 @@ func (im *importer) provedSoftmax(x value, c *codes, axis int) (*expr, error) {
 	}
 	d := r.belowMax()
 	var z model.TensorID
-	if r.areBytes(x) && r.n <= longestFineRow {
+	if im.provesFinely(r, x) && r.n <= longestFineRow {
 		z, u = fineExponent(r, d, float64(c.scale))
 		im.version = laterVersion
 	} else {
@@ -165,7 +165,7 @@ func (im *importer) sumOfPowers(r rows, d model.TensorID, s, one float64) model.
 	if isTooLong {
 		im.doubt(fmt.Errorf("it is not last, and has too many values in a row to be accurate: %s, with no bits=", prepareAdvice))
 	}
-	if r.n <= longestPlainRow || isTooLong {
+	if r.n <= longestPlainRow || isTooLong || im.graph.Earlier {
 		return b.Sum(r.shape(), r.total(1, monotone(b, d, func(d int64) int64 { return round12(one * portable.Exp(-s*float64(d))) })))
 	}
 	if b.Range(d).Hi > mostRows {

@@ -86,7 +86,11 @@ func (n *node) readModel(r *http.Request) ([]byte, *model.Model, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := importer.ImportWithin(onnx, int(n.heapBytes/2)-len(onnx))
+	read := importer.ImportWithin
+	if r.URL.Query().Has(sealerapi.Known) && card.Importer == importer.Version {
+		read = importer.ImportEarlier
+	}
+	m, err := read(onnx, int(n.heapBytes/2)-len(onnx))
 	if errors.Is(err, importer.ErrNoRoom) {
 		enough := 2 * (len(onnx) + importer.MostKept(len(onnx)))
 		return nil, nil, fmt.Errorf("%w of %d MiB; give the sealers a GOMEMLIMIT of %dMiB", sealerapi.ErrTooLarge, n.heapBytes>>20, enough>>20+1)

@@ -18,6 +18,9 @@ import (
 // ImportPath is where a sealer takes an import, from a gateway only.
 const ImportPath = "/sealer/import"
 
+// Known is the query of an import whose version has been published before. Its file is read by the rules that its card names.
+const Known = "known"
+
 // RoomCall returns ErrTooLarge if a sealer can't import a file of so many bytes.
 var RoomCall = rpc.Method[int64, proverapi.None]{Path: "/sealer/room", Callers: []cluster.Role{cluster.Gateway}, MaxRequest: 16}
 
@@ -37,7 +40,11 @@ func FirstPart(r io.Reader) (*io.LimitedReader, error) {
 }
 
 // Import has a sealer compile an ONNX file, and check that it is the card's model. The caller must close the reply. If the
-// sealer stops before the end, reading it fails.
-func Import(ctx context.Context, dialer rpc.Dialer, to cluster.Peer, card []byte, onnx io.Reader) (io.ReadCloser, error) {
-	return rpc.Post(ctx, dialer, to, ImportPath, io.MultiReader(bytes.NewReader(Length(len(card))), bytes.NewReader(card), onnx))
+// sealer stops before the end, reading it fails. known says that the card's version has been published before.
+func Import(ctx context.Context, dialer rpc.Dialer, to cluster.Peer, card []byte, known bool, onnx io.Reader) (io.ReadCloser, error) {
+	path := ImportPath
+	if known {
+		path += "?" + Known
+	}
+	return rpc.Post(ctx, dialer, to, path, io.MultiReader(bytes.NewReader(Length(len(card))), bytes.NewReader(card), onnx))
 }

@@ -101,7 +101,7 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, s
 	case <-c.R.Context().Done():
 		return v, c.R.Context().Err()
 	}
-	u, err := h.importUpload(c.R, sealer)
+	u, err := h.importUpload(c.R, sealer, seen.catalog.Published[name])
 	if err != nil {
 		return v, err
 	}

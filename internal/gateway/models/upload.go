@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -61,8 +62,8 @@ func (u *upload) copyCompiled(to io.Writer) error {
 	return err
 }
 
-// importUpload reads the manifest, and passes the ONNX file on to a sealer.
-func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer) (*upload, error) {
+// importUpload reads the manifest, and passes the ONNX file on to a sealer. known has every version that its name has had.
+func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer, known []store.Digest) (*upload, error) {
 	form, err := r.MultipartReader()
 	if err != nil {
 		return nil, call.Unreadable(err)
@@ -82,7 +83,8 @@ func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer) (*upload, e
 	if part, err = nextPart(form, store.ONNXFile, limit.MaxModel); err != nil {
 		return nil, err
 	}
-	reply, err := sealerapi.Import(r.Context(), h.Dialer, sealer, u.manifest.Card().Bytes(), part)
+	card := u.manifest.Card()
+	reply, err := sealerapi.Import(r.Context(), h.Dialer, sealer, card.Bytes(), slices.Contains(known, store.Digest(card.Commitment())), part)
 	if own, ok := errors.AsType[*problem.Problem](err); ok {
 		return nil, own
 	} else if err != nil {

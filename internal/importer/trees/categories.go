@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// WithCategories is the importer's version for a model whose card has such lookups. Any other is as version 2 made it.
-const WithCategories = 3
+// LaterVersion is the importer's version for a model whose card has such lookups, or guards of its jumps. Any other is as version 2 made it.
+const LaterVersion = 3
 
 // A lookup compares a column of strings with some texts, which are given by their numbers.
 type lookup struct {
@@ -21,6 +21,9 @@ type lookup struct {
 // ownCategories returns a Find for each lookup of the columns that their input's vocabulary doesn't describe. Those lack
 // some of its strings. Or they have both an empty string and a "nan" or a "None", and only test for the former.
 func (im *importer) ownCategories() []*scalar {
+	if im.earlier {
+		return nil
+	}
 	byColumn := map[*scalar][][]float64{}
 	for _, l := range im.lookups {
 		byColumn[l.column] = append(byColumn[l.column], l.numbers)
