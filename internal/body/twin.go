@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,7 @@ type original struct{ Before, After []byte }
 
 // MakeTwin returns that of a segment of format 1, for a vault. It takes the card of its results, the records of its leaves, and each
 // request's position among those. The original also needs the keys of the unlisted tenants. The same arguments give the same bytes.
+// Whatever has no key any more is left empty, for store.Disposal.Thin to remove.
 func (b *Body) MakeTwin(
 	ring *keyring.Ring, generation uint32, card *receipt.Card, records [][]byte, positions map[store.Key]uint32, unlisted []string,
 ) (*store.Segment, error) {
@@ -31,6 +33,10 @@ func (b *Body) MakeTwin(
 	s := &store.Segment{Number: b.Number, Parent: b.Parent, Time: b.Time, Clock: b.Clock, Incarnation: b.Incarnation, Was: head.Hash}
 	s.Period = store.Period{Generation: generation, Time: max(1, ring.Period(b.Time).Time)}
 	period, err := ring.Outcomes(s.Period)
+	expired := errors.Is(err, store.ErrExpired)
+	if expired {
+		err = nil
+	}
 	if err := cmp.Or(b.Mismatch, err); err != nil {
 		return nil, err
 	}
@@ -50,16 +56,25 @@ func (b *Body) MakeTwin(
 		rows, _ := b.Rows(tenant) // which need no key
 		own, badRow := t.add(rows)
 		key, err := sectionKey(ring, tenant, period, s.Seed)
-		if err := cmp.Or(badRow, err); err != nil {
-			return nil, err
+		var section []byte
+		if badRow != nil || err != nil && !errors.Is(err, keyring.ErrErased) {
+			return nil, cmp.Or(badRow, err)
+		} else if err == nil && !expired {
+			section = key.Derive(forRows, nil).EncryptOnce(nil, codec.Marshal(own))
 		}
-		s.Sections = append(s.Sections, key.Derive(forRows, nil).EncryptOnce(nil, codec.Marshal(own)))
+		s.Sections = append(s.Sections, section)
+	}
+	if s.Root = s.Leaves().Root(); expired {
+		return s, nil
 	}
 	key, err := originalKey(ring, s, slices.Concat(b.Tenants, unlisted))
-	before, after, _ := bytes.Cut(data, t.payload.Seal)
-	t.payload.Original = key.EncryptOnce(nil, codec.Marshal(original{before, after}))
-	s.Payload, s.Root = codec.Marshal(t.payload), s.Leaves().Root()
-	return s, err
+	if before, after, _ := bytes.Cut(data, t.payload.Seal); err == nil {
+		t.payload.Original = key.EncryptOnce(nil, codec.Marshal(original{before, after}))
+	} else if !errors.Is(err, keyring.ErrErased) {
+		return nil, err
+	}
+	s.Payload = codec.Marshal(t.payload)
+	return s, nil
 }
 
 type twinning struct {

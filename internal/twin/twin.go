@@ -21,13 +21,14 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/body"
+	"github.com/sliceproof/sliceproof/internal/keyring"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/internal/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Make returns the twin of a segment of format 1, in a generation. It is the same each time.
+// Make returns the twin of a segment of format 1, in a generation. It is the same each time, and lacks what has been erased or has expired.
 func Make(ctx context.Context, keys *vault.Keys, generation uint32, old *store.Segment, cards translog.Cards) (*store.Segment, error) {
 	return makeTwin(ctx, keys, generation, old, cards, true)
 }
@@ -50,14 +51,29 @@ func makeTwin(ctx context.Context, keys *vault.Keys, generation uint32, old *sto
 	}
 	s, err := b.MakeTwin(ring, generation, card, records, positions, unlisted)
 	for i := 0; err == nil && i < len(s.Outcomes); i++ {
-		err = keys.Hide(ctx, &s.Outcomes[i])
+		o := &s.Outcomes[i]
+		if err = keys.Hide(ctx, o); errors.Is(err, keyring.ErrErased) { // so nobody will look for its ID
+			h := o.Header
+			o.Header = store.Header{Key: store.Key{Tenant: h.Key.Tenant, ID: string(o.Leaf[:])}, ModelName: h.ModelName, Model: h.Model}
+			o.Generation, err = 0, nil
+		}
 	}
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	data, _ := s.Encode()
+	if data, thinned := ring.Record().Disposal.Thin(data); thinned {
+		return store.ParseSegment(data)
+	}
+	return s, nil
 }
 
 // Overtake makes a twin decide none of the requests that another segment does. Release 0.1.0 gave those a second outcome,
 // if it ran on storage that had been migrated.
 func Overtake(ctx context.Context, stores store.Store, s *store.Segment) error {
+	if s.Expired() {
+		return nil
+	}
 	listed := s.Outcomes
 	s.Outcomes, s.Overtaken = nil, map[int]store.Outcome{}
 	for i, o := range listed {

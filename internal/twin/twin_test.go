@@ -2,6 +2,7 @@ package twin
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -48,6 +49,51 @@ func TestAnAuditorGetsNoOvertakenRowOfAnErasedTenant(t *testing.T) {
 				t.Errorf("with %q erased, the auditor gets %q", ring.Record().Disposal.Erased, d.Segment)
 			}
 		}
+	}
+}
+
+// Release 0.1.0 could write a segment after the migration, and release 0.2.0 then destroy some of its keys.
+func TestATwinLacksWhatHasNoKeyAnyMore(t *testing.T) {
+	when := time.Unix(1_700_000_000, 0).UTC()
+	for name, c := range map[string]struct {
+		ring         *keyring.Ring
+		acme, leaver error
+	}{
+		"erased":  {logtest.Ring.WithoutTenant("leaver"), nil, keyring.ErrErased},
+		"expired": {logtest.Ring.WithoutPeriods(when.UnixNano()+1, 0), store.ErrExpired, store.ErrExpired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := logtest.New()
+			h.Card = must(receipt.ParseCard(must(os.ReadFile("../../receipt/testdata/format-1/perceptron.card.json"))))
+			batch := receipt.Batch{Rows: 4, PaddingOutput: []byte{0}, Proof: []byte("seal"), Entries: []receipt.Entry{
+				{Tenant: "acme", ID: "a", Output: []byte{1}}, {Tenant: "leaver", ID: "secret-claim", Output: []byte{2}},
+			}}
+			var outcomes []store.Outcome
+			for row, e := range batch.Entries {
+				outcomes = append(outcomes, store.Outcome{Header: store.Header{Key: store.Key{Tenant: e.Tenant, ID: e.ID}, Model: h.Card.Commitment()}, Row: row})
+			}
+			h.Add(when, batch.Bytes(), outcomes...).Ring = c.ring
+			_, old := h.Segments[0].Encode()
+			keys, cards := vault.NewKeys(h, vault.NoMaster), translog.StoredCards(h)
+			s, err := Make(t.Context(), keys, 0, h.Segments[0], cards)
+			if err != nil {
+				t.Fatal(err)
+			}
+			data, head := s.Encode()
+			form := c.ring.Record().Disposal.FormOf(data)
+			if head != old || store.SegmentHash(data) != old.Hash || form != (store.Form{}) || len(s.Outcomes) != 2 || bytes.Contains(data, []byte("secret-claim")) {
+				t.Errorf("the twin has the form %+v, and is %q", form, data)
+			}
+			b := must(body.Open(s, c.ring))
+			for tenant, want := range map[string]error{"acme": c.acme, "leaver": c.leaver} {
+				if rows, err := b.Rows(tenant); !errors.Is(err, want) || want == nil && rows[0].Header.Key.ID != "a" {
+					t.Errorf("the rows of %s are %v: %v", tenant, rows, err)
+				}
+			}
+			if err := Check(t.Context(), keys, b, cards); !errors.Is(err, c.leaver) {
+				t.Error("an audit would say:", err)
+			}
+		})
 	}
 }
 

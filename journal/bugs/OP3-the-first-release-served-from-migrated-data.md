@@ -14,4 +14,7 @@ An ID that got a second outcome can have only one answer. It keeps the one that 
 
 **Test.** `TestAClusterOfTheFirstReleaseIsMigrated` starts each store with 0.1.0's own binary. `TestWhatTheFirstReleaseWroteAfterAMigrationIsRecovered` runs all three releases in turn.
 
-**Cost.** 0.2.0 refuses that entry too, so it must be deleted before a store goes back to that release. A second `store migrate` reads every later heading. It fails at a late segment whose tenant has since been erased, or whose time has expired, because no key is left for it.
+**Cost.** 0.2.0 refuses that entry too, so it must be deleted before a store goes back to that release. A second `store migrate` reads every later heading.
+
+**The rest.** The second migration failed for good at a late segment whose tenant had since been erased, or whose time had expired, because no key was left for it. Its twin now lacks those parts from the start, as it would once thinned.
+`TestATwinLacksWhatHasNoKeyAnyMore` shows that.
