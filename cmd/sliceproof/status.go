@@ -55,6 +55,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if s.Clock != "" {
 		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
 	}
+	if s.Keys != "" {
+		fmt.Fprintf(&text, "\nkeys       %s", s.Keys)
+	}
 	fmt.Fprintf(&text, "\nlatency    a target of %g s, and a deadline of %g s", s.TargetLatency, s.Deadline)
 	for _, w := range s.Waiting {
 		fmt.Fprintf(&text, "\nwaiting    %d for %s", w.Requests, w.For)

@@ -38,12 +38,30 @@ func NewKeys(keeper store.KeyringKeeper, masters Masters) *Keys {
 // Ring returns nil if there is none, since nothing has been encrypted yet. Once it has returned one it makes no call, until the
 // process loses that one's master key. So nothing is written in the old generation once a node has confirmed a replacement.
 func (k *Keys) Ring(ctx context.Context) (*keyring.Ring, error) {
-	return k.load(ctx, func(ring *keyring.Ring) error {
-		if !slices.Contains(k.masters(), ring.Master()) || k.Leased != nil && k.Leased().Revoked[retiredEntry(ring.Master())] {
-			return store.Unavailable(errors.New("the stored keyring is under a retired master key"))
-		}
+	return k.load(ctx, k.checkMaster)
+}
+
+// errRetired can last only after a restore that had not heard of the retirement.
+var errRetired = errors.New("the stored keyring is under a retired master key: run `sliceproof keys replace master-key`")
+
+func (k *Keys) checkMaster(ring *keyring.Ring) error {
+	if !slices.Contains(k.masters(), ring.Master()) || k.Leased != nil && k.Leased().Revoked[retiredEntry(ring.Master())] {
+		return fmt.Errorf("%w: %w", store.ErrUnavailable, errRetired)
+	}
+	return nil
+}
+
+// CheckNotRetired fails if Ring does for that reason. It makes a call only if the known ring is under such a key.
+func (k *Keys) CheckNotRetired(ctx context.Context) error {
+	if k.known() == nil {
 		return nil
-	})
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err := k.Ring(ctx); errors.Is(err, errRetired) {
+		return errRetired
+	}
+	return nil
 }
 
 // StoredRing is Ring for a caller that must not miss an erasure. It always asks the stores, and needs their quorum.

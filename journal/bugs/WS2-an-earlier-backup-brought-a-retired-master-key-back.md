@@ -11,3 +11,5 @@
 **Test.** `TestAnOldFolderBringsNoRetiredMasterKeyBack`, in `test/storage`.
 
 **Cost.** A restore waits up to 4 s for a silent store. If only another host knows of the retirement, the restore succeeds, and the gateways refuse to use the key until it is replaced again.
+
+**The rest.** `status` and `/readyz` said meanwhile that the cluster was ready. They no longer do, and `status` names the command. `TestAClusterThatIsRestoredUnderARetiredMasterKeyIsNotReady` shows that.

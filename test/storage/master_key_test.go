@@ -4,8 +4,10 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -131,6 +133,41 @@ func TestAnOldFolderBringsNoRetiredMasterKeyBack(t *testing.T) {
 			e.Refused(t, "must read nothing later", "restore earlier --dir cluster --accept-loss")
 		})
 	}
+}
+
+func TestAClusterThatIsRestoredUnderARetiredMasterKeyIsNotReady(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.fill(t)
+	e.Run(t, 0, nil, "backup --dir cluster --out earlier")
+	e2e.Check(t, e.Close())
+	e2e.Check(t, exec.Command("cp", "-a", e.Path("cluster"), e.Path("copy")).Run())
+	e.StartAll(t)
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster")
+	e2e.Check(t, e.Close())
+
+	// Only the gateways' hosts still know of that.
+	e2e.Check(t, cmp.Or(os.Rename(e.Path("cluster"), e.Path("hosts")), os.Rename(e.Path("copy"), e.Path("cluster"))))
+	restore := e.Command(t.Context(), "restore earlier --dir cluster --accept-loss")
+	restore.Env = append(restore.Env, "XDG_CONFIG_HOME="+t.TempDir(), "HOME="+t.TempDir())
+	if said, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	for _, gateway := range e.Nodes(cluster.Gateway) {
+		e2e.Check(t, cmp.Or(os.RemoveAll(gateway.Data), os.Rename(e.Path("hosts/"+gateway.Name+"/data"), gateway.Data)))
+	}
+	e.StartAll(t)
+	e2e.Eventually(t, func() bool {
+		code, _ := e.Call(e.Layout.Tenants["insurer-01"], "GET", e.Layout.Gateways[0]+"/v1/requests/claim-0", "")
+		return code == 503
+	})
+	e2e.Eventually(t, func() bool {
+		status := e.AwaitProvers(t, 3)
+		return !status.Ready && strings.Contains(status.Keys, "keys replace master-key")
+	})
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster")
+	e2e.Eventually(t, func() bool { return e.AwaitProvers(t, 3).Ready })
+	e.answer(t, "insurer-01", 200, "GET", "requests/claim-0", "")
 }
 
 func TestAGoOnFailsIfTheFolderHasGoneBackPastAMasterKeyWithTheStores(t *testing.T) {

@@ -40,6 +40,8 @@ type Config struct {
 	Clock       *wallclock.Clock
 	// MayAnswer reports whether the gateway has a lease, and a key for the log.
 	MayAnswer func() bool
+	// CheckKeys is vault.Keys.CheckNotRetired.
+	CheckKeys func(context.Context) error
 	// Outcomes says whether a lost segment holds up the retention.
 	Outcomes *retention.Probe
 	// Activity returns this gateway's recent submissions, in steps counted back from now.
@@ -62,7 +64,7 @@ func New(config Config) *Handler {
 
 // Ready reports whether a request could be accepted and proved. Unlike Status, it waits for no store that a majority can do without.
 func (h *Handler) Ready(ctx context.Context) bool {
-	if _, err := h.Clock.Now(ctx); err != nil || !h.mayWork(h.Scheduler.Status()) {
+	if _, err := h.Clock.Now(ctx); err != nil || !h.mayWork(h.Scheduler.Status()) || h.CheckKeys(ctx) != nil {
 		return false
 	}
 	ready, _ := h.ready.Fresh(ctx)
@@ -147,7 +149,10 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 	if _, err := h.Clock.Now(ctx); err != nil {
 		s.Clock = err.Error()
 	}
-	s.Ready = health.Ready && s.Clock == "" && h.mayWork(network)
+	if err := h.CheckKeys(ctx); err != nil {
+		s.Keys = err.Error()
+	}
+	s.Ready = health.Ready && s.Clock == "" && s.Keys == "" && h.mayWork(network)
 	for _, st := range health.Stores {
 		s.Redundant = s.Redundant && !st.LostModel
 		s.Stores = append(s.Stores, api.Store{
