@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,7 +44,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	answered, scope := false, archive.Scope{From: c.From.start, AllPacks: c.AllPacks}
 	if c.Dir != "" {
 		var err error
-		if operator, err = loadAdmin(c.Dir); err != nil {
+		if operator, err = c.whoAsks(); err != nil {
 			return err
 		}
 		if operator.External != nil && len(c.Data) == 0 {
@@ -93,7 +95,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		} else if err != nil {
 			return err
 		}
-		if locked := checkKeys(f, operator); locked && answered && !history.Is(data) {
+		if locked := checkKeys(f, operator); locked && answered && operator.Role == cluster.Admin && !history.Is(data) {
 			return errLockedStorage
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
@@ -129,6 +131,18 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
 	return nil
+}
+
+// whoAsks returns the operator's configuration or, on a store's host, that store's.
+func (c *fsckCmd) whoAsks() (*cluster.Config, error) {
+	if _, err := os.Stat(filepath.Join(c.Dir, string(cluster.Admin))); errors.Is(err, fs.ErrNotExist) && len(c.Stores) > 0 {
+		stores, err := deploy.Stores(c.Dir, c.Stores)
+		if err != nil {
+			return nil, usageError(err)
+		}
+		return stores[0], nil
+	}
+	return loadAdmin(c.Dir)
 }
 
 var errLockedStorage = errors.New("the stored keys are not under this folder's master key. Either the folder is an old copy, " +

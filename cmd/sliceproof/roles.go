@@ -51,6 +51,9 @@ func (c *addNodeCmd) Run(ctx context.Context, con *console) error {
 	if _, err := loadLayout(c.Dir); err != nil {
 		return err
 	}
+	if err := deploy.UseThisProgram(c.Dir); err != nil {
+		return err
+	}
 	n, unchecked, err := access.AddNode(ctx, c.Dir, c.role, deploy.Place{Host: c.Host, Port: c.Port, Zone: c.Zone})
 	if err != nil {
 		return err

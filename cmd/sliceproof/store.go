@@ -50,6 +50,9 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if err := admin.CheckReplaceable(ctx, operator, c.Name); err != nil {
 		return err
 	}
+	if err := deploy.UseThisProgram(c.Dir); err != nil {
+		return err
+	}
 	n, untold, err := deploy.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -176,22 +175,4 @@ func addRoles(_ context.Context, m *migration) error {
 	return nil
 }
 
-// useThisProgram has the nodes on loopback started with this release. Where the program is on other hosts is the operator's to say.
-func useThisProgram(_ context.Context, m *migration) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	program, err := os.Stat(self)
-	if err != nil {
-		return err
-	}
-	return deploy.Edit(m.dir, func(l *deploy.Layout) error {
-		for _, n := range l.Nodes {
-			if named, _ := os.Stat(n.Argv[0]); n.OnLoopback() && !os.SameFile(named, program) {
-				n.Argv[0] = self
-			}
-		}
-		return nil
-	})
-}
+func useThisProgram(_ context.Context, m *migration) error { return deploy.UseThisProgram(m.dir) }

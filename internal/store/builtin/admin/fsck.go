@@ -129,6 +129,13 @@ func Lacking(ctx context.Context, config *cluster.Config) ([]string, error) {
 	}
 	defer credentials.Close()
 	stores := NewRunning(config, credentials)
+	if config.Role == cluster.Store { // whose calls must name its incarnation
+		record, err := incarnation.Load(config.Data)
+		if err != nil {
+			return nil, err
+		}
+		stores.client.DialWith(incarnation.Dialer{Dialer: credentials, Current: func() incarnation.Record { return record }})
+	}
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	catalog, err := stores.client.Catalog(asking)
