@@ -9,6 +9,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -21,6 +23,7 @@ type Ledger interface {
 // Blobs are the built-in stores' archives, a bucket, or a backup's folder.
 type Blobs interface {
 	// Get returns a blob that a ledger names. If it fails with ErrUnavailable, the blob may yet be sound.
+	// The error for a segment may be a LostBody.
 	Get(ctx context.Context, blob Blob) ([]byte, error)
 }
 
@@ -134,7 +137,14 @@ func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (
 	}
 	for number := other.Head.Number + 1; number <= c.Head.Number && len(open) > 0; number++ {
 		data, err := blobs.Get(ctx, Blob{Number: number})
-		if err != nil {
+		if lost, ok := errors.AsType[*LostBody](err); ok {
+			remains, err := lost.Read(ctx)
+			if err != nil {
+				return false, err
+			}
+			maps.DeleteFunc(open, func(h Header, _ bool) bool { return slices.Contains(remains.Keys, h.Key) })
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		segment, err := ParseSegment(data)
@@ -167,7 +177,9 @@ func (c *Contents) Extends(ctx context.Context, blobs Blobs, head Head) (bool, e
 	}
 	// The next segment is the more recent, and so the less likely to need the cold bucket.
 	data, err := blobs.Get(ctx, Blob{Number: head.Number + 1})
-	if err != nil {
+	if lost, ok := errors.AsType[*LostBody](err); ok {
+		return lost.Heading.Parent == head.Hash, nil
+	} else if err != nil {
 		return false, err
 	}
 	parent, err := ParseParent(data)

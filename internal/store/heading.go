@@ -33,6 +33,16 @@ func (h Heading) Twin() bool {
 	return !h.Format1 && h.Hash != HeaderHash(append([]byte{segmentFormat}, codec.Marshal(h.SegmentHeader)...))
 }
 
+// Encode returns the bytes before the segment's body. It is not for format 1.
+func (h Heading) Encode() []byte {
+	var was Digest
+	if h.Twin() {
+		was = h.Hash
+	}
+	data, _ := h.encode(was)
+	return data
+}
+
 // ParseHeading takes a segment's bytes, or just those before its body. It does not check the body.
 func ParseHeading(data []byte) (Heading, error) {
 	h, body, err := CutHeader(data)

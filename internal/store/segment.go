@@ -123,13 +123,18 @@ func (s *Segment) Header(body Digest) ([]byte, Head) {
 		s.Number, s.Parent, s.Time, s.Clock, s.Incarnation, s.Seal, s.Root, s.LeafCount(), s.Period, s.Expiry,
 		body, slices.Sorted(maps.Keys(s.Overtaken)),
 	}
+	return h.encode(s.Was)
+}
+
+// encode takes a Segment's Was.
+func (h SegmentHeader) encode(was Digest) ([]byte, Head) {
 	data := append([]byte{segmentFormat}, codec.Marshal(h)...)
-	if s.Twin() {
+	if was != (Digest{}) {
 		mask := sha256.Sum256(data)
-		subtle.XORBytes(mask[:], mask[:], s.Was[:])
+		subtle.XORBytes(mask[:], mask[:], was[:])
 		data = slices.Concat([]byte{twinFormat}, mask[:], data)
 	}
-	return data, Head{s.Number, HeaderHash(data)}
+	return data, Head{h.Number, HeaderHash(data)}
 }
 
 func isTwin(data []byte) bool {

@@ -1,17 +1,22 @@
-# UO8. One lost segment stops every later backup
+# UO8. One lost segment stopped every later backup
 
-An independent test of the operator's tools found it. **It is open.**
+An independent test of the operator's tools found it.
 
-**How it shows.** The bucket loses a segment's body that no backup has. Every backup then fails at that segment, so no later result can be backed up, even once the lost ones have expired.
+**How it showed.** The bucket lost a segment's body that no backup had. Every backup then failed at that segment, so no later result could be backed up, even once the lost ones had expired.
 
 **Cause.** A backup is a chain of whole segments. An expiry replaces a body's names and rows by their hashes, but its first part, the list of the outcomes, stays for good. The header's hash of the body covers that list and those hashes.
-
-**Options.** We have weighed these by reading the code, and have built none.
 
 | Option | Obstacle |
 |---|---|
 | Make the expired form from the header, or from the database | It needs the list and the hash of each deleted part, which only the lost body had |
 | Leave the segment out | A store's index stops at a gap, so the restored cluster would accept nothing |
-| Keep the header alone, as a new form of segment | This is the way, since the chain needs only headers. But it is a new stored format. Both kinds of storage, the packs, the usage, `fsck` and `audit` read the list, and 0.2.0 would take such a segment for damage. For results that have not expired, it also needs a command by which the operator gives them up |
+| Keep the header alone, as a new form of segment | Every reader of segments would have to know it, and the lost results' IDs would be free again |
 
-**Test.** `TestABackupNeedsNoBodyWhoseResultsHaveExpired` is expected to fail.
+**Fix.** A backup takes what the ledger still has: the heading, the IDs and the counts. It keeps those as a stub, which the cold tier already makes of them. A restore gives either kind of storage just that,
+so the new cluster is as the old one was, and no gateway or audit meets anything new. The IDs stay spent, and their reads get 503.
+Until the segment expires, `backup` writes all else and exits 1, `fsck` names it, and `restore` needs `--accept-loss`. Each update asks for the body again.
+
+**Test.** `TestABackupNeedsNoBodyWhoseResultsHaveExpired`, `TestABackupGoesOnPastALostBody`, `TestColdTier`'s "a backup goes on past a lost pack", and on real processes `TestAClusterOutlivesItsLostSegments`.
+
+**Cost.** On PostgreSQL each such segment takes one scan of the index, and the counts of one that had been thinned are not restored. A lost header still stops the backup there.
+Release 0.2.0 can't read such a backup. A cluster that is restored from it is not `redundant`: on the built-in stores until the segment expires, and on PostgreSQL from its first read on.

@@ -11,7 +11,7 @@
 
 On PostgreSQL the stand-in had never worked: the first read kept trying until its time was up. So a real loss stopped all deletion there, with no way out. Such a read now returns at the bucket's first denial.
 
-**Test.** `TestNoOutcomeAgesWhileABucketDeniesItsOnlySegment`, `TestOutcomesAgeAgainOnceALossIsGivenUp`, and on real processes `TestALostSegmentHoldsUpTheRetentionUntilAGoOn`.
+**Test.** `TestNoOutcomeAgesWhileABucketDeniesItsOnlySegment`, `TestOutcomesAgeAgainOnceALossIsGivenUp`, and on real processes `TestAClusterOutlivesItsLostSegments`.
 One case of `TestNoOutcomeAgesWhileItsBucketIsDown` demanded that a denied result be deleted. It now demands the opposite.
 
 **Cost.** After a real loss, all outcomes are kept too long by the time that the operator takes. A denial of later segments alone still counts as time on offer, until they are the oldest.

@@ -38,13 +38,14 @@ func startWithLostSegments(t *testing.T, kind string) (e encrypted) {
 	return e
 }
 
-func TestALostSegmentHoldsUpTheRetentionUntilAGoOn(t *testing.T) {
+func TestAClusterOutlivesItsLostSegments(t *testing.T) {
 	t.Parallel()
 	const retention = 2 * time.Second
 	for _, kind := range []string{"cold", "external"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			e := startWithLostSegments(t, kind)
+			e.Refused(t, "the backup is written", "backup --dir cluster --out backup")
 			setRetention(t, retention, e.keepers()...)
 			for _, node := range e.keepers() {
 				e2e.Check(t, cmp.Or(e.Kill(node.Name), e.Start(node.Name)))
@@ -56,6 +57,16 @@ func TestALostSegmentHoldsUpTheRetentionUntilAGoOn(t *testing.T) {
 			e.Run(t, 0, nil, "store go-on --dir cluster --accept-loss")
 			e.until(t, "GET", "requests/claim-0", "", 404)
 			e.until(t, "GET", "requests/claim-1", "", 404)
+
+			e2e.Eventually(t, func() bool { return e.Command(t.Context(), "backup --dir cluster --out backup").Run() == nil })
+			e.Run(t, 0, nil, "fsck backup")
+			e2e.Check(t, e.Close())
+			e.Network = successor(t, e.Network, "new", "--stores 3")
+			e.Run(t, 0, nil, "restore backup --dir new --accept-loss")
+			e.StartAll(t)
+			e.answer(t, "insurer-01", 200, "PUT", "requests/claim-0?wait=60", e.body(0))
+			e.answer(t, "insurer-01", 200, "GET", "requests/claim-0/inclusion", "")
+			e.Run(t, 0, nil, "fsck --dir new")
 		})
 	}
 }

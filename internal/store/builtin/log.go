@@ -53,6 +53,13 @@ func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, err
 	return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
 }
 
+// RemainsCall is for a segment whose pack is lost. Release 0.2.0 does not know it.
+var RemainsCall = call[uint64, store.Remains]("remains", 16, store.MaxSegment)
+
+func (c *Client) Remains(ctx context.Context, number uint64) (store.Remains, error) {
+	return value(ask(ctx, c, RemainsCall, &number, c.readPatience()))
+}
+
 func (c *Client) Headings(ctx context.Context, first uint64, count int) ([]store.Heading, error) {
 	return value(ask(ctx, c, HeadingsCall, &HeadingsQuery{first, count}, c.readPatience()))
 }

@@ -191,6 +191,9 @@ func readCached(into *map[store.ModelKey][]byte) read {
 func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error) {
 	if blob.Number > 0 {
 		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readNumbered(ctx, blob.Number); return err })
+		if err != nil && !errors.Is(err, store.ErrUnavailable) {
+			err = r.store.whatRemains(ctx, blob.Number, err)
+		}
 		return data, err
 	}
 	part, known := r.parts[blob.Hash]

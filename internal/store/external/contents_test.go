@@ -6,18 +6,19 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
@@ -114,7 +115,6 @@ func TestABackupFailsWithoutAVersionsWeights(t *testing.T) {
 
 func TestABackupNeedsNoBodyWhoseResultsHaveExpired(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "UO8")
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
 	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
@@ -125,5 +125,44 @@ func TestABackupNeedsNoBodyWhoseResultsHaveExpired(t *testing.T) {
 	lose(t, config, blobs.BodyName(store.BodyHash(must(f.Body()))))
 	if _, err := backUp(t, s, t.TempDir()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestABackupGoesOnPastALostBody(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	must(s.Finish(ctx, acceptIn(t, s, v, 1, 10)))
+	lost := acceptIn(t, s, v, 2, 10)
+	must(backUp(t, s, dir))
+	must(s.Finish(ctx, lost))
+	must(s.Finish(ctx, acceptIn(t, s, v, 3, 10)))
+	body := must(lost.Body())
+	lose(t, config, blobs.BodyName(store.BodyHash(body)))
+	for range 2 {
+		if _, err := backUp(t, s, dir); err == nil || !strings.Contains(err.Error(), "the backup is written") || !strings.Contains(err.Error(), "segment 2,") {
+			t.Fatal(err)
+		}
+	}
+	if f := must(history.Fsck(ctx, dir, time.Time{})); len(f.Problems) != 1 || f.Results != 3 {
+		t.Errorf("fsck found %+v", f)
+	}
+	restored, m := found(t, shared.Primary), must(history.Open(dir))
+	if err := m.Restore(ctx, restored.Cluster, external.Loader{Store: open(t, restored)}, false); err == nil {
+		t.Error("a restore hid the loss")
+	}
+	check(m.Restore(ctx, restored.Cluster, external.Loader{Store: open(t, restored)}, true))
+	other, all := open(t, restored), store.UsageQuery{To: 1 << 30}
+	if stateOf(t, other, 2) != store.Decided || !reflect.DeepEqual(must(other.Usage(ctx, all)), must(s.Usage(ctx, all))) ||
+		!reflect.DeepEqual(must(other.Headings(ctx, 1, 3)), must(s.Headings(ctx, 1, 3))) {
+		t.Error("the restored cluster lacks more than the body")
+	}
+	must(other.Segment(ctx, 3))
+
+	check(bucketOf(config).Put(ctx, blobs.BodyName(store.BodyHash(body)), body))
+	must(backUp(t, s, dir))
+	if f := must(history.Fsck(ctx, dir, time.Time{})); len(f.Problems) > 0 || len(durable.Glob(dir, "archive/stubs/*/*")) > 0 {
+		t.Errorf("once the body is back, fsck finds %+v", f)
 	}
 }

@@ -210,7 +210,9 @@ func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head
 // loadSegment undoes nothing that the keyring says has been done to the bucket's copy: its encryption, an erasure or an expiry.
 func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64, begun []store.JobStatus) error {
 	data, err := from.Get(ctx, store.Blob{Number: number})
-	if err != nil {
+	if lost, ok := errors.AsType[*store.LostBody](err); ok {
+		return r.loadRemains(ctx, lost, begun)
+	} else if err != nil {
 		return err
 	}
 	head := store.BlobOf(number, data)

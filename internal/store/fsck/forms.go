@@ -15,6 +15,8 @@ type Forms struct {
 	erased               map[string]uint64 // by the tenant whose rows it lacks
 	before               int64             // what the expired one needs of a store.Disposal
 	generations          map[uint32]uint64 // by the keys that it needs
+	// lost is the last that has only its store.Remains.
+	lost store.SegmentHeader
 }
 
 // Add takes a segment's heading, and what store.Deleted says of it.
@@ -38,6 +40,21 @@ func (f *Forms) Add(h store.Heading, deleted store.Disposal) {
 	}
 }
 
+// AddLost takes the heading of a segment that has only its store.Remains.
+func (f *Forms) AddLost(h store.Heading) {
+	if h.Number > f.lost.Number {
+		f.lost = h.SegmentHeader
+	}
+}
+
+// Lost says which segment's body is missing, unless all such have expired.
+func (f *Forms) Lost(ring store.Keyring) string {
+	if f.lost.Number == 0 || ring.Disposal.Expires(f.lost) {
+		return ""
+	}
+	return fmt.Sprintf("segment %d, and perhaps earlier ones, were lost by a bucket before they were backed up", f.lost.Number)
+}
+
 // Misfits says why a cluster with some keyring could not use the segments.
 func (f *Forms) Misfits(ring store.Keyring) (problems []string) {
 	if f.twin > 0 && ring.IsNone() {
@@ -51,6 +68,9 @@ func (f *Forms) Misfits(ring store.Keyring) (problems []string) {
 
 // Losses says what the segments lack, though some keyring can read it. It names one segment for each cause.
 func (f *Forms) Losses(ring store.Keyring) (problems []string) {
+	if lost := f.Lost(ring); lost != "" {
+		problems = append(problems, lost)
+	}
 	if f.before > ring.Disposal.Before {
 		problems = append(problems, fmt.Sprintf("segment %d, and perhaps earlier ones, have been emptied, though they have not expired", f.expired))
 	}

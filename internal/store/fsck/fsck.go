@@ -93,6 +93,8 @@ func (f *Findings) SkipUntil(ctx context.Context, log store.Headings, from time.
 type Unread struct {
 	store.Heading
 	Usage []store.Usage
+	// Lost says that it is in no pack.
+	Lost bool
 }
 
 func (*Unread) Error() string { return "its body was not read" }
@@ -164,7 +166,11 @@ func addDecisions(to *twice.Sorter, segment *store.Segment) (err error) {
 func (f *Findings) read(ctx context.Context, blobs store.Blobs, want store.Blob) (_ *store.Segment, heading store.Heading, _ error) {
 	data, err := blobs.Get(ctx, want)
 	if unread, passed := errors.AsType[*Unread](err); passed {
-		f.Unread++
+		if unread.Lost {
+			f.Forms.AddLost(unread.Heading)
+		} else {
+			f.Unread++
+		}
 		f.count(unread.Usage)
 		return nil, unread.Heading, nil
 	} else if err != nil {

@@ -57,7 +57,7 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	var m *Manifest
 	var losses []string
 	for range 5 {
-		if m, err = takeState(ctx, previous, from); err != nil {
+		if m, err = takeState(ctx, previous, from, copied.Lost); err != nil {
 			return nil, err
 		}
 		err = copied.Extend(ctx, m.Inventory)
@@ -105,8 +105,9 @@ func statesIn(dir string) []string {
 	return durable.Glob(dir, "state-"+strings.Repeat("[0-9a-f]", 2*sha256.Size))
 }
 
-// takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them.
-func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest, error) {
+// takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them. It leaves out
+// the files that have lost a blob, unless the previous ones have them.
+func takeState(ctx context.Context, previous *Manifest, from Storage, lost []store.Digest) (*Manifest, error) {
 	m := &Manifest{Version: version, Time: time.Now().UTC(), dir: previous.dir}
 	partial := filepath.Join(m.dir, "state-partial")
 	if _, err := readState(partial, false); unreadable(err) {
@@ -131,8 +132,13 @@ func takeState(ctx context.Context, previous *Manifest, from Storage) (*Manifest
 	} else if !keeps {
 		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
 	}
+	listed := len(c.Files)
+	c.Files = slices.DeleteFunc(c.Files, func(f store.FileBlobs) bool {
+		return slices.ContainsFunc(f.Blobs, func(blob store.Digest) bool { return slices.Contains(lost, blob) }) &&
+			!slices.ContainsFunc(previous.Inventory.Files, func(had store.FileBlobs) bool { return had.File == f.File })
+	})
 	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
-	m.Inventory, m.lacksFile = archive.InventoryOf(c), lacking != nil || lacksCard(c)
+	m.Inventory, m.lacksFile = archive.InventoryOf(c), lacking != nil || lacksCard(c) || len(c.Files) < listed
 	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err

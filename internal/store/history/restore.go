@@ -21,6 +21,9 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 	if len(findings.Problems) > 0 {
 		return fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
 	}
+	if lost := findings.Forms.Lost(m.Inventory.Keyring); lost != "" && !acceptLoss {
+		return fmt.Errorf("%s: if the bucket has them again, update the backup, or else add --accept-loss", lost)
+	}
 	c, err := m.Contents(true)
 	if err != nil {
 		return err

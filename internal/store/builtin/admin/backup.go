@@ -73,10 +73,18 @@ func (r Running) contentsOf(ctx context.Context, peer cluster.Peer) (*store.Cont
 func (r Running) Get(ctx context.Context, item store.Blob) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if item.Number == 0 {
+	if item.Number == 0 && r.client.HasLost(ctx, item.Hash) {
+		return nil, &rpc.Error{Code: store.MissingCode, Message: "no store has it"}
+	} else if item.Number == 0 {
 		return r.client.Blob(ctx, item.Hash)
 	}
-	return r.client.EncodedSegment(ctx, item.Number)
+	data, err := r.client.EncodedSegment(ctx, item.Number)
+	if errors.Is(err, store.ErrColdLost) {
+		if remains, unread := r.client.Remains(ctx, item.Number); unread == nil {
+			return nil, remains.Lost(err)
+		}
+	}
+	return data, err
 }
 
 // CheckGatewaysOff succeeds only if each gateway's host says that it is not running, since one that is silent may be cut off.

@@ -205,15 +205,16 @@ func (c *checker) read(ctx context.Context, item Item) (_ []byte, err error) {
 	if c.expired = max(c.expired, c.last.Expiry.Segment); c.last.stub == nil || ctx.Err() != nil {
 		return c.dir.orTwin(item.Number, c.last.data, c.keyring), cmp.Or(ctx.Err(), err)
 	}
-	c.Cold++
-	if data := c.checkPack(ctx, c.last.stub); data != nil {
+	if c.last.stub.Lost {
+		c.onDisk.AddLost(c.last.Heading)
+	} else if data := c.checkPack(ctx, c.last.stub); data != nil {
 		return data, nil
 	}
 	e, err := c.last.entries()
 	if err == nil {
 		err = c.checkIndex(c.last.Head(), e)
 	}
-	return nil, cmp.Or[error](err, &fsck.Unread{Heading: c.last.Heading, Usage: e.Usage})
+	return nil, cmp.Or[error](err, &fsck.Unread{Heading: c.last.Heading, Usage: e.Usage, Lost: c.last.stub.Lost})
 }
 
 func (c *checker) checkEntries(s *store.Segment, head store.Head) error {

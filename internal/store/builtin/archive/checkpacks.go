@@ -20,7 +20,7 @@ type packs struct {
 
 // checkPack reports each lost pack once. It returns the stub's segment if that has been read.
 func (c *checker) checkPack(ctx context.Context, s *Stub) []byte {
-	if s.Pack != c.current {
+	if c.Cold++; s.Pack != c.current {
 		c.current, c.segments = s.Pack, nil
 		if c.outage == nil {
 			c.outage = c.Note(fmt.Sprintf("segments %d to %d", s.Pack.First, s.Number), noVerdict(c.findPack(ctx)))

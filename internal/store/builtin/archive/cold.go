@@ -26,6 +26,8 @@ var (
 // Probe finds out when it is back.
 func (a *Archive) readCold(ctx context.Context, s *Stub) (data []byte, err error) {
 	switch {
+	case a.tier == nil && s.Lost:
+		err = s.errLost()
 	case a.tier == nil:
 		err = errNoTier
 	case a.tier.Silent():
@@ -110,6 +112,8 @@ func (t *troubles) noteRead(ctx context.Context, s *Stub, err error) {
 		if t.reading = nil; t.lost[s.Pack].segment == s.Number { // a damaged pack may still give its other segments
 			delete(t.lost, s.Pack)
 		}
+	case errors.Is(err, store.ErrColdLost) && s.isSpent():
+		t.reading = nil
 	case errors.Is(err, store.ErrColdLost):
 		t.reading, t.lost[s.Pack] = nil, loss{s.Number, err}
 	case ctx.Err() == nil:

@@ -46,6 +46,9 @@ type Copy struct {
 	// Forms are those of the segments that Extend has left in the folder.
 	Forms fsck.Forms
 
+	// Lost are the models' blobs that Extend has found the source to lack.
+	Lost []store.Digest
+
 	// Extend has read the segments up to whole, and judged them by a disposal.
 	whole          store.Head
 	disposal       store.Disposal
@@ -64,10 +67,17 @@ func (c *Copy) Extend(ctx context.Context, want Inventory) error {
 			return fmt.Errorf("%w: %w", ErrNoPiece, err)
 		}
 	}
+	var lacking error
 	for _, hash := range want.Blobs() {
-		if err := copyBlob(ctx, f.blob(hash), hash, from); err != nil {
-			return fmt.Errorf("%w: model %w", ErrNoPiece, err)
+		err := copyBlob(ctx, f.blob(hash), hash, from)
+		if lacking = cmp.Or(lacking, err); errors.Is(err, ErrMissing) {
+			c.Lost = append(c.Lost, hash)
+		} else if err != nil {
+			break
 		}
+	}
+	if lacking != nil {
+		return fmt.Errorf("%w: model %w", ErrNoPiece, lacking)
 	}
 	if err := c.copyLog(ctx, want.Head, want.Keyring.Disposal); err != nil {
 		return err
@@ -100,7 +110,11 @@ func (c *Copy) Finish(ctx context.Context) (err error) {
 		}
 	}
 	for i := 0; i < len(c.tooFull) && err == nil; i++ {
-		err = cmp.Or(f.thinFile(c.disposal, c.tooFull[i], f.writeSegment), ctx.Err())
+		if k, _ := f.walk().read(c.tooFull[i].Number); k.stub != nil {
+			err = f.spend(k)
+		} else {
+			err = cmp.Or(f.thinFile(c.disposal, c.tooFull[i], f.writeSegment), ctx.Err())
+		}
 	}
 	return cmp.Or(err, os.RemoveAll(string(f.waitingTwins())))
 }
@@ -151,7 +165,12 @@ func (c *Copy) copyLog(ctx context.Context, want store.Head, d store.Disposal) e
 			if s.waits {
 				c.plain = append(c.plain, c.whole)
 			}
-			c.Forms.Add(s.Heading, s.deleted)
+			if c.Forms.Add(s.Heading, s.deleted); s.lost != nil {
+				c.Forms.AddLost(s.Heading)
+			}
+		}
+		if err := folder(c.Dir).fileLosses(segments); err != nil {
+			return err
 		}
 		if c.whole.Number > c.Last.Number {
 			c.Last = c.whole
@@ -171,6 +190,30 @@ type copied struct {
 	deleted store.Disposal
 	tooFull bool
 	waits   bool // among the waitingTwins
+	// lost is its stub, if it has no body. changed says that the folder has yet to gain or lose that.
+	lost    *Stub
+	changed bool
+}
+
+// fileLosses takes some segments of one hundred.
+func (f folder) fileLosses(segments []copied) (err error) {
+	var lost []Stub
+	found := map[uint64]bool{}
+	for _, s := range segments {
+		if s.changed && s.lost != nil {
+			lost = append(lost, *s.lost)
+		} else if s.changed {
+			found[s.Number] = true
+		}
+	}
+	if first := segments[0].Number; len(lost) > 0 {
+		old, _ := f.stubs(first) // a damaged file's segments have all been asked for again
+		err = f.saveStubs(old, lost)
+	}
+	if len(found) > 0 && err == nil {
+		err = f.dropStubs(segments[0].Number, func(s Stub) bool { return found[s.Number] })
+	}
+	return err
 }
 
 func (c *Copy) copySegment(ctx context.Context, number uint64, d store.Disposal) (none copied, _ error) {
@@ -182,12 +225,18 @@ func (c *Copy) copySegment(ctx context.Context, number uint64, d store.Disposal)
 	if number <= c.Last.Number {
 		had, _ = f.walk().read(number)
 	}
-	old := copied{had.Heading, had.deleted(), had.tooFull(d), d.Stale(had.data)}
-	if had.Number > 0 && !old.waits && d.Covers(old.deleted) {
+	old := copied{Heading: had.Heading, deleted: had.deleted(), tooFull: had.tooFull(d), waits: d.Stale(had.data), lost: had.stub}
+	if had.data != nil && !old.waits && d.Covers(old.deleted) {
 		return old, nil
 	}
 	var h store.Heading
 	data, err := c.From(ctx, Item{Number: number})
+	switch lost, isLost := errors.AsType[*store.LostBody](err); {
+	case isLost && had.Number == 0:
+		return c.copyRemains(ctx, lost, d)
+	case isLost && !old.waits, err != nil && had.stub != nil:
+		return old, nil
+	}
 	if err == nil {
 		h, err = store.ParseHeading(data)
 	}
@@ -205,7 +254,23 @@ func (c *Copy) copySegment(ctx context.Context, number uint64, d store.Disposal)
 	if old.waits {
 		f = f.waitingTwins()
 	}
-	return copied{Heading: h, deleted: store.Deleted(data), waits: old.waits}, f.writeSegment(h.Head(), data)
+	return copied{Heading: h, deleted: store.Deleted(data), waits: old.waits, changed: had.stub != nil}, f.writeSegment(h.Head(), data)
+}
+
+func (c *Copy) copyRemains(ctx context.Context, lost *store.LostBody, d store.Disposal) (none copied, _ error) {
+	r, err := lost.Read(ctx)
+	if err != nil {
+		return none, fmt.Errorf("segment %d: %w", lost.Heading.Number, err)
+	}
+	e := entries{Keys: r.Keys, Usage: r.Usage}
+	if e.Expired = d.Expires(r.Heading.SegmentHeader); e.Expired {
+		e.Keys = nil
+	}
+	k := kept{Heading: r.Heading, stub: new(lostStub(r.Heading, e))}
+	if err := os.Remove(folder(c.Dir).segment(k.Number)); err != nil && !os.IsNotExist(err) { // a damaged file would hide the stub
+		return none, err
+	}
+	return copied{Heading: k.Heading, deleted: k.deleted(), lost: k.stub, changed: true}, nil
 }
 
 func copyBlob(ctx context.Context, path string, hash store.Digest, from Source) error {
@@ -222,7 +287,7 @@ func copyBlob(ctx context.Context, path string, hash store.Digest, from Source) 
 	return checksummed.Write(path, data, hash)
 }
 
-// FolderSource reads from a copy that has no stubs. ring is that of its inventory.
+// FolderSource reads from a copy that has stubs only for what is lost. ring is that of its inventory.
 func FolderSource(dir string, ring store.Keyring) Source {
 	return func(ctx context.Context, item Item) ([]byte, error) {
 		if err := ctx.Err(); err != nil {
@@ -234,7 +299,11 @@ func FolderSource(dir string, ring store.Keyring) Source {
 			}
 			return readExactly(folder(dir).blob(item.Hash), item)
 		}
-		data, _, err := segmentFile.Read(folder(dir).segment(item.Number))
-		return folder(dir).orTwin(item.Number, data, ring), err
+		k, err := folder(dir).walk().read(item.Number)
+		if k.stub == nil {
+			return folder(dir).orTwin(item.Number, k.data, ring), err
+		}
+		remains, err := k.remains()
+		return nil, cmp.Or[error](err, remains.Lost(k.stub.errLost()))
 	}
 }

@@ -25,6 +25,8 @@ type History struct {
 	OtherTwins bool
 	// Committed is all that the history has, if that is known.
 	Committed *Inventory
+	// Dropped are blobs that it has retired. They stay where the store will delete them.
+	Dropped []store.Digest
 }
 
 // Enter moves all that is not of a history into the folder aside, and returns how many segments or files of stubs that was. It leaves
@@ -44,7 +46,7 @@ func (a *Archive) Enter(h History, aside string) (moved int, err error) {
 	later, err := a.Rewind(h.Shared, aside)
 	var blobs int
 	if err == nil && h.Committed != nil {
-		blobs, err = a.setOtherBlobsAside(h.Committed.Blobs(), aside)
+		blobs, err = a.setOtherBlobsAside(append(h.Committed.Blobs(), h.Dropped...), aside)
 	}
 	if moved += later; err == nil && moved+blobs > 0 { // which nothing else can read
 		err = folder(aside).saveKeyring(own)

@@ -30,7 +30,7 @@ func (k kept) tooFull(d store.Disposal) bool {
 	if k.stub == nil {
 		return d.FormOf(k.data).TooFull
 	}
-	if !d.Expires(k.SegmentHeader) && len(d.Erased) == 0 {
+	if !d.Expires(k.SegmentHeader) && (len(d.Erased) == 0 || k.stub.Lost) {
 		return false
 	}
 	e, _ := k.entries()

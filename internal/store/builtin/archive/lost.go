@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -52,9 +51,11 @@ func (a *Archive) Doubt(ctx context.Context, stubs []Stub) {
 }
 
 func (a *Archive) noteMissing(ctx context.Context, stubs []Stub) (found bool, _ error) {
-	missing, err := a.missing(ctx, stubs)
+	missing, err := a.missing(ctx, slices.DeleteFunc(slices.Clone(stubs), func(s Stub) bool { return s.isSpent() }))
 	for _, s := range missing {
-		if a.tier == nil {
+		if s.Lost {
+			a.trouble.noteLoss(&s, s.errLost())
+		} else if a.tier == nil {
 			a.trouble.noteLoss(&s, fmt.Errorf("segment %d is cold, and %w", s.Number, errNoTier))
 		} else {
 			a.trouble.noteLoss(&s, cold.Missing(s.Pack))
@@ -76,7 +77,7 @@ func (a *Archive) scrubPacks(ctx context.Context, at *scrubCursor) (more bool) {
 		stubs, _ := a.dir.stubs((at.hundreds - 1) * cold.Hundred) // a damaged file is fetched again
 		if found, err := a.noteMissing(ctx, stubs); err != nil {
 			return false
-		} else if !found {
+		} else if !found && a.tier != nil {
 			left--
 		}
 	}
@@ -108,17 +109,7 @@ func (a *Archive) replacePack(ctx context.Context, p cold.Pack, copies func(Item
 	}
 	// The stubs go too, or they would be handed on with their neighbours.
 	defer a.beginFiling()()
-	if stubs, err = a.dir.stubs(p.First); err != nil {
-		return err
-	}
-	left := slices.DeleteFunc(slices.Clone(stubs), func(s Stub) bool { return s.Pack == p && a.dir.hasFile(s.Number) })
-	switch len(left) {
-	case len(stubs):
-	case 0:
-		err = os.Remove(a.dir.stubFile(p.First))
-	default:
-		err = a.dir.saveStubs(left, nil)
-	}
+	err = a.dir.dropStubs(p.First, func(s Stub) bool { return s.Pack == p && a.dir.hasFile(s.Number) })
 	if err == nil {
 		a.trouble.forgetLoss(p)
 	}
@@ -131,7 +122,7 @@ func (f folder) hasFile(number uint64) bool {
 }
 
 func (a *Archive) replaceStub(ctx context.Context, s *Stub, copies func(Item) []Held) error {
-	if a.dir.hasFile(s.Number) {
+	if a.dir.hasFile(s.Number) || s.isSpent() {
 		return nil
 	}
 	if _, err := a.readCold(ctx, s); a.tier != nil && !errors.Is(err, store.ErrColdLost) { // the pack may have been put back

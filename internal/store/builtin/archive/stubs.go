@@ -27,6 +27,8 @@ type Stub struct {
 	Erased []string `cbor:",omitempty"`
 	// Work is encoded. Release 0.2.0 leaves it out.
 	Work []byte `cbor:",omitempty"`
+	// Lost says that it was made of store.Remains.
+	Lost bool `cbor:",omitempty"`
 }
 
 // size is about its bytes.

@@ -115,6 +115,7 @@ func (t thinning) lastExpired(first uint64) (last store.Head) {
 func (t thinning) thin(ctx context.Context, first, last uint64) error {
 	var expired []expiry
 	var files []store.Head
+	var lost []kept
 	a, packs := t.archive, map[cold.Pack][]Stub{}
 	for w, number := a.dir.walk(), first; number <= last; number++ {
 		k, unread := w.read(number)
@@ -130,6 +131,8 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 		unlisted := len(k.Overtaken) > 0 && !e.Expired // a stub does not say whose those rows are
 		if k.stub == nil {
 			files = append(files, k.Head())
+		} else if k.stub.Lost {
+			lost = append(lost, k)
 		} else if t.again || unlisted || k.tooFull(t.Disposal) {
 			packs[k.stub.Pack] = append(packs[k.stub.Pack], *k.stub)
 		}
@@ -139,6 +142,11 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 	}
 	for _, file := range files {
 		if err := a.dir.thinFile(t.Disposal, file, a.rewrite); err != nil {
+			return err
+		}
+	}
+	for _, k := range slices.DeleteFunc(lost, func(k kept) bool { return !k.tooFull(t.Disposal) }) {
+		if err := a.replace(k.Head(), func() error { return a.dir.spend(k) }); err != nil {
 			return err
 		}
 	}

@@ -73,6 +73,19 @@ func (s Search) Secure(ctx context.Context, inventory archive.Inventory, start s
 	return lost, failure
 }
 
+// LostBlobs returns those of some blobs or pieces that every store says it lacks.
+func (s *Syncer) LostBlobs(ctx context.Context, hashes []store.Digest) (lost []store.Digest, _ error) {
+	search, damage := s.NewSearchOfAll(ctx), s.archive.Damage()
+	for _, hash := range hashes {
+		if item := (archive.Item{Hash: hash}); !s.archive.HasBlob(hash) && !s.archive.HasPiece(hash) || slices.Contains(damage, item) {
+			if _, err := search.find(ctx, item, func([]byte) error { return nil }); errors.Is(err, ErrLost) {
+				lost = append(lost, hash)
+			}
+		}
+	}
+	return lost, nil
+}
+
 // Recover finds a file that the state lacks in the archives' lists, and returns once a majority hold its blobs. It is only for a
 // file that is the same in every history. It returns ErrLost if no store that answers has it.
 func (s Search) Recover(ctx context.Context, file store.ModelKey) (store.FileBlobs, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
@@ -19,6 +20,8 @@ import (
 type Committed struct {
 	archive.Inventory
 	Incarnation incarnation.Record
+	// Dropped is state.View.DroppedBlobs.
+	Dropped []store.Digest `cbor:",omitempty"`
 }
 
 // InventoryCall is answered in any incarnation, since it is how a store finds its own.
@@ -163,7 +166,7 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 	}
 	m.turnOff()
 	m.claim(0)
-	history.Committed = &committed.Inventory
+	history.Committed, history.Dropped = &committed.Inventory, committed.Dropped
 	return m.enter(theirs, history)
 }
 

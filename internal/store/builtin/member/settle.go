@@ -197,8 +197,11 @@ func (m *Member) Inventory(ctx context.Context, _ builtin.None) (Committed, erro
 		if err := v.Sync(ctx); err != nil {
 			return c, err
 		}
-		c.Inventory, err = voter.Read(v, ReadInventory)
-		return c, err
+		return voter.Read(v, func(view *state.View) (Committed, error) {
+			named, unread := ReadInventory(view)
+			dropped, err := view.DroppedBlobs()
+			return Committed{named, c.Incarnation, dropped}, cmp.Or(unread, err)
+		})
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
+	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
@@ -67,6 +68,7 @@ func TestColdTier(t *testing.T) {
 		"a pack that is not read back moves nothing":     {1, aPackThatIsNotReadBackMovesNothing},
 		"a lone store mends its stubs from the bucket":   {1, aLoneStoreMendsItsStubs},
 		"a lost pack is reported, and a backup mends it": {1, aLostPackIsMendedByABackup},
+		"a backup goes on past a lost pack":              {3, aBackupGoesOnPastALostPack},
 		"a go-on gives up what is cold too":              {3, aGoOnGivesUpWhatIsCold},
 		"packs are thinned":                              {3, packsAreThinned},
 		"a store that was left out thins no pack":        {3, aStoreThatWasLeftOutThinsNoPack},
@@ -197,6 +199,51 @@ func aLostPackIsMendedByABackup(t *testing.T, d coldDrill) {
 	d.start(0)
 	d.awaitRedundant()
 	d.expect("a", "a")
+}
+
+func aBackupGoesOnPastALostPack(t *testing.T, d coldDrill) {
+	decide := func(id string, period int64) uint64 {
+		r := request(id, d.version)
+		must(d.client.Accept(d.ctx, r, d.version))
+		f := results(id, r)
+		f.Period.Time = period
+		return must(d.client.Finish(d.ctx, f))
+	}
+	backup, lost := d.newBackup(), decide("lost", 1)
+	d.awaitAllCold(d.all()...)
+	check(d.bucket.Delete(d.ctx, d.config("admin").Cluster, func(string) bool { return true }))
+	decide("later", 2)
+	d.refuses(d.takeBackup(backup), "the backup is written")
+
+	d.stop(d.all()...)
+	for i := range d.nodes {
+		d.edit(i, func(c *cluster.Config) { c.Cold = nil })
+	}
+	d.refuses(d.restore(backup, false, d.all()...), "lost by a bucket")
+	check(d.restore(backup, true, d.all()...))
+	d.wipe(2)
+	d.start(d.all()...)
+	d.await("all know of the loss", func(h store.Health) bool {
+		return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool { return !s.CaughtUp || !strings.Contains(s.Detail, "lost segment") })
+	})
+	d.expect("later", "later")
+	if _, err := d.client.Segment(d.ctx, lost); !store.IsLoss(err) || must(d.client.Read(d.ctx, request("lost", d.version).Header.Key)).Segment != lost {
+		t.Errorf("its ID is free, or a read gives %v", err)
+	}
+
+	must(d.client.Finish(d.ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 1, Segment: lost}}))
+	d.setKeyring(1, "some", store.Disposal{Before: 2})
+	d.awaitRedundant()
+	for _, dir := range []string{backup, t.TempDir()} {
+		check(d.takeBackup(dir))
+		_, err := must(history.Open(dir)).Get(d.ctx, store.Blob{Number: lost})
+		if left, _ := errors.AsType[*store.LostBody](err); len(must(left.Read(d.ctx)).Keys) > 0 {
+			t.Error("the backup keeps an ID that has expired")
+		}
+	}
+	if d.stop(0); len(d.fsck(0, archive.Inventory{}).Problems) > 0 {
+		t.Errorf("once it has expired, fsck finds %+v", d.fsck(0, archive.Inventory{}))
+	}
 }
 
 func aGoOnGivesUpWhatIsCold(t *testing.T, d coldDrill) {

@@ -96,6 +96,10 @@ func (s *server) segment(ctx context.Context, number uint64) ([]byte, error) {
 	return s.archive.Segment(ctx, number)
 }
 
+func (s *server) remains(_ context.Context, number uint64) (store.Remains, error) {
+	return s.archive.Remains(number)
+}
+
 func (s *server) headings(_ context.Context, q builtin.HeadingsQuery) ([]store.Heading, error) {
 	if err := store.CheckHeadings(q.First, q.Count); err != nil {
 		return nil, err

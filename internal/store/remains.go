@@ -1,0 +1,60 @@
+package store
+
+// A bucket may lose a segment's body before any backup has it. The ledger still has its heading, its IDs and its counts. A backup takes
+// those in the segment's place, so that the later segments can follow, and a restored cluster lacks only what the old one did.
+
+import (
+	"context"
+	"slices"
+)
+
+// Remains are what is known of a segment without its body.
+type Remains struct {
+	Heading Heading
+	Keys    []Key // of the lone requests
+	Usage   []Usage
+}
+
+// A LostBody is the error with which Blobs give what they can of a segment.
+type LostBody struct {
+	Cause   error
+	Heading Heading
+	// Read may be slow.
+	Read func(context.Context) (Remains, error)
+}
+
+func (l *LostBody) Error() string { return l.Cause.Error() }
+func (l *LostBody) Unwrap() error { return l.Cause }
+
+// Lost returns the error for remains that are at hand.
+func (r Remains) Lost(cause error) *LostBody {
+	return &LostBody{cause, r.Heading, func(context.Context) (Remains, error) { return r, nil }}
+}
+
+// StandIn returns a segment with the same header, Keys and Usage, for an index. It has no body to encode.
+func (r Remains) StandIn() *Segment {
+	h := r.Heading
+	s := &Segment{
+		Number: h.Number, Parent: h.Parent, Time: h.Time, Clock: h.Clock, Incarnation: h.Incarnation,
+		Seal: h.Seal, Root: h.Root, Period: h.Period, Expiry: h.Expiry,
+	}
+	if h.Twin() {
+		s.Was, s.Dense = h.Hash, make([]Digest, h.Leaves)
+	}
+	ids := map[string][]string{}
+	for _, key := range r.Keys {
+		ids[key.Tenant] = append(ids[key.Tenant], key.ID)
+	}
+	for _, u := range r.Usage {
+		result := Outcome{Header: Header{Key: Key{Tenant: u.Tenant}, ModelName: u.ModelName}, Class: u.Class}
+		failure := result
+		failure.Failure = "lost"
+		for _, o := range append(slices.Repeat([]Outcome{result}, int(u.Done)), slices.Repeat([]Outcome{failure}, int(u.Failed))...) {
+			if left := ids[u.Tenant]; len(left) > 0 {
+				o.Header.Key.ID, ids[u.Tenant] = left[0], left[1:]
+			}
+			s.Outcomes = append(s.Outcomes, o)
+		}
+	}
+	return s
+}
