@@ -1,9 +1,9 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +21,8 @@ const (
 )
 
 // A link tells from small calls whether a scheduler's own link is full. They then wait behind its proofs, whoever they are
-// to. Gateways and sealers must both be affected, since a load can slow all of one role. It is safe for concurrent use.
+// to. Gateways and sealers must both be affected, since a load can slow all of one role. With two hosts, half of those are
+// held up whichever link is full, so the storage settles a tie. It is safe for concurrent use.
 type link struct {
 	mu     sync.Mutex
 	probes map[cluster.Peer]probe
@@ -30,21 +31,35 @@ type link struct {
 
 // A probe is a peer's last answer.
 type probe struct {
-	gateway, heldUp bool
-	best            time.Duration
-	answered        time.Time
+	role     cluster.Role
+	heldUp   bool
+	best     time.Duration
+	answered time.Time
 }
 
 // watchLink counts a scheduler whose link is full as starved, until ctx ends.
 func (c *Candidate) watchLink(ctx context.Context) {
 	l := link{probes: map[cluster.Peer]probe{}}
-	peers := func() []cluster.Peer { return slices.Concat(c.Credentials.Gateways(), c.seals.Live()) }
-	go proverapi.Greet(ctx, peers, func(ctx context.Context, peer cluster.Peer) {
-		asked := time.Now()
-		if _, err := rpc.ClockCall.Call(ctx, c.Credentials, peer, &struct{}{}); err == nil {
-			l.note(peer, slices.Contains(c.Credentials.Gateways(), peer), asked, time.Now())
-		}
-	})
+	watch := func(role cluster.Role, peers func() []cluster.Peer, call func(context.Context, cluster.Peer) error) {
+		go proverapi.Greet(ctx, peers, func(ctx context.Context, peer cluster.Peer) {
+			if asked := time.Now(); call(ctx, peer) == nil {
+				l.note(peer, role, asked, time.Now())
+			}
+		})
+	}
+	askTime := func(ctx context.Context, peer cluster.Peer) error {
+		_, err := rpc.ClockCall.Call(ctx, c.Credentials, peer, &struct{}{})
+		return err
+	}
+	watch(cluster.Gateway, c.Credentials.Gateways, askTime)
+	watch(cluster.Sealer, c.seals.Live, askTime)
+	watch(cluster.Store, c.Credentials.Stores, askTime)
+	if c.Database != nil {
+		watch(cluster.Store, func() []cluster.Peer { return []cluster.Peer{{Name: "database"}} }, func(ctx context.Context, _ cluster.Peer) error {
+			_, err := c.Database.Time(ctx)
+			return err
+		})
+	}
 	for was := false; process.Sleep(ctx, time.Second); {
 		full := l.full(time.Now())
 		if full {
@@ -57,7 +72,7 @@ func (c *Candidate) watchLink(ctx context.Context) {
 	}
 }
 
-func (l *link) note(peer cluster.Peer, gateway bool, asked, answered time.Time) {
+func (l *link) note(peer cluster.Peer, role cluster.Role, asked, answered time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	took := answered.Sub(asked)
@@ -65,28 +80,28 @@ func (l *link) note(peer cluster.Peer, gateway bool, asked, answered time.Time) 
 	if last, known := l.probes[peer]; known {
 		best = min(took, last.best+time.Millisecond) // so that a longer route becomes the usual one
 	}
-	l.probes[peer] = probe{gateway, took > best+heldUpBy, best, answered}
+	l.probes[peer] = probe{role, took > best+heldUpBy, best, answered}
 }
 
 // full must be called once a second.
 func (l *link) full(now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var gateways, sealers, prompt int
+	heldUp, prompt := map[cluster.Role]int{}, map[cluster.Role]int{}
 	for peer, p := range l.probes {
 		switch age := now.Sub(p.answered); {
 		case age > time.Minute:
 			delete(l.probes, peer)
 		case age > proverapi.GreetingLasts:
-		case !p.heldUp:
-			prompt++
-		case p.gateway:
-			gateways++
+		case p.heldUp:
+			heldUp[p.role]++
 		default:
-			sealers++
+			prompt[p.role]++
 		}
 	}
-	if l.recent <<= 1; gateways > 0 && sealers > 0 && gateways+sealers > prompt {
+	lead := func(role cluster.Role) int { return heldUp[role] - prompt[role] }
+	most := cmp.Or(lead(cluster.Gateway)+lead(cluster.Sealer), lead(cluster.Store)) > 0
+	if l.recent <<= 1; most && heldUp[cluster.Gateway] > 0 && heldUp[cluster.Sealer] > 0 {
 		l.recent++
 	}
 	return bits.OnesCount8(l.recent) >= fullFor

@@ -99,3 +99,31 @@ func TestAfterAFullStopNodesWithEmptyDisksWaitForOneThatTheStoresHaveNeverMet(t 
 	e2e.Check(t, n.Start(late))
 	e2e.Eventually(t, func() bool { return put("y") == 200 })
 }
+
+// The erasure is logged again, and that must not count as work which the missing nodes might have seen.
+func TestARestoredClusterDoesWithoutALostSiteThoughATenantWasErasedSince(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4 --inputs 4")
+	n.Run(t, 0, nil, "model publish m.onnx --slices 2 --activate --dir cluster --name fraud")
+	n.Run(t, 0, nil, "backup --dir cluster --out backup")
+	n.Run(t, 0, nil, "tenant erase insurer-02 --dir cluster --accept-loss")
+	e2e.Check(t, n.Close())
+	n.Run(t, 0, nil, "restore backup --dir cluster --accept-loss")
+	for _, node := range n.Layout.Nodes {
+		if node.Role == cluster.Gateway || node.Role == cluster.Scheduler {
+			e2e.Check(t, errors.Join(os.RemoveAll(node.Data), os.Truncate(node.LogPath(), 0)))
+		}
+		if node.Name != "gateway-2" && node.Name != "scheduler-2" {
+			e2e.Check(t, n.Start(node.Name))
+		}
+	}
+	e2e.Eventually(t, func() bool {
+		if strings.Contains(string(e2e.Must(os.ReadFile(n.Nodes(cluster.Scheduler)[0].LogPath()))), `"nodes":["gateway-2","scheduler-2"]`) {
+			t.Fatal("it waits for the lost site")
+		}
+		code, _ := n.Call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/requests/x",
+			`{"model": "fraud", "inputs": [{"name": "claim", "shape": [1, 4], "datatype": "FP32", "data": [1, 0, 0, 0]}]}`)
+		return code == 200
+	})
+}

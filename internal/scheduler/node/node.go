@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
 // HeapBytes is the default limit of a scheduler's heap. The open requests take at most about 600 MiB of it, the replicas'
@@ -25,7 +26,9 @@ const HeapBytes = 1600 << 20
 // Run runs a scheduler until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	return connect.EachIncarnation(ctx, config, log, func(ctx context.Context, n connect.Node) error {
+		var databaseClock wallclock.Source
 		if database, ok := n.Stores.(*external.Store); ok {
+			databaseClock = database
 			n.Go(database.Maintain)
 			database.KeepLeaves(translog.Leaves(nil)) // a new segment's needs no card
 		}
@@ -34,7 +37,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		stores.Clock, stores.Retention = n.Clock, n.Config.Retention.Duration
 		stores.Leased = held.Tokens.All
 		candidate := scheduler.NewCandidate(scheduler.Config{
-			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
+			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Database: databaseClock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
 		})
 		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
 
@@ -42,14 +45,16 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		n.Serve(held.UnlessRevoked(candidate.Handler()))
 		n.Go(func(context.Context) { held.Run(n.Life) })
 		n.Go(func(life context.Context) { n.Fail(stores.Watch(life)) })
+		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
+		// All that follows may add to the log. An incarnation's first segment would make the wait one for every node in the roster.
+		if !held.AwaitWitness(ctx) {
+			return nil
+		}
 		n.Go(stores.KeepSwitchesLogged)
 		keeper := retention.Keeper{Vault: stores, Stopwatch: retention.GatewaysStopwatch(n.Credentials), Roster: n.Config.Roster()}
 		n.Go(func(context.Context) { keeper.Run(n.Life, log) })
-		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
 		n.Go(func(ctx context.Context) { stores.KeepErased(ctx, held.Tokens.Committed, log) })
-		if held.AwaitWitness(ctx) {
-			candidate.Run(ctx, n.Life)
-		}
+		candidate.Run(ctx, n.Life)
 		return nil
 	})
 }
