@@ -41,6 +41,7 @@ type Clock struct {
 	credentials *rpc.Credentials
 	name        string
 	database    Source // nil unless it stands in for the stores
+	bucket      Source
 	log         *slog.Logger
 
 	compared chan struct{} // closed after the first round of readings
@@ -49,6 +50,7 @@ type Clock struct {
 	mu       sync.Mutex
 	readings map[string]reading // by peer
 	umpired  map[string]reading // by umpire
+	seconded map[string]reading // the bucket's
 }
 
 // A reading is a peer's wall clock at some moment between two of our monotonic times.
@@ -58,7 +60,7 @@ type reading struct{ wall, asked, answered time.Time }
 func New(config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) *Clock {
 	return &Clock{
 		credentials: credentials, name: config.Name, log: log,
-		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{}, umpired: map[string]reading{},
+		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{}, umpired: map[string]reading{}, seconded: map[string]reading{},
 	}
 }
 
@@ -67,8 +69,8 @@ type Source interface {
 	Time(context.Context) (time.Time, error)
 }
 
-// Consult makes a database's clock count as one more node's. Call it before Run.
-func (c *Clock) Consult(database Source) { c.database = database }
+// Consult makes a database's clock count as one more node's, and its bucket's as an umpire's. Call it before Run.
+func (c *Clock) Consult(database, bucket Source) { c.database, c.bucket = database, bucket }
 
 // Run reads the peers' clocks until ctx ends, and logs when this node's goes wrong or is mended.
 func (c *Clock) Run(ctx context.Context) {
@@ -116,17 +118,24 @@ func (c *Clock) umpires() []cluster.Peer {
 func (c *Clock) readPeers(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.read(ctx, c.peers(), c.readings) })
-	if c.database != nil {
-		ctx, cancel := context.WithTimeout(ctx, compareTime)
-		defer cancel()
-		asked := time.Now()
-		if wall, err := c.database.Time(ctx); err == nil {
-			c.note(c.readings, "database", reading{wall, asked, time.Now()})
-		}
-	}
+	c.readSource(ctx, "database", c.database, c.readings)
 	wg.Wait()
 	if _, offsets, _ := c.offsets(); slices.ContainsFunc(offsets, far) {
-		c.read(ctx, c.umpires(), c.umpired)
+		wg.Go(func() { c.read(ctx, c.umpires(), c.umpired) })
+		c.readSource(ctx, "bucket", c.bucket, c.seconded)
+		wg.Wait()
+	}
+}
+
+func (c *Clock) readSource(ctx context.Context, name string, source Source, into map[string]reading) {
+	if source == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, compareTime)
+	defer cancel()
+	asked := time.Now()
+	if wall, err := source.Time(ctx); err == nil {
+		c.note(into, name, reading{wall, asked, time.Now()})
 	}
 }
 
@@ -220,5 +229,6 @@ func (c *Clock) offsets() (own time.Time, offsets, umpires []time.Duration) {
 		}
 		return offsets
 	}
-	return own, add([]time.Duration{0}, c.readings), add(nil, c.umpired)
+	// The bucket may share the database's host, so it is no second vote for that clock.
+	return own, add([]time.Duration{0}, c.readings), add(slices.DeleteFunc(add(nil, c.seconded), far), c.umpired)
 }

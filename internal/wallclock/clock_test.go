@@ -28,6 +28,10 @@ type aMinuteAhead struct{}
 
 func (aMinuteAhead) Time(context.Context) (time.Time, error) { return time.Now().Add(time.Minute), nil }
 
+type right struct{}
+
+func (right) Time(context.Context) (time.Time, error) { return time.Now(), nil }
+
 func TestAnOnlyGatewayOutvotesItsDatabasesClock(t *testing.T) {
 	dir := t.TempDir()
 	unused := &cluster.External{Database: "postgres://127.0.0.1/claims", Blobs: "s3://claims?endpoint=http://127.0.0.1"}
@@ -39,7 +43,7 @@ func TestAnOnlyGatewayOutvotesItsDatabasesClock(t *testing.T) {
 	go must(rpc.LoadCredentials(scheduler)).Serve(ctx, must(net.Listen("tcp", scheduler.Listen)), http.NewServeMux())
 
 	clock := wallclock.New(gateway, must(rpc.LoadCredentials(gateway)), slog.New(slog.DiscardHandler))
-	clock.Consult(aMinuteAhead{})
+	clock.Consult(aMinuteAhead{}, nil)
 	go clock.Run(ctx)
 	now, err := clock.Now(ctx)
 	for err != nil && process.Sleep(ctx, 100*time.Millisecond) {
@@ -54,11 +58,14 @@ func TestAnOnlyGatewayOutvotesItsDatabasesClock(t *testing.T) {
 func TestTheSchedulersSettleATieOfTheLastGatewayAndTheDatabase(t *testing.T) {
 	for name, c := range map[string]struct {
 		ahead   []bool
+		bucket  wallclock.Source
 		trusted bool
 	}{
-		"both agree with the gateway":            {[]bool{false, false}, true},
-		"one agrees with each":                   {[]bool{false, true}, false},
-		"the one that agrees may share its host": {[]bool{false}, false},
+		"both agree with the gateway":            {[]bool{false, false}, aMinuteAhead{}, true},
+		"one agrees with each":                   {[]bool{false, true}, right{}, false},
+		"the one that agrees may share its host": {[]bool{false}, aMinuteAhead{}, false},
+		"that one and the bucket agree":          {[]bool{false}, right{}, true},
+		"only the bucket agrees":                 {nil, right{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -75,7 +82,7 @@ func TestTheSchedulersSettleATieOfTheLastGatewayAndTheDatabase(t *testing.T) {
 			}
 			gateway := must(cluster.LoadConfig(filepath.Join(dir, "gateway-1", cluster.ConfigFile)))
 			clock := wallclock.New(gateway, must(rpc.LoadCredentials(gateway)), slog.New(slog.DiscardHandler))
-			clock.Consult(aMinuteAhead{})
+			clock.Consult(aMinuteAhead{}, c.bucket)
 			go clock.Run(ctx)
 			now, err := clock.Now(ctx)
 			for c.trusted && err != nil && process.Sleep(ctx, 100*time.Millisecond) {

@@ -51,7 +51,7 @@ func runIncarnation(ctx context.Context, d *daemon.Node, log *slog.Logger, run f
 	n := Node{d, stores.UntilNewIncarnation(d.Life), stores, wallclock.New(d.Config, d.Credentials, log)}
 	if database, ok := stores.(*external.Store); ok {
 		database.Observe(log, n.Registry)
-		n.Clock.Consult(database)
+		n.Clock.Consult(database, database.BucketClock())
 	}
 	n.Go(n.Clock.Run)
 	n.Go(n.followReplacements)

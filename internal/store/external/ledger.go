@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 	"github.com/sliceproof/sliceproof/internal/store/external/postgres"
 )
 
@@ -78,6 +79,9 @@ func (s *ledger) Time(ctx context.Context) (now time.Time, _ error) {
 	err := s.db.Pool.QueryRow(ctx, `SELECT clock_timestamp()`).Scan(&now)
 	return now, err
 }
+
+// BucketClock tells the time by the bucket, as Time does by the database.
+func (s *ledger) BucketClock() *bucket.Bucket { return s.bucket.Bucket }
 
 // commit makes the reads and runs f in one transaction, and saves what f made of the state. It returns nil only
 // if that is durable. After an error the transaction may still have taken effect.

@@ -105,6 +105,16 @@ func (b *Bucket) Check(ctx context.Context) error {
 	return b.explain(err)
 }
 
+// Time returns the bucket's wall clock, to within half a second.
+func (b *Bucket) Time(ctx context.Context) (time.Time, error) {
+	var date string
+	if _, err := b.client.BucketExists(context.WithValue(ctx, dateKey{}, &date), b.name); err != nil {
+		return time.Time{}, err
+	}
+	second, err := http.ParseTime(date)
+	return second.Add(time.Second / 2), err
+}
+
 // Get returns an object, or store.ErrNotFound.
 func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	began := time.Now()

@@ -197,3 +197,13 @@ func TestARolesKeysServeUntilTheyExpireIfTheyCannotBeRenewed(t *testing.T) {
 		down.Store(true)
 	}
 }
+
+func TestTheBucketTellsItsOwnTime(t *testing.T) {
+	then := time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b := openMock(t, "", func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Date", then.Format(http.TimeFormat)) })
+	if got, err := b.Time(t.Context()); err != nil || got.Sub(then) != time.Second/2 {
+		t.Errorf("the time is %v: %v", got, err)
+	}
+}

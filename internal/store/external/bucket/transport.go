@@ -17,6 +17,9 @@ const silence = 10 * time.Second
 
 type silenceKey struct{}
 
+// dateKey holds the place for an answer's Date header.
+type dateKey struct{}
+
 // Again returns the context for a read that has been tried in vain for some time. A proxy may send nothing until it has the whole of
 // a large object, so the next call may be silent for that long too.
 func Again(ctx context.Context, spent time.Duration) context.Context {
@@ -49,6 +52,9 @@ func (t watchedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !isOwn(r, response, buffered) {
 		response.Body.Close()
 		return nil, fmt.Errorf("the answer %q is not a bucket's, and may be a proxy's", response.Status)
+	}
+	if date, wanted := ctx.Value(dateKey{}).(*string); wanted {
+		*date = response.Header.Get("Date")
 	}
 	return response, nil
 }
