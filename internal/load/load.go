@@ -95,15 +95,17 @@ type run struct {
 	ended  atomic.Int64
 }
 
+func newRun(config Config, requests int) *run {
+	// A job's lines are timed one after another, so a wait for room among the scores would count in the next line's latency.
+	return &run{Config: config, prefix: rand.Text()[:10], stages: make([]atomic.Uint32, requests), scores: make(chan score, requests)}
+}
+
 // Run offers the traffic, and waits for what it started. If ctx ends first, the
 // requests in progress are reported as lost.
 func Run(ctx context.Context, config Config) *Report {
-	r := &run{Config: config, prefix: rand.Text()[:10]}
 	calls := config.plan(len(config.Tenants), config.Models)
 	records := slices.Concat(calls...)
-	r.stages = make([]atomic.Uint32, len(records))
-	// A job's lines are timed one after another, so a wait for room here would count in the next line's latency.
-	r.scores = make(chan score, len(records))
+	r := newRun(config, len(records))
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
 
 	var requests, background sync.WaitGroup

@@ -5,8 +5,10 @@ import (
 	"math"
 	"net/http/httptest"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -134,6 +136,30 @@ func TestAScoreUnlikeTheModelsIsWrong(t *testing.T) {
 	if r.checkScores(); records[0].fate != verified || records[1].fate != wrong {
 		t.Errorf("got %+v", records)
 	}
+}
+
+// Here the model takes a second for each score, and every line's result is in at once.
+func TestASlowCheckOfTheScoresMakesNoLineLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines = 4 * checkRows
+		r := newRun(Config{}, lines)
+		r.start = time.Now()
+		var checking sync.WaitGroup
+		checking.Go(func() {
+			for range r.scores {
+				time.Sleep(time.Second)
+			}
+		})
+		job := &call{run: r, records: make([]record, lines), stages: r.stages, claims: make([]receipt.Claim, lines)}
+		for range lines {
+			job.end(&client.Result{}, nil)
+		}
+		close(r.scores)
+		checking.Wait()
+		if took := job.records[lines-1].latency; took > 0 {
+			t.Errorf("the last line is said to have taken %v", took)
+		}
+	})
 }
 
 func TestTheMeterFollowsANodeThroughARestart(t *testing.T) {
