@@ -95,3 +95,7 @@ We halved the pacer's share for fixed costs while the cluster was full and two t
 | 31700 | 8, 8 | 32%, exactly as before. So the pacer is not what sizes its batches |
 
 It was undone. `make check-worlds` takes about seven core-hours, and was not run whole.
+
+**Marked in the long check.** `make check-worlds` expects those four to fail, by name, and every other world to pass. We traced two of them again, and changed nothing.
+In 31700 five versions each keep a live and a standard batch open. Their fixed costs are a backlog of 15 s under a deadline of 40, while the provers are a third idle, and standard work is refused at about that depth.
+In 31586 live batches take 60% of the only prover, so standard work is refused for a moment whenever one of its batches of 10 s closes. Each cure that we could see is a new margin, which only these seeds would justify.

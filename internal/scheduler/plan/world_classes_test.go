@@ -16,9 +16,7 @@ import (
 //   - Standard work may be refused beside a live flood, since live work is refused last. It may wait beside an idle prover.
 //   - No bulk line fails, and all are done once the other work has ended.
 func TestWorldsWithClasses(t *testing.T) {
-	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWithClasses(t, seed) })
-	}
+	playEach(t, *worlds, playWithClasses)
 }
 
 // In this world the only prover stalls for a while, and has no room for all the versions.

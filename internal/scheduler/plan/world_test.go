@@ -23,15 +23,21 @@ var (
 //     tenant under half of its share.
 //  3. No request waits past the target latency beside an idle prover that could take it.
 func TestWorlds(t *testing.T) {
-	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
-	}
+	playEach(t, *worlds, playWorld)
 }
 
 // TestWorldsWithSlowSeals does the same in a quarter as many worlds, whose schedulers have one core.
 func TestWorldsWithSlowSeals(t *testing.T) {
-	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds/4); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWithSlowSeals(t, seed) })
+	playEach(t, *worlds/4, playWithSlowSeals)
+}
+
+// playEach plays so many worlds, from the first that the flags name.
+func playEach(t *testing.T, n int, play func(*testing.T, uint64)) {
+	for seed := *firstWorld; seed < *firstWorld+uint64(n); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			markIfKnown(t)
+			play(t, seed)
+		})
 	}
 }
 
