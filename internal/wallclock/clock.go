@@ -1,6 +1,6 @@
 // Package wallclock checks a node's wall clock against its peers'.
 //
-// It promises to tell the time only while this node's clock agrees with most of those that it has
+// It promises to tell the time only while this node's clock agrees with those of most hosts that it has
 // read. It may import rpc and cluster.
 package wallclock
 
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -48,9 +49,7 @@ type Clock struct {
 	doubted  chan struct{} // asks for another round soon, since the peers' clocks may have been set too
 
 	mu       sync.Mutex
-	readings map[string]reading // by peer
-	umpired  map[string]reading // by umpire
-	seconded map[string]reading // the bucket's
+	readings map[string]reading // by name
 }
 
 // A reading is a peer's wall clock at some moment between two of our monotonic times.
@@ -60,7 +59,7 @@ type reading struct{ wall, asked, answered time.Time }
 func New(config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) *Clock {
 	return &Clock{
 		credentials: credentials, name: config.Name, log: log,
-		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{}, umpired: map[string]reading{}, seconded: map[string]reading{},
+		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{},
 	}
 }
 
@@ -98,36 +97,29 @@ func (c *Clock) Run(ctx context.Context) {
 	}
 }
 
-func (c *Clock) peers() []cluster.Peer {
-	all := slices.Concat(c.credentials.Stores(), c.credentials.Gateways())
-	if c.database != nil && len(all) == 1 { // or the gateway could not tell whether its clock is wrong, or the database's
-		all = append(all, c.credentials.Schedulers()...)
+// electorate is the same at every node.
+func (c *Clock) electorate() electorate {
+	e := electorate{storage: c.credentials.Stores(), gateways: c.credentials.Gateways()}
+	if c.database != nil {
+		e.storage, e.umpires = []cluster.Peer{{Name: databaseName}}, c.credentials.Schedulers()
 	}
-	return slices.DeleteFunc(all, func(p cluster.Peer) bool { return p.Name == c.name })
-}
-
-// umpires vote only in a tie, which a database leaves likely: two gateways, of which one is down, are enough.
-func (c *Clock) umpires() []cluster.Peer {
-	if c.database == nil {
-		return nil
-	}
-	peers := c.peers()
-	return slices.DeleteFunc(slices.Clone(c.credentials.Schedulers()), func(p cluster.Peer) bool { return p.Name == c.name || slices.Contains(peers, p) })
+	return e
 }
 
 func (c *Clock) readPeers(ctx context.Context) {
+	e := c.electorate()
 	var wg sync.WaitGroup
-	wg.Go(func() { c.read(ctx, c.peers(), c.readings) })
-	c.readSource(ctx, "database", c.database, c.readings)
+	wg.Go(func() { c.read(ctx, slices.Concat(c.credentials.Stores(), e.gateways)) })
+	c.readSource(ctx, databaseName, c.database)
 	wg.Wait()
-	if _, offsets, _ := c.offsets(); slices.ContainsFunc(offsets, far) {
-		wg.Go(func() { c.read(ctx, c.umpires(), c.umpired) })
-		c.readSource(ctx, "bucket", c.bucket, c.seconded)
+	if _, offsets := c.offsets(); slices.ContainsFunc(slices.Collect(maps.Values(offsets)), far) {
+		wg.Go(func() { c.read(ctx, e.umpires) })
+		c.readSource(ctx, bucketName, c.bucket)
 		wg.Wait()
 	}
 }
 
-func (c *Clock) readSource(ctx context.Context, name string, source Source, into map[string]reading) {
+func (c *Clock) readSource(ctx context.Context, name string, source Source) {
 	if source == nil {
 		return
 	}
@@ -135,39 +127,42 @@ func (c *Clock) readSource(ctx context.Context, name string, source Source, into
 	defer cancel()
 	asked := time.Now()
 	if wall, err := source.Time(ctx); err == nil {
-		c.note(into, name, reading{wall, asked, time.Now()})
+		c.note(name, reading{wall, asked, time.Now()})
 	}
 }
 
-func (c *Clock) read(ctx context.Context, peers []cluster.Peer, into map[string]reading) {
+func (c *Clock) read(ctx context.Context, peers []cluster.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, compareTime)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, peer := range peers {
+		if peer.Name == c.name {
+			continue
+		}
 		wg.Go(func() {
 			asked := time.Now()
 			wall, err := rpc.ClockCall.Call(ctx, c.credentials, peer, &struct{}{})
 			if err == nil {
-				c.note(into, peer.Name, reading{*wall, asked, time.Now()})
+				c.note(peer.Name, reading{*wall, asked, time.Now()})
 			}
 		})
 	}
 	wg.Wait()
 }
 
-func (c *Clock) note(into map[string]reading, name string, r reading) {
+func (c *Clock) note(name string, r reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	into[name] = r
+	c.readings[name] = r
 }
 
 var (
 	errSkewed    = fmt.Errorf("%w: it is far from the other nodes'", ErrClock)
-	errUnchecked = fmt.Errorf("%w: no other node has told it the time", ErrClock)
+	errUnchecked = fmt.Errorf("%w: too few other hosts have told it the time", ErrClock)
 )
 
 // Now returns the agreed time, which has no monotonic reading. It returns ErrClock unless this node's
-// clock agrees with most of those that it has read, itself included. It waits only just after a start.
+// clock wins the vote of those that it has read. It waits only just after a start.
 func (c *Clock) Now(ctx context.Context) (time.Time, error) {
 	select {
 	case <-c.compared:
@@ -185,50 +180,29 @@ func (c *Clock) Now(ctx context.Context) (time.Time, error) {
 }
 
 func (c *Clock) agree() (time.Time, error) {
-	own, offsets, umpires := c.offsets()
-	if len(offsets) == 1 && (len(c.peers()) > 0 || c.database != nil) {
-		return time.Time{}, errUnchecked
+	own, offsets := c.offsets()
+	agreed, err := c.electorate().vote(offsets)
+	if err != nil {
+		return time.Time{}, err
 	}
-	slices.Sort(offsets)
-	near := slices.DeleteFunc(slices.Clone(offsets), far)
-	// One umpire may share this node's host, and so its clock.
-	if ahead := lead(offsets); ahead < 0 || ahead == 0 && lead(umpires) < 2 {
-		return time.Time{}, fmt.Errorf("%w, which are ahead of it by %v", errSkewed, offsets)
-	}
-	return own.Add(near[len(near)/2]), nil
+	return own.Add(agreed), nil
 }
 
-func far(offset time.Duration) bool { return offset.Abs() > MaxSkew }
-
-// lead is how many more of some clocks agree with this node's than don't.
-func lead(offsets []time.Duration) int {
-	votes := len(offsets)
-	for _, offset := range offsets {
-		if far(offset) {
-			votes -= 2
-		}
-	}
-	return votes
-}
-
-// offsets returns this node's wall clock, and how far each clock is ahead of it: its own and the peers', and the umpires'.
+// offsets returns this node's wall clock, and how far each clock is ahead of it, its own included.
 // Of the offsets that a slow call leaves possible, it takes the nearest to zero.
-func (c *Clock) offsets() (own time.Time, offsets, umpires []time.Duration) {
+func (c *Clock) offsets() (own time.Time, offsets map[string]time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := time.Now()
 	own = c.credentials.WallClock()
 	after := time.Now()
-	add := func(offsets []time.Duration, readings map[string]reading) []time.Duration {
-		for _, r := range readings {
-			if after.Sub(r.asked) < readingLifetime {
-				least := r.wall.Add(before.Sub(r.answered)).Sub(own)
-				most := r.wall.Add(after.Sub(r.asked)).Sub(own)
-				offsets = append(offsets, min(max(0, least), most).Round(time.Millisecond))
-			}
+	offsets = map[string]time.Duration{c.name: 0}
+	for name, r := range c.readings {
+		if after.Sub(r.asked) < readingLifetime {
+			least := r.wall.Add(before.Sub(r.answered)).Sub(own)
+			most := r.wall.Add(after.Sub(r.asked)).Sub(own)
+			offsets[name] = min(max(0, least), most).Round(time.Millisecond)
 		}
-		return offsets
 	}
-	// The bucket may share the database's host, so it is no second vote for that clock.
-	return own, add([]time.Duration{0}, c.readings), add(slices.DeleteFunc(add(nil, c.seconded), far), c.umpired)
+	return own, offsets
 }

@@ -43,7 +43,7 @@ func TestAnOnlyGatewayOutvotesItsDatabasesClock(t *testing.T) {
 	go must(rpc.LoadCredentials(scheduler)).Serve(ctx, must(net.Listen("tcp", scheduler.Listen)), http.NewServeMux())
 
 	clock := wallclock.New(gateway, must(rpc.LoadCredentials(gateway)), slog.New(slog.DiscardHandler))
-	clock.Consult(aMinuteAhead{}, nil)
+	clock.Consult(aMinuteAhead{}, right{})
 	go clock.Run(ctx)
 	now, err := clock.Now(ctx)
 	for err != nil && process.Sleep(ctx, 100*time.Millisecond) {
