@@ -2,11 +2,13 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/sealerapi"
@@ -17,19 +19,17 @@ import (
 // greets every scheduler, so each knows whom it could serve, and one that could serve more takes over. Comparing them needs
 // no majority, so the last gateway is still served, and a fault that all schedulers share causes no election.
 //
-// While the elected one is starved, it counts one gateway fewer. The number of provers only breaks a tie, and only while the
-// elected one can get no work done: anyone with the enrolment token can pass for many, and greet the standby alone.
+// While the elected one is starved, it counts one gateway fewer. So it does while a rival hears more provers, but only if it
+// can get no work done: anyone with the enrolment token can pass for many, and greet the standby alone.
 
 const (
 	// workersReach is worth more than any number of gateways.
 	workersReach = 1000
-	// allProvers stands for any number of them, and is worth less than one gateway.
-	allProvers = 1<<16 - 1
 	// A scheduler has no reach once a write of outcomes has been stuck for stuckLimit, which allows for a large one and its retry.
 	stuckLimit = 20 * time.Second
 )
 
-func (c *Candidate) reach(elected bool) int {
+func (c *Candidate) reach() int {
 	if c.revoked() {
 		return store.Vacant
 	}
@@ -41,16 +41,42 @@ func (c *Candidate) reach(elected bool) int {
 		return 0
 	}
 	gateways, provers := c.callers.count()
-	if t != nil && c.starvation.starved(time.Now()) {
+	working := provers > 0 && len(c.seals.Live()) > 0
+	if t != nil && (c.starvation.starved(time.Now()) || working && t.halted.Load() && c.outdone.Load()) {
 		gateways--
 	}
-	if provers == 0 || len(c.seals.Live()) == 0 {
-		return 1 + gateways
+	if working {
+		return 1 + gateways + workersReach
 	}
-	if elected && (t == nil || !t.halted.Load()) {
-		provers = allProvers
+	return 1 + gateways
+}
+
+// proversCall asks a rival how many provers it hears.
+var proversCall = rpc.Method[proverapi.None, int]{Path: "/scheduler/provers", Callers: []cluster.Role{cluster.Scheduler}, MaxRequest: 16}
+
+// watchRivals keeps outdone up to date while this scheduler's term is halted, until ctx ends.
+func (c *Candidate) watchRivals(ctx context.Context) {
+	for process.Sleep(ctx, proverapi.GreetEvery) {
+		t := c.serving.Load()
+		c.outdone.Store(t != nil && t.halted.Load() && c.mayHearFewerProvers(ctx))
 	}
-	return (1+gateways+workersReach)*(allProvers+1) + min(provers, allProvers)
+}
+
+// mayHearFewerProvers is true too if no rival answers, since what cuts it off from those may cut it off from the provers.
+func (c *Candidate) mayHearFewerProvers(ctx context.Context) bool {
+	var heard []int
+	for _, rival := range c.Credentials.Schedulers() {
+		if rival.Name == c.Node.Name {
+			continue
+		}
+		soon, cancel := context.WithTimeout(ctx, proverapi.GreetingLasts)
+		if provers, err := proversCall.Call(soon, c.Credentials, rival, &proverapi.None{}); err == nil {
+			heard = append(heard, *provers)
+		}
+		cancel()
+	}
+	_, own := c.callers.count()
+	return len(heard) == 0 || slices.Max(heard) > own
 }
 
 // offer takes a sealer's greeting. A seal is a call in the other direction, so the sealer counts only if it answers one.

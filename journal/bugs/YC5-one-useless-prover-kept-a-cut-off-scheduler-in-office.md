@@ -10,4 +10,4 @@ An independent test of the core cut the elected scheduler off from all provers b
 
 **Test.** `TestASchedulerWhoseOnlyProverIsUselessYieldsToOneThatHearsMore`. `TestASchedulerThatIsServedDoesNotYieldToOneThatHearsMoreProvers` holds the limit.
 
-**Cost.** The stores compare one number, so the reach has a larger scale. In an upgrade, the first new standby takes over from a scheduler of 0.2.0. A standby that hears other provers, but no more of them, still does not take over.
+**Cost.** The reach had a larger scale, until that caused [DC5](DC5-a-cut-off-scheduler-outranked-one-of-0.2.0.md). A standby that hears other provers, but no more of them, still does not take over.

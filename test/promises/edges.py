@@ -257,7 +257,7 @@ async def roles():
         raise RuntimeError("the rig failed: a prover's own call is refused")
     paths = "/store/accept /store/read /store/tokens /store/finish /store/activate /store/segment /peer/fetch /peer/stage /peer/round /peer/inventory /store/confirm /gateway/rate /gateway/met " \
             "/gateway/activity /cluster/set-keys /cluster/keys /cluster/replaced /scheduler/grant /scheduler/trial /scheduler/snapshot /scheduler/offer /sealer/seal /sealer/referee /sealer/import /sealer/room " \
-            "/scheduler/job /scheduler/vacated /store/twin /store/purge /peer/promise /peer/piece/stage /peer/index/read /gateway/tokens"
+            "/scheduler/job /scheduler/provers /scheduler/vacated /store/twin /store/purge /peer/promise /peer/piece/stage /peer/index/read /gateway/tokens"
     for name, path in itertools.product(cluster.processes, paths.split()):
         check(65, (status := post(name, path)) in (403, 404, 421), "a prover's call of", path, "at", name, "is answered", status)
     commands = [("tenant", "add", "late"), ("tenant", "revoke", "late"), ("prover", "add", "--host", "198.18.0.99"), ("prover", "revoke", "prover-3"), ("model", "activate", "fraud", versions[0]),
