@@ -13,4 +13,4 @@ Refusing all but NumPy and pandas would have been shorter, but tensors of PyTorc
 
 **Test.** `test_only_the_listed_types_go_by_position` and `test_only_the_user_can_say_that_a_matrix_is_in_order`. `make check-frames` runs the real pyarrow, Polars and xarray.
 
-**Cost.** An array of a library that is not listed needs `numpy.asarray`.
+**Cost.** An array of a library that is not listed needs `numpy.asarray`. A list of 100,000 dictionaries takes 3 s to read, in place of 0.4.

@@ -122,6 +122,15 @@ class TestLabels(unittest.TestCase):
         table.num_rows = 2
         with self.assertRaisesRegex(ValueError, "does not fit the table's 2 rows"):
             frame_ids(table, None, lambda: PORTS)
+        row = ArrowTable(days=[7.0], amount=[10.0])
+        row.num_rows, row.schema = 1, table.schema  # as a slice has it
+        with self.assertRaisesRegex(ValueError, "does not fit"):
+            frame_ids({"x": [row] * 3}, None, lambda: PORTS)
+
+    def test_frames_of_one_row_give_their_ids_though_their_columns_are_numbered(self) -> None:
+        frame = pd.DataFrame([[7.0, 10.0], [8.0, 20.0]], pd.Index([5, 3], name="id"))
+        for rows in [frame[:1], frame[1:]], deque([frame[:1], frame[1:]]):
+            self.assertEqual(frame_ids({"x": rows}, None, lambda: PORTS), [5, 3])
 
     def test_a_period_is_not_its_ordinal(self) -> None:
         table = ArrowTable(days=np.array([684, 685, 686]))

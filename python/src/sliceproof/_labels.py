@@ -7,7 +7,7 @@ from uuid import UUID
 import numpy as np
 
 from ._frames import Port, find_id
-from ._objects import as_table, by_name, native, read
+from ._objects import as_table, by_name, indexes_of, native, read
 
 
 def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], Sequence[Port]]) -> Sequence[str | int] | None:
@@ -15,19 +15,21 @@ def frame_ids(inputs: Any, ids: Sequence[str | int] | None, ports: Callable[[], 
     if ids is not None:
         check_aligned([ids, *(inputs.values() if isinstance(inputs, Mapping) else [inputs])])
         return ids
-    parts = [read(name, values, True) for name, values in inputs.items()] if isinstance(inputs, Mapping) else [as_table(inputs)]
-    found = [own for part in parts if (own := _ids_of(part, not isinstance(inputs, Mapping) or by_name(part), ports)) is not None]
+    if isinstance(inputs, Mapping):
+        parts = [(table if by_name(table := read(name, values, True)) else None, values) for name, values in inputs.items()]
+    else:
+        parts = [(as_table(inputs), inputs)]
+    found = [own for frame, values in parts if (own := _ids_of(frame, indexes_of(values), ports)) is not None]
     if any(own != found[0] for own in found):
         raise ValueError("the inputs' data frames have different IDs: give them the same rows, in the same order")
     return found[0] if found else None
 
 
-def _ids_of(frame: Any, has_names: bool, ports: Callable[[], Sequence[Port]]) -> list[str | int] | None:
-    index: Any = getattr(frame, "index", None)
-    if has_names and (label := find_id(list(frame.columns), ports())) is not None:
+def _ids_of(frame: Any, indexes: list[Any], ports: Callable[[], Sequence[Port]]) -> list[str | int] | None:
+    if frame is not None and (label := find_id(list(frame.columns), ports())) is not None:
         values = frame[label]
-    elif (label := find_id(list(getattr(index, "names", [])), [])) is not None:
-        values = index.get_level_values(label)
+    elif (labels := [find_id(list(getattr(index, "names", [])), []) for index in indexes]) and None not in labels:
+        values = [value for index, label in zip(indexes, labels, strict=True) for value in np.asarray(index.get_level_values(label))]
     else:
         return None
     # A list is not given to NumPy, which would make floats of the integers beside a float.

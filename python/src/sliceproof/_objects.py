@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Sequence, ValuesView
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import takewhile
 from typing import Any
 
 import numpy as np
@@ -53,6 +54,9 @@ class _Range:
     names: list[Any]
     values: range
     rows: int
+
+    def __len__(self) -> int:
+        return self.rows
 
     def get_level_values(self, name: str) -> list[int]:
         if len(self.values) != self.rows:
@@ -214,14 +218,25 @@ class _Claims:
         return np.asarray(rows)
 
 
+def _is_holder(values: Any) -> bool:
+    """Whatever holds the claims only orders them."""
+    return isinstance(values, (Sequence, ValuesView)) and not isinstance(values, (str, bytes, memoryview, array.array))
+
+
+def indexes_of(values: Any) -> list[Any]:
+    """Returns the claims' labels: one index, or one for each claim if each is a frame of one row. Any may be None."""
+    if not _is_holder(values):
+        return [getattr(as_table(values) or native(values), "index", None)]
+    indexes = list(takewhile(lambda index: index is not None and len(index) == 1, (getattr(as_table(row), "index", None) for row in values)))
+    return indexes if len(indexes) == len(values) else []
+
+
 def read(name: str, values: Any, in_order: bool) -> Any:
     """Returns one input's claims: as a Table if their values have labels, and otherwise as NumPy may read them."""
     values = native(values)
     if (table := as_table(values)) is not None:
         return table
-    # Whatever holds the claims only orders them.
-    is_holder = isinstance(values, (Sequence, ValuesView)) and not isinstance(values, (str, bytes, memoryview, *_LISTS))
-    values = list(values) if is_holder or isinstance(values, (list, tuple)) else _column(name, values)
+    values = list(values) if _is_holder(values) else _column(name, values)
     if type(values) not in _LISTS or not values or _is_single(values[0]):
         return values
     claims = _Claims(name, in_order)
@@ -230,9 +245,7 @@ def read(name: str, values: Any, in_order: bool) -> Any:
         return rows
     if not all(isinstance(row, Table) and len(row.columns) == len(rows[0].columns) and set(row.columns) == set(rows[0].columns) for row in rows):
         raise ValueError("the rows have different labels: give a data frame")
-    indexes = [row.index for row in rows]
-    index = indexes[0].append(indexes[1:]) if all(hasattr(index, "append") for index in indexes) else None
-    return Table(rows[0].columns, lambda label: [next(iter(row[label])) for row in rows], index, is_frame=False)
+    return Table(rows[0].columns, lambda label: [next(iter(row[label])) for row in rows], is_frame=False)
 
 
 def by_name(values: Any) -> bool:
