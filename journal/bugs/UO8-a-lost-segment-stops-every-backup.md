@@ -18,5 +18,8 @@ Until the segment expires, `backup` writes all else and exits 1, `fsck` names it
 
 **Test.** `TestABackupNeedsNoBodyWhoseResultsHaveExpired`, `TestABackupGoesOnPastALostBody`, `TestColdTier`'s "a backup goes on past a lost pack", and on real processes `TestAClusterOutlivesItsLostSegments`.
 
-**Cost.** On PostgreSQL each such segment takes one scan of the index, and the counts of one that had been thinned are not restored. A lost header still stops the backup there.
+**Cost.** On PostgreSQL each such segment takes one scan of the index, and the counts of one that had been thinned are not restored.
 Release 0.2.0 can't read such a backup. A cluster that is restored from it is not `redundant`: on the built-in stores until the segment expires, and on PostgreSQL from its first read on.
+
+**What is left.** On PostgreSQL a header is an object of its own, and its loss still stops the backup. The database has only the header's hash and its leaf, and without the header nothing names the body.
+To keep each header there too needs a new column that 0.2.0 would not fill. `TestABackupGoesOnPastALostHeader` is expected to fail.

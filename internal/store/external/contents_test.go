@@ -3,6 +3,7 @@
 package external_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/history"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
@@ -164,5 +166,36 @@ func TestABackupGoesOnPastALostBody(t *testing.T) {
 	must(backUp(t, s, dir))
 	if f := must(history.Fsck(ctx, dir, time.Time{})); len(f.Problems) > 0 || len(durable.Glob(dir, "archive/stubs/*/*")) > 0 {
 		t.Errorf("once the body is back, fsck finds %+v", f)
+	}
+}
+
+// withLostHeader has lost that of the first of two segments.
+func withLostHeader(t *testing.T) *external.Store {
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	for id := range 2 {
+		must(s.Finish(t.Context(), acceptIn(t, s, v, id, 10)))
+	}
+	lose(t, config, segment(1))
+	return s
+}
+
+func TestAnUnaskedReadEndsAtALoss(t *testing.T) {
+	t.Parallel()
+	s := withLostHeader(t)
+	ctx, cancel := context.WithTimeout(store.Unasked(t.Context()), time.Minute)
+	defer cancel()
+	_, noSegment := s.Segment(ctx, 1)
+	if _, noHeading := s.Headings(ctx, 1, 2); !store.IsLoss(noSegment) || !store.IsLoss(noHeading) || ctx.Err() != nil {
+		t.Error(noSegment, noHeading, ctx.Err())
+	}
+}
+
+func TestABackupGoesOnPastALostHeader(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "UO8")
+	if _, err := backUp(t, withLostHeader(t), t.TempDir()); err == nil || !strings.Contains(err.Error(), "the backup is written") {
+		t.Error(err)
 	}
 }
