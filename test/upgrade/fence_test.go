@@ -114,6 +114,7 @@ func TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration(t *testing.
 			version := e2e.Must(stores.Catalog(t.Context())).Active[r.Header.ModelName]
 			r.Header.Model = version.Model
 			storetest.AcceptPatiently(t.Context(), vault.New(stores, vault.NoMaster), r, version)
+			e2e.Eventually(t, func() bool { return stores.Health(t.Context()).Sound }) // until then a store may hold nothing encrypted
 			n.stop(t)
 			checkFirstReleaseIsShutOut(t, n.Network)
 			n.Refused(t, "requests are open (1)", migrate) // of the two, since no release can finish the older
