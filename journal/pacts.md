@@ -58,3 +58,4 @@ The holder gives up only a promise that is no longer being kept, as after a rest
 
 A lapse would gain nothing if the absent stores have stopped, or if the store that promises is about to stop. Those promises are made for good.
 What remains is a crash beside a silent zone. A supervisor restarts a process within 25 s, but a host may take longer to boot, and work then waits for the zone.
+So it does if the host boots with its clock 25 s off, since the holder can't tell that from a pause of its own machine.

@@ -59,8 +59,5 @@ The average hour ran in the same way: `bench --scene average-hour --provers 3 --
 
 Nobody has traced these.
 
-- Once, two stores missed a migration straight after a restore, and may have kept plain weights in `set-aside`.
-- A store that reboots with its clock 25 s off may end a pact.
-- A go-on that links a lost card may list a private name openly.
 - Python reads labelled rows by position if they are nested in a second list.
 - `--scores` overwrites another input's table.

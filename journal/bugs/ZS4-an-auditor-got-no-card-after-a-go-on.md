@@ -11,3 +11,5 @@ An independent test of the fixes to the stores found this hole in YO6's.
 **Test.** `TestAGoOnKeepsTheCardsOfTheResultsThatItKeeps`.
 
 **Cost.** None.
+
+**A private name.** We suspected that listing such a version would show its name to every tenant. On real processes it stayed private, even with the gateways' disks lost, since the go-on puts back the list that the operator's machine kept. With that lost too, it is KN4.

@@ -267,7 +267,13 @@ func (c *Copy) copyRemains(ctx context.Context, lost *store.LostBody, d store.Di
 		e.Keys = nil
 	}
 	k := kept{Heading: r.Heading, stub: new(lostStub(r.Heading, e))}
-	if err := os.Remove(folder(c.Dir).segment(k.Number)); err != nil && !os.IsNotExist(err) { // a damaged file would hide the stub
+	path := folder(c.Dir).segment(k.Number)
+	if _, _, err = segmentFile.Read(path); errors.Is(err, checksummed.ErrDamaged) { // which would hide the stub
+		err = os.Remove(path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return none, fmt.Errorf("%s may be the last copy of segment %d, and could not be read: try again, or move it aside", path, k.Number)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return none, err
 	}
 	return copied{Heading: k.Heading, deleted: k.deleted(), lost: k.stub, changed: true}, nil
