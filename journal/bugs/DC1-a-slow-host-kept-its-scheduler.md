@@ -6,6 +6,7 @@ An independent test of the core gave the elected scheduler's host a link of 2 Mb
 
 **Fix.** The scheduler times the same small call to each store, or to the database, and those settle a tie. Leaving out the peers on its own host would not do: from either of two hosts the other then looks slow, and a sound scheduler would give way to the slow one.
 In the same scene nothing was then refused or late, and the worst request took 19 s. With the standby's host slow, there was no election.
+On PostgreSQL the other scheduler took over within about ten seconds, before the link had been judged full, so no real run has shown the database's vote.
 
 **Test.** `TestOnlyALastingDelayOfMostPeersIsAFullLink`.
 
