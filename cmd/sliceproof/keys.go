@@ -98,7 +98,10 @@ func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
 	if len(untold) > 0 {
 		return reportKey(con, c.Dir, c.Kind, untold, "The old one is retired at the nodes that answered.")
 	}
-	if err := access.RevokeRetiredKeys(ctx, c.Dir); err != nil {
+	if c.Kind != deploy.MasterKey { // of which the stores were told first
+		err = access.RevokeRetiredKeys(ctx, c.Dir)
+	}
+	if err != nil {
 		return unreachableError(fmt.Errorf("every node has retired the old one, but a gateway that starts from an old folder may not hear of that: %w\n"+
 			"Once every store runs, run 'keys retire %s'", err, c.Kind))
 	}

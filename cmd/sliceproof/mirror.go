@@ -47,7 +47,7 @@ func (c *mirrorCmd) copy() error {
 	for _, name := range []string{cluster.KeysFile, cluster.ConfigFile} {
 		file, err := os.ReadFile(filepath.Join(c.From, name))
 		if held, _ := os.ReadFile(filepath.Join(c.To, name)); err == nil && !bytes.Equal(held, file) {
-			err = durable.WriteFile(filepath.Join(c.To, name), file)
+			err = durable.WriteSecret(filepath.Join(c.To, name), file)
 		}
 		if err != nil {
 			return err

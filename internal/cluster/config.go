@@ -204,7 +204,7 @@ func WriteJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(data, '\n'))
+	return durable.WriteSecret(path, append(data, '\n'))
 }
 
 // FoundingMarker is the file that deploy.Init leaves in each store's data. A store

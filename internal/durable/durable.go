@@ -20,12 +20,36 @@ const TempPrefix = ".partial-"
 // returned, it is new.
 func WriteFile(path string, parts ...[]byte) error { return Replace(path, concatenation(parts)) }
 
+// WriteSecret is WriteFile for a file whose earlier contents must be left nowhere. It lists the folder, to delete the drafts of
+// writers that died. A live writer that so loses its draft writes it again.
+func WriteSecret(path string, parts ...[]byte) error {
+	dir, prefix := filepath.Dir(path), TempPrefix+filepath.Base(path)+"-"
+	var lost bool
+	install := func(draft, path string) error {
+		err := os.Rename(draft, path)
+		if lost = errors.Is(err, fs.ErrNotExist); err == nil {
+			for _, other := range Glob(dir, prefix+"*") {
+				os.Remove(other) // its writer may have been quicker
+			}
+		}
+		return err
+	}
+	for {
+		lost = false
+		if err := write(path, prefix, concatenation(parts), install); !lost {
+			return err
+		}
+	}
+}
+
 // Replace is WriteFile for data that is made piece by piece. If fill returns an error, the file stays as it was.
-func Replace(path string, fill func(io.Writer) error) error { return write(path, fill, os.Rename) }
+func Replace(path string, fill func(io.Writer) error) error {
+	return write(path, TempPrefix, fill, os.Rename)
+}
 
 // ReplaceIf is Replace, but also leaves the file as it was if check refuses the draft, which is whole by then.
 func ReplaceIf(path string, fill func(io.Writer) error, check func(draft string) error) error {
-	return write(path, fill, func(draft, path string) error {
+	return write(path, TempPrefix, fill, func(draft, path string) error {
 		if err := check(draft); err != nil {
 			return err
 		}
@@ -46,18 +70,18 @@ func concatenation(parts [][]byte) func(io.Writer) error {
 
 // CreateFile is WriteFile, but returns fs.ErrExist rather than replace a file.
 func CreateFile(path string, parts ...[]byte) error {
-	return write(path, concatenation(parts), func(temp, path string) error {
+	return write(path, TempPrefix, concatenation(parts), func(temp, path string) error {
 		defer os.Remove(temp)
 		return os.Link(temp, path)
 	})
 }
 
-func write(path string, fill func(io.Writer) error, install func(temp, path string) error) error {
+func write(path, prefix string, fill func(io.Writer) error, install func(temp, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, TempPrefix)
+	f, err := os.CreateTemp(dir, prefix)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (a *Authority) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, "ca.key"), key)
+	return durable.WriteSecret(filepath.Join(dir, "ca.key"), key)
 }
 
 // LoadAuthority reads what NewAuthority wrote.

@@ -108,7 +108,11 @@ func (w *world) replaceKey() {
 }
 
 func (w *world) replaceOtherKey() {
-	kind := pick(w, []string{"authority", "certificates", "admin-token", "enrolment-token", "log-key"})
+	kinds := []string{"authority", "certificates", "admin-token", "enrolment-token", "log-key"}
+	if w.condition&withNoProver != 0 { // the first two need every node
+		kinds = kinds[2:]
+	}
+	kind := pick(w, kinds)
 	w.note("%s", kind)
 	w.persist("keys replace", kind, w.dir())
 	if kind == "log-key" {

@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -198,4 +200,33 @@ func TestAGoOnFailsIfTheFolderHasGoneBackPastAMasterKeyWithTheStores(t *testing.
 	e.StartAll(t)
 	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key present.key")
 	e.Run(t, 0, nil, "fsck --dir cluster")
+}
+
+func TestAMasterKeyIsReplacedWithAStoreAwayThoughOtherKeysWereRetired(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.Run(t, 0, nil, "keys replace enrolment-token --dir cluster")
+	e2e.Check(t, e.Stop("store-2"))
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("second.key")))
+	e.Run(t, 3, nil, "keys retire enrolment-token --dir cluster")
+}
+
+// A node or a command that is killed while it writes a file of keys leaves a draft of it.
+func TestNoDraftKeepsARetiredKey(t *testing.T) {
+	t.Parallel()
+	e := startEmpty(t, "builtin")
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("second.key")))
+	files := []string{"ca.key", "cluster.json", "admin/keys.json", "store-1/keys.json", "gateway-1/keys.json", "gateway-1/master-keys.json"}
+	for _, file := range files {
+		folder, name := filepath.Split("cluster/" + file)
+		e2e.Check(t, os.WriteFile(e.Path(folder+durable.TempPrefix+name+"-1"), e.Read(folder+name), 0o600))
+	}
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("third.key")))
+	e.Run(t, 0, nil, "keys replace authority --dir cluster")
+	for _, file := range files {
+		folder, name := filepath.Split("cluster/" + file)
+		if _, err := os.Stat(e.Path(folder + durable.TempPrefix + name + "-1")); err == nil {
+			t.Errorf("a draft of %s is left", file)
+		}
+	}
 }
