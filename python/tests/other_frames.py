@@ -45,6 +45,13 @@ class TestOtherFrames(unittest.TestCase):
             with self.assertRaises((TypeError, ValueError)):
                 read(PORTS, {"x": values})
 
+    def test_a_row_of_xarray_goes_by_any_coordinate_that_names_its_values(self) -> None:
+        names = {"name": ("feature", ["days", "amount"])}
+        for coords in names, names | {"feature": [0, 1]}:
+            array = xarray.DataArray(FRAME[["days", "amount"]].to_numpy(), dims=["claim", "feature"], coords=coords)
+            for rows in list(array), [array[i : i + 1] for i in range(3)]:
+                self.assertEqual(read(PORTS, {"x": rows}), read(PORTS, FRAME))
+
     def test_a_range_of_ids_survives_a_file(self) -> None:
         table = pq.read_table(io.BytesIO(FRAME.drop(columns="id").set_axis(pd.RangeIndex(1, 4, name="id")).to_parquet()))
         for inputs in table, {"x": table}, narwhals.from_native(table), table.to_batches()[0]:

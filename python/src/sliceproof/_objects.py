@@ -96,6 +96,15 @@ def native(values: Any) -> Any:
     return values.to_pandas()
 
 
+def _indexed_by_names(values: Any) -> Any:
+    """A claim of xarray may name its values in any coordinate, and pandas would be given only the index."""
+    if not _is(values, {("xarray", "DataArray")}):
+        return values
+    last = values.dims[-1:]
+    names = [name for name, label in values.coords.items() if last and label.dims == last and label.dtype.kind in "USTO"]
+    return values.swap_dims({last[0]: names[0]}) if names and last[0] not in names else values
+
+
 def as_table(values: Any) -> Table | None:
     """Returns None for what is no data frame."""
     values = native(values)
@@ -196,7 +205,7 @@ class _Claims:
         if type(values) is np.ndarray:
             return values
         if type(values) not in _LISTS:
-            values = native(values)
+            values = native(_indexed_by_names(values))
             if not _is_numbered(values) and (row := _row(self.name, values)) is not None:
                 return row if all(len(row[label]) == 1 for label in row.columns[:1]) else self.matrix(row)
             values = _column(self.name, values)
