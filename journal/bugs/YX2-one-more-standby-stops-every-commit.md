@@ -6,7 +6,7 @@
 
 **Cause.** [VA3's fix](VA3-an-archiver-confirmed-commits-beside-a-standby.md) took a follower that the URL can't account for as a possible archiver, and refused to commit. To such a role the two look alike.
 
-**Fix.** An archiver replays nothing. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such a commit alone is a standby, and is not asked again.
+**Fix.** An archiver replays nothing. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such commits alone is a standby, and is not asked again. [FA1 to FA3](FA1-an-archiver-was-taken-for-a-standby.md) were faults of this fix.
 
 A subscriber does report what it applies, and an archiver may hold the only synchronous place. Beside either, the nodes look for the commit on the listed standbys (`postgres/listed.go`). The state's row has the counter of the last commit and the start of the server that made it. A standby whose row has this server's start, and at least this counter, has the commit.
 
@@ -19,4 +19,4 @@ A subscriber does report what it applies, and an archiver may hold the only sync
 
 **Tests.** `TestAFollowerThatTheURLLacksStopsNoCommit` and `TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp`. `TestAStandbyOfANewerPrimaryShowsNoCommitOfTheOldOne` fails if the server's start is not compared.
 
-**Cost.** Only a role without the grant pays, and only if the setting has `*` or matches a subscriber. With several followers, one of them named, each commit waits for a replay. A query on the standby can hold that up for `max_standby_streaming_delay`. With one named standby, only each process's first commit after that connects does. Beside a subscriber or a known archiver, each commit also takes a query on every listed host.
+**Cost.** Only a role without the grant pays, and only if the setting has `*` or matches a subscriber. With several followers, one of them named, each commit waits for a replay. A query on the standby can hold that up for `max_standby_streaming_delay`. With one named standby, only the first few commits after that connects do. Beside a subscriber or a known archiver, each commit also takes a query on every listed host.

@@ -8,8 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -88,11 +91,87 @@ func TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp(t *testing.T) {
 	put()
 	pair.StopStandby()
 	check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{far}' FROM pg_stat_replication`))
-	put()
-	put()
+	for range 4 {
+		put()
+	}
 	check(far.Query(ctx, `SELECT pg_wal_replay_pause()`))
 	check(far.Await(ctx, `SELECT pg_get_wal_replay_pause_state() = 'paused'`))
 	put()
+	s = open(t, config) // as after a restart
+	put()
+}
+
+func TestAnArchiverInTheSynchronousPlaceStopsNoCommit(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	archiveLogAs(t, pair.Primary, "vault")
+	check(pair.Standby.Await(ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
+	pair.StopStandby()
+	check(pair.Primary.Await(ctx, `SELECT count(*) = 1 FROM pg_stat_replication`))
+	archiveLogAs(t, pair.Primary, "early") // which takes the standby's place, before the other's
+	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
+	check(pair.Primary.Await(ctx, `SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = 'walreceiver' AND sync_state = 'potential'`))
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
+	check(open(t, config).PutCached(timeLimit(t, hang), store.Digest{}, "name", nil))
+}
+
+// A standby confirms a commit, and is gone before the process hears of that.
+func TestAnArchiverGetsNoCreditForAStandbyThatCameAndWent(t *testing.T) {
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
+	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
+	archiveLogAs(t, pair.Primary, "vault")
+	alone := func() {
+		pair.StopStandby()
+		check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{vault}' FROM pg_stat_replication`))
+	}
+	alone()
+	var held sync.RWMutex
+	db := must(postgres.Open(servers.URL(config.Cluster, heldUp(t, pair.Primary, &held))+"&connect_timeout=60", postgres.Trust{}))
+	defer db.Close()
+	commit := func(ctx context.Context) error {
+		return db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil })
+	}
+	const stuck = `SELECT count(*) %s 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '%s'`
+	done := make(chan error)
+	go func() { done <- commit(timeLimit(t, hang)) }()
+	check(pair.Primary.Await(ctx, fmt.Sprintf(stuck, ">", "1s")+` AND EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= pg_current_wal_flush_lsn())`))
+	held.Lock()
+	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
+	check(pair.Primary.Await(ctx, fmt.Sprintf(stuck, "=", "0s")))
+	alone()
+	held.Unlock()
+	check(<-done)
+	if commit(timeLimit(t, 2*time.Second)) == nil {
+		t.Fatal("the archiver confirmed a commit")
+	}
+}
+
+// heldUp returns a way to a server, whose answers wait while the lock is held.
+func heldUp(t *testing.T, server servers.Database, held *sync.RWMutex) servers.Database {
+	l, target := must(net.Listen("tcp", server.Host+":0")), net.JoinHostPort(server.Host, fmt.Sprint(server.Port))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go func(client net.Conn) {
+				defer client.Close()
+				onward, err := net.Dial("tcp", target)
+				if err != nil {
+					return
+				}
+				go func() { io.Copy(onward, client); onward.Close() }()
+				for buffer := make([]byte, 1<<16); err == nil; {
+					var n int
+					n, err = onward.Read(buffer)
+					held.RLock()
+					client.Write(buffer[:n])
+					held.RUnlock()
+				}
+			}(client)
+		}
+	}()
+	server.Port = l.Addr().(*net.TCPAddr).Port
+	return server
 }
 
 // The listed standby is then far ahead of the old primary, by its position and by its counter.

@@ -32,7 +32,7 @@ import (
 
 var (
 	ErrUnsafe  = errors.New("the database could lose a commit")
-	ErrLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
+	ErrLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer, or when none replays it for a role without pg_read_all_stats")
 	ErrBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
 )
 
@@ -107,7 +107,8 @@ type Txn struct {
 	// Tentative, if the caller sets it, has Commit return before the transaction is durable. It is once a later one is.
 	Tentative bool
 
-	writes pgx.Batch
+	standby string // the session of a stranger that has been shown to be one
+	writes  pgx.Batch
 }
 
 // Queue adds a statement to those that are sent together with the commit.
@@ -145,9 +146,10 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 
 	t := new(Txn)
 	var first pgx.Batch
-	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), ` + settingsColumns).
+	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, coalesce(record->>'Standby', ''),
+		pg_postmaster_start_time(), ` + settingsColumns).
 		QueryRow(func(row pgx.Row) error {
-			return row.Scan(append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...)...)
+			return row.Scan(append([]any{&t.Counter, &t.Record, &t.standby, &t.Started}, t.Settings.fields()...)...)
 		})
 	reads(&first)
 	err := conn.SendBatch(ctx, &first).Close()
@@ -173,6 +175,9 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	if err := f(t); err != nil {
 		return err
 	}
+	if session := db.loner.standby(); session != "" && session != t.standby {
+		t.Queue(`UPDATE state SET record = record || jsonb_build_object('Standby', $1::text) WHERE one`, session)
+	}
 	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
 	switch {
 	case t.Tentative:
@@ -180,16 +185,20 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 	case db.trust.needsStandby():
 		return db.replicate(ctx, conn, t)
 	}
-	return flushAfter(ctx, conn, &t.writes, flush)
+	queueFlush(&t.writes, flush)
+	return sendFlush(ctx, conn, &t.writes)
 }
 
-// flushAfter sends a batch, and then the second transaction. It scans any further columns of its statement.
-func flushAfter(ctx context.Context, conn *pgxpool.Conn, b *pgx.Batch, statement string, further ...any) error {
-	notices := conn.Conn().PgConn().CustomData()
-	delete(notices, warningKey)
+// queueFlush adds the second transaction to a batch. It scans any further columns of its statement.
+func queueFlush(b *pgx.Batch, statement string, further ...any) {
 	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
 	b.Queue(statement).QueryRow(func(row pgx.Row) error { return row.Scan(append([]any{nil, nil, nil, nil}, further...)...) })
 	b.Queue(`COMMIT`)
+}
+
+func sendFlush(ctx context.Context, conn *pgxpool.Conn, b *pgx.Batch) error {
+	notices := conn.Conn().PgConn().CustomData()
+	delete(notices, warningKey)
 	if err := conn.SendBatch(ctx, b).Close(); err != nil {
 		return fmt.Errorf("a commit was not confirmed: %w", err)
 	}

@@ -1,5 +1,5 @@
 // Package postgres makes transactions on PostgreSQL that are durable, and in one order. It knows one table, whose one row
-// every transaction takes, and of its record only the field Server.
+// every transaction takes, and of its record only the fields Server and Standby.
 //
 // It promises that Commit returns nil only once the synchronous standbys, or the replicated disks, have the commit.
 // Of the project it imports only package process.
@@ -34,8 +34,8 @@ type DB struct {
 	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
 	listed       []*pgxpool.Pool // one for each host
-	replaying    atomic.Value    // the last follower that was seen to replay
-	doubted      atomic.Bool     // whether the last commit had to be replayed, and the next most likely must
+	loner        loner
+	doubted      atomic.Bool // whether the last commit had to be replayed, and the next most likely must
 	reign        reign
 	paddedInVain atomic.Pointer[time.Time] // when seeWait last did
 }

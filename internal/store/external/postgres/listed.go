@@ -1,6 +1,6 @@
 package postgres
 
-// A role without pg_read_all_stats can't see who confirmed a commit. If a subscriber or a known archiver may have, it looks for the commit on the
+// A role without pg_read_all_stats can't see who confirmed a commit. If a subscriber or an archiver may have, it looks for the commit on the
 // URL's other hosts. Their positions in the log would prove nothing, since one that follows a newer primary has a later position without
 // the commit. So it reads the state's row, which has the counter of the last commit, and the start of the server that made it.
 

@@ -59,19 +59,6 @@ func (s Settings) checkSenders(senders []sender) error {
 	return nil
 }
 
-// strangers returns how many may confirm a commit unseen, and the processes of those among them that could be archivers.
-func (s Settings) strangers(senders []sender) (confirming int, processes []int) {
-	for _, w := range senders {
-		if s.seesStandbys || !s.mayConfirm(w) {
-			continue
-		}
-		if confirming++; w.Name != unnamedStandby && !s.names(w.Name) {
-			processes = append(processes, w.Process)
-		}
-	}
-	return confirming, processes
-}
-
 // isReplicated reports whether enough standbys have reached the position. Where something else has a synchronous place, the next in line stands in.
 func (s Settings) isReplicated(senders []sender) bool {
 	var synchronous, potential, taken int

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -111,49 +110,6 @@ func commitWatched(ctx context.Context, session *pgconn.PgConn, statement string
 		return errShared
 	}
 	return err
-}
-
-// A follower is a sender on some server.
-type follower struct {
-	server  int64
-	process int
-}
-
-// replicate sends a transaction's writes, and returns nil once a standby has it.
-//
-// A role without pg_read_all_stats can't see who confirmed a commit. It knows a subscriber, and an archiver by its usual name, and then
-// looks at the listed standbys. Any other archiver looks like a standby, but replays nothing. So a commit that a stranger may confirm must
-// be replayed. A standby's queries can hold that up, so a stranger that has done it alone is asked no more.
-func (db *DB) replicate(ctx context.Context, conn *pgxpool.Conn, t *Txn) error {
-	replayed := db.doubted.Swap(false) && !t.Settings.seesStandbys && t.Settings.names("*")
-	var before follower // the only one, before this flush
-	for b := &t.writes; ; b, replayed = new(pgx.Batch), true {
-		statement, position := flush, ""
-		if replayed {
-			statement = flushReplayed
-		}
-		if err := flushAfter(ctx, conn, b, statement+withPosition, &position); err != nil {
-			return err
-		}
-		senders, err := db.awaitStandby(ctx, conn, t, position)
-		if err != nil {
-			return err
-		}
-		confirming, strangers := t.Settings.strangers(senders)
-		if len(strangers) == 0 {
-			return nil
-		}
-		var only follower
-		if confirming == 1 {
-			if only = (follower{t.Started.UnixMicro(), strangers[0]}); only == before {
-				db.replaying.Store(only)
-			}
-		}
-		if db.doubted.Store(confirming > 1); replayed || db.replaying.Load() == only {
-			return nil
-		}
-		before = only
-	}
 }
 
 // awaitStandby follows a transaction that ended by a position. It returns the senders on whose word that rests.
