@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A node is a letter for its role and a digit for its host: g is a gateway, s a scheduler and t or T a store. The voting node is
@@ -55,5 +56,17 @@ func TestAHostHasOneVote(t *testing.T) {
 		if _, err := e.vote(offsets); (err == nil) != c.trusted {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// The database and the bucket share a machine, whose clock is wrong. The gateway can't tell that from its own being wrong.
+func TestOneMachineGoesOnBesideAWrongClockOnTheOther(t *testing.T) {
+	knownbug.Expect(t, "DC4")
+	e := electorate{
+		storage:  []cluster.Peer{{Name: databaseName}},
+		gateways: []cluster.Peer{{Name: "gateway-1", Addr: "host:1"}}, umpires: []cluster.Peer{{Name: "scheduler-1", Addr: "host:2"}},
+	}
+	if _, err := e.vote(map[string]time.Duration{"gateway-1": 0, "scheduler-1": 0, databaseName: time.Hour, bucketName: time.Hour}); err != nil {
+		t.Error(err)
 	}
 }

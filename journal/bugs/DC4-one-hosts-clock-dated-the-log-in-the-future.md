@@ -16,3 +16,6 @@ Any other majority, or a tie, needs most of the stores, or the database, or a le
 
 **Cost.** If only one gateway runs, it waits in two more cases: beside a wrong store and a lost one, of three; and beside one scheduler, if the database's clock is wrong and the bucket's too.
 Two gateways or two stores on one machine, under different addresses, still count as two. A log that is already dated ahead stays so.
+
+**What is still open.** Of two machines, neither can tell whose clock is wrong. The one with most of the stores is believed, and one with the database and the bucket stops the other.
+No fix exists without a third clock. `TestOneMachineGoesOnBesideAWrongClockOnTheOther` is marked as expected to fail.
