@@ -107,13 +107,15 @@ func (k *Keeper) checkAgreed(ctx context.Context) error {
 	return nil
 }
 
-// withOutcomes returns the first segment that has any, going from one number to another in either direction, or nil.
-func (k *Keeper) withOutcomes(ctx context.Context, from, to uint64) (*store.Segment, error) {
+// withOutcomes returns the heading of the first segment that has any, going from one number to another in either direction, or nil.
+// One whose body is lost may have.
+func (k *Keeper) withOutcomes(ctx context.Context, from, to uint64) (*store.Heading, error) {
 	for step := uint64(cmp.Compare(to, from)); ; from += step {
-		if s, err := k.Vault.Segment(ctx, from); err != nil || len(s.Outcomes) > 0 {
-			return s, err
-		} else if from == to {
-			return nil, nil
+		if s, err := k.Vault.Segment(ctx, from); store.IsLoss(err) || err == nil && len(s.Outcomes) > 0 {
+			h, err := store.HeadingOf(ctx, k.Vault, from)
+			return &h, err
+		} else if err != nil || from == to {
+			return nil, err
 		}
 	}
 }
@@ -126,10 +128,12 @@ func (k *Keeper) destroyKeys(ctx context.Context, expired store.Position) error 
 		return err
 	}
 	outcomes, inputs := head.Time, expired.Time
-	kept, err := k.withOutcomes(ctx, expired.Segment+1, head.Number)
-	if err != nil {
+	switch kept, err := k.withOutcomes(ctx, expired.Segment+1, head.Number); {
+	case store.IsLoss(err): // even of its header
+		outcomes = time.Unix(0, expired.Time)
+	case err != nil:
 		return err
-	} else if kept != nil {
+	case kept != nil:
 		outcomes = kept.Time
 	}
 	open, err := store.Listing(ctx, k.Vault.Store)
@@ -164,13 +168,16 @@ func (k *Keeper) destroyKeys(ctx context.Context, expired store.Position) error 
 	return err
 }
 
-// isLost reports whether a go-on has given up the notice of expiry that the ring names.
+// isLost reports whether the notice of expiry that the ring names is gone, as after a go-on.
 func (k *Keeper) isLost(ctx context.Context, notice, head uint64) (bool, error) {
 	if notice == 0 || notice > head {
 		return notice > head, nil
 	}
-	s, err := k.Vault.Segment(ctx, notice)
-	return err == nil && s.Expiry.Segment == 0, err
+	h, err := store.HeadingOf(ctx, k.Vault, notice)
+	if store.IsLoss(err) {
+		return true, nil
+	}
+	return err == nil && h.Expiry.Segment == 0, err
 }
 
 // head returns the zero value for an empty log.

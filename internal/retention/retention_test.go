@@ -414,3 +414,57 @@ func TestOutcomesAgeAgainOnceALossIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// lacking stores have lost one segment's body, and perhaps its header.
+type lacking struct {
+	store.Store
+	number uint64
+	header bool
+}
+
+func (s lacking) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	if number == s.number {
+		return nil, store.Unavailable(store.ErrColdLost)
+	}
+	return s.Store.Segment(ctx, number)
+}
+
+func (s lacking) Headings(ctx context.Context, first uint64, count int) ([]store.Heading, error) {
+	if s.header && s.number-first < uint64(count) {
+		return nil, store.Unavailable(store.ErrColdLost)
+	}
+	return s.Store.Headings(ctx, first, count)
+}
+
+// The log has an outcome that has expired, its notice, and three more outcomes.
+func TestNoLostSegmentKeepsAKeyForGood(t *testing.T) {
+	for _, fault := range []lacking{{number: 2}, {number: 3}, {number: 4}, {number: 5}, {number: 2, header: true}, {number: 3, header: true}, {number: 4, header: true}} {
+		t.Run(fmt.Sprint(fault.number, fault.header), func(t *testing.T) {
+			w := newWorld(t)
+			w.decide(w.accept(0, 1))
+			w.run(110)
+			var kept []*store.Segment
+			for i := range 3 {
+				w.decide(w.accept(1+i, 1))
+				kept = append(kept, must(w.below.Segment(w.ctx, uint64(3+i))))
+				w.run(10)
+			}
+			fault.Store = w.below
+			w.keeper.Vault.Store, w.gateway.Store = fault, fault
+			for range 60 {
+				must(GiveUpLost(w.ctx, fault))
+				w.sleep(2)
+				w.keeper.Pass(w.ctx)
+				ring, expired := must(w.below.Keyring(w.ctx, store.Keyring{})), must(w.below.Expired(w.ctx))
+				for _, s := range kept {
+					if s.Number > expired.Segment && s.Period.Time < ring.Disposal.Before {
+						t.Fatalf("segment %d has lost its key early", s.Number)
+					}
+				}
+			}
+			if ring := must(w.below.Keyring(w.ctx, store.Keyring{})); ring.Disposal.Before <= kept[2].Period.Time || ring.Notices[store.OfExpiry] <= 5 {
+				t.Errorf("the last outcome still has its key, or the ring names the notice in segment %d", ring.Notices[store.OfExpiry])
+			}
+		})
+	}
+}

@@ -126,14 +126,37 @@ func (v *Vault) destroy(ctx context.Context, subject string, without func(*keyri
 
 // lastNotice searches back from the log's end, to which the notice has just been added.
 func (v *Vault) lastNotice(ctx context.Context, subject string) (uint64, error) {
+	if subject == store.OfExpiry {
+		return v.lastExpiry(ctx)
+	}
 	return v.searchNotices(ctx, math.MaxUint64, func(record []byte) bool { return announces(record, subject) })
 }
 
-func announces(record []byte, subject string) bool {
-	notice := logproof.ParseNotice(record)
-	erasure, isErasure := notice.(logproof.Erasure)
-	_, isExpiry := notice.(logproof.Expiry)
-	return isErasure && erasure.Tenant == subject || isExpiry && subject == store.OfExpiry
+// lastExpiry needs no body, and passes over a heading that is lost, so that no loss keeps a key from being destroyed.
+func (v *Vault) lastExpiry(ctx context.Context) (uint64, error) {
+	left, err := v.Head(ctx)
+	for count := uint64(1); left > 0 && err == nil; {
+		var headings []store.Heading
+		count = min(count, left, store.MaxHeadings)
+		if headings, err = v.Headings(ctx, left-count+1, int(count)); store.IsLoss(err) {
+			if err = nil; count > 1 {
+				count = 1
+				continue
+			}
+		}
+		for _, h := range slices.Backward(headings) {
+			if h.Expiry.Segment > 0 {
+				return h.Number, err
+			}
+		}
+		left, count = left-count, 2*count
+	}
+	return 0, err
+}
+
+func announces(record []byte, tenant string) bool {
+	erasure, isErasure := logproof.ParseNotice(record).(logproof.Erasure)
+	return isErasure && erasure.Tenant == tenant
 }
 
 // searchNotices returns the last segment with some notice, or 0 if that is not among about so many at the log's end.

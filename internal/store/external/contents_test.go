@@ -199,3 +199,21 @@ func TestABackupGoesOnPastALostHeader(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABackupWhoseLastBodyIsLostRestoresToStorageThatServes(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	lost := acceptIn(t, s, v, 1, 10)
+	must(s.Finish(ctx, lost))
+	check(bucketOf(config).Put(ctx, blobs.BodyName(store.BodyHash(must(lost.Body()))), []byte("damaged")))
+	backUp(t, s, dir)
+	restored := found(t, shared.Primary)
+	check(must(history.Open(dir)).Restore(ctx, restored.Cluster, external.Loader{Store: open(t, restored)}, true))
+	check(goOn(t, restored))
+	other := open(t, restored)
+	if must(other.Finish(ctx, acceptIn(t, other, must(other.Catalog(ctx)).Active["fraud"], 2, 10))) != 2 || stateOf(t, other, 1) != store.Decided {
+		t.Error("the lost segment has been given up")
+	}
+}

@@ -70,7 +70,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 		if r.now.Head.Number >= c.Head.Number {
 			break
 		}
-		if err := r.loadSegment(ctx, from, r.now.Head.Number+1, begun[r.now.Head.Number+1]); err != nil {
+		if err := r.loadSegment(ctx, from, r.now.Head.Number+1, c.Head.Number, begun[r.now.Head.Number+1]); err != nil {
 			return err
 		}
 	}
@@ -208,10 +208,10 @@ func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head
 }
 
 // loadSegment undoes nothing that the keyring says has been done to the bucket's copy: its encryption, an erasure or an expiry.
-func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64, begun []store.JobStatus) error {
+func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number, last uint64, begun []store.JobStatus) error {
 	data, err := from.Get(ctx, store.Blob{Number: number})
 	if lost, ok := errors.AsType[*store.LostBody](err); ok {
-		return r.loadRemains(ctx, lost, begun)
+		return r.loadRemains(ctx, lost, begun, number == last)
 	} else if err != nil {
 		return err
 	}

@@ -5,10 +5,12 @@ package external
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
 
 // whatRemains returns a store.LostBody, or else the cause if the header can't be read either.
@@ -50,13 +52,19 @@ func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Rema
 	return r, nil
 }
 
-// loadRemains leaves the body's place as it is, since the bucket may have that again.
-func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, begun []store.JobStatus) error {
+// loadRemains replaces no body, since the bucket may have that again. The last segment gets an empty one, which reads as damaged.
+// A bucket that had none would seem to be behind the database.
+func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, begun []store.JobStatus, last bool) error {
 	remains, err := lost.Read(ctx)
 	if err != nil {
 		return err
 	}
 	h := remains.Heading
+	if last {
+		if err := r.bucket.Create(ctx, blobs.BodyName(h.Body), nil); err != nil && !errors.Is(err, bucket.ErrExists) {
+			return err
+		}
+	}
 	if err := cmp.Or(r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun)); err != nil {
 		return err
 	}
