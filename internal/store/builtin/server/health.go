@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -45,7 +46,10 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 	}
 	if committed, err := s.member.Inventory(ctx, none); err == nil {
 		h.Quorum, h.Detail = true, ""
-		h.CaughtUp = s.syncer.AwaitAll(ctx, committed.Incarnation, committed.Inventory) == nil
+		behind := s.syncer.AwaitAll(ctx, committed.Incarnation, committed.Inventory)
+		if h.CaughtUp = behind == nil; errors.Is(behind, copies.ErrLost) {
+			h.LacksOnlyLost, h.Detail = s.describeLoss(ctx, committed.Files)
+		}
 		if lost := s.lostModels(ctx); len(lost) > 0 {
 			h.LostModel = true
 			h.Detail = fmt.Sprintf("files of the active version of %s are lost: publish the same file again", strings.Join(lost, ", "))
@@ -90,6 +94,19 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 		h.Detail = strings.TrimPrefix(h.Detail+"; "+trouble.Error(), "; ")
 	}
 	return h, nil
+}
+
+// describeLoss names a version whose blob no store has, if there is one. harmless says that no active version is among those.
+func (s *server) describeLoss(ctx context.Context, files []builtin.FileBlobs) (harmless bool, detail string) {
+	catalog, err := query(ctx, s, (*state.View).Catalog)
+	harmless = err == nil
+	for _, file := range files {
+		if slices.ContainsFunc(file.Blobs, func(blob store.Digest) bool { return !s.archive.HasBlob(blob) }) {
+			harmless = harmless && !slices.Contains(catalog.Active.Models(), file.File.Model)
+			detail = fmt.Sprintf("version %x has lost a file: publish the same file again", file.File.Model)
+		}
+	}
+	return harmless, detail
 }
 
 // unopened stands in for a store that can't open its files. It says why, takes its part in a pact, and answers nothing else.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,4 +58,16 @@ func TestABackupGoesOnWithoutAFileThatNoStoreHas(t *testing.T) {
 	}
 	check(storetest.Retire(d.ctx, d.client, "fraud", model, true))
 	check(d.takeBackup(fresh))
+}
+
+func TestTheStoresAreReadyWithoutAnInactiveVersionsFile(t *testing.T) {
+	t.Parallel()
+	d, model := withLostManifest(t, func(*drill) {})
+	d.await("they are ready, and name the version", func(h store.Health) bool {
+		return h.Ready && !h.Sound && strings.Contains(h.Stores[0].Detail, fmt.Sprintf("%x", model))
+	})
+	check(storetest.Switch(d.ctx, d.client, model))
+	if d.client.Ready(d.ctx) {
+		t.Error("they are ready without the active version's file")
+	}
 }
