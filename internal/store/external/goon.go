@@ -45,6 +45,9 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 	}
 	r := s.newRepair("a go-on has not finished")
 	begun, err := s.bucket.LastIncarnation(ctx)
+	if err == nil {
+		err = r.foreseeGap(ctx)
+	}
 	if err != nil {
 		return done, err
 	}
@@ -121,12 +124,7 @@ const scanTime = 6 * time.Hour
 // backToLastSegment is for a bucket that is behind the database, as its replica may be. The database forgets the
 // requests of the segments that the bucket lacks, so that the bucket is again a whole copy of the log.
 func (r *repair) backToLastSegment(ctx context.Context) error {
-	last, err := r.now.Head, blobs.ErrBehind
-	for errors.Is(err, blobs.ErrBehind) {
-		if last, err = r.committed(ctx, last.Number-1); err == nil {
-			err = r.bucket.CheckSegment(ctx, last)
-		}
-	}
+	last, err := r.lastKept(ctx, r.now.Head, r.readInStep)
 	if err != nil {
 		return err
 	}
@@ -136,10 +134,41 @@ func (r *repair) backToLastSegment(ctx context.Context) error {
 	return r.backTo(ctx, last)
 }
 
+// foreseeGap makes backToLastSegment's refusal before the first step, which stops a cluster that may be serving.
+func (r *repair) foreseeGap(ctx context.Context) error {
+	peek := func(ctx context.Context, add read) error {
+		return patiently(ctx, func(ctx context.Context) error { return r.db.Snapshot(ctx, all([]read{add})) })
+	}
+	var now state
+	if peek(ctx, readValue(&now, `SELECT record FROM state`)) != nil || now.Old != "" || !errors.Is(r.bucket.CheckSegment(ctx, now.Head), blobs.ErrBehind) {
+		return nil
+	}
+	last, err := r.lastKept(ctx, now.Head, peek)
+	if err != nil {
+		return err
+	}
+	return r.checkEnd(ctx, last.Number+1)
+}
+
+// lastKept returns the last head before some other whose segment the bucket has. query reads the database.
+func (r *repair) lastKept(ctx context.Context, last store.Head, query func(context.Context, read) error) (store.Head, error) {
+	err := blobs.ErrBehind
+	for errors.Is(err, blobs.ErrBehind) {
+		if last, err = r.committed(ctx, last.Number-1, query); err == nil {
+			err = r.bucket.CheckSegment(ctx, last)
+		}
+	}
+	return last, err
+}
+
+func (r *repair) readInStep(ctx context.Context, add read) error {
+	return r.step(ctx, func(*txn) error { return nil }, add)
+}
+
 // committed returns the database's head of some number. The bucket may have a rival of it, and no marker.
-func (r *repair) committed(ctx context.Context, number uint64) (store.Head, error) {
+func (r *repair) committed(ctx context.Context, number uint64, query func(context.Context, read) error) (store.Head, error) {
 	var summaries map[uint64]store.Summary
-	err := r.step(ctx, func(*txn) error { return nil }, readSummaries(&summaries, number, number))
+	err := query(ctx, readSummaries(&summaries, number, number))
 	if summary, ok := summaries[number]; ok || number == 0 || err != nil {
 		return store.Head{Number: number, Hash: summary.Hash}, err
 	}

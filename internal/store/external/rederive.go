@@ -44,7 +44,7 @@ func (r *repair) readEach(ctx context.Context, numbers []uint64, f func([]*store
 		for i, number := range some {
 			head, err := r.bucket.ReadMarker(ctx, number)
 			if blobs.IsLoss(err) {
-				head, err = r.committed(ctx, number)
+				head, err = r.committed(ctx, number, r.readInStep)
 			}
 			reading.Go(func() error {
 				if err == nil {
