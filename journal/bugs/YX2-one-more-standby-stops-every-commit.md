@@ -6,7 +6,7 @@
 
 **Cause.** [VA3's fix](VA3-an-archiver-confirmed-commits-beside-a-standby.md) took a follower that the URL can't account for as a possible archiver, and refused to commit. To such a role the two look alike.
 
-**Fix.** An archiver replays nothing. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such commits alone is a standby, and is not asked again. [FA1 to FA3](FA1-an-archiver-was-taken-for-a-standby.md) were faults of this fix.
+**Fix.** An archiver replays nothing, and most say so. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such commits alone is a standby, and is not asked again. [FA1 to FA3](FA1-an-archiver-was-taken-for-a-standby.md) were faults of this fix.
 
 A subscriber does report what it applies, and an archiver may hold the only synchronous place. Beside either, the nodes look for the commit on the listed standbys (`postgres/listed.go`). The state's row has the counter of the last commit and the start of the server that made it. A standby whose row has this server's start, and at least this counter, has the commit.
 

@@ -6,11 +6,13 @@ package external_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +20,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -144,6 +148,40 @@ func TestAnArchiverGetsNoCreditForAStandbyThatCameAndWent(t *testing.T) {
 	check(<-done)
 	if commit(timeLimit(t, 2*time.Second)) == nil {
 		t.Fatal("the archiver confirmed a commit")
+	}
+}
+
+// claimReplay follows the log as an archiver does that reports one position for all three.
+func claimReplay(t *testing.T, primary servers.Database) {
+	conn := must(pgconn.Connect(t.Context(), primary.AdminURL("postgres")+"&replication=true&application_name=vault"))
+	position := must(conn.Exec(t.Context(), `IDENTIFY_SYSTEM`).ReadAll())[0].Rows[0][2]
+	link := must(conn.Hijack())
+	t.Cleanup(func() { link.Conn.Close() })
+	link.Frontend.Send(&pgproto3.Query{String: "START_REPLICATION " + string(position)})
+	check(link.Frontend.Flush())
+	go func() {
+		for message, err := link.Frontend.Receive(); err == nil; message, err = link.Frontend.Receive() {
+			if log, ok := message.(*pgproto3.CopyData); ok && log.Data[0] == 'w' {
+				end := binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(log.Data[1:])+uint64(len(log.Data[25:])))
+				link.Frontend.Send(&pgproto3.CopyData{Data: slices.Concat([]byte{'r'}, end, end, end, make([]byte, 9))})
+				link.Frontend.Flush()
+			}
+		}
+	}()
+}
+
+func TestAnArchiverThatClaimsToReplayIsNoStandby(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "VA3")
+	pair := startPair(t.TempDir())
+	t.Cleanup(pair.Stop)
+	config := found(t, pair.Primary)
+	claimReplay(t, pair.Primary)
+	pair.StopStandby()
+	for ctx := timeLimit(t, hang); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if commitOnce(ctx, config.Cluster, pair.Primary, pair.Standby) == nil {
+			t.Fatal("the archiver confirmed a commit")
+		}
 	}
 }
 
