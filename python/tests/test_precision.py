@@ -10,6 +10,10 @@ import onnx
 import sliceproof
 import test_fidelity
 from cases import Array, Rows, f32, model, normal, random
+from sliceproof._prepare.preparation import Preparation
+from sliceproof._prepare.quantize import Precision
+from sliceproof._prepare.rewrite import rewrite
+from sliceproof._prepare.search import Quantizing
 from sliceproof._prepare.writer import session
 
 
@@ -85,6 +89,16 @@ class PrecisionTest(test_fidelity.FidelityTest):
                 plain = self.prepare(graph, samples, bits=16, tolerance=math.inf).outputs["y"].error
                 self.prepare(graph, samples, bits="auto", tolerance=plain / 3)
                 self.assertLess(self.error(draw(3)), plain / 3)
+
+    def test_nor_have_log_likelihoods(self) -> None:
+        text = "(float[N, 8] x) => (float[N, 1] y) { p = MatMul(x, w) l = Add(p, b) s = LogSoftmax(l) y = ReduceMax(s, last) }"
+        for _ in range(4):
+            graph = model(text, w=normal(8, 500), b=f32(60 * (np.arange(500) < 100)), last=[1])
+            p = Preparation(graph, {"x": normal(200, 8)}, rewrite)
+            quantizing, rows = Quantizing(p), np.arange(p.rows)
+            (ours,) = p.run(session(quantizing.written(quantizing.statistics(rows), Precision(16, 1e-3))), rows)
+            errors = ours - p.of_original(rows)[0]
+            self.assertLess(abs(errors.mean()), errors.std() / 2)
 
     def language_model(self, outputs: str, ending: str, positions: int = 6) -> tuple[onnx.ModelProto, dict[str, Any]]:
         """Has more tokens than an int16 has values, and logits that lie far from zero, as GPT-2 does."""

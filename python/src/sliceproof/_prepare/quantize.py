@@ -504,6 +504,8 @@ class Quantizer(Coder):
         plain, bias, integer = [], linear.bias, t.integer
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         ordered = sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number))
+        if self.noise < math.inf:  # The first gain is exact, and only a small operand can afford two digits for another.
+            ordered.sort(key=lambda term: 0 if term.product else 1 / g.unexpanded(term.operand).size)
         for term in [part for term in ordered for part in (self._in_digits(term) if integer else [term])]:
             if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
