@@ -10,4 +10,4 @@
 
 **Test.** `test_neighbours_that_are_almost_equally_near`.
 
-**Cost.** Preparing takes up to twice as long. Past 16,384 terms, distances get errors. If that leaves over 2,048 of them, those are unguarded, like the layers of a large network.
+**Cost.** Preparing takes up to twice as long. Past 16,384 terms, distances get errors. If that leaves over 1,024 of them, those are unguarded, like the layers of a large network.

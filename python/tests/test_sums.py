@@ -123,6 +123,12 @@ class DepthTest(test_fidelity.FidelityTest):
             self.prepare(model(text, last=[1], w=np.ones((80, 1), "f4"), limits=f32([0.1, 20, 20.25])), {"x": x[:2]})
             self.assertFalse(self.right_or_marked({"x": x}, 0).any())
 
+    def test_a_larger_network_is_no_dearer_for_ending_in_a_jump(self) -> None:
+        text = "(float[N, 8] x) => (float[N, 1] y) { a = MatMul(x, u) s = Sigmoid(a) t = Tanh(a) h = Mul(s, t) p = MatMul(h, v) q = MatMul(p, w) y = %s(q) }"
+        weights, samples = {"u": normal(8, 400), "v": normal(400, 8), "w": normal(8, 1)}, {"x": normal(9, 8)}
+        plain, jumping = (self.prepare(model(text % op, **weights), samples).row_cost for op in ("Neg", "Sign"))
+        self.assertLess(jumping, 1.2 * plain)
+
     def test_the_rows_of_a_fixed_batch_stay_apart(self) -> None:
         graph = model("(float[4, 80] x) => (float[4, 1] y) { s = MatMul(x, w) r = Floor(s) y = Identity(r) }", w=np.ones((80, 1), "f4"))
         self.assertEqual(self.prepare(graph, {"x": normal(8, 80)}).saturated, 0)

@@ -23,14 +23,15 @@ COMPOUND = {"Normalize", "Unit", "LogSoftmax", "LogSumExp", "Coupled"}  # these 
 _ROUNDING = 2.0**-24
 # What may be added in order: weights before any jump, those before trees, those that samples call for, and terms with no weights.
 _FEW, _FEW_BEFORE_TREES, _MANY, _PLAIN = 1 << 6, 1 << 8, 1 << 12, 1 << 14
-# Bounds grow faster than true errors do, and cost several times what they bound. Beyond these, only the last layer gets them.
-_MAX_DEPTH, _MAX_VALUES = 16, 1 << 11
+# Bounds grow faster than true errors do, and cost up to ten times what they bound. Beyond these, only the last layer gets them.
+_MAX_DEPTH, _MAX_VALUES, _MAX_VALUES_BEFORE_TREES = 16, 1 << 10, 1 << 13
 
 
 @dataclass(frozen=True)
 class Plan:
     in_order: set[Tensor]
     bounded: set[Tensor]
+    carries: bool  # whether a bounded sum takes its operands' errors too
 
 
 def plan(results: Sequence[Tensor], jumps: Collection[Tensor], is_inexact: Callable[[Tensor], bool], is_lavish: bool) -> Plan:
@@ -52,10 +53,21 @@ def plan(results: Sequence[Tensor], jumps: Collection[Tensor], is_inexact: Calla
                 bounded.add(t)
         if t in bounded or is_inexact(t) or earlier and t not in jumps:
             depths[t] = max(earlier, default=0) + (t in bounded)
-    if max(depths.values(), default=0) > _MAX_DEPTH or sum(t.size for t in bounded) > _MAX_VALUES:
+    values = sum(_work(t) for t in g.ancestors(bounded) if t in depths)
+    if max(depths.values(), default=0) > _MAX_DEPTH or values > (_MAX_VALUES if bounded.isdisjoint(before_trees) else _MAX_VALUES_BEFORE_TREES):
         layers = [t for t in g.ancestors(results) if t.op == "MatMul" and len(t.tensors) == 1 and t.args[1].ndim == 2 and not _is_round(t)]
-        bounded &= set(layers) - set(g.ancestors([t.source for t in layers]))
-    return Plan(in_order, bounded)
+        return Plan(in_order, bounded.intersection(layers).difference(g.ancestors([t.source for t in layers])), False)
+    return Plan(in_order, bounded, True)
+
+
+def _work(t: Tensor) -> int:
+    """Counts the values that get bounds of their own."""
+    return 0 if keeps_variance(t) or t.op in g.MOVES | {"Concat"} else t.size * (4 if t.op in COMPOUND or t.op == "MatMul" and len(t.tensors) == 2 else 1)
+
+
+def keeps_variance(t: Tensor) -> bool:
+    """Whether t only shifts or clips its operand."""
+    return t.op in ("Add", "Max", "Min") and len(t.tensors) == 1 and t.shape == t.source.shape
 
 
 def _is_sum(t: Tensor, is_near: bool) -> bool:

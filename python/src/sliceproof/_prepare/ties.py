@@ -72,7 +72,7 @@ class _Near:
     """Has what is known of each inexact value. Only the nodes that some guard needs get into the file."""
 
     def __init__(self, how: sums.Plan, margin: float) -> None:
-        self._in_order, self._margin = how.in_order, margin
+        self._how, self._margin = how, margin
         self.bounds: dict[Tensor, Bounds] = {}
         self.features: dict[Tensor, Bounds] = {}  # of trees. Only the splits on a request's way count, so their ranks have no guards
         self.pedigrees: dict[Tensor, Value] = {}
@@ -88,12 +88,12 @@ class _Near:
             variances = note(lambda: [self._variance(x) for x in t.args])
             self.bounds[t] = note(lambda: _around((t, t), mul(sums.error(t, variances), self._margin)))
             self._variances[t], self.pedigrees[t] = note(lambda: (sums.variance(t, variances), sums.pedigree(t)))
-        elif is_near and t in self._in_order:
+        elif is_near and t in self._how.in_order:
             self.bounds[t], self.pedigrees[t] = note(lambda: _in_order(t, self.bounds[t.source])), note(lambda: sums.pedigree(t))
         elif is_sum or _is_inexact(t) or is_near and t.op in _RISING | _EXACT | {"Pow", "Softmax"}:
             (self.features if t.op == "Features" else self.bounds)[t] = note(lambda: _bounds(t, self.bounds))
             self.pedigrees[t] = note(lambda: _pedigree(t, self.pedigrees))
-            if t.op in ("Add", "Max", "Min") and len(t.tensors) == 1 and t.source in self._variances and t.shape == t.source.shape:
+            if sums.keeps_variance(t) and t.source in self._variances:
                 self._variances[t] = self._variances[t.source]
         else:
             return
@@ -108,7 +108,7 @@ class _Near:
         self.pedigrees[t] = self.pedigrees.get(y, t)
 
     def _variance(self, x: Value) -> Value | None:
-        if not isinstance(x, Tensor) or x not in self.bounds:
+        if not isinstance(x, Tensor) or x not in self.bounds or not self._how.carries:
             return None
         if x in self._variances:
             return self._variances[x]
