@@ -30,6 +30,8 @@ type publishCmd struct {
 	// Corrected is off so that publishing a file again never changes the commitment that tenants have pinned. Turn it on to replace a
 	// version that release 0.2.0 misread. See journal/bugs/ZM1-a-version-of-the-last-release-cannot-be-published-again.md.
 	Corrected bool `help:"Make a new version of a file that release 0.2.0 read otherwise. Without this flag, the name keeps the version that it has."`
+
+	warning string // of a version that release 0.2.0 made
 }
 
 func (c *publishCmd) Validate() error {
@@ -54,6 +56,9 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	manifests, err := c.versions(ctx, con, admin, onnx)
 	if err != nil {
 		return err
+	}
+	if c.warning != "" {
+		con.note("warning: %s", c.warning)
 	}
 	con.note("uploading, and proving a trial batch")
 	var options []client.PublishOption
@@ -80,9 +85,10 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(struct {
 		cardSummary
-		Name   string `json:"name"`
-		Active bool   `json:"active"`
-	}{summarize(card), c.Name, c.Activate}, "%s %v is %s", c.Name, commitment, state)
+		Name    string `json:"name"`
+		Active  bool   `json:"active"`
+		Warning string `json:"warning,omitempty"`
+	}{summarize(card), c.Name, c.Activate, c.warning}, "%s %v is %s", c.Name, commitment, state)
 	return nil
 }
 

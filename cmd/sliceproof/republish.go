@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -36,23 +37,25 @@ func (c *publishCmd) versions(ctx context.Context, con *console, admin *client.C
 		}
 	}
 	if earlier != nil && refusal != nil {
-		con.note("warning: replace this version of release 0.2.0, since %s would be refused as a new one: %v", c.File, refusal)
+		c.warning = fmt.Sprintf("replace this version of release 0.2.0, since %s would be refused as a new one: %v", c.File, refusal)
 		return []*proof.Manifest{earlier}, nil
 	}
 	if err := c.check(con, m, unfit); err != nil {
 		return nil, err
 	}
 	latest, err := c.latest(ctx, con, admin, m, len(file))
-	switch {
-	case err != nil:
-		return nil, err
-	case earlier != nil && !hasHad(listed, latest):
-		con.note("warning: this is the version that release 0.2.0 made of %s. This release reads it more exactly: --corrected publishes that, with another commitment", c.File)
-		return []*proof.Manifest{earlier}, nil
-	case earlier != nil && slices.Contains(listed.Versions, earlier.Card().Commitment()):
-		return []*proof.Manifest{latest, earlier}, nil
+	if err != nil || earlier == nil {
+		return []*proof.Manifest{latest}, err
 	}
-	return []*proof.Manifest{latest}, nil
+	first, other := latest, earlier
+	if standing(listed, earlier) > standing(listed, latest) {
+		first, other = earlier, latest
+		c.warning = fmt.Sprintf("this is the version that release 0.2.0 made of %s. This release reads it more exactly: --corrected publishes that, with another commitment", c.File)
+	}
+	if standing(listed, other) >= live {
+		return []*proof.Manifest{first, other}, nil
+	}
+	return []*proof.Manifest{first}, nil
 }
 
 func (c *publishCmd) latest(ctx context.Context, con *console, admin *client.Client, m *model.Model, fileBytes int) (*proof.Manifest, error) {
@@ -72,12 +75,28 @@ func (c *publishCmd) earlier(ctx context.Context, con *console, file []byte, lis
 		return nil, nil
 	}
 	manifest, _, err := c.manifest(ctx, con, m)
-	if err != nil || !hasHad(listed, manifest) {
+	if err != nil || standing(listed, manifest) == never {
 		return nil, ctx.Err() // What can't be compiled was never published.
 	}
 	return manifest, nil
 }
 
-func hasHad(listed client.Model, m *proof.Manifest) bool {
-	return slices.Contains(slices.Concat(listed.Versions, listed.Retired), m.Card().Commitment())
+// A file stands for whichever of its versions has the higher standing, so that publishing it again switches nobody.
+const (
+	never = iota
+	retired
+	live
+	active
+)
+
+func standing(listed client.Model, m *proof.Manifest) int {
+	switch version := m.Card().Commitment(); {
+	case listed.Active != nil && *listed.Active == version:
+		return active
+	case slices.Contains(listed.Versions, version):
+		return live
+	case slices.Contains(listed.Retired, version):
+		return retired
+	}
+	return never
 }

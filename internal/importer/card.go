@@ -16,9 +16,8 @@ import (
 const Version = 2
 
 // laterVersion is in the cards of the few files that release 0.2.0 made another model of, so that all others keep their commitments.
-// They have a long inner softmax, a softmax or a normalization of bytes, a jump after an input's Exp or Log, or trees after
-// columns of strings that differ in their categories.
-const laterVersion = trees.LaterVersion
+// They have a long inner softmax, a softmax or a normalization of bytes, or trees after columns of strings that differ in their categories.
+const laterVersion = trees.WithCategories
 
 func describe(m *model.Model, g *onnx.Graph) error {
 	m.Importer = max(m.Importer, Version)

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/importer/nudge"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -43,22 +42,8 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 		}
 		known, in.Readings = len(in.Readings), append(in.Readings, r)
 		in.tensors, in.numbers = append(in.tensors, codes), append(in.numbers, numbers)
-		im.guardJumps(in, r, source.size)
 	}
 	return in.numbers[known], from, nil
-}
-
-// guardJumps marks a request whose reading a function's last bits can decide. prepare has put guards in its own files.
-func (im *importer) guardJumps(in *input, r receipt.Reading, values int) {
-	if im.graph.Prepared || im.graph.Earlier {
-		return
-	}
-	if guard, codes := nudge.Guard(r, values); codes > 0 {
-		im.budget.keepStages(guard.Stages)
-		ignored := im.b.Input(codes)
-		in.Readings, in.tensors, in.numbers = append(in.Readings, guard), append(in.tensors, ignored), append(in.numbers, ignored)
-		im.version = laterVersion
-	}
 }
 
 // simplified returns an input's port, without its reading if that only quantizes.

@@ -10,4 +10,4 @@
 
 **Test.** `test_neighbours_that_are_almost_equally_near`.
 
-**Cost.** Preparing takes up to twice as long. Past 16,384 terms, distances get errors. If that leaves over 1,024 of them, those are unguarded, like the layers of a large network.
+**Cost.** Preparing takes longer. Distances with `p` other than 2, of over 256 terms, or after an inexact step, get no error of their own, since that would mark the many that tie. One of those can still be a vote off.

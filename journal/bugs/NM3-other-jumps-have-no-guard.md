@@ -6,11 +6,14 @@
 
 **Cause.** Only `prepare` bounded a function's last bits.
 
-**Fix.** On an input, before quantizing or trees, the card gets one more reading (package `nudge`). It computes each jump again with each `Log` or `Exp` moved five units either way, and saturates if the jump moves. So a file that buckets an amount by its logarithm still works, and released verifiers give the mark too.
-A file in floats that `prepare` did not write is unfit if any jump but a last `ArgMax` follows such a function. `prepare` takes that file as it is.
+**Fix.** A file in floats that `prepare` did not write is unfit if any jump but a last `ArgMax` follows such a function. `prepare` takes that file as it is.
 
-**What is left.** A jump inside a quantized file's table, or after its last codes. A mark would need a flag from each of the five ways in which a table is emitted. A refusal would hit `Sigmoid(x) > 0.5`. An input's jump in doubles, or a reading with over 4,096 jumps, has no guard either.
+**What failed.** For inputs, db26c1a0 gave the card one more reading. It computed each jump again with each `Log` or `Exp` moved five units either way, and saturated if the jump moved. That marked the wrong rows.
+But an independent test showed that ordinary data lies exactly on such jumps. `PowerTransformer` before bins marked 497 of 500 counts, the floor of a logarithm to base 2 marked 434, and to base 10 it marked 209. All had been right. It also changed the commitment of a plain `PowerTransformer`. So we took it out.
+Only ONNX Runtime's own bits could tell those rows from the wrong ones, and a card's `Log` is frozen.
 
-**Test.** Three in `test_last_bits.py`, which failed before. One of them asked for an answer from the file in floats, and now asks for the refusal and then a right answer once it is prepared. `test_nor_does_the_floor_of_a_quantized_values_gelu` is expected to fail.
+**What is left.** Any jump in a quantized file, or before trees alone. A refusal would hit `Sigmoid(x) > 0.5`, and the same ordinary files.
 
-**Cost.** A guarded file gets a new commitment, of the importer's version 3, and a larger card. Its published versions [keep theirs](ZM1-a-version-of-the-last-release-cannot-be-published-again.md). A value that lies on a bin's edge after `PowerTransformer` is marked.
+**Test.** `test_a_floor_of_a_gelu_in_floats_must_be_prepared`. It used to ask for an answer from that file, and now asks for the refusal, and for a right answer once the file is prepared. Two more in `test_last_bits.py` are expected to fail.
+
+**Cost.** Such a file in floats is refused even if its values never come near a jump.

@@ -11,8 +11,8 @@ A survey of 40 pipelines found siblings: bins between two layers (9 of 800), nea
 
 | In ONNX Runtime 1.32 on x86-64 | Order |
 |---|---|
-| `MatMul` or `Gemm` by a constant matrix, up to 256 terms | One fused multiply-add for each term, first to last |
-| `ReduceSumSquare`, `ReduceL1`, `ReduceL2`; `ReduceSum` of up to three terms | First to last |
+| `MatMul` or `Gemm` by an initializer that is no input, up to 256 terms, with no single gain beside it | One fused multiply-add for each term, first to last |
+| `ReduceSumSquare`, `ReduceL1`, `ReduceL2`; `ReduceSum` of up to three terms, or along the first axis | First to last |
 | Leaves | First to last, with one thread. `prepare` now compares with that |
 | `LinearRegressor`, a longer `ReduceSum` or product | Depends on the batch or the vector width, so these get errors |
 
@@ -28,6 +28,17 @@ What failed:
 
 **Test.** `test_sums.py`, and `test_trees_after_two_projections_are_right_or_marked`. They failed before, except for three that hold costs and exact ties as they were.
 
-**Cost.** A small network or a support vector machine that ends in a label is 2 to 3 times dearer. A forest after `PowerTransformer` and PCA marks up to 1%.
-A very small recurrent or attending network that ends in a jump is up to ten times dearer, which adds up to a few hundredths of a core-second to a row.
-So in a network of over 16 layers or 1,024 inexact values (8,192 before trees), still only the last layer has an error. Its bounds would also outgrow its scores.
+**Cost.** A small classifier of plain layers is 2 to 3 times dearer, and a tiny one with other functions up to ten times. That adds some thousandths of a core-second to a row. A forest after `PowerTransformer` and PCA marks up to 1%.
+In a network of over 16 layers or some hundreds of hidden values (some thousands before trees), still only the last layer has an error. Bounds would cost too much there, and outgrow the scores.
+
+## What an independent test of the first fix found
+
+No release had these, but for FM6.
+
+| ID | What | Fix | Test |
+|---|---|---|---|
+| FM4 | Neighbours of 800 × 10 were refused: each training row's sum took twenty nodes | All rows are added at once | `test_many_neighbours` |
+| FM5 | Neighbours with `p=1` or `p=3` marked 13% and 96%, and a bag of them 5% | Those distances get no error, as before. A bag's votes are added in order | `test_other_neighbours_that_tie` |
+| FM6 | `BatchNormalization` was taken for exact, and had other roundings than ONNX Runtime's | It has the same | `test_a_batch_normalization` |
+| FM7 | The order was assumed for weights that ONNX Runtime doesn't pack, and beside a gain that it fuses | Those get errors | `test_weights_that_onnx_runtime_does_not_pack` |
+| FM10 | Small networks that end in a label were 6 to 78 times dearer | The limit counts what the bounds cost. Outside trees the order takes at most 512 weights | `test_a_larger_network_is_no_dearer_for_ending_in_a_jump` |

@@ -33,14 +33,6 @@ func ofBytes(op string, width int, more ...string) []byte {
 	return g.Encode()
 }
 
-// ofLogarithm rounds the logarithm of its input down.
-func ofLogarithm() []byte {
-	g := e2e.Must(onnx.Read(ofBytes("Relu", 4)))
-	g.Nodes[0].In[0] = "floor"
-	g.Nodes = append([]*onnx.Node{node("Log", "log", "x"), node("Floor", "floor", "log")}, g.Nodes...)
-	return g.Encode()
-}
-
 // ofWords has a tree after two columns of strings, each with a category of its own.
 func ofWords() []byte {
 	ml := func(op, out, in string, attributes map[string]any) *onnx.Node {
@@ -65,7 +57,7 @@ func TestEachKindOfFileThatChangedCanStillBeReadAsTheEarlierReleaseDid(t *testin
 	t.Parallel()
 	for name, file := range map[string][]byte{
 		"normalization": ofBytes("LayerNormalization", 4, "gain"), "softmax": ofBytes("Softmax", 4), "long softmax": ofBytes("Softmax", 4100),
-		"categories": ofWords(), "jump": ofLogarithm(),
+		"categories": ofWords(),
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := &e2e.Network{Dir: t.TempDir(), Program: e2e.Release(t, "0.2.0")}
@@ -91,9 +83,11 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 		command := func(file, name string) string {
 			return "model publish " + file + ".onnx --slices 1 --dir cluster --name " + name
 		}
+		var warning string
 		publish := func(file string, flags ...any) string {
-			var version struct{ Commitment string }
+			var version struct{ Commitment, Warning string }
 			n.Run(t, 0, &version, append([]any{command(file, "fraud")}, flags...)...)
+			warning = version.Warning
 			return version.Commitment
 		}
 		old := map[string]string{"changed": publish("changed"), "unfit": publish("unfit")}
@@ -106,13 +100,18 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 
 		for file, version := range old {
 			n.Run(t, 0, nil, "model retire fraud --dir cluster", version)
-			if again := publish(file, "--activate"); again != version {
-				t.Errorf("%s was %s, and is %s", file, version, again)
+			if again := publish(file, "--activate"); again != version || warning == "" {
+				t.Errorf("%s was %s, and is %s, with the warning %q", file, version, again, warning)
 			}
 		}
+		publish("unfit", "--activate")
 		corrected := publish("changed", "--corrected")
-		if again := publish("changed"); corrected == old["changed"] || again != corrected {
-			t.Errorf("%s was corrected to %s, and is then %s", old["changed"], corrected, again)
+		if again := publish("changed"); corrected == old["changed"] || again != corrected || warning != "" {
+			t.Errorf("%s was corrected to %s, and is then %s. %s", old["changed"], corrected, again, warning)
+		}
+		n.Run(t, 0, nil, "model retire fraud --dir cluster", corrected)
+		if again := publish("changed", "--activate"); again != old["changed"] {
+			t.Errorf("its corrected version was retired, and %s is activated", again)
 		}
 		n.Run(t, 0, nil, "fsck --dir cluster")
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// LaterVersion is the importer's version for a model whose card has such lookups, or guards of its jumps. Any other is as version 2 made it.
-const LaterVersion = 3
+// WithCategories is the importer's version for a model whose card has such lookups. Any other is as version 2 made it.
+const WithCategories = 3
 
 // A lookup compares a column of strings with some texts, which are given by their numbers.
 type lookup struct {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/importer/nudge"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -176,7 +175,6 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 	var b model.Builder
 	features := im.rank(&b, fixed.trees)
 	codes, stages := fixed.emit(&b, features)
-	isGuarded := !im.earlier && guardJumps(&b, features)
 	if len(im.unknown) > 0 { // The model ignores these codes. Their reading refuses -1.
 		features.readings = append(features.readings, im.readingOf(each(im.unknown, im.in(onnx.Float).negate)))
 		features.codes = append(features.codes, b.Input(len(im.unknown)))
@@ -198,19 +196,8 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 	}
 	ports[0].Joined, ports[0].Codes = false, b.Shape(codes).Len()
 	m.Inputs, m.Outputs, m.Parameters = inputs, ports, im.parameters
-	if len(categories) > 0 || isGuarded {
-		m.Importer = LaterVersion
+	if len(categories) > 0 {
+		m.Importer = WithCategories
 	}
 	return m, nil
-}
-
-// guardJumps adds the readings that mark a request whose features a function's last bits can decide, and reports whether there are any.
-func guardJumps(b *model.Builder, x *features) bool {
-	readings := x.readings
-	for _, r := range readings {
-		if guard, codes := nudge.Guard(r, len(r.Columns)); codes > 0 {
-			x.readings, x.codes = append(x.readings, guard), append(x.codes, b.Input(codes))
-		}
-	}
-	return len(x.readings) > len(readings)
 }

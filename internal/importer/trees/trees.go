@@ -9,7 +9,7 @@
 //	sums       of the trees' leaves, or of any function of one tree's leaf. These are proved.
 //	outputs    functions of the sums, such as a sigmoid or a label. The card's stages compute them.
 //
-// It imports nudge, onnx, model, tensor and receipt.
+// It imports onnx, model, tensor and receipt.
 package trees
 
 // Where ONNX Runtime leaves the standard, this package follows ONNX Runtime: for two classes; for a post_transform of one target,
@@ -58,7 +58,7 @@ type importer struct {
 	texts     []string           // by number
 	numbers   map[string]float64 // of the texts
 	lookups   []lookup
-	earlier   bool // whether the card is to have no lookups and no guards, as those of release 0.2.0
+	earlier   bool // whether the card is to have no lookups, as those of release 0.2.0
 	// unknown lists scalars that are 1 for a request that ONNX Runtime would refuse, or that we could not follow it on, and otherwise 0.
 	unknown    []*scalar
 	bounds     map[*scalar]*interval // of those after the trees, as far as they were needed

@@ -90,11 +90,17 @@ def publish(
     slices: int = 64,
     columns: Sequence[str] | None = None,
     activate: bool = False,
+    corrected: bool = False,
     progress: bool = False,
 ) -> str:
-    """Publishes a version under a name, in the cluster whose folder is given, and returns its commitment."""
+    """Publishes a version under a name, in the cluster whose folder is given, and returns its commitment.
+
+    If the name has a version that release 0.2.0 made of the file, it keeps that. corrected makes a new one, as --corrected does."""
     args = ["model", "publish", f"--name={name}", f"--dir={os.fspath(cluster)}", f"--slices={slices}", *_naming(columns)]
-    return str(_answer([*args, "--activate"] if activate else args, model, progress)["commitment"])
+    answer = _answer([*args, *["--activate"] * activate, *["--corrected"] * corrected], model, progress)
+    if "warning" in answer:
+        warnings.warn(answer["warning"].replace("--corrected", "corrected=True"), stacklevel=2)
+    return str(answer["commitment"])
 
 
 # doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take

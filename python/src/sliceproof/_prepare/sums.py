@@ -15,16 +15,16 @@ from . import graph as g
 from .functions import less
 from .graph import Array, Tensor, Value, add, mul, sub, where
 from .graph import elementwise as apply
-from .spell import MAX_IN_ORDER
+from .spell import MAX_IN_ORDER, stacked_sums
 
 SIMPLE = {"MatMul", "Conv", "ConvTranspose", "AveragePool", "ReduceSum", "Distances"}
 COMPOUND = {"Normalize", "Unit", "LogSoftmax", "LogSumExp", "Coupled"}  # these have sums inside
 
 _ROUNDING = 2.0**-24
-# What may be added in order: weights before any jump, those before trees, those that samples call for, and terms with no weights.
-_FEW, _FEW_BEFORE_TREES, _MANY, _PLAIN = 1 << 6, 1 << 8, 1 << 12, 1 << 14
+# What may be added in order: a few weights, many if the samples call for that, and terms with no weights.
+_FEW, _FEW_BEFORE_TREES, _MANY, _MANY_BEFORE_TREES, _PLAIN = 1 << 6, 1 << 8, 1 << 9, 1 << 12, 1 << 11
 # Bounds grow faster than true errors do, and cost up to ten times what they bound. Beyond these, only the last layer gets them.
-_MAX_DEPTH, _MAX_VALUES, _MAX_VALUES_BEFORE_TREES = 16, 1 << 10, 1 << 13
+_MAX_DEPTH, _MAX_WORK, _MAX_WORK_BEFORE_TREES = 16, 1 << 10, 1 << 15
 
 
 @dataclass(frozen=True)
@@ -40,29 +40,38 @@ def plan(results: Sequence[Tensor], jumps: Collection[Tensor], is_inexact: Calla
     before_trees = set(g.ancestors([t for t in tensors if t.op == "Features"]))
     in_order, bounded, spent = set(), set(), {"MatMul": 0, "ReduceSum": 0}
     depths: dict[Tensor, int] = {}  # of each value whose last bits may differ: the longest chain of bounded sums that leads to it
+    # Distances from training rows are added in order all at once, or left as they are. Bounds would mark the many that tie.
+    stacks = {t: parts for t in tensors if (parts := stacked_sums(t))}
+    distances = {x for parts in stacks.values() for x in parts}
+    scaled = {x for t in tensors if _is_scaling(t) for x in (t, t.source)}  # ONNX Runtime may take such a gain into a product.
     for t in tensors:
         earlier = [depths[x] for x in t.tensors if x in depths]
+        if t in stacks and not earlier and all(_has_order(x) and _is_sum(x, False) for x in stacks[t]):
+            in_order.add(t)
         # A forest's own vote has a margin for its sum.
-        if _is_sum(t, bool(earlier)) and (t in before_trees or not _adds_leaves(t)):
-            room = _PLAIN if t.op == "ReduceSum" else _MANY if is_lavish else _FEW_BEFORE_TREES if t in before_trees else _FEW
+        if _is_sum(t, bool(earlier)) and t not in distances and (t in before_trees or not _adds_leaves(t)):
+            few, many = (_FEW_BEFORE_TREES, _MANY_BEFORE_TREES) if t in before_trees else (_FEW, _MANY)
+            room = _PLAIN if t.op == "ReduceSum" else many if is_lavish else few
             # Bounds take the sum twice more.
-            if _has_order(t) and spent[t.op] + (cost := t.size * _terms(t) * (3 if earlier else 1)) <= room:
+            if _has_order(t) and (t.op != "MatMul" or scaled.isdisjoint([t, t.source])) and spent[t.op] + (cost := t.size * _terms(t) * (3 if earlier else 1)) <= room:
                 in_order.add(t)
                 spent[t.op] += cost
             else:
                 bounded.add(t)
         if t in bounded or is_inexact(t) or earlier and t not in jumps:
             depths[t] = max(earlier, default=0) + (t in bounded)
-    values = sum(_work(t) for t in g.ancestors(bounded) if t in depths)
-    if max(depths.values(), default=0) > _MAX_DEPTH or values > (_MAX_VALUES if bounded.isdisjoint(before_trees) else _MAX_VALUES_BEFORE_TREES):
+    work = sum(_work(t) for t in g.ancestors(bounded) if t in depths)
+    if max(depths.values(), default=0) > _MAX_DEPTH or work > (_MAX_WORK if bounded.isdisjoint(before_trees) else _MAX_WORK_BEFORE_TREES):
         layers = [t for t in g.ancestors(results) if t.op == "MatMul" and len(t.tensors) == 1 and t.args[1].ndim == 2 and not _is_round(t)]
         return Plan(in_order, bounded.intersection(layers).difference(g.ancestors([t.source for t in layers])), False)
     return Plan(in_order, bounded, True)
 
 
 def _work(t: Tensor) -> int:
-    """Counts the values that get bounds of their own."""
-    return 0 if keeps_variance(t) or t.op in g.MOVES | {"Concat"} else t.size * (4 if t.op in COMPOUND or t.op == "MatMul" and len(t.tensors) == 2 else 1)
+    """Is about what t's bounds cost, in units of one result of a trained layer."""
+    if keeps_variance(t) or t.op in g.MOVES | {"Concat"}:
+        return 0
+    return t.size * (1 if t.op in ("MatMul", "Conv") and not _is_round(t) else 16 if t.op in COMPOUND | {"MatMul"} else 4)
 
 
 def keeps_variance(t: Tensor) -> bool:
@@ -77,6 +86,11 @@ def _is_sum(t: Tensor, is_near: bool) -> bool:
     if t.op == "MatMul" and not isinstance(w := t.args[1], Tensor):
         return is_near or bool(np.count_nonzero(w, -2).max() > 1 or not np.isin(w, (-1, 0, 1)).all())
     return is_near or not t.attributes.get("by_squares") or t.shape[-1] > MAX_IN_ORDER
+
+
+def _is_scaling(t: Tensor) -> bool:
+    is_by_number = t.op in ("Mul", "Div") and not isinstance(c := t.args[1], Tensor) and c.size == 1 and abs(math.frexp(c.item())[0]) != 0.5
+    return is_by_number and t.origin.endswith(("(Mul)", "(Div)"))
 
 
 def _adds_leaves(t: Tensor) -> bool:
