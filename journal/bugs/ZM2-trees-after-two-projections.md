@@ -30,15 +30,4 @@ What failed:
 
 **Cost.** A small classifier of plain layers is 2 to 3 times dearer, and a tiny one with other functions up to ten times. That adds some thousandths of a core-second to a row. A forest after `PowerTransformer` and PCA marks up to 1%.
 In a network of over 16 layers or some hundreds of hidden values (some thousands before trees), still only the last layer has an error. Bounds would cost too much there, and outgrow the scores.
-
-## What an independent test of the first fix found
-
-No release had these, but for FM6.
-
-| ID | What | Fix | Test |
-|---|---|---|---|
-| FM4 | Neighbours of 800 × 10 were refused: each training row's sum took twenty nodes | All rows are added at once | `test_many_neighbours` |
-| FM5 | Neighbours with `p=1` or `p=3` marked 13% and 96%, and a bag of them 5% | Those distances get no error, as before. A bag's votes are added in order | `test_other_neighbours_that_tie` |
-| FM6 | `BatchNormalization` was taken for exact, and had other roundings than ONNX Runtime's | It has the same | `test_a_batch_normalization` |
-| FM7 | The order was assumed for weights that ONNX Runtime doesn't pack, and beside a gain that it fuses | Those get errors | `test_weights_that_onnx_runtime_does_not_pack` |
-| FM10 | Small networks that end in a label were 6 to 78 times dearer | The limit counts what the bounds cost. Outside trees the order takes at most 512 weights | `test_a_larger_network_is_no_dearer_for_ending_in_a_jump` |
+That is [EM2](EM2-some-sums-have-no-error.md). An independent test of the first fix found FM4 to FM7, and FM10.

@@ -42,6 +42,11 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_bins_between_two_layers(self) -> None:
         self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), KBinsDiscretizer(30, encode="onehot-dense", quantile_method="linear"), Ridge())
 
+    @unittest.expectedFailure  # FM3
+    def test_bins_after_a_power_transformer(self) -> None:
+        x = np.c_[random.poisson(2, 500), normal(500)]
+        self.ordinary(x, PowerTransformer(), KBinsDiscretizer(2, encode="onehot-dense", quantile_method="linear"), Ridge())
+
     def test_trees_after_forests(self) -> None:
         first = [("a", RandomForestClassifier(10, random_state=0)), ("b", ExtraTreesClassifier(10, random_state=0))]
         stack = StackingClassifier(first, RandomForestClassifier(11, random_state=0), cv=2)
@@ -112,6 +117,11 @@ class DepthTest(test_fidelity.FidelityTest):
 
     def test_weights_that_onnx_runtime_does_not_pack(self) -> None:
         self.at_the_jump("z = Transpose(w) v = MatMul(x, z)", (12,), w=normal(1, 12))
+
+    @unittest.expectedFailure  # EM2
+    def test_a_wide_network(self) -> None:
+        w = normal(20, 1100)
+        self.at_the_jump("h = Gemm(x, w, c) r = Relu(h) v = MatMul(r, z)", (20,), w=w, c=-1000 * w.sum(0), z=normal(1100, 1))
 
     def test_a_plain_sum(self) -> None:
         self.at_the_jump("v = ReduceSum(x, last)", (10,), last=[1])
