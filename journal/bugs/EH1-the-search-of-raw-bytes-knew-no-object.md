@@ -11,3 +11,5 @@ Worse, on that storage it had never looked for erased or expired rows, nor for l
 
 **A second fault**, in seeds 41020 and 41024. A go-on from a database that is older than a switch and a retirement makes the retired version active. Its weights stay deleted, and `status` rightly says so, and is not `redundant`.
 The histories waited for that before they made the switch again. They now allow just that complaint until the switch, and then ask for all.
+
+**A third**, once in seed 42174. Under load, `model retire` was refused while that version had a request open. The histories now try again, as the refusal says. Two more runs of that seed did not meet it.

@@ -253,13 +253,13 @@ type output struct {
 	}
 }
 
-// must runs a command again while its exit code says that a node could not be reached.
+// must runs a command again while its exit code says that a node could not be reached, or it asks to wait for work that is open.
 func (w *world) must(args ...any) (printed output) {
 	w.t.Helper()
 	w.await(func() error {
 		w.t.Helper()
 		out, err := w.run(2**patience, args...)
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 3 {
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && (exit.ExitCode() == 3 || strings.Contains(err.Error(), "try again once they have ended")) {
 			return err
 		}
 		e2e.Check(w.t, err)

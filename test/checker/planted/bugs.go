@@ -147,7 +147,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "old-ids-freed", Breaks: history.Retrievable, Shows: "BROKEN 81", Scene: "migration.py 1",
 	Story: "The migration files old results under IDs that no gateway looks for.",
-	Edits: []Edit{{"internal/twin/twin.go", "\t\terr = keys.Hide(", "s.Outcomes[i].Header.Key.ID += \".\"\nerr = keys.Hide("}},
+	Edits: []Edit{{"internal/twin/twin.go", "\t\tif err = keys.Hide(", "o.Header.Key.ID += \".\"\nif err = keys.Hide("}},
 }, {
 	Name: "old-logs-kept", Breaks: history.Revocation, Shows: "BROKEN 109", Scene: "migration.py 1",
 	Story: "A migrated store keeps the log that has old requests in the clear.",
@@ -289,11 +289,11 @@ var Bugs = []Bug{{
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
 	Story: "Requests age by the scheduler's wall clock, and fail at two deadlines.",
 	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); {\n\tcase p.noQuorum || passed > maxTick:\n\tcase p.holding:", "20 * p.clock.Now.Round(0).Sub(p.counted); {\ncase false:"},
-		{"internal/wallclock/clock.go", "\town, offsets, umpires := c.offsets()\n", "\town, offsets, umpires := c.offsets()\nreturn own, nil\n"}},
+		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
-	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets, umpires := c.offsets()\n", "\town, offsets, umpires := c.offsets()\nreturn own, nil\n"}},
+	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	// The stores were once like this.
 	Name: "reads-wait-for-disks", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
@@ -380,7 +380,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
-	Edits: []Edit{{external + "postgres/commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tnotices := conn"}, noWitness, noExternalMark},
+	Edits: []Edit{{external + "postgres/commit.go", "\tif session := db.loner", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tif session := db.loner"}, noWitness, noExternalMark},
 }, {
 	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
 	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",
