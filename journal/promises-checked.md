@@ -381,3 +381,21 @@ That tester also read the tests that had changed since 0570f8ac.
 | `storetest`'s cached values | Stricter |
 | `TestTheKeyOfAStandardBatchIsNotKeptWhole` | Yes, for the new rule |
 | `prepare`'s three tests of ties | Narrower than 0.1.0's, by what float32's rounding decides. The reference says so |
+
+## The long checks, before the release of 0.2.1
+
+Each was run once, and judged time. None found a false answer. They had three to five cores where they ask for eight, and the first two shared theirs.
+
+| Commit | Run | Minutes | Result |
+|---|---|---|---|
+| 4ba9761c | `run-faults`, five rounds of its seven | 72 | Passed: 296 faults, 63,592 accepted, nothing unexplained |
+| 4ba9761c | `run-faults-apart` | 66 | **Failed** promise 5: no fault explained 6,648 answers of 503, all within 14 s |
+| 4ba9761c | `check-external`, four rounds of its twelve | 28 | Passed |
+| 4ba9761c | `check-cold`, `run-forty-models`, `run-floods`, `run-burst`, `run-unequal-memory` | 23 | Passed |
+| 357d33dd | `run-faults`, three rounds, with the seed 2 | 34 | Passed: 178 faults, 30,020 accepted, nothing unexplained |
+| 357d33dd | `check-external`, two rounds, with the seed 2 | 20 | Passed |
+
+**The failure.** After a restore of 2,431 segments the stores took 31 s to start, where the judge allows 20. The other run was copying five stores' archives on the same five cores, beside some unit tests.
+Ten minutes later the same run started from a restore of 2,927 segments in 6 s. So we blame the cores, but there was no time to run it again, and it does not count as a pass.
+
+`check-worlds` was not run whole. Its first 25 seeds pass, and the four worlds that are known to fail are [marked](bugs/K9-worlds-were-late-or-refused-a-light-load.md).
