@@ -24,7 +24,7 @@ type electorate struct {
 // vote takes how far each clock that has been read is ahead of this node's, and returns how far the agreed time is.
 //
 // A majority of the hosts must include two stores' or two gateways', since a store and a gateway may be pods on one machine.
-// Any other majority, or a tie, needs most of the storage on its side, or a lead of two umpires.
+// Any other majority, or a tie, needs most of the storage on its side, or a lead of two umpires. In a tie that lead comes first, so only one side wins.
 func (e electorate) vote(offsets map[string]time.Duration) (time.Duration, error) {
 	voters := slices.Concat(e.storage, e.gateways)
 	agreeing, against := split(voters, offsets)
@@ -32,9 +32,10 @@ func (e electorate) vote(offsets map[string]time.Duration) (time.Duration, error
 	gateways, _ := split(e.gateways, offsets)
 	ayes, noes := split(e.umpires, offsets)
 	// The bucket may share the database's host, so it is no second vote for that clock.
-	bucket, _ := split([]cluster.Peer{{Name: bucketName}}, offsets)
-	backed := 2*len(stores) > len(e.storage) || hosts(ayes)+len(bucket)-hosts(noes) >= 2
-	lead := hosts(agreeing) - hosts(against)
+	bucket, farBucket := split([]cluster.Peer{{Name: bucketName}}, offsets)
+	lead, umpires := hosts(agreeing)-hosts(against), hosts(ayes)-hosts(noes)
+	overruled := lead == 0 && len(farBucket)-umpires >= 2
+	backed := 2*len(stores) > len(e.storage) && !overruled || len(bucket)+umpires >= 2
 	switch {
 	case lead > 0 && max(hosts(stores), hosts(gateways)) > 1, lead >= 0 && backed && len(agreeing) > 0:
 		return sorted(agreeing, offsets)[len(agreeing)/2], nil

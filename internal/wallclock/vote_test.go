@@ -33,6 +33,9 @@ func TestAHostHasOneVote(t *testing.T) {
 		"a scheduler and the database":          {"g1 g2 s1 s2 D", "s1 D", "", true},
 		"the last host and the bucket":          {"g1 g2 s1 s2 D", "s1 g1 B", "D", true},
 		"both schedulers and the last gateway":  {"g1 g2 s1 s2 D", "s1 g1 s2", "D B", true},
+		"the database's host, of three":         {"g1 g2 g3 s1 s2 s3 D", "s1 g1 D", "g2 g3 s2 s3 B", false},
+		"the other two":                         {"g1 g2 g3 s1 s2 s3 D", "g2 g3 s2 s3 B", "s1 g1 D", true},
+		"the database and one of two hosts":     {"g1 g2 s1 s2 D", "s1 g1 D", "g2 s2 B", true},
 		"a scheduler that agrees with no voter": {"g1 g2 s1 s2 D", "s1 s2 B", "", false},
 	} {
 		peer := func(node string) cluster.Peer {
