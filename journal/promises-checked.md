@@ -393,7 +393,7 @@ Each was run once, and judged time. None found a false answer. They had three to
 | 4ba9761c | `check-external`, four rounds of its twelve | 28 | Passed |
 | 4ba9761c | `check-cold`, `run-forty-models`, `run-floods`, `run-burst`, `run-unequal-memory` | 23 | Passed |
 | 357d33dd | `run-faults`, three rounds, with the seed 2 | 34 | Passed: 178 faults, 30,020 accepted, nothing unexplained |
-| 357d33dd | `check-external`, two rounds, with the seed 2 | 20 | Passed |
+| 357d33dd | `check-external`, two rounds, and `check-cold`, with the seed 2 | 31 | Passed |
 
 **The failure.** After a restore of 2,431 segments the stores took 31 s to start, where the judge allows 20. The other run was copying five stores' archives on the same five cores, beside some unit tests.
 Ten minutes later the same run started from a restore of 2,927 segments in 6 s. So we blame the cores, but there was no time to run it again, and it does not count as a pass.
