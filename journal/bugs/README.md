@@ -27,7 +27,8 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 | SC, SA, SS, WK | the scheduler | WB | the two pages |
 | RC, TC, UC, VK | the promises, from outside | KB | the chart and the alerts |
 | LD, LV | leads, upgrades and retention | KN | what the project had admitted |
-| MS | other operators like those that were mended | | |
+| MS | other operators like those that were mended | DC, DL, DO | the core, the clients and the operator's tools, last |
+| FA, FM, FS, GC, GM, GX | the last fixes | EA, EH, EL, EM, ER, ES | our own reading, and the histories |
 
 ## What the fixes of 0.2.1 cost
 
@@ -55,9 +56,23 @@ The average hour ran in the same way: `bench --scene average-hour --provers 3 --
 | 72850567 | 0.0423, 0.0424, 0.0398 | 5.3, 3.8, 4.8 |
 | e862c3b3 | 0.0414, 0.0440, 0.0419 | 4.5, 3.9, 4.8 |
 
-## Leads from the tests of a50f4105 and its forebears
+## The last checks of 0.2.1
+
+- **Histories.** Of the 200 seeds from 42000, at ten steps each, 193 passed. They ran on eight commits from ab0c8006 to c077c939. None lost a result or freed an ID.
+  Two failures were [EH2](EH2-a-draft-kept-a-retired-master-key.md), three were [EH3](EH3-another-keys-retirement-held-up-the-master-keys.md), and two were faults of the histories. All seven passed once those were mended.
+- **The record.** An independent checker judged four runs of 134fd6ee, with 103 faults, on both kinds of storage and through an upgrade. It found no loss, second outcome or wrong score.
+- **The first reports' scripts.** At a7925aba, 149 of 154 passed, four of them on a second run with the cores that they need. AC13 and MO16 fail, and are open.
+  Three no longer run: OP2's can't catch the update halfway, and EX8's and SC6's are refused some of their jobs.
+- `check-race` and `check-damage` passed at 4ba9761c. [The other long checks](../promises-checked.md#the-long-checks-before-the-release-of-021) have their own table.
+
+## Leads
 
 Nobody has traced these.
 
-- Python reads labelled rows by position if they are nested in a second list.
-- `--scores` overwrites another input's table.
+- With `ANY 2 (*)`, an archiver and one listed standby, one standby may be enough for a commit. An idle process may write an old `Standby` over a newer one.
+- A go-on from an empty database may stop at a body that a restore left empty. One from an old database once dropped a finished job's `cancelled`.
+- If a notice is the oldest segment that is kept, `status` may not show a lost one just after it.
+- After a power cut, a host with only a scheduler and the database may trust its own clock. Two halted schedulers of three may keep trading the office.
+- A scheduler that reaches only a small prover, or a useless sealer, may keep its office.
+- After `model retire`, a prover twice logged that the weights were lost, during an upgrade.
+- `SVC(C=1000)` with a year among its columns marks 9% of requests.

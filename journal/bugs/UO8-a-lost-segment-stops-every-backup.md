@@ -14,7 +14,7 @@ An independent test of the operator's tools found it.
 
 **Fix.** A backup takes what the ledger still has: the heading, the IDs and the counts. It keeps those as a stub, which the cold tier already makes of them. A restore gives either kind of storage just that,
 so the new cluster is as the old one was, and no gateway or audit meets anything new. The IDs stay spent, and their reads get 503.
-Until the segment expires, `backup` writes all else and exits 1, `fsck` names it, and `restore` needs `--accept-loss`. Each update asks for the body again.
+Until the segment expires, `backup` writes all else and exits 1, and `restore` needs `--accept-loss`. On PostgreSQL `fsck` [names it for good](GX2-an-expired-loss-stays-in-the-status.md). Each update asks for the body again.
 
 **Test.** `TestABackupNeedsNoBodyWhoseResultsHaveExpired`, `TestABackupGoesOnPastALostBody`, `TestColdTier`'s "a backup goes on past a lost pack", and on real processes `TestAClusterOutlivesItsLostSegments`.
 

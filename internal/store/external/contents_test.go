@@ -130,6 +130,22 @@ func TestABackupNeedsNoBodyWhoseResultsHaveExpired(t *testing.T) {
 	}
 }
 
+func TestALostBodyIsNoFaultOnceItsResultsHaveExpired(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "GX2")
+	config, ctx := found(t, shared.Primary), t.Context()
+	s := open(t, config)
+	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
+	must(s.Finish(ctx, f))
+	must(s.Finish(ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 10, Segment: 1}}))
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: store.Disposal{Before: 20}}))
+	lose(t, config, blobs.BodyName(store.BodyHash(must(f.Body()))))
+	open(t, config).Segment(store.Unasked(ctx), 1)
+	if bucket := open(t, config).Health(ctx).Stores[1]; !bucket.Sound {
+		t.Error(bucket.Detail)
+	}
+}
+
 func TestABackupGoesOnPastALostBody(t *testing.T) {
 	t.Parallel()
 	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
