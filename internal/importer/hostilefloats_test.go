@@ -111,7 +111,7 @@ func judgeFloats(t *testing.T, trials []trial, mayTrace bool) {
 				}
 			}
 			if values, far = values+len(mine), far+count; count > 1+len(mine)/20 {
-				if _, err := importer.Import(read(t, ours.Path)); !mayTrace || !strings.Contains(fmt.Sprint(err), "can decide this cast") {
+				if _, err := importer.Import(read(t, ours.Path)); !mayTrace || !strings.Contains(fmt.Sprint(err), "can decide its result") {
 					t.Errorf("%s has two meanings: %d of %d values differ", file, count, len(mine))
 				} else {
 					t.Logf("%s has two meanings, and is refused: %v", file, err)
