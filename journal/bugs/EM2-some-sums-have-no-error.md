@@ -2,7 +2,7 @@
 
 **Found by** the fix of [ZM2](ZM2-trees-after-two-projections.md), and an independent test of it. **It is open.**
 
-**How it showed.** Requests that bisection had brought beside a threshold were on its other side than in ONNX Runtime, with no mark. No ordinary request has shown it.
+**How it showed.** Requests that bisection had brought beside a threshold were on its other side than in ONNX Runtime, with no mark. [GM2](GM2-neighbours-were-a-vote-off.md) and [GM3](GM3-a-wide-layer-of-months-gave-other-labels.md) later showed it with ordinary requests.
 
 **Cause.** In a network of over 16 layers or some hundreds of hidden values, only the last layer has an error, which is too small if an earlier one cancels. Errors add in squares, which is too little if they meet in step. Neighbours' distances other than Euclid's have none.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The limit on bounds counted only sums, and any jump could call for 4,096 weights in order.
 
-**Fix.** The limit counts what the bounds cost, and outside trees the order takes at most 512 weights.
+**Fix.** The limit counts what the bounds cost. We also cut the order to 512 weights outside trees, which caused [GM1](GM1-clusters-of-years-were-marked.md) and was undone.
 
 **Test.** `test_a_larger_network_is_no_dearer_for_ending_in_a_jump`.
 

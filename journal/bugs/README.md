@@ -75,4 +75,4 @@ Nobody has traced these.
 - After a power cut, a host with only a scheduler and the database may trust its own clock. Two halted schedulers of three may keep trading the office.
 - A scheduler that reaches only a small prover, or a useless sealer, may keep its office.
 - After `model retire`, a prover twice logged that the weights were lost, during an upgrade.
-- `SVC(C=1000)` with a year among its columns marks 9% of requests.
+- `SVC(C=1000)` with a year among its columns marks 9% of requests. `AdaBoostClassifier`, and neighbours after `TruncatedSVD`, each marked over 1% on one set of data.

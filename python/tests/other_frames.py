@@ -52,6 +52,11 @@ class TestOtherFrames(unittest.TestCase):
             for rows in list(array), [array[i : i + 1] for i in range(3)]:
                 self.assertEqual(read(PORTS, {"x": rows}), read(PORTS, FRAME))
 
+    def test_a_row_of_xarray_with_two_sets_of_names_is_refused(self) -> None:
+        names = {"old": ("feature", ["days", "amount"]), "new": ("feature", ["amount", "days"])}
+        with self.assertRaisesRegex(ValueError, "swap_dims"):
+            read(PORTS, {"x": [xarray.DataArray([1.0, 2.0], dims="feature", coords=names)]})
+
     def test_a_range_of_ids_survives_a_file(self) -> None:
         table = pq.read_table(io.BytesIO(FRAME.drop(columns="id").set_axis(pd.RangeIndex(1, 4, name="id")).to_parquet()))
         for inputs in table, {"x": table}, narwhals.from_native(table), table.to_batches()[0]:

@@ -66,6 +66,10 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_clusters_of_years(self) -> None:
         self.ordinary(years(4), KMeans(5, random_state=0), atol=1e-3)
 
+    def test_many_clusters_of_years(self) -> None:
+        rows = np.random.default_rng(1)
+        self.ordinary(np.c_[rows.integers(2005, 2025, 700), rows.poisson(2, (700, 9))], KMeans(60, random_state=0), atol=1e-3)
+
     def test_auto_keeps_in_floats_what_no_precision_can_hold(self) -> None:
         x = f32(years(4))
         self.assertIsNone(self.prepare(to_onnx(KMeans(5, random_state=0).fit(x), x[:1]), {"X": x[:100]}, bits="auto").bits)

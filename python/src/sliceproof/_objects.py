@@ -102,7 +102,11 @@ def _indexed_by_names(values: Any) -> Any:
         return values
     last = values.dims[-1:]
     names = [name for name, label in values.coords.items() if last and label.dims == last and label.dtype.kind in "USTO"]
-    return values.swap_dims({last[0]: names[0]}) if names and last[0] not in names else values
+    if not names or last[0] in names:
+        return values
+    if len(names) > 1:
+        raise ValueError(f"a claim of xarray has the coordinates {names}: make the one that names its values the index, with swap_dims")
+    return values.swap_dims({last[0]: names[0]})
 
 
 def as_table(values: Any) -> Table | None:

@@ -22,7 +22,7 @@ COMPOUND = {"Normalize", "Unit", "LogSoftmax", "LogSumExp", "Coupled"}  # these 
 
 _ROUNDING = 2.0**-24
 # What may be added in order: a few weights, many if the samples call for that, and terms with no weights.
-_FEW, _FEW_BEFORE_TREES, _MANY, _MANY_BEFORE_TREES, _PLAIN = 1 << 6, 1 << 8, 1 << 9, 1 << 12, 1 << 11
+_FEW, _FEW_BEFORE_TREES, _MANY, _PLAIN = 1 << 6, 1 << 8, 1 << 12, 1 << 11
 # Bounds grow faster than true errors do, and cost up to ten times what they bound. Beyond these, only the last layer gets them.
 _MAX_DEPTH, _MAX_WORK, _MAX_WORK_BEFORE_TREES = 16, 1 << 10, 1 << 15
 
@@ -50,8 +50,8 @@ def plan(results: Sequence[Tensor], jumps: Collection[Tensor], is_inexact: Calla
             in_order.add(t)
         # A forest's own vote has a margin for its sum.
         if _is_sum(t, bool(earlier)) and t not in distances and (t in before_trees or not _adds_leaves(t)):
-            few, many = (_FEW_BEFORE_TREES, _MANY_BEFORE_TREES) if t in before_trees else (_FEW, _MANY)
-            room = _PLAIN if t.op == "ReduceSum" else many if is_lavish else few
+            few = _FEW_BEFORE_TREES if t in before_trees else _FEW
+            room = _PLAIN if t.op == "ReduceSum" else _MANY if is_lavish else few
             # Bounds take the sum twice more.
             if _has_order(t) and (t.op != "MatMul" or scaled.isdisjoint([t, t.source])) and spent[t.op] + (cost := t.size * _terms(t) * (3 if earlier else 1)) <= room:
                 in_order.add(t)
