@@ -49,6 +49,13 @@ Two later comparisons used the same command. In the second, no request was refus
 | 72850567 | 0.0391, 0.0336, 0.0329 | 10.1, 4.7, 4.7 |
 | 5472c865 | 0.0324, 0.0328, 0.0346 | 4.3, 4.9, 4.5 |
 
+The last was of ed8601fe, which has the release's Go code. None of a run's 23,819 requests was refused, late or wrong. The host was busy, and the dearest runs are those that it held up longest, so no difference shows above that noise.
+
+| | Core-seconds a result | p99, in seconds | Seconds that the host held the cores up |
+|---|---|---|---|
+| 72850567 | 0.0444, 0.0354, 0.0404 | 8.8, 4.4, 8.0 | 13.0, 0.9, 2.9 |
+| ed8601fe | 0.0464, 0.0449, 0.0318 | 6.0, 6.0, 4.1 | 6.1, 9.2, 0.4 |
+
 The average hour ran in the same way: `bench --scene average-hour --provers 3 --duration 100s`. In each run, none of the 50,041 requests was refused, late or wrong.
 
 | | Core-seconds a result | The large model's p99, in seconds |
