@@ -62,13 +62,17 @@ The average hour ran in the same way: `bench --scene average-hour --provers 3 --
 |---|---|---|
 | 72850567 | 0.0423, 0.0424, 0.0398 | 5.3, 3.8, 4.8 |
 | e862c3b3 | 0.0414, 0.0440, 0.0419 | 4.5, 3.9, 4.8 |
+| 72850567 | 0.0447, 0.0452, 0.0423 | 4.6, 3.7, 4.8 |
+| ed8601fe | 0.0429, 0.0437, 0.0441 | 4.4, 4.4, 3.7 |
+
+In that last comparison two figures were worse in every run. The p99 of the files' lines was 36.3 to 36.6 s, against 32.7 to 34.7. The stores took 0.00143 to 0.00146 core-seconds a result, against 0.00127 to 0.00134.
 
 ## The last checks of 0.2.1
 
 - **Histories.** Of the 200 seeds from 42000, at ten steps each, 193 passed. They ran on eight commits from ab0c8006 to c077c939. None lost a result or freed an ID.
   Two failures were [EH2](EH2-a-draft-kept-a-retired-master-key.md), three were [EH3](EH3-another-keys-retirement-held-up-the-master-keys.md), and two were faults of the histories. All seven passed once those were mended.
 - **The record.** An independent checker judged four runs of 134fd6ee, with 103 faults, on both kinds of storage and through an upgrade. It found no loss, second outcome or wrong score.
-- **The first reports' scripts.** At a7925aba, 149 of 154 passed, four of them on a second run with the cores that they need. AC13 and MO16 fail, and are open.
+- **The first reports' scripts.** At ca98987b, 149 of 154 passed, two of them on a second run with the cores that they need. AC13 and MO16 fail, and are open.
   Three no longer run: OP2's can't catch the update halfway, and EX8's and SC6's are refused some of their jobs.
 - `check-race` and `check-damage` passed at 4ba9761c. [The other long checks](../promises-checked.md#the-long-checks-before-the-release-of-021) have their own table.
 
