@@ -2,6 +2,9 @@
 # on the kernels' plain twins.
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
+# The experiment's API changes with each release of Go. So whichever Go is installed
+# fetches and runs the release that go.mod names.
+export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
 .PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
@@ -332,7 +335,7 @@ podman:
 lint: lint-go lint-python lint-vulnerabilities
 
 lint-go:
-	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo 'run gofmt'; exit 1; }
+	@files=$$("$$(go env GOROOT)/bin/gofmt" -l .) && test -z "$$files" || { echo "run gofmt on: $$files"; exit 1; }
 	go vet ./...
 	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	GOEXPERIMENT= go vet ./...

@@ -1,6 +1,7 @@
 """Builds the Go program into the wheel, for the platform that GOOS and GOARCH name."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -23,8 +24,11 @@ class BuildProgram(BuildHookInterface):
         if not (shutil.which("go") and (repository / "cmd/sliceproof").is_dir()):
             raise RuntimeError("Building needs Go and the whole repository. A wheel from `make wheel` needs neither.")
 
+        # The vector kernels build only with the release of Go that go.mod names.
+        toolchain = "go" + re.search(r"^go (\S+)", (repository / "go.mod").read_text(), re.MULTILINE)[1]
+
         def run(*command):
-            environment = {"GOEXPERIMENT": "simd", "CGO_ENABLED": "0", **os.environ}
+            environment = {"GOEXPERIMENT": "simd", "CGO_ENABLED": "0", **os.environ, "GOTOOLCHAIN": toolchain}
             return subprocess.check_output(command, cwd=repository, env=environment, text=True)
 
         if not (repository / "web/verify/verifier.wasm.gz").exists():

@@ -2,12 +2,11 @@ package main
 
 import (
 	"encoding/binary"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/sliceproof/sliceproof/internal/jsonl"
 	"github.com/sliceproof/sliceproof/receipt"

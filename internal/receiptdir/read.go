@@ -26,6 +26,7 @@ package receiptdir
 import (
 	"bytes"
 	"context"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,8 +36,6 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/durable"

@@ -3,6 +3,7 @@ package receiptdir
 import (
 	"bytes"
 	"context"
+	"encoding/json/v2"
 	"errors"
 	"io/fs"
 	"os"
@@ -11,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/gofrs/flock"
 
 	"github.com/sliceproof/sliceproof/internal/durable"

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"encoding/csv"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io"
@@ -10,8 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/sliceproof/sliceproof/internal/jsonl"
 	"github.com/sliceproof/sliceproof/receipt"

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	releaseCommits = map[string]string{"0.1.0": "0e5af0d", "0.2.0": "72850567"}
+	releaseCommits = map[string]string{"0.1.0": "0e5af0d", "0.2.0": "72850567", "0.2.1": "3ea7f577"}
 	releaseBuilds  sync.Map // by the release, a function that returns its binary
 )
 
@@ -20,7 +20,7 @@ func Release(t *testing.T, release string) string {
 		t.Skipf("git has no commit %s, from which to build release %s", commit, release)
 	}
 	build, _ := releaseBuilds.LoadOrStore(release, sync.OnceValue(func() string {
-		const script = `mkdir "$1" && git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -trimpath -buildvcs=false ./cmd/sliceproof`
+		const script = `mkdir "$1" && git -C ../.. archive "$0" | tar -x -C "$1" && GOTOOLCHAIN=go1.26.8 go build -C "$1" -trimpath -buildvcs=false ./cmd/sliceproof`
 		dir := filepath.Join(binaryDir, release)
 		if out, err := exec.Command("sh", "-c", script, commit, dir).CombinedOutput(); err != nil {
 			panic(fmt.Sprintf("%v\n%s", err, out))

@@ -39,7 +39,7 @@ func advance[T any](p *T, step uintptr) *T { return (*T)(unsafe.Add(unsafe.Point
 type constants8 struct {
 	p, inverse u32x8
 	word       u64x4            // 32
-	odds       archsimd.Int8x32 // a shuffle that moves the odd lanes to where MulEvenWiden reads
+	odds       archsimd.Int8x32 // a shuffle that moves the odd lanes to where MulWidenEven reads
 }
 
 // k8 is made without vector instructions, since it is made on every processor.
@@ -65,8 +65,8 @@ func odd8(x u32x8, odds archsimd.Int8x32) u32x8 {
 
 // split8 returns the even and odd elements of a followed by b.
 func split8(a, b u32x8) (even, odd u32x8) {
-	a, b = a.Select128FromPair(0, 2, b), a.Select128FromPair(1, 3, b)
-	return a.SelectFromPairGrouped(0, 2, 4, 6, b), a.SelectFromPairGrouped(1, 3, 5, 7, b)
+	a, b = a.ConcatPermute128Scalars(0, 2, b), a.ConcatPermute128Scalars(1, 3, b)
+	return a.ConcatPermuteScalarsGrouped(0, 2, 4, 6, b), a.ConcatPermuteScalarsGrouped(1, 3, 5, 7, b)
 }
 
 // The reductions take the 64-bit sums of the even lanes and of the odd.
@@ -74,17 +74,17 @@ type modulus8 struct{ p, inverse u32x8 }
 
 // reduce is the scalar reduce.
 func (m modulus8) reduce(even, odd u32x8) u32x8 {
-	a, b := even.MulEvenWiden(m.inverse).AsUint32x8(), odd.MulEvenWiden(m.inverse).AsUint32x8()
-	a = a.MulEvenWiden(m.p).AsUint32x8().SelectFromPairGrouped(1, 3, 5, 7, b.MulEvenWiden(m.p).AsUint32x8())
-	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd).Sub(a)
+	a, b := even.MulWidenEven(m.inverse).AsUint32x8(), odd.MulWidenEven(m.inverse).AsUint32x8()
+	a = a.MulWidenEven(m.p).AsUint32x8().ConcatPermuteScalarsGrouped(1, 3, 5, 7, b.MulWidenEven(m.p).AsUint32x8())
+	x := even.ConcatPermuteScalarsGrouped(1, 3, 5, 7, odd).Sub(a)
 	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
 }
 
 // reduceWide is the scalar reduceWide.
 func (m modulus8) reduceWide(even, odd u32x8) u32x8 {
-	a, b := even.MulEvenWiden(m.inverse).AsUint32x8(), odd.MulEvenWiden(m.inverse).AsUint32x8()
-	a = a.MulEvenWiden(m.p).AsUint32x8().SelectFromPairGrouped(1, 3, 5, 7, b.MulEvenWiden(m.p).AsUint32x8())
-	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd)
+	a, b := even.MulWidenEven(m.inverse).AsUint32x8(), odd.MulWidenEven(m.inverse).AsUint32x8()
+	a = a.MulWidenEven(m.p).AsUint32x8().ConcatPermuteScalarsGrouped(1, 3, 5, 7, b.MulWidenEven(m.p).AsUint32x8())
+	x := even.ConcatPermuteScalarsGrouped(1, 3, 5, 7, odd)
 	x = x.Min(x.Sub(m.p)).Sub(a)
 	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
 }

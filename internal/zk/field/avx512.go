@@ -112,16 +112,16 @@ func (k *constants16) modulus() modulus16 { return modulus16{k.p, k.inverse.AsUi
 func (m modulus16) reduce(low, high u64x8) u32x16 {
 	a := low.Sub(low.AsUint32x16().Mul(m.inverse).AsUint64x8().Mul(m.wideP)).AsUint32x16()
 	b := high.Sub(high.AsUint32x16().Mul(m.inverse).AsUint64x8().Mul(m.wideP)).AsUint32x16()
-	x := a.SelectFromPairGrouped(1, 3, 5, 7, b)
+	x := a.ConcatPermuteScalarsGrouped(1, 3, 5, 7, b)
 	return x.Min(x.Add(m.p))
 }
 
 // reduceWide is the scalar reduceWide.
 func (m modulus16) reduceWide(low, high u64x8) u32x16 {
 	a, b := low.AsUint32x16(), high.AsUint32x16()
-	x := a.SelectFromPairGrouped(1, 3, 5, 7, b)
+	x := a.ConcatPermuteScalarsGrouped(1, 3, 5, 7, b)
 	x = x.Min(x.Sub(m.p)).Sub(a.Mul(m.inverse).AsUint64x8().Mul(m.wideP).AsUint32x16().
-		SelectFromPairGrouped(1, 3, 5, 7, b.Mul(m.inverse).AsUint64x8().Mul(m.wideP).AsUint32x16()))
+		ConcatPermuteScalarsGrouped(1, 3, 5, 7, b.Mul(m.inverse).AsUint64x8().Mul(m.wideP).AsUint32x16()))
 	return x.Min(x.Add(m.p))
 }
 

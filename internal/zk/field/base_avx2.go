@@ -43,7 +43,7 @@ func (avx2) subBase(dst, a, b []Elem) int {
 
 // products8 returns the products of the even lanes, and those of the odd lanes.
 func products8(x, y u32x8, odds archsimd.Int8x32) (even, odd u32x8) {
-	return x.MulEvenWiden(y).AsUint32x8(), odd8(x, odds).MulEvenWiden(odd8(y, odds)).AsUint32x8()
+	return x.MulWidenEven(y).AsUint32x8(), odd8(x, odds).MulWidenEven(odd8(y, odds)).AsUint32x8()
 }
 
 func (avx2) mulBase(dst, a, b []Elem) int {
@@ -77,15 +77,15 @@ func sumProducts8(dst, x0, y0, x1, y1, x2, y2, x3, y3 *u32x8, count, n int) {
 	m, odds := modulus8{k8.p, k8.inverse}, k8.odds
 	for at := uintptr(0); at < uintptr(n)*32; at += 32 {
 		x, y := *advance(x0, at), *advance(y0, at)
-		even, odd := x.MulEvenWiden(y), odd8(x, odds).MulEvenWiden(odd8(y, odds))
+		even, odd := x.MulWidenEven(y), odd8(x, odds).MulWidenEven(odd8(y, odds))
 		x, y = *advance(x1, at), *advance(y1, at)
-		even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+		even, odd = even.Add(x.MulWidenEven(y)), odd.Add(odd8(x, odds).MulWidenEven(odd8(y, odds)))
 		if count > 2 {
 			x, y = *advance(x2, at), *advance(y2, at)
-			even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+			even, odd = even.Add(x.MulWidenEven(y)), odd.Add(odd8(x, odds).MulWidenEven(odd8(y, odds)))
 			if count > 3 {
 				x, y = *advance(x3, at), *advance(y3, at)
-				even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+				even, odd = even.Add(x.MulWidenEven(y)), odd.Add(odd8(x, odds).MulWidenEven(odd8(y, odds)))
 			}
 		}
 		*advance(dst, at) = m.reduceWide(even.AsUint32x8(), odd.AsUint32x8())
@@ -119,11 +119,11 @@ func newConverter8() converter8 {
 }
 
 func (c converter8) words(x i32x8) u32x8 {
-	even := x.MulEvenWiden(c.r).AsInt32x8()
-	odd := x.AsInt8x32().PermuteOrZeroGrouped(c.odds).AsInt32x8().MulEvenWiden(c.r).AsInt32x8()
-	even = even.Sub(even.MulEvenWiden(c.inverse).AsInt32x8().MulEvenWiden(c.p).AsInt32x8())
-	odd = odd.Sub(odd.MulEvenWiden(c.inverse).AsInt32x8().MulEvenWiden(c.p).AsInt32x8())
-	y := even.SelectFromPairGrouped(1, 3, 5, 7, odd).AsUint32x8()
+	even := x.MulWidenEven(c.r).AsInt32x8()
+	odd := x.AsInt8x32().PermuteOrZeroGrouped(c.odds).AsInt32x8().MulWidenEven(c.r).AsInt32x8()
+	even = even.Sub(even.MulWidenEven(c.inverse).AsInt32x8().MulWidenEven(c.p).AsInt32x8())
+	odd = odd.Sub(odd.MulWidenEven(c.inverse).AsInt32x8().MulWidenEven(c.p).AsInt32x8())
+	y := even.ConcatPermuteScalarsGrouped(1, 3, 5, 7, odd).AsUint32x8()
 	return y.Min(y.Add(c.p.AsUint32x8())).PermuteScalarsGrouped(0, 2, 1, 3)
 }
 

@@ -20,8 +20,8 @@ func (avx2) unpack(exts []Ext, v Vec) {
 		limbs, out := (*[4][2]archsimd.Uint32x8)(unsafe.Pointer(&v[i])), (*[2][4]archsimd.Uint32x8)(unsafe.Pointer(&exts[i*Lanes]))
 		for half := range out {
 			a, b, c, d := transpose(limbs[0][half], limbs[1][half], limbs[2][half], limbs[3][half])
-			out[half][0], out[half][1] = a.Select128FromPair(0, 2, b), c.Select128FromPair(0, 2, d)
-			out[half][2], out[half][3] = a.Select128FromPair(1, 3, b), c.Select128FromPair(1, 3, d)
+			out[half][0], out[half][1] = a.ConcatPermute128Scalars(0, 2, b), c.ConcatPermute128Scalars(0, 2, d)
+			out[half][2], out[half][3] = a.ConcatPermute128Scalars(1, 3, b), c.ConcatPermute128Scalars(1, 3, d)
 		}
 	}
 	archsimd.ClearAVXUpperBits()
@@ -33,8 +33,8 @@ func (avx2) repack(v Vec, exts []Ext) {
 		for half := range in {
 			w := &in[half]
 			limbs[0][half], limbs[1][half], limbs[2][half], limbs[3][half] = transpose(
-				w[0].Select128FromPair(0, 2, w[2]), w[0].Select128FromPair(1, 3, w[2]),
-				w[1].Select128FromPair(0, 2, w[3]), w[1].Select128FromPair(1, 3, w[3]))
+				w[0].ConcatPermute128Scalars(0, 2, w[2]), w[0].ConcatPermute128Scalars(1, 3, w[2]),
+				w[1].ConcatPermute128Scalars(0, 2, w[3]), w[1].ConcatPermute128Scalars(1, 3, w[3]))
 		}
 	}
 	archsimd.ClearAVXUpperBits()

@@ -25,8 +25,8 @@ func (space *matrix8Space) product(e *Ext) *matrix8 {
 
 // dot multiplies even lanes only.
 func (x limbs8) dot(k *[4]u32x8) u32x8 {
-	return x.l0.MulEvenWiden(k[0]).Add(x.l1.MulEvenWiden(k[1])).
-		Add(x.l2.MulEvenWiden(k[2])).Add(x.l3.MulEvenWiden(k[3])).AsUint32x8()
+	return x.l0.MulWidenEven(k[0]).Add(x.l1.MulWidenEven(k[1])).
+		Add(x.l2.MulWidenEven(k[2])).Add(x.l3.MulWidenEven(k[3])).AsUint32x8()
 }
 
 // A walk8 says how the operands of applyAdd8 move.
@@ -74,7 +74,7 @@ func applyAddTwo8(dst, a *halfPack, k *matrix8, x0, x1 *u32x8, n int, addend uin
 type twoLimbs8 struct{ l0, l1 u32x8 }
 
 func (x twoLimbs8) dot(k0, k1 u32x8) u32x8 {
-	return x.l0.MulEvenWiden(k0).Add(x.l1.MulEvenWiden(k1)).AsUint32x8()
+	return x.l0.MulWidenEven(k0).Add(x.l1.MulWidenEven(k1)).AsUint32x8()
 }
 
 // noHalf is what a kernel adds when it has nothing to add.
@@ -139,10 +139,10 @@ func (avx2) foldBase(dst Vec, src []Elem, r *Ext) {
 		even, odd := split8(s[i][0], s[i][1])
 		d, x := dst.half(i), sub8(odd, even, m.p)
 		y := odd8(x, odds)
-		d[0] = add8(even, m.reduce(x.MulEvenWiden(c.l0).AsUint32x8(), y.MulEvenWiden(c.l0).AsUint32x8()), m.p)
-		d[2] = m.reduce(x.MulEvenWiden(c.l1).AsUint32x8(), y.MulEvenWiden(c.l1).AsUint32x8())
-		d[4] = m.reduce(x.MulEvenWiden(c.l2).AsUint32x8(), y.MulEvenWiden(c.l2).AsUint32x8())
-		d[6] = m.reduce(x.MulEvenWiden(c.l3).AsUint32x8(), y.MulEvenWiden(c.l3).AsUint32x8())
+		d[0] = add8(even, m.reduce(x.MulWidenEven(c.l0).AsUint32x8(), y.MulWidenEven(c.l0).AsUint32x8()), m.p)
+		d[2] = m.reduce(x.MulWidenEven(c.l1).AsUint32x8(), y.MulWidenEven(c.l1).AsUint32x8())
+		d[4] = m.reduce(x.MulWidenEven(c.l2).AsUint32x8(), y.MulWidenEven(c.l2).AsUint32x8())
+		d[6] = m.reduce(x.MulWidenEven(c.l3).AsUint32x8(), y.MulWidenEven(c.l3).AsUint32x8())
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -60,7 +60,7 @@ func (x half) dotTwo(row *[4]u64x8, offset *u64x8) u64x8 {
 type plantard struct{ word, p u64x8 }
 
 func (m plantard) words(low, high u64x8) u32x16 {
-	return low.ShiftRight(m.word).Mul(m.p).AsUint32x16().SelectFromPairGrouped(1, 3, 5, 7, high.ShiftRight(m.word).Mul(m.p).AsUint32x16())
+	return low.ShiftRight(m.word).Mul(m.p).AsUint32x16().ConcatPermuteScalarsGrouped(1, 3, 5, 7, high.ShiftRight(m.word).Mul(m.p).AsUint32x16())
 }
 
 func halves(x0, x1, x2, x3 u32x16) (low, high half) {

@@ -15,7 +15,7 @@ func triple8(a, p u32x8) u32x8 {
 
 // times multiplies even lanes only.
 func (x limbs8) times(k0, k1, k2, k3 u32x8) u32x8 {
-	return x.l0.MulEvenWiden(k0).Add(x.l1.MulEvenWiden(k1)).Add(x.l2.MulEvenWiden(k2)).Add(x.l3.MulEvenWiden(k3)).AsUint32x8()
+	return x.l0.MulWidenEven(k0).Add(x.l1.MulWidenEven(k1)).Add(x.l2.MulWidenEven(k2)).Add(x.l3.MulWidenEven(k3)).AsUint32x8()
 }
 
 // mulAdd8 sets n halves of dst to a·b, or adds that to them. The even lanes' sums wait in memory, which is
@@ -83,11 +83,11 @@ func wideTotal(s *[2][4]uint64) Elem {
 	return reduceWide(wrapped - high<<32).Add(Elem(high % P))
 }
 
-// lanes8 is a vector, and its odd lanes moved to where MulEvenWiden reads.
+// lanes8 is a vector, and its odd lanes moved to where MulWidenEven reads.
 type lanes8 struct{ even, odd u32x8 }
 
 func (x lanes8) dot(y lanes8) u64x4 {
-	return x.even.MulEvenWiden(y.even).Add(x.odd.MulEvenWiden(y.odd))
+	return x.even.MulWidenEven(y.even).Add(x.odd.MulWidenEven(y.odd))
 }
 
 // dot keeps a pair of sums for each coefficient of X^0 to X^6.

@@ -80,7 +80,7 @@ func (avx512) dotRows(dst *Pack, rows []Row, indices []int32, weights []Wide) {
 func (avx2) dotRows(dst *Pack, rows []Row, indices []int32, weights []Wide) {
 	table, odds, p := view[[2]u32x8](rows), k8.odds, archsimd.BroadcastUint64x4(P<<32).AsUint32x8()
 	accumulate := func(sum, x, a, y, b u32x8) u32x8 {
-		sum = sum.AsUint64x4().Add(x.MulEvenWiden(a).Add(y.MulEvenWiden(b))).AsUint32x8()
+		sum = sum.AsUint64x4().Add(x.MulWidenEven(a).Add(y.MulWidenEven(b))).AsUint32x8()
 		return sum.Min(sum.Sub(p))
 	}
 	for limb := range dst {

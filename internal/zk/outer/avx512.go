@@ -101,7 +101,7 @@ func broadcast(dst []u32x16, word uint32) {
 	for i := range lanes {
 		lanes[i] = word
 	}
-	v := archsimd.LoadUint32x16(&lanes)
+	v := archsimd.LoadUint32x16Array(&lanes)
 	for i := range dst {
 		dst[i] = v
 	}

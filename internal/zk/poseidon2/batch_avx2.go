@@ -95,26 +95,26 @@ func newMontgomery8(k *wordConstants) montgomery8 {
 // multiple is the multiple of P that has the low halves of some products. For products below
 // 2^31·P in size, the high halves then differ by a signed word in (-P, P).
 func (m montgomery8) multiple(products i32x8) i32x8 {
-	return products.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8()
+	return products.MulWidenEven(m.inverse).AsInt32x8().MulWidenEven(m.p).AsInt32x8()
 }
 
 // cube takes a signed word in [-P, P). It exchanges the middle lanes of every four, which is
 // harmless in a full round, since all elements are shuffled alike, and undone by the next.
 func (m montgomery8) cube(signed u32x8) u32x8 {
 	even := signed.AsInt32x8()
-	odd, a := even.PermuteScalarsGrouped(1, 1, 3, 3), even.MulEvenWiden(even).AsInt32x8()
-	b := odd.MulEvenWiden(odd).AsInt32x8()
-	a = a.Sub(m.multiple(a)).PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(even).AsInt32x8()
-	b = b.Sub(m.multiple(b)).PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(odd).AsInt32x8()
-	x := a.Sub(m.multiple(a)).SelectFromPairGrouped(1, 3, 5, 7, b.Sub(m.multiple(b))).AsUint32x8()
+	odd, a := even.PermuteScalarsGrouped(1, 1, 3, 3), even.MulWidenEven(even).AsInt32x8()
+	b := odd.MulWidenEven(odd).AsInt32x8()
+	a = a.Sub(m.multiple(a)).PermuteScalarsGrouped(1, 1, 3, 3).MulWidenEven(even).AsInt32x8()
+	b = b.Sub(m.multiple(b)).PermuteScalarsGrouped(1, 1, 3, 3).MulWidenEven(odd).AsInt32x8()
+	x := a.Sub(m.multiple(a)).ConcatPermuteScalarsGrouped(1, 3, 5, 7, b.Sub(m.multiple(b))).AsUint32x8()
 	return x.Min(x.Add(m.p.AsUint32x8()))
 }
 
 // scale multiplies any signed word by c, which is the same in every lane.
 func (m montgomery8) scale(signed, c u32x8) u32x8 {
 	a := signed.AsInt32x8()
-	low, high := a.InterleaveLoGrouped(a).MulEvenWiden(c.AsInt32x8()).AsInt32x8(), a.InterleaveHiGrouped(a).MulEvenWiden(c.AsInt32x8()).AsInt32x8()
-	x := low.Sub(m.multiple(low)).SelectFromPairGrouped(1, 3, 5, 7, high.Sub(m.multiple(high))).AsUint32x8()
+	low, high := a.InterleaveLoGrouped(a).MulWidenEven(c.AsInt32x8()).AsInt32x8(), a.InterleaveHiGrouped(a).MulWidenEven(c.AsInt32x8()).AsInt32x8()
+	x := low.Sub(m.multiple(low)).ConcatPermuteScalarsGrouped(1, 3, 5, 7, high.Sub(m.multiple(high))).AsUint32x8()
 	return x.Min(x.Add(m.p.AsUint32x8()))
 }
 

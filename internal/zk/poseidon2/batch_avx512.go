@@ -60,11 +60,11 @@ func (m modulus8) cube(x f64x8) f64x8 {
 }
 
 func reduce8(x, inverse, minusP f64x8) f64x8 {
-	return x.Mul(inverse).RoundToEvenScaled(0).MulAdd(minusP, x)
+	return x.Mul(inverse).RoundScaled(0).MulAdd(minusP, x)
 }
 
 func whole8(x, minusP f64x8) f64x8 {
-	return x.RoundToEvenScaledResidue(0).MulAdd(minusP, x)
+	return x.RoundScaledResidue(0).MulAdd(minusP, x)
 }
 
 // mix8 multiplies by circ(2, 3, 1, 1).

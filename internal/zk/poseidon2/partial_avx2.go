@@ -86,7 +86,7 @@ func (t *term) set(f float64) {
 
 // divide returns x/2^k, for a signed x.
 func (t *term) divide(x, p u32x8) u32x8 {
-	return x.AsInt32x8().ShiftRight(t.shift.AsInt32x8()).AsUint32x8().Mul(p).Sub(x.Mul(t.c))
+	return x.AsInt32x8().ShiftRight(t.shift).AsUint32x8().Mul(p).Sub(x.Mul(t.c))
 }
 
 // divideAndAdd returns x/2^k + sum, for k < 7.
@@ -106,7 +106,7 @@ type total struct{ low, rough u32x8 }
 func (s total) add(x, six u32x8) total { return total{s.low.Add(x), s.rough.Add(x.ShiftRight(six))} }
 
 func (s total) addSigned(x, six u32x8) total {
-	return total{s.low.Add(x), s.rough.Add(x.AsInt32x8().ShiftRight(six.AsInt32x8()).AsUint32x8())}
+	return total{s.low.Add(x), s.rough.Add(x.AsInt32x8().ShiftRight(six).AsUint32x8())}
 }
 
 // partialRounds returns the columns of sboxes that it did not fill.
@@ -176,7 +176,7 @@ func (b *words) partialRound(k *wordConstants, c *u32x8, parity int) {
 			s[2], s[3], s[4] = s2, s3, s4
 			rest = total{rest.low.Add(rest.low), rest.rough.Add(rest.rough)}.add(s2, six).addSigned(s3, six).addSigned(s4, six)
 		} else {
-			high := s[2].AsInt32x8().ShiftRight(v[2].shift.AsInt32x8()).AsUint32x8()
+			high := s[2].AsInt32x8().ShiftRight(v[2].shift).AsUint32x8()
 			s2 := trim(sum.Add(s[2].And(v[2].low).Mul(v[2].c)), p).Sub(high)
 			s[2] = s2
 			rest = total{rest.low.Add(rest.low), rest.rough.Add(rest.rough)}.addSigned(s2, six)

@@ -75,20 +75,20 @@ func (l *lone) permute(k *floatConstants, words *[3]archsimd.Uint32x8) {
 }
 
 func (l *lone) external(x, y, z, three f64x8) (_, _, _ f64x8) {
-	by1, by2, by3 := archsimd.LoadUint64x8(&rotations[0]), archsimd.LoadUint64x8(&rotations[1]), archsimd.LoadUint64x8(&rotations[2])
+	by1, by2, by3 := archsimd.LoadUint64x8Array(&rotations[0]), archsimd.LoadUint64x8Array(&rotations[1]), archsimd.LoadUint64x8Array(&rotations[2])
 	x = x.Permute(by1).MulAdd(three, x.Add(x)).Add(x.Permute(by2).Add(x.Permute(by3)))
 	y = y.Permute(by1).MulAdd(three, y.Add(y)).Add(y.Permute(by2).Add(y.Permute(by3)))
 	z = z.Permute(by1).MulAdd(three, z.Add(z)).Add(z.Permute(by2).Add(z.Permute(by3)))
 	all := x.Add(y).Add(z)
-	other := all.Permute(archsimd.LoadUint64x8(&swapBlocks))
-	return x.Add(all).Add(other), y.Add(all).Add(other), all.Add(other).MulAdd(archsimd.LoadFloat64x8(&l.third), z)
+	other := all.Permute(archsimd.LoadUint64x8Array(&swapBlocks))
+	return x.Add(all).Add(other), y.Add(all).Add(other), all.Add(other).MulAdd(archsimd.LoadFloat64x8Array(&l.third), z)
 }
 
 // sumLanes returns the sum of x's lanes in every lane.
 func sumLanes(x f64x8) f64x8 {
-	x = x.Add(x.Permute(archsimd.LoadUint64x8(&swapBlocks)))
-	x = x.Add(x.Permute(archsimd.LoadUint64x8(&rotations[1])))
-	return x.Add(x.Permute(archsimd.LoadUint64x8(&rotations[0])))
+	x = x.Add(x.Permute(archsimd.LoadUint64x8Array(&swapBlocks)))
+	x = x.Add(x.Permute(archsimd.LoadUint64x8Array(&rotations[1])))
+	return x.Add(x.Permute(archsimd.LoadUint64x8Array(&rotations[0])))
 }
 
 // partialRounds keeps element 0, and the sum of the rest, in every lane. The next
@@ -105,8 +105,8 @@ func (l *lone) partialRounds(k *floatConstants, x, y, z f64x8) (_, _, _ f64x8) {
 		x = reduce8(whole8(x.Mul(d[0]), minusP), m.inverse, minusP)
 		y = reduce8(whole8(y.Mul(d[1]), minusP), m.inverse, minusP)
 		z = reduce8(whole8(z.Mul(d[2]), minusP), m.inverse, minusP)
-		rest = reduce8(sum.MulAdd(archsimd.LoadFloat64x8(&l.others), sumLanes(x.Add(y).Add(z))), m.inverse, minusP)
+		rest = reduce8(sum.MulAdd(archsimd.LoadFloat64x8Array(&l.others), sumLanes(x.Add(y).Add(z))), m.inverse, minusP)
 		x, y, z = x.Add(sum), y.Add(sum), z.Add(sum)
 	}
-	return first.Merge(x, archsimd.Mask64x8FromBits(1)), y, z.Mul(archsimd.LoadFloat64x8(&l.third))
+	return first.Merge(x, archsimd.Mask64x8FromBits(1)), y, z.Mul(archsimd.LoadFloat64x8Array(&l.third))
 }

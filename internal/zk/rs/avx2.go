@@ -100,7 +100,7 @@ func lastLayers8(pairs [][2]u32x8, block int, twiddles *table) {
 	lowTwos, highTwos := view[[2]uint32](twiddles.low[block:])[:n], view[[2]uint32](twiddles.high[block:])[:n]
 	for i := range pairs { // 0 0 0 0 1 1 1 1
 		b, low, high := &pairs[i], &lowTwos[i], &highTwos[i]
-		x, y := b[0].Select128FromPair(0, 2, b[1]), b[0].Select128FromPair(1, 3, b[1])
+		x, y := b[0].ConcatPermute128Scalars(0, 2, b[1]), b[0].ConcatPermute128Scalars(1, 3, b[1])
 		w := twiddle8{
 			archsimd.BroadcastUint32x8(low[0]).SetHi(archsimd.BroadcastUint32x4(low[1])),
 			archsimd.BroadcastUint32x8(high[0]).SetHi(archsimd.BroadcastUint32x4(high[1])),
@@ -111,7 +111,7 @@ func lastLayers8(pairs [][2]u32x8, block int, twiddles *table) {
 	for i := range pairs { // 0 1 0 1 2 3 2 3
 		b, low, high := &pairs[i], lowFours[i].ExtendToUint64().AsUint32x8(), highFours[i].ExtendToUint64().AsUint32x8()
 		x, y := b[0].InterleaveLoGrouped(b[1]), b[0].InterleaveHiGrouped(b[1])
-		w := twiddle8{low.SelectFromPairGrouped(0, 2, 4, 6, low), high.SelectFromPairGrouped(0, 2, 4, 6, high)}
+		w := twiddle8{low.ConcatPermuteScalarsGrouped(0, 2, 4, 6, low), high.ConcatPermuteScalarsGrouped(0, 2, 4, 6, high)}
 		b[0], b[1] = butterfly8(x, m.mul(y.Add(m.sign), w), m.p)
 	}
 	lows, highs := view[u32x8](twiddles.low[4*block:])[:n], view[u32x8](twiddles.high[4*block:])[:n]
@@ -120,6 +120,6 @@ func lastLayers8(pairs [][2]u32x8, block int, twiddles *table) {
 		x, y := b[0].InterleaveLoGrouped(b[1]), b[0].InterleaveHiGrouped(b[1])
 		x, y = butterfly8(x, m.mul(y.Add(m.sign), twiddle8{lows[i], highs[i]}), m.p)
 		x, y = x.InterleaveLoGrouped(y), x.InterleaveHiGrouped(y)
-		b[0], b[1] = x.Select128FromPair(0, 2, y), x.Select128FromPair(1, 3, y)
+		b[0], b[1] = x.ConcatPermute128Scalars(0, 2, y), x.ConcatPermute128Scalars(1, 3, y)
 	}
 }

@@ -101,9 +101,9 @@ var (
 // vectors after each layer lines up the next layer's partners, with lane l in
 // sub-block l mod parts, and five interleavings restore the order.
 func lastLayers16(blocks [][2]u32x16, block int, twiddles *table) {
-	m, low, high := newModulus16(), archsimd.LoadUint32x16(&zipLow), archsimd.LoadUint32x16(&zipHigh)
+	m, low, high := newModulus16(), archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
 	for parts := 1; parts <= 16; parts *= 2 {
-		repeat := archsimd.LoadUint32x16(&laneNumbers).And(archsimd.BroadcastUint32x16(uint32(parts - 1)))
+		repeat := archsimd.LoadUint32x16Array(&laneNumbers).And(archsimd.BroadcastUint32x16(uint32(parts - 1)))
 		from, to := block*parts, (block+len(blocks)-1)*parts+16
 		lows, highs := unsafe.Pointer(&twiddles.low[from:to][0]), unsafe.Pointer(&twiddles.high[from:to][0])
 		for i := range blocks {
