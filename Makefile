@@ -80,13 +80,13 @@ compiled: build
 
 # Tests of nodes mostly wait, and a starved node times out. So tests that only compute get the cores that those leave.
 # Each stage names its longest packages first, since go test starts them in that order. See journal/test-time.md.
-COMPUTING := /(internal/(importer|model|proof|tensor|zk|scheduler/plan|store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
+COMPUTING := /(internal/(ml|proof|zk|role/scheduler/plan|storage/store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
 GO_TEST := SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
 test-services:
-	$(GO_TEST) -p 4 $(addprefix ./internal/,store/external store/builtin/server scheduler) $(addprefix ./test/,checker users routine jobs storage histories) \
+	$(GO_TEST) -p 4 $(addprefix ./internal/,storage/store/external storage/store/builtin/server role/scheduler) $(addprefix ./test/,checker users routine jobs storage histories) \
 		$$(go list ./... | grep -Ev '$(COMPUTING)')
 test-computing:
-	nice env $(GO_TEST) ./internal/importer ./test/python ./internal/scheduler/plan ./internal/proof $$(go list ./... | grep -E '$(COMPUTING)')
+	nice env $(GO_TEST) ./internal/ml/importer ./test/python ./internal/role/scheduler/plan ./internal/proof $$(go list ./... | grep -E '$(COMPUTING)')
 test-lint:
 	nice $(MAKE) lint
 
@@ -98,7 +98,7 @@ test-short:
 
 # The service under the race detector, which needs cgo. Proving is many times slower there, so the packages
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
-SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
+SERVICE := $(addprefix ./internal/,$(addsuffix /...,base/cache node/deploy role/gateway role/prover node/rpc storage/store node/telemetry storage/translog node/wallclock))
 test-race: cc
 	CGO_ENABLED=1 go test -race -timeout 80m -p 4 $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
 # The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out.
@@ -110,7 +110,7 @@ UNWATCHED := $(foreach p,field poseidon2,-gcflags=./internal/zk/$(p)='-race=fals
 check-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 check-race: cc .venv/installed servers
 	CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race $(UNWATCHED) -timeout 2h -p 1 -parallel 4 \
-		./client ./internal/scheduler ./internal/store/builtin/server ./internal/store/external
+		./client ./internal/role/scheduler ./internal/storage/store/builtin/server ./internal/storage/store/external
 
 # The proof system's tests with every case, where make test takes a sample.
 thorough:
@@ -120,7 +120,7 @@ thorough:
 fuzz:
 	for target in Verify ParseCard ParseRequest ParseBatch; do \
 		go test ./receipt -run '^$$' -fuzz "Fuzz$$target" -fuzztime 1m -fuzzminimizetime 10x || exit; done
-	go test ./internal/translog -run '^$$' -fuzz FuzzParseInclusion -fuzztime 1m
+	go test ./internal/storage/translog -run '^$$' -fuzz FuzzParseInclusion -fuzztime 1m
 
 # Disables each check of the verifiers in turn. Some test must fail for every one.
 mutate:
@@ -215,18 +215,18 @@ check-floods: build .venv/installed iproute2
 
 # The planner in simulated clusters. No margin was tuned on these seeds, and none may be: see journal/bugs/K9-*.md.
 check-worlds:
-	go test -timeout 2h ./internal/scheduler/plan -run 'TestWorlds$$|TestWorldsWithClasses' -first-world 31000 -worlds 1000
+	go test -timeout 2h ./internal/role/scheduler/plan -run 'TestWorlds$$|TestWorldsWithClasses' -first-world 31000 -worlds 1000
 
 # Flipped bits, and files cut or deleted, anywhere in a store's folder.
 check-damage:
-	go test -timeout 1h ./internal/store/builtin/server -run DamageAnywhere -flips 150
+	go test -timeout 1h ./internal/storage/store/builtin/server -run DamageAnywhere -flips 150
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed build
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run 'Hostile|Traced' -hostile 200000
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer/trees -run Odd -odd 50000
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/ml/importer -run 'Hostile|Traced' -hostile 200000
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/ml/importer/trees -run Odd -odd 50000
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/random_models.py 0 3000
-	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
+	go test ./internal/ml/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 # Other libraries' data frames. They stay out of .venv, since pandas changes its ways beside pyarrow.
 check-frames: .venv/installed build
@@ -243,7 +243,7 @@ check-frames: .venv/installed build
 models: .cache/models/made
 .cache/models/made: .venv/torch | build
 	mkdir -p $(@D)
-	.venv/bin/python -B internal/importer/testdata/large.py $(@D) vgg16 resnet50
+	.venv/bin/python -B internal/ml/importer/testdata/large.py $(@D) vgg16 resnet50
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/zoo/export_large.py $(@D)
 	touch $@
 
@@ -253,8 +253,8 @@ bench-models: models
 # VGG-16, two ResNets and MobileNetV2 against ONNX Runtime.
 check-large: .venv/torch build
 	mkdir -p .cache/large
-	.venv/bin/python -B internal/importer/testdata/large.py .cache/large
-	go test ./internal/importer -run Large -large $(CURDIR)/.cache/large
+	.venv/bin/python -B internal/ml/importer/testdata/large.py .cache/large
+	go test ./internal/ml/importer -run Large -large $(CURDIR)/.cache/large
 	SLICEPROOF_BIN=$(CURDIR)/bin/sliceproof PYTHONPATH=$(CURDIR)/python/src \
 		.venv/bin/python -B python/tests/run_notebook.py examples/notebooks/transformer.ipynb
 
@@ -263,7 +263,7 @@ check-prepare: .venv/torch build
 	mkdir -p .cache/float
 	cp python/tests/zoo/*.onnx python/tests/zoo/*.npz .cache/float
 	.venv/bin/python -B python/tests/zoo/export_torch.py .cache/float --all
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/importer -run Prepared -float $(CURDIR)/.cache/float
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/ml/importer -run Prepared -float $(CURDIR)/.cache/float
 	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
 		.venv/bin/python -B -m unittest test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

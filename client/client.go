@@ -34,7 +34,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

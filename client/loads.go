@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

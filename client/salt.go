@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/base/durable"
 )
 
 // A SaltKey is the secret from which a client derives the salts of its requests.

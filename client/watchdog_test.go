@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/base/process"
 )
 
 // A remote is a gateway that speaks real HTTP/2, behind a downlink of some rate. It runs on the test's fake clock.

@@ -5,7 +5,7 @@ A reviewer who wrote none of it read each argument, then its code, and then wrot
 
 ## What broke
 
-No proof did. Each test here failed before its fix. Those of the audit are in `internal/audit/forgery_test.go`.
+No proof did. Each test here failed before its fix. Those of the audit are in `internal/tool/audit/forgery_test.go`.
 
 | An operator could | Because | Now |
 |---|---|---|

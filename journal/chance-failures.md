@@ -50,7 +50,7 @@ Two more showed while the machine had five times as many runnable threads as cor
 
 | Test | Cause | Now |
 |---|---|---|
-| Two of `internal/gateway` | A store took over 2 s to answer a new gateway, which rightly answered 503 until it had heard of the tokens | The harness waits for that, if the gateway has no file of tokens |
+| Two of `internal/role/gateway` | A store took over 2 s to answer a new gateway, which rightly answered 503 until it had heard of the tokens | The harness waits for that, if the gateway has no file of tokens |
 | `TestShortRunOnExternalStorage` hung | After a power loss the checker mounted a disk while its stopped file system was still in use, probably by a dying process. The kernel gave back the stopped one | The checker waits until the loop device is free |
 
 ## After version 0.1.0

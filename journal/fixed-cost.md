@@ -46,7 +46,7 @@ The 60M model's two take 1.6 GiB, for a tenth of their slices. That is a poor pr
 
 - **The room** is what the prover's aim leaves of its tasks, versions and boundaries, and at most a quarter of its budget. Keys are dropped before a task or a version takes its memory, with their version, and after three idle minutes.
   The room is the least of the last three to six minutes, or small tasks would build what large ones then drop.
-- **A key never displaces a busy one.** A cut's slices come in a cycle, so with plain LRU and too little room every use would miss, and pay for a whole encoding. That is one reason for not using `internal/cache`. The other is that it can't tell when a value's last user is done.
+- **A key never displaces a busy one.** A cut's slices come in a cycle, so with plain LRU and too little room every use would miss, and pay for a whole encoding. That is one reason for not using `internal/base/cache`. The other is that it can't tell when a value's last user is done.
 - **The tree is not kept**, and the queried subtrees are hashed again, for about 1% of a slice. Hashing a key takes three times as long as its proof, and the memo is all that warming leaves. So making a key whole only encodes it.
 - **Memos don't give way.** With no room the prover works as it did.
 

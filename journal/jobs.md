@@ -1,7 +1,7 @@
 # A file as one job
 
 A lone call cost the gateways, the scheduler and the stores 2.5 to 3.6 core-ms, and a file of 5,000 claims took 20,070 calls. The scheduler held every open request, so it had room for 15 s of a national peak.
-[`store/jobs.go`](../internal/store/jobs.go) has what was built. The options below were weighed on paper, unless they have figures.
+[`store/jobs.go`](../internal/storage/store/jobs.go) has what was built. The options below were weighed on paper, unless they have figures.
 
 ## Where the inputs wait
 

@@ -21,7 +21,7 @@ loses acknowledged writes. [docs/design/storage.md](../docs/design/storage.md) h
 A restart always copies etcd's database, even after a clean stop, since the note of a clean stop could be from an old disk
 too. The database was 64 MiB at the peak. With little open work a store was caught up in 0.02 to 0.2 s.
 
-**The model.** `internal/store/recovery` explores every schedule of a small Raft under the real code of tickets and rounds:
+**The model.** `internal/storage/store/recovery` explores every schedule of a small Raft under the real code of tickets and rounds:
 nine budgets of faults, from 131,428 to 13,771,430 states, 31 million in all. Each is run again with one rule left out, and
 must then lose an entry. The protocol as designed lost none. Three of its rules were not in our first sketch. We found
 the need for them by argument, and the model confirms it:

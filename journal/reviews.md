@@ -65,7 +65,7 @@ With a model of 1.2 million parameters and honest provers of 520 MiB, 6,013 requ
 | One honest prover with 7,680 MiB, which is killed | 2,019 | 0 |
 | Six names that act as the first does, new every 5 s | 5,241, with only the rule of two provers | 0 |
 
-These were fixed, each with a test in `internal/scheduler/plan/hostile_test.go` that failed before:
+These were fixed, each with a test in `internal/role/scheduler/plan/hostile_test.go` that failed before:
 
 - **A batch could have a class that only one prover had the memory for.** A batch keeps its class, so nobody else could finish it. A class now needs two provers, and
   newcomers can't raise what two known provers allow. A prover is known if it was there in the term's first 5 s, or once a slice of its own has verified.
@@ -217,12 +217,12 @@ This review took what the next one below had left out. No false receipt verified
 
 | Who | Could | Tests |
 |---|---|---|
-| An operator | Drop a request, and later slip a result with no row into a segment under a kept checkpoint. It has no leaf, so an audit of a later period took it for the acceptance's outcome | `internal/audit/log_test.go` |
+| An operator | Drop a request, and later slip a result with no row into a segment under a kept checkpoint. It has no leaf, so an audit of a later period took it for the acceptance's outcome | `internal/tool/audit/log_test.go` |
 | | Move a segment out of the audited period under a checkpoint, by 2^64 nanoseconds, which an entry can't see | the same |
 | | Date an unapproved model's result into a closed period, if the regulator had kept the head that `audit` prints and not a checkpoint | the same |
 | | Have `audit` count a result whose receipt `verify` refuses, for its tenant, its ID or a digest that isn't canonical | the same |
 | | Tell a client that a request had failed, whatever the log held | `client/log_test.go` |
-| A model's author | Reach other leaves than ONNX Runtime, by integers past 2^53, powers and reductions of integers, a NaN in `ReduceMax`, or a double's `Exp` or `Pow` beyond e^±200. The root of a double 0 was not 0 | `internal/importer/extremes_test.go` |
+| A model's author | Reach other leaves than ONNX Runtime, by integers past 2^53, powers and reductions of integers, a NaN in `ReduceMax`, or a double's `Exp` or `Pow` beyond e^±200. The root of a double 0 was not 0 | `internal/ml/importer/extremes_test.go` |
 | | Pick another row of an embedding, by subtracting or comparing two integers past 2^24; or normalize at a scale whose squares leave float32 | the same |
 | Nobody, by intent | The browser showed the `INT64` output 1073741824 as 1073741800, and shortened an `FP64` as if it were a float32 | `test/users_test.go` |
 

@@ -1,7 +1,7 @@
 # When to close a batch, and how much to admit
 
 `docs/design/scheduling.md` says how the scheduler works. This is how it got there. *Simulated* figures come from the cluster in
-`internal/scheduler/plan/sim_test.go`, whose model costs 27 core-seconds a batch and 0.0148 a row. *Real* figures come from
+`internal/role/scheduler/plan/sim_test.go`, whose model costs 27 core-seconds a batch and 0.0148 a row. *Real* figures come from
 `sliceproof bench` on a 32-core machine that other work was loading to between 50 and 140 runnable threads, so they show
 behaviour and not speed.
 

@@ -24,7 +24,7 @@ So a scheduler only limits each stamp to forty deadlines from its own start. A r
 ## A batch that can't be proved
 
 Such a batch used to go after three minutes, and now stays for an hour. On two simulated provers it held up all 3,400 later requests for that hour ([F8](bugs/F8-one-stuck-batch-stopped-a-small-fleet.md)).
-[`stuck.go`](../internal/scheduler/plan/workload/stuck.go) has the rule. These were wrong on the way:
+[`stuck.go`](../internal/role/scheduler/plan/workload/stuck.go) has the rule. These were wrong on the way:
 
 - **Rest the batch, and then try it again for twice as long.** Each try takes the whole fleet, so the later tries make others late. Hence half of the room, all the time.
 - **Busy while no *task* is done.** If only slices hang, new batches' forward passes keep being done. It must be batches.

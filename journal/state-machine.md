@@ -46,7 +46,7 @@ At 15,000 they ran once each, etcd on a file system in memory and the new design
 | Ten million results, in memory: a restarted store answers; is redundant; 256 old results are read | | 2.1 s; 14 s; 7.5 ms |
 | Longest gap in acceptance, in ten kills and ten pauses of the leader | | 1.4 s, 1.5 s |
 | Modules in `go.mod`; the binary | 87; 55 MB | 54; 42 MB |
-| Lines in `internal/store`, without tests | 9,211 | 9,078 |
+| Lines in `internal/storage/store`, without tests | 9,211 | 9,078 |
 
 Most of an accept's time is the gateway's wait for a group. At 15,000 a second the new design costs twice the processor, since every store looks each request up in Pebble
 and compacts its input, and it has a longer tail. We kept the simple code. The lines hardly fell: what went in bundles, views, the guard and the shortcuts came back as

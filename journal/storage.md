@@ -2,7 +2,7 @@
 
 The parts of this page about etcd describe a design that has since been [replaced](state-machine.md).
 
-All figures are from the benchmarks in `internal/store/node` and `archive`: five store processes on one 32-core virtual
+All figures are from the benchmarks in `internal/storage/store/node` and `archive`: five store processes on one 32-core virtual
 machine with one disk, which other work kept at a load of 25 to 100. They use stand-in payloads of the real size, and no
 proofs.
 

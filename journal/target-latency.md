@@ -2,7 +2,7 @@
 
 [The design page](../docs/design/scheduling.md) says how the planner works now. This page records two things that were wrong after it was
 rebuilt to count work: accepted requests were late with no fault, and p99 missed the 5 s target. *Real* figures are from virtual
-machines of 8 EPYC cores that ran nothing else, unless said. Each is one run. *Simulated* figures are from `internal/scheduler/plan`'s tests.
+machines of 8 EPYC cores that ran nothing else, unless said. Each is one run. *Simulated* figures are from `internal/role/scheduler/plan`'s tests.
 
 ## Late with no fault
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A hundred billion results take 25 to 100 TB. Every built-in store held all of them, and an empty one would have copied them for nine days. [`move.go`](../internal/store/builtin/archive/move.go) says what was built, and [another page](flat-costs.md) what it costs.
+A hundred billion results take 25 to 100 TB. Every built-in store held all of them, and an empty one would have copied them for nine days. [`move.go`](../internal/storage/store/builtin/archive/move.go) says what was built, and [another page](flat-costs.md) what it costs.
 
 ## Who decides that a segment is cold
 

@@ -156,8 +156,8 @@ The review also checked the earlier changes to these tests.
 | Change | As strict as before? |
 |---|---|
 | `TestAFlippedFactIsNeverAnAnswer` | Yes. It fails if it flips both names of a table, and if the store ignores what its inspection finds. `TestDamageAnywhere` no longer harms a scrub's leftover folder, which the checker still does |
-| `tokens-forgotten` | No: the bug is now a grosser one. A gateway that ignores its file, and answers 503, escapes the checker. Three tests of `internal/gateway` fail with it |
-| `warning-ignored`, `read-uncommitted` | Each now removes two defences. With only the second removed, both runs passed, so it is the first that is caught. With only the first removed, a test of `internal/store/external` fails for each |
+| `tokens-forgotten` | No: the bug is now a grosser one. A gateway that ignores its file, and answers 503, escapes the checker. Three tests of `internal/role/gateway` fail with it |
+| `warning-ignored`, `read-uncommitted` | Each now removes two defences. With only the second removed, both runs passed, so it is the first that is caught. With only the first removed, a test of `internal/storage/store/external` fails for each |
 | `never-busy` | The bug is the same, and the heavier load makes its control harder to pass |
 
 ### A flood from cold under a short deadline

@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/service"
-	"github.com/sliceproof/sliceproof/internal/strictjson"
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/base/strictjson"
 )
 
 // A Request is an inference request of the Open Inference Protocol, for one claim.

@@ -10,7 +10,7 @@ import (
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:\s]+)(#[^)]*)?\)`)
-	for pattern := range strings.FieldsSeq("../*.md ../docs/*.md ../docs/*/*.md ../journal/*.md ../journal/bugs/*.md ../examples/*/*.md ../python/*.md */*.md ../internal/store/builtin/*.md") {
+	for pattern := range strings.FieldsSeq("../*.md ../docs/*.md ../docs/*/*.md ../journal/*.md ../journal/bugs/*.md ../journal/bugs/fixed/*.md ../examples/*/*.md ../python/*.md */*.md ../internal/storage/store/builtin/*.md") {
 		for _, page := range must(filepath.Glob(pattern)) {
 			for _, match := range link.FindAllStringSubmatch(string(must(os.ReadFile(page))), -1) {
 				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {

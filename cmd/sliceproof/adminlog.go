@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
 )
 
 // runLogged runs a command. If it is tagged `logged`, as those that change or copy a cluster are, admin.log in the

@@ -8,7 +8,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/sliceproof/sliceproof/internal/jsonl"
+	"github.com/sliceproof/sliceproof/internal/tool/jsonl"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/access"
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/connect"
-	"github.com/sliceproof/sliceproof/internal/store/external"
-	"github.com/sliceproof/sliceproof/internal/store/history"
+	"github.com/sliceproof/sliceproof/internal/admin/access"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 )
 
 func init() {

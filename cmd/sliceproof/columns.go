@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/csvinput"
+	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

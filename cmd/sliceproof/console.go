@@ -16,9 +16,9 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/internal/progress"
-	"github.com/sliceproof/sliceproof/internal/telemetry"
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/progress"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

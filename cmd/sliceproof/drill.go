@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/load"
-	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/tool/load"
+	"github.com/sliceproof/sliceproof/internal/tool/rig"
 )
 
 // drillFlags say what happens to a benchmark's nodes during the load.

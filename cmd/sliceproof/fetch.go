@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/receiptdir"
-	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/submit"
 )
 
 func init() {

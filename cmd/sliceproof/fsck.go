@@ -10,17 +10,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/keyring"
-	"github.com/sliceproof/sliceproof/internal/pki"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/cold"
-	"github.com/sliceproof/sliceproof/internal/store/fsck"
-	"github.com/sliceproof/sliceproof/internal/store/history"
-	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/storage/keyring"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
+	"github.com/sliceproof/sliceproof/internal/storage/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
 func init() {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/keyring"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/keyring"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 )
 
 func TestFsckFindsASegmentWhoseKeyTheKeyringLacks(t *testing.T) {

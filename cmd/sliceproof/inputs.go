@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/receiptdir"
-	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

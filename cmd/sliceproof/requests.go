@@ -11,7 +11,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/sliceproof/sliceproof/internal/csvinput"
+	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

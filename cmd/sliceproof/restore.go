@@ -10,17 +10,17 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/access"
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/codec"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/keyring"
-	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/internal/store/external"
-	"github.com/sliceproof/sliceproof/internal/store/history"
-	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/internal/admin/access"
+	"github.com/sliceproof/sliceproof/internal/base/codec"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/keyring"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
 func init() {

@@ -13,8 +13,8 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/csvinput"
-	"github.com/sliceproof/sliceproof/internal/jsonl"
+	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
+	"github.com/sliceproof/sliceproof/internal/tool/jsonl"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

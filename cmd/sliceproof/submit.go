@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/csvinput"
-	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
+	"github.com/sliceproof/sliceproof/internal/tool/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/access"
+	"github.com/sliceproof/sliceproof/internal/admin/access"
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/grant"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime"
 
-	"github.com/sliceproof/sliceproof/internal/release"
+	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/sliceproof/sliceproof/internal/grant"
-	"github.com/sliceproof/sliceproof/internal/witness"
+	"github.com/sliceproof/sliceproof/internal/storage/grant"
+	"github.com/sliceproof/sliceproof/internal/storage/witness"
 )
 
 func init() {

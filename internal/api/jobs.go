@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/service"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

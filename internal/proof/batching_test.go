@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 )
 
 func TestOneMachinePadsABatchOnlyIfAnotherWouldCostMore(t *testing.T) {

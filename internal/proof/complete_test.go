@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 	"github.com/sliceproof/sliceproof/receipt"

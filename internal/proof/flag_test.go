@@ -3,12 +3,12 @@ package proof
 import (
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
-	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // The flag of saturation is the last output code, and nobody can clear or set it.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 )
 
 // A small change of a count or of a frozen price moves only the models that are near a threshold, which no pinned

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 )
 
 // BenchmarkGrowth proves a small and a large batch of models of 64 layers, to show

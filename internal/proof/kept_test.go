@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/receipt"
 )

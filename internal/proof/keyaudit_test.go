@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit/keyaudit"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"

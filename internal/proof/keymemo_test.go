@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )

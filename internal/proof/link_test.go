@@ -3,8 +3,8 @@ package proof
 import (
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/programs"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof/lower"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/receipt"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/field"

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"

@@ -13,7 +13,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 )
 
 // A Kind is what a node of the tree proves.

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -14,7 +14,7 @@ func TestExportedTreesGiveReceipts(t *testing.T) {
 	for _, name := range []string{"pipeline_strict", "forest_doubles", "lightgbm_categories", "forest_isolation"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := must(importer.Import(must(os.ReadFile("../importer/trees/testdata/" + name + ".onnx"))))
+			m := must(importer.Import(must(os.ReadFile("../ml/importer/trees/testdata/" + name + ".onnx"))))
 			p := newProver(m, 2, 4)
 			batch, claims := newBatch(p, 3, 4, 1)
 			if err := p.ProveBatch(t.Context(), batch, claims, nil); err != nil {

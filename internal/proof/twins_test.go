@@ -3,9 +3,9 @@ package proof
 import (
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
 // A join's circuit is a recording of the slice's verifier, here with twins and a table at their index.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof/lower"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"

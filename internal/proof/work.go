@@ -7,7 +7,7 @@ package proof
 import (
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 

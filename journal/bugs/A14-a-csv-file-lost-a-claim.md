@@ -10,6 +10,6 @@ An independent review broke the first fix with the first claims `NA`, `NA,NA`, a
 
 A second review lost the first claims `NA,null` and `$5,"1,200"`. A cell that has no letter, or is a common spelling of a missing value, now counts as a number does. What still passes is a line of distinct words where the model takes numbers. That is what a header is, and it could never have been scored.
 
-**Test.** `TestRequests` in `internal/csvinput`.
+**Test.** `TestRequests` in `internal/tool/csvinput`.
 
 **Cost.** A header such as `a,2019` or `a,NA` now needs an `id` column or other names. A table of one column can't end with a blank line.

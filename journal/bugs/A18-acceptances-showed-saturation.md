@@ -6,6 +6,6 @@
 
 **Fix.** The client keeps only the signed note, and what names the request. See [Y4](Y4-acceptances-were-lost.md).
 
-**Test.** `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/submit`.
+**Test.** `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/tool/submit`.
 
 **Cost.** The lines of the file have other fields.

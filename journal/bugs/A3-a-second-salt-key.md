@@ -10,6 +10,6 @@ An independent review broke the first fix in two ways. It asked for only 64 IDs,
 
 That left one case: an input that began with 64 new claims was still sent under another key that existed. So that check now goes through all the IDs too, and ends early only once a claim has shown the key to be the right one.
 
-**Test.** `TestAFolderKeepsToItsSaltKey`, `TestNoKeyIsMadeForAJobThatWasBegun`, `TestAJobThatWasBegunGoesOnOnlyUnderItsKey`, `TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey` and `TestARateLimitDoesNotStopTheFirstRun` in `internal/submit`, and `test_a_call_that_has_lost_its_salt_key_spends_no_id` in Python.
+**Test.** `TestAFolderKeepsToItsSaltKey`, `TestNoKeyIsMadeForAJobThatWasBegun`, `TestAJobThatWasBegunGoesOnOnlyUnderItsKey`, `TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey` and `TestARateLimitDoesNotStopTheFirstRun` in `internal/tool/submit`, and `test_a_call_that_has_lost_its_salt_key_spends_no_id` in Python.
 
 **Cost.** A run into a new folder first makes a call for each ID, and so does each call from Python. A claim that was changed looks like one under another key. So if it is the only known one, it stops the whole run, where it used to be refused alone. An input that has all its own IDs and salts no longer makes a key. `--json` has `new_salt_key`, and the Go client has `Known`.

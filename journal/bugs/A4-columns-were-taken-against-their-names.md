@@ -8,6 +8,6 @@
 
 An independent review broke the first fix, which let a model's only input take a column of any name, so that `age` was scored as `amount`. A data frame's column `id` was also taken as a value of a wide input. Both are now refused.
 
-**Test.** `TestRequests` in `internal/csvinput`, and `test_no_column_is_taken_against_its_name` in `python/tests/test_models.py`.
+**Test.** `TestRequests` in `internal/tool/csvinput`, and `test_no_column_is_taken_against_its_name` in `python/tests/test_models.py`.
 
 **Cost.** A table whose columns were in the right order under other names is now refused, unless they all belong to wide inputs. The card does not name the values within one wide input, so their order is still the user's to keep.

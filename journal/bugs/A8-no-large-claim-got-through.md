@@ -8,6 +8,6 @@
 
 Below about a megabit a second those 2 MiB still timed out together. So a claim that has timed out, and that no other gateway has taken, is sent again alone, with more time for its last 256 KiB to leave the buffers. Sending it alone after any one time-out was tried first, and let one gateway that hangs hold up all the rest. The gateway's limit follows progress too ([G14](G14-a-large-body-had-twenty-seconds.md)). A link that carries less than 64 KiB in 15 s, which is 35 kbit/s, counts as broken.
 
-**Test.** `TestLargeRequestsAreSentAFewAtATime`, `TestClaimsGetThroughAnUplinkOfAMegabit`, `TestClaimsGetThroughASlowerUplink`, `TestAClaimHasTimeToLeaveTheBuffersButNotForEver`, `TestOneGatewayThatHangsDoesNotPassForASlowUplink` and `TestACallTimesOutOnlyIfItMakesNoProgress` in `client`, and `TestABodyThatNeverArrivesRecordsNothing` in `internal/gateway`, which used to expect the 400.
+**Test.** `TestLargeRequestsAreSentAFewAtATime`, `TestClaimsGetThroughAnUplinkOfAMegabit`, `TestClaimsGetThroughASlowerUplink`, `TestAClaimHasTimeToLeaveTheBuffersButNotForEver`, `TestOneGatewayThatHangsDoesNotPassForASlowUplink` and `TestACallTimesOutOnlyIfItMakesNoProgress` in `client`, and `TestABodyThatNeverArrivesRecordsNothing` in `internal/role/gateway`, which used to expect the 400.
 
 **Cost.** Claims of over a megabyte are sent one at a time, even on a fast link. On a slow link, a claim's first attempt at each gateway may be wasted. If every gateway hangs, `Submit` takes up to three minutes to give up, and not 75 s. A body that is too slow gets 408, and not 400.

@@ -8,6 +8,6 @@ An independent tester gave these as leads at dfa11fa.
 
 **Fix.** Columns that are numbered for an input must ascend, and none of them may be named `ID` in any case. That holds for files and for data frames. The mark is dropped before the file is parsed, and Python reads the results as UTF-8.
 
-**Test.** Three cases of `TestRequests` in `internal/csvinput`, and two of the test of data frames in `python/tests/test_models.py`. The encoding has no test.
+**Test.** Three cases of `TestRequests` in `internal/tool/csvinput`, and two of the test of data frames in `python/tests/test_models.py`. The encoding has no test.
 
 **Cost.** A model that was trained on `x_1,x_10,x_2`, in that order, needs its columns renamed.

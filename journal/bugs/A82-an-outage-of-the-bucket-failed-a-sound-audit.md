@@ -10,6 +10,6 @@ An independent tester of the fix for [A68](A68-an-outage-failed-a-sound-audit.md
 
 **A fix that fell short.** With that alone, a fault that spared the probe and failed a larger segment was still reported as a problem with that segment. Now only the bucket's own answer is a finding: that the object is missing, or the whole of one that is wrong, twice (`external/examine.go`). An object that fails its checksum must also have the size that the bucket gives for it, since a proxy may cut it short. After any other failure the audit names the segment and exits 3, or exits 1 if it has found a problem already.
 
-**Test.** `TestReachTellsAnOutageOfTheBucketFromLostObjects`, in `internal/store/external`, with `TestAnOutageIsNoFinding`. `TestAFaultThatSparesOtherObjectsIsNoDamage` and `TestOnlyALossThatItAdmitsIsAFindingAboutABucket` cover the rest.
+**Test.** `TestReachTellsAnOutageOfTheBucketFromLostObjects`, in `internal/storage/store/external`, with `TestAnOutageIsNoFinding`. `TestAFaultThatSparesOtherObjectsIsNoDamage` and `TestOnlyALossThatItAdmitsIsAFindingAboutABucket` cover the rest.
 
 **Cost.** Each check of the stores after an unanswered read makes one more read. A bucket that answers 500 for an object that it has lost gives no verdict, after two minutes, and the later segments are not audited.

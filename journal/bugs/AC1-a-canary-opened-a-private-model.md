@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** `Active.For` finds nothing for a string with a space. Every route and both protocols get their version from it, so there is no second place to forget. The answer is the 404 of any unknown name. Keying the map by a pair would have changed the stored catalog, and ruled out a rolling upgrade.
 
-**Test.** `TestNoCallerCanNameACanarysSlot`, in `internal/gateway`.
+**Test.** `TestNoCallerCanNameACanarysSlot`, in `internal/role/gateway`.
 
 **Cost.** None. Usage shows whether it was used: look for a model whose name has a space.

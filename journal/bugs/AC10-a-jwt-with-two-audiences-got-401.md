@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The first entry that works is taken. A JWT with several audiences is verified again once the tokens have changed. Remembering all its audiences would have let each take 16 KB.
 
-**Test.** `TestATokenWorksWhileAnyOfItsAudiencesDoes`, in `internal/gateway/issuers`.
+**Test.** `TestATokenWorksWhileAnyOfItsAudiencesDoes`, in `internal/role/gateway/issuers`.
 
 **Cost.** One more check of such a JWT after each change of the tokens.

@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The gateway adds a hash of the whole body to the nonce, with `after`. So a call is a repeat only if it asks for all the same.
 
-**Test.** `TestSwitchesThatShareANonceAreEachMade`, in `internal/gateway`.
+**Test.** `TestSwitchesThatShareANonceAreEachMade`, in `internal/role/gateway`.
 
 **Cost.** Its first form caused [VA2](VA2-a-retried-switch-was-made-twice-during-an-upgrade.md).

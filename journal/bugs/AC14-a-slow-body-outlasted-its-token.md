@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The function that reads a body checks it. So does the one that sends each part of a long answer, which a slow reader could also keep open.
 
-**Test.** `TestASlowBodyDoesNotOutlastItsToken`, in `internal/gateway`.
+**Test.** `TestASlowBodyDoesNotOutlastItsToken`, in `internal/role/gateway`.
 
 **Cost.** A job's results now break off if the gateway loses its lease. Clients go on from the next line.

@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The first wins on both. Each entry has a random part, and the loser takes the next name before its node is listed anywhere.
 
-**Test.** `TestNodesThatAreAddedAtOnceShareNoNameOrPort`, in `internal/access`. The stores' conformance test has the rule that the first wins.
+**Test.** `TestNodesThatAreAddedAtOnceShareNoNameOrPort`, in `internal/admin/access`. The stores' conformance test has the rule that the first wins.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** A token's record names the last change of keys of its time. A gateway that lacks that change, and can't vouch for the token, answers 503.
 
-**Test.** `TestAGatewayThatMissedAnAdminsTokenCallsNoNewTokenInvalid`, in `internal/gateway`.
+**Test.** `TestAGatewayThatMissedAnAdminsTokenCallsNoNewTokenInvalid`, in `internal/role/gateway`.
 
 **Cost.** After a lost folder, a token that has ended may get 503 in place of 401, until it is revoked.

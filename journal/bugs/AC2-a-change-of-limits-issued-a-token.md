@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** `grant.Ledger` decides each addition and revocation, and both ways only carry it out. A change of limits issues a token only if all of the tenant's are revoked.
 
-**Test.** `TestAChangeOfLimitsIssuesNoToken`, in `internal/access`.
+**Test.** `TestAChangeOfLimitsIssuesNoToken`, in `internal/admin/access`.
 
 **Cost.** A tenant whose tokens have all expired gets another from `token add`, or from `tenant add` with no limits.

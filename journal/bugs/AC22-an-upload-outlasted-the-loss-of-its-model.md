@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** They are checked again just before the job is recorded. Other submissions check them after their bodies already.
 
-**Test.** `TestAnUploadDoesNotOutlastTheLossOfItsModel`, in `internal/gateway`.
+**Test.** `TestAnUploadDoesNotOutlastTheLossOfItsModel`, in `internal/role/gateway`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The client names its request or job, and the gateway gives the card if that has the version. Taking the card from a whole receipt would not serve a request that is open or has failed.
 
-**Test.** `TestATenantKeepsTheCardOfItsOwnResults`, in `internal/gateway`.
+**Test.** `TestATenantKeepsTheCardOfItsOwnResults`, in `internal/role/gateway`.
 
 **Cost.** None.

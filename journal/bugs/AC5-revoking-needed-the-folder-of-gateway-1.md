@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** Any gateway in `cluster.json` will do.
 
-**Test.** `TestAnyGatewaysFolderWillDo`, in `internal/access`.
+**Test.** `TestAnyGatewaysFolderWillDo`, in `internal/admin/access`.
 
 **Cost.** None.

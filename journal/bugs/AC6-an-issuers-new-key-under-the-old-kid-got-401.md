@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** A key is found only if it has signed the token. So a failed signature causes a fetch, at most once a second, and keys that share a `kid` are each tried.
 
-**Test.** `TestANewKeyUnderTheOldIDIsTakenAtOnce`, in `internal/gateway/issuers`.
+**Test.** `TestANewKeyUnderTheOldIDIsTakenAtOnce`, in `internal/role/gateway/issuers`.
 
 **Cost.** A forged token costs a second check, waits for the fetch, and gets 503 while the issuer is down.

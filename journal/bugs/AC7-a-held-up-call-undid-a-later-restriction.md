@@ -10,6 +10,6 @@ An independent test of access found this.
 
 A call with no revision may only add or restrict. One that would give anything back gets 400, with a revision to send. To require one of every call would have stopped each script that only publishes or adds a tenant, and might have held up a revocation.
 
-**Test.** `TestACallThatWasHeldUpUndoesNoLaterChange`, in `internal/gateway`, with repeated and abandoned calls, each with and without its revision.
+**Test.** `TestACallThatWasHeldUpUndoesNoLaterChange`, in `internal/role/gateway`, with repeated and abandoned calls, each with and without its revision.
 
 **Cost.** One more round trip for each command. The commands of 0.2.0 can no longer loosen anything. A gateway of 0.2.0 checks nothing, and a late call with no revision can still take access away.

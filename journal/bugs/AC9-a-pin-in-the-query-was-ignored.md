@@ -8,6 +8,6 @@ An independent test of access found this.
 
 **Fix.** The table of routes lists each one's parameters, and a call with any other, or with one twice, is refused as it enters. A test holds the table to `openapi.yaml`. The lists of IDs refuse unknown fields, and a switch refuses a `name` that is not its path's. The pages, the metrics and the probes still take any query, since links and monitors add their own, and no answer of theirs depends on one.
 
-**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/gateway`.
+**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/role/gateway`.
 
 **Cost.** A caller that sent a parameter with no effect now gets 400.

@@ -8,6 +8,6 @@ A review of the fix of [VA2](VA2-a-retried-switch-was-made-twice-during-an-upgra
 
 **Fix.** The gateway also reads, in the log, which switch followed `after`. The call is a repeat only if that one had its version and tenants, and, while it is in force, its target latency.
 
-**Test.** `TestASwitchIsNoRepeatOfAnotherThatRelease020MadeWithItsNonce`, in `internal/gateway`.
+**Test.** `TestASwitchIsNoRepeatOfAnotherThatRelease020MadeWithItsNonce`, in `internal/role/gateway`.
 
 **Cost.** Such a repeat reads the headings of the last 16,384 segments. One that comes later than that gets 409.

@@ -8,6 +8,6 @@ A review of the fixes found this.
 
 **Fix.** Every route checks it, but for the pages: mail and chat programs add parameters to links.
 
-**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/gateway`, which now leaves only those out.
+**Test.** `TestEveryCallRefusesAParameterThatItWouldIgnore`, in `internal/role/gateway`, which now leaves only those out.
 
 **Cost.** A probe that adds a parameter of its own gets 400.

@@ -8,6 +8,6 @@ An independent tester found this by reading.
 
 **Fix.** It is a failed fetch, so the last keys stay, as in any outage. An empty list still withdraws them all.
 
-**Test.** `TestAnAnswerWithNoListOfKeysIsAnOutage`, in `internal/gateway/issuers`.
+**Test.** `TestAnAnswerWithNoListOfKeysIsAnOutage`, in `internal/role/gateway/issuers`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ We found this when we ran a cluster with as many tokens as the fix of [AC18](AC1
 
 We also worked out the other tables of access, for 2,000 tenants and ten years. Limits, erasures and rates have an entry for each tenant, and a switch leaves 32 bytes. But no message could have a map of over 131,072 entries, which 66 canaries for all tenants would pass. That bound is now four million.
 
-**Tests.** "a renewal reads no token again" in `internal/store/storetest`, `TestAChangeOfOneTokenSendsNoOthers`, `TestNewsThatDoNotAddUpAreNotBelieved`, and the one in `internal/codec`.
+**Tests.** "a renewal reads no token again" in `internal/storage/store/storetest`, `TestAChangeOfOneTokenSendsNoOthers`, `TestNewsThatDoNotAddUpAreNotBelieved`, and the one in `internal/base/codec`.
 
 **Cost.** A store keeps its last 32 changes in memory. With 20,000 tokens or more and a whole cluster on three cores, a change still held calls up for 1 to 3 s, and gave one of 36 a 503.

@@ -8,6 +8,6 @@ A test of the stores found this on starved cores.
 
 **Fix.** So does a renewal, if its attempt was too slow. One that is refused still fails at once.
 
-**Test.** `TestALeaseOutlastsAnAttemptThatIsTooSlow`, in `internal/store/external`.
+**Test.** `TestALeaseOutlastsAnAttemptThatIsTooSlow`, in `internal/storage/store/external`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ An independent tester found this bug in [the lease](../lease.md).
 **Fix.** A token that was never heard of gets 401 only within 4 s of a renewal by stores that all vote, and otherwise 503. `tenant add` already waits 5 s for a gateway that does not confirm.
 To have such a call wait for a lease would let strangers hold calls open. To have `tenant add` wait for every store would stop it while one is down.
 
-**Test.** `TestAGatewayThatSleptThroughANewTokenDoesNotCallItInvalid` and `TestAStoreWithAnOldDiskMakesNoNewTokenInvalid`, in `internal/gateway`; `test/promises/overlap.py`.
+**Test.** `TestAGatewayThatSleptThroughANewTokenDoesNotCallItInvalid` and `TestAStoreWithAnOldDiskMakesNoNewTokenInvalid`, in `internal/role/gateway`; `test/promises/overlap.py`.
 
 **Cost.** While the stores have no quorum, or take over 4 s to answer, a false token gets 503.

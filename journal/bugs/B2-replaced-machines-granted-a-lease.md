@@ -8,6 +8,6 @@ An independent tester found this bug in [the lease](../lease.md).
 
 **Fix.** Each confirmation lists the stores as its sender knows them, and a machine does not count if another knows of its successor. A successor joins only through a majority that know of it, so any majority of old machines has one that does.
 
-**Test.** `TestAMachineThatAnotherKnowsToBeReplacedIsNoPartOfAMajority`, in `internal/store/builtin/server`.
+**Test.** `TestAMachineThatAnotherKnowsToBeReplacedIsNoPartOfAMajority`, in `internal/storage/store/builtin/server`.
 
 **Cost.** Each confirmation is longer by the stores' names and addresses.

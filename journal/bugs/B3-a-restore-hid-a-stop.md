@@ -8,6 +8,6 @@ An independent tester found this bug in [the lease](../lease.md).
 
 **Fix.** Stores that have stopped are not backed up, so nobody can take a backup for their last either. A restore over them needs `--accept-loss`, as a go-on does.
 
-**Test.** `TestStoresThatHaveStoppedAreNotBackedUpNorRestoredUnasked` in `internal/store/builtin/server`, and `TestStorageThatHasStoppedIsNotRestoredUnasked` in `internal/store/external`.
+**Test.** `TestStoresThatHaveStoppedAreNotBackedUpNorRestoredUnasked` in `internal/storage/store/builtin/server`, and `TestStorageThatHasStoppedIsNotRestoredUnasked` in `internal/storage/store/external`.
 
 **Cost.** The flag is needed even if the backup has all that the gateway had seen.

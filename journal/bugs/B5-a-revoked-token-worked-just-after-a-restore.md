@@ -8,7 +8,7 @@ An independent tester found this bug in [the lease](../lease.md).
 
 **Fix.** It gives the changes back as soon as the stores answer, during that wait. The token was then never taken, in three tries.
 
-**Test.** `TestARevocationThatARestoreUndidIsGivenBackBeforeAnyGatewayAnswers`, in `internal/gateway/lease`.
+**Test.** `TestARevocationThatARestoreUndidIsGivenBackBeforeAnyGatewayAnswers`, in `internal/role/gateway/lease`.
 
 **The second fix.** That left a race, and an empty gateway that started first still took the token, because the restore had undone the revocation. Revocations only grow, so there is no reason to undo one. Now a restore keeps all that it can find.
 

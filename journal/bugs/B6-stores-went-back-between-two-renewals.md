@@ -6,4 +6,4 @@
 
 **Fix.** Each call carries the latest state that the gateway has seen. The test then passed 20 times of 20.
 
-**Test.** `TestStoresThatGoBackBetweenTwoRenewalsAcceptNothing`, in `internal/store/builtin/server`.
+**Test.** `TestStoresThatGoBackBetweenTwoRenewalsAcceptNothing`, in `internal/storage/store/builtin/server`.

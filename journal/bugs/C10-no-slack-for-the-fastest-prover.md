@@ -18,7 +18,7 @@
 
 No request fails even then, because none does while the provers are working through late batches (`expire`, in package `plan`).
 
-**Tests.** `TestTheLossOfAnyOneProverMakesNothingLate`, `TestABacklogThatIsBeingWorkedOffFailsNoRequest` and `TestAnUnevenFleetTakesALightLoad`, in `internal/scheduler/plan`.
+**Tests.** `TestTheLossOfAnyOneProverMakesNothingLate`, `TestABacklogThatIsBeingWorkedOffFailsNoRequest` and `TestAnUnevenFleetTakesALightLoad`, in `internal/role/scheduler/plan`.
 
 **What is still open.** The last two rows are late. Admission could cure them only by refusing a light load. A light load keeps about a target latency of work waiting, and a twenty-fifth of the capacity needs too long for that. `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` is marked as expected to fail. A longer target deepens the floor: in world 31240 with slow seals, whose target is 20 s, the loss of four fifths of the capacity left results 400 s old.
 

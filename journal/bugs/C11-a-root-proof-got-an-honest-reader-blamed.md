@@ -6,6 +6,6 @@
 
 **Fix.** A slice that was thrown away is blamed on its prover only once the pass has been confirmed by a second prover or by the scheduler.
 
-**Test.** `TestARootProofDoesNotVouchForTheBoundaries`, in `internal/scheduler/plan`.
+**Test.** `TestARootProofDoesNotVouchForTheBoundaries`, in `internal/role/scheduler/plan`.
 
 **Cost.** If a batch is proved before its pass has been checked, nobody is blamed for it.

@@ -6,6 +6,6 @@
 
 **Fix.** A reply is sent from the cache without a copy, and is given up when an honest caller would have stopped waiting. Nothing is kept of a peer that has no call open.
 
-**Test.** `TestAPeerThatDoesNotReadItsBoundariesHoldsNoMemory`, in `internal/prover`.
+**Test.** `TestAPeerThatDoesNotReadItsBoundariesHoldsNoMemory`, in `internal/role/prover`.
 
 **Cost.** None. The bytes that are sent are the same.

@@ -6,6 +6,6 @@
 
 **Fix.** Trials that nobody asked for take turns, one for each prover at a time, and the version that has waited longest goes first.
 
-**Test.** `TestTrialsOfManyVersionsDoNotFillTheCluster`, in `internal/scheduler/plan`.
+**Test.** `TestTrialsOfManyVersionsDoNotFillTheCluster`, in `internal/role/scheduler/plan`.
 
 **Cost.** If many versions have lost their saved costs, the last of them is measured later than before.

@@ -6,7 +6,7 @@
 
 **Fix.** One stall, or one lost prover, says nothing of the other provers that have the memory. So a task that has been retried once gets half of the deadline, like one that has not been retried. A prover that boasts could always hold a batch for that long, so it gains nothing. Honest provers that fail a task twice, or take half of the deadline over it, still set the rule off.
 
-**Test.** `TestASlowTaskIsNotTakenForAStrandedOne`, in `internal/scheduler/plan`.
+**Test.** `TestASlowTaskIsNotTakenForAStrandedOne`, in `internal/role/scheduler/plan`.
 
 **Cost.** A batch whose one retry is slow to be found late is cut again up to a quarter of the deadline later.
 

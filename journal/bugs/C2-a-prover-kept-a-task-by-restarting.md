@@ -6,6 +6,6 @@
 
 **Fix.** It is excluded from them, as after any other failure. It gets them back only if no other prover suits.
 
-**Test.** `TestAProverCannotKeepATaskByRestarting`, in `internal/scheduler/plan`.
+**Test.** `TestAProverCannotKeepATaskByRestarting`, in `internal/role/scheduler/plan`.
 
 **Cost.** None.

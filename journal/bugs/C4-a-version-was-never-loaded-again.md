@@ -6,6 +6,6 @@
 
 **Fix.** While accepted requests wait for a version that is not listed, all versions are busy, so that a loaded one drains. If a version that only some provers hold is stuck for a quarter of the deadline, the list is cut to what the next prover can hold, for two deadlines or more. A prototype always went by the second highest room. That would refuse versions on a healthy cluster with one large prover, and two provers could defeat it.
 
-**Test.** `TestAcceptedRequestsGetTheirVersionLoaded`, in `internal/scheduler/plan`.
+**Test.** `TestAcceptedRequestsGetTheirVersionLoaded`, in `internal/role/scheduler/plan`.
 
 **Cost.** All tenants are answered busy while a version drains, and the version that makes way is refused until there is room again.

@@ -6,6 +6,6 @@
 
 **Fix.** A pool with no share counts for its fastest timed prover alone.
 
-**Test.** `TestAModelThatOnlyAddedProversFitIsAccepted`, in `internal/scheduler/plan`.
+**Test.** `TestAModelThatOnlyAddedProversFitIsAccepted`, in `internal/role/scheduler/plan`.
 
 **Cost.** None. Several added provers count as one until the whole fleet has been busier than before.

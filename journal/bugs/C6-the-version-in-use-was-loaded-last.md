@@ -6,6 +6,6 @@
 
 **Fix.** Each free turn goes to the first version of the latest list that is not loaded. The scheduler lists those in use first.
 
-**Test.** `TestVersionsAreLoadedInTheOrderOfTheList`, in `internal/prover`.
+**Test.** `TestVersionsAreLoadedInTheOrderOfTheList`, in `internal/role/prover`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Each node lets `max_replicas` names connect, 128 by default, and the scheduler paces the new ones and forgets those that are long gone. A body that is too long is refused at once, and a short one is read before its call takes a turn. The replicas share budgets of bytes for their requests and replies, and have their own turns for downloads. A name is known to a new scheduler only if the last one knew it. A task that replicas have had twice goes to a prover with its own certificate. What is left is that the token's holder can keep out honest replicas, which nothing tells apart from its own names. K2's boasts are C3, and its provers in league are C8. The wait for each further copy of a task still doubles without a limit, so provers in league that have certificates of their own can pass a task among themselves until its requests fail. `TestIdleNamesKeepOutNoHonestReplica` and `TestProversInLeagueCannotKeepATaskFromAnHonestOne` show those two, and are marked as expected to fail.
 
-**Test.** `TestReplicasBeyondTheLimitAreRefusedAndOtherProversAreNot` in `internal/rpc`; `TestCallsWithNoBodiesHoldUpNoDownload`, `TestAsManyHonestReplicasAsAreAllowedAreServed` and `TestReplicasThatHoldAllTheirBytesKeepOutNoOtherProver` in `internal/scheduler`; `TestANameIsNotKnownForBeingThereWhenATermBegins`, `TestReplicasWithAGoodRecordCannotKeepTasksFromOtherProvers` and `TestAReplicaThatIsLongGoneIsForgotten` in `internal/scheduler/plan`.
+**Test.** `TestReplicasBeyondTheLimitAreRefusedAndOtherProversAreNot` in `internal/node/rpc`; `TestCallsWithNoBodiesHoldUpNoDownload`, `TestAsManyHonestReplicasAsAreAllowedAreServed` and `TestReplicasThatHoldAllTheirBytesKeepOutNoOtherProver` in `internal/role/scheduler`; `TestANameIsNotKnownForBeingThereWhenATermBegins`, `TestReplicasWithAGoodRecordCannotKeepTasksFromOtherProvers` and `TestAReplicaThatIsLongGoneIsForgotten` in `internal/role/scheduler/plan`.
 
 **Cost.** A cluster with over 128 replicas needs `init --max-replicas`. `node.json` has the field `max_replicas`, and the saved speeds have `known`.

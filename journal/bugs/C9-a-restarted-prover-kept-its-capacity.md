@@ -6,6 +6,6 @@
 
 **Fix.** Each speed has the session that was measured, and a new session is measured afresh.
 
-**Test.** `TestARestartedProverIsMeasuredAgain`, in `internal/scheduler/plan`.
+**Test.** `TestARestartedProverIsMeasuredAgain`, in `internal/role/scheduler/plan`.
 
 **Cost.** A restarted prover adds no capacity until it has been timed. If all restart, requests wait or are refused until a trial or an open batch has timed them. The saved speeds have the field `session`.

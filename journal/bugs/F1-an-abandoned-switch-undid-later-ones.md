@@ -9,6 +9,6 @@ When the cut healed, TCP delivered the first call, and new requests got V2: in 3
 For a call that names none the gateway reads it, and does not try again by itself, since it can't know that the caller is still there.
 In the built-in stores the condition makes the command version 2. The commands of 0.1.0 have no condition, and replay as before.
 
-**Test.** "an abandoned switch undoes nothing" in the conformance tests of both stores; `TestASwitchIsRefusedUnlessItFollowsTheLast` and `TestASwitchThatNamesNoOtherUndoesNoneThatOvertakesIt` in `internal/gateway`; the scene `switch` of `test/promises/left-behind.py`.
+**Test.** "an abandoned switch undoes nothing" in the conformance tests of both stores; `TestASwitchIsRefusedUnlessItFollowsTheLast` and `TestASwitchThatNamesNoOtherUndoesNoneThatOvertakesIt` in `internal/role/gateway`; the scene `switch` of `test/promises/left-behind.py`.
 
 **Cost.** One more read for each switch. Of two plain HTTP switches at once, one may get 503.

@@ -6,6 +6,6 @@
 
 **Fix.** [The lease](../lease.md). The command exits 0 only once every store has the revocation, and the leases from before it have ended.
 
-**Test.** The scene `revoked` of `test/promises/left-behind.py`, on both kinds of storage; `TestARevocationIsFinalOnlyOnceEveryStoreHasIt` in `internal/access`; and the tests of `internal/gateway/lease`.
+**Test.** The scene `revoked` of `test/promises/left-behind.py`, on both kinds of storage; `TestARevocationIsFinalOnlyOnceEveryStoreHasIt` in `internal/admin/access`; and the tests of `internal/role/gateway/lease`.
 
 **Cost.** A revocation takes 1.25 s more, and exits 3 while any store is down.

@@ -6,6 +6,6 @@
 
 **Fix.** A gateway keeps a mark of the latest state that it has seen, on its disk too, and shows it to the stores. A quorum that is behind it commits a Stop, which only `store go-on` ends. PostgreSQL already recorded what a running gateway knew, and now gets the saved mark as well. See [the lease](../lease.md).
 
-**Test.** `TestStoresThatHaveGoneBackStopUntilAnOperatorDecides` and `TestAMinorityThatLagsOrGoesBackStopsNobody` in `internal/store/builtin/server`; `TestStorageThatIsBehindAGatewaysMarkStopsUntilAGoOn` in `internal/store/external`; `TestAGatewayStopsStoresThatHaveGoneBack`; and the scene `snapshots` of `test/promises/left-behind.py`.
+**Test.** `TestStoresThatHaveGoneBackStopUntilAnOperatorDecides` and `TestAMinorityThatLagsOrGoesBackStopsNobody` in `internal/storage/store/builtin/server`; `TestStorageThatIsBehindAGatewaysMarkStopsUntilAGoOn` in `internal/storage/store/external`; `TestAGatewayStopsStoresThatHaveGoneBack`; and the scene `snapshots` of `test/promises/left-behind.py`.
 
 **Cost.** A header on each call and its answer, and up to three small writes a second to a gateway's disk.

@@ -6,6 +6,6 @@
 
 **Fix.** The gateway stores [the compiled model](../compiled-model.md), and provers and the referee load that. A release that changes the protocol has [a migration](../migration.md), and refuses new requests until it has been run.
 
-**Test.** Every cluster in `internal/scheduler`'s tests proves and referees a version whose ONNX file no importer takes. `TestWhatPackagesMustNotDependOn` keeps the importer out of the prover and the scheduler. `test/upgrade` runs on what 0.1.0 stored.
+**Test.** Every cluster in `internal/role/scheduler`'s tests proves and referees a version whose ONNX file no importer takes. `TestWhatPackagesMustNotDependOn` keeps the importer out of the prover and the scheduler. `test/upgrade` runs on what 0.1.0 stored.
 
 **Cost.** The stores hold each version twice: 127 MB in place of 62 for the 60M model.

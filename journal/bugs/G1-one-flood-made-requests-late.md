@@ -24,7 +24,7 @@ The inflated bytes now take turns too, and none was refused. The same review fou
 which is more than a gateway holds, 149 of its 184 were closed, and one that was accepted was seen late. The same goes for a tenant's very first call during such a flood from many addresses.
 Gateways of more than one core, and the 60M model, were not tried with this code.
 
-**Test.** `internal/turns`, and the files `turns_test.go` of `edge` and `rpc`, end the rounds by hand. `TestAnInflatedBodyTakesTurnsForAllItsBytes` is for gzip. `make check-floods` runs the floods of `test/floods` against real processes.
+**Test.** `internal/base/turns`, and the files `turns_test.go` of `edge` and `rpc`, end the rounds by hand. `TestAnInflatedBodyTakesTurnsForAllItsBytes` is for gzip. `make check-floods` runs the floods of `test/floods` against real processes.
 
 **Cost.** What a flood sends beyond its share is left unread, so it may time out or be reset in place of being told busy. A tenant whose calls have filled its whole share of the memory gets 503 for the next, unread.
 So a client that sent 10,000 a second with no bound had only 359 accepted in 45 s, while the light tenants had all of theirs. Each read, write and call takes one more lock.

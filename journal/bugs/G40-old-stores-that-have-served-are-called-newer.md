@@ -12,6 +12,6 @@ The counts had hidden two more faults. Old stores that had confirmed exactly as 
 
 A check of the head alone, as was first suggested, would have missed both.
 
-**Test.** `TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack`, in `internal/store/builtin/server`. It takes the place of this bug's test and of S52's, and has both cases.
+**Test.** `TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack`, in `internal/storage/store/builtin/server`. It takes the place of this bug's test and of S52's, and has both cases.
 
 **Cost.** A move fetches the stores' state twice. An update of a backup reads its previous state, and fetches the first few new segments twice. If every store runs from an old disk and the operator moves with a new backup of those, nothing is left to show it.

@@ -10,7 +10,7 @@ An independent tester found it while trying to break the fix for [S50](S50-a-hal
 
 Changing the gateways back was rejected, since their folders may be on other hosts by then, and the database may have confirmed results.
 
-**Test.** "a half-finished move is given up", in `TestExternalStorage`; `TestAfterAMoveTheStoresNeverConfirmAnything`, in `internal/store/builtin/server`; and `TestADatabaseThatWasGivenUpStaysSo`, in `internal/store/external`. Two older tests required that a new incarnation ends the seal, and now require the opposite.
+**Test.** "a half-finished move is given up", in `TestExternalStorage`; `TestAfterAMoveTheStoresNeverConfirmAnything`, in `internal/storage/store/builtin/server`; and `TestADatabaseThatWasGivenUpStaysSo`, in `internal/storage/store/external`. Two older tests required that a new incarnation ends the seal, and now require the opposite.
 
 **Cost.** There is no way back to the built-in stores after the seal. A restore with `--accept-loss` reads each store's state, to look for one.
 

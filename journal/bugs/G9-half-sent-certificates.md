@@ -6,6 +6,6 @@
 
 **Fix.** A node reads at most 16 KiB from a connection until its caller has shown a certificate (`rpc/listener.go`). The bound stays on a connection that only enrols.
 
-**Test.** `TestANodeReadsLittleFromAStranger` in `internal/rpc`. The flood of the review was run again, changed only to let its nodes share three processors: the store went from 40 to 93 MiB, and the gateway from 388 to 446.
+**Test.** `TestANodeReadsLittleFromAStranger` in `internal/node/rpc`. The flood of the review was run again, changed only to let its nodes share three processors: the store went from 40 to 93 MiB, and the gateway from 388 to 446.
 
 **Cost.** None. The longest honest handshake, with an issuer and three cross-certificates, takes about 5 KiB.

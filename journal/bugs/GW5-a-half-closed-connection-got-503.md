@@ -8,6 +8,6 @@ An independent test of the gateway found this.
 
 **Fix.** In HTTP/1.1 the end of the input ends only the call's waits. Its other work has 8 s more. So such a caller gets 202 at once in place of a wait, and its `infer` is told that the request is still pending.
 
-**Test.** `TestACallerMayCloseItsSendingHalf`, in `internal/gateway`.
+**Test.** `TestACallerMayCloseItsSendingHalf`, in `internal/role/gateway`.
 
 **Cost.** A submission whose caller has really left is more often recorded.

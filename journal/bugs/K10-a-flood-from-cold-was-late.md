@@ -8,7 +8,7 @@
 
 **Fix.** A version's costs now record its largest proved batch. While a larger one is being proved, heavy tenants must leave room for one stalled task in it.
 
-**Test.** `TestAFloodFromColdOnNewMachines`, in `internal/scheduler/plan`, has the deadline of 15 s again. In 90 floods with other seeds, the worst p99 fell from 15.1 s to 13.6.
+**Test.** `TestAFloodFromColdOnNewMachines`, in `internal/role/scheduler/plan`, has the deadline of 15 s again. In 90 floods with other seeds, the worst p99 fell from 15.1 s to 13.6.
 
 **Fixes that failed.** A second trial, to measure the provers when warm, made more floods late. Forgetting the largest batch at each election refused work after a failover.
 

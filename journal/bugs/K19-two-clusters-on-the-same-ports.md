@@ -6,6 +6,6 @@
 
 **Fix.** A block in which anything listens is not claimed. The tests that stop and start whole clusters claim a block themselves, for as long as they run (`deploy.FreeBlock`). A script's cluster is still unprotected while none of its nodes runs.
 
-**Test.** `TestABlockThatAClusterUsesIsNotClaimedAgain` in `internal/deploy`.
+**Test.** `TestABlockThatAClusterUsesIsNotClaimedAgain` in `internal/node/deploy`.
 
 **Cost.** None.

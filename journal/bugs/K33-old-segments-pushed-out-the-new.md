@@ -8,6 +8,6 @@ Written again for the one cache, the test failed: after one search of the old lo
 **Fix.** Each load of a segment counts as a use of the newest 33, as far as they fit in half of the cache. The old defence kept no old segment at all.
 We did not restore that, since the same entry now holds the verified batch, and waits that are behind must share their readings.
 
-**Test.** `TestAnOldSegmentDoesNotTakeTheRoomOfTheNew` and `TestTheNewSegmentsLeaveRoomForOldOnes` in `internal/gateway/results`.
+**Test.** `TestAnOldSegmentDoesNotTakeTheRoomOfTheNew` and `TestTheNewSegmentsLeaveRoomForOldOnes` in `internal/role/gateway/results`.
 
 **Cost.** Up to 33 look-ups for each segment that is read from the stores. Old segments may have only half of the cache, and one tenant can still push out another's old ones.

@@ -25,6 +25,6 @@ The two nodes hold the same bytes, and get the same messages, in both. That is s
 - The second world never comes about: the go-on refuses while any gateway is silent, with no way to name it. A site that has burnt down would then stop the cluster for good, and an old disk would still bring the bug back.
 - The operator vouches for the nodes that are silent. This is what is done, and the command now makes that a separate act for each gateway.
 
-**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfARestore`, `TestAGatewayHearsOfAGoOn` and `TestAGatewayHearsOfAGoOnFromAnother` in `internal/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
+**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/storage/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfARestore`, `TestAGatewayHearsOfAGoOn` and `TestAGatewayHearsOfAGoOnFromAnother` in `internal/role/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
 
 **Cost.** A go-on or a restore may need a node to be started, stopped or named, and waits while each gateway starts afresh. A restore needs the keys of the store that it restores. Gateways answer two new calls, and each makes one a second to each other. One that starts with no quorum waits up to 1 s for a silent gateway. A firewall that rejects connections, in place of dropping them, makes a running node look stopped.

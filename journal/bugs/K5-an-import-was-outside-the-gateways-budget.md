@@ -16,7 +16,7 @@ The scheduler is not held to that loan, so a queue that grows by hundreds of tho
 What is also left is that the referee goes on if the tenants keep their memory for 3 s, or if the file is too large for its own gateway. It can't wait for the tenants, since their calls may be waiting for the very
 batch that is in dispute. To overflow the heap, the strangers and the open requests must be near their bounds at the same time.
 
-**Test.** In `internal/gateway/publish_test.go`: `TestAModelIsNotImportedInMemoryThatTheTenantsHold`, `TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake`, `TestAnUploadGivesWayToTheReferee` and their neighbours.
+**Test.** In `internal/role/gateway/publish_test.go`: `TestAModelIsNotImportedInMemoryThatTheTenantsHold`, `TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake`, `TestAnUploadGivesWayToTheReferee` and their neighbours.
 
 **Cost.** While a model is uploaded, imported and stored, that gateway's tenants have less memory: about half with the 60M model, and at least a quarter. An overloaded gateway may refuse an upload.
 A file of over 240 MiB needs a higher `GOMEMLIMIT` than the default, where an idle gateway had taken 400.

@@ -6,6 +6,6 @@
 
 **Fix.** A gateway answers every prover with 503 until the stores have told it of the tokens. That covers an old file of tokens too.
 
-**Test.** `TestNoProverIsAdmittedUntilTheStoresHaveAnswered` in `internal/gateway`.
+**Test.** `TestNoProverIsAdmittedUntilTheStoresHaveAnswered` in `internal/role/gateway`.
 
 **Cost.** After an outage of the stores, provers may wait 0.3 s longer for a gateway that has restarted.

@@ -8,6 +8,6 @@
 
 **Fix.** The versions take turns (`catalog/turns.go`). One that is still asked for after a deadline of being shut out is next. As many as it needs the room of, the longest in use first, get no more headroom. They finish what was accepted and make way. A turn lasts at least a deadline, even with no request, so a client that backs off does not miss it.
 
-**Tests.** `TestATrickleForSomeVersionsShutsNoOtherOut` and `TestSeveralVersionsMakeWayForALargeOneThatIsSeldomAskedFor`, in `internal/scheduler/plan`.
+**Tests.** `TestATrickleForSomeVersionsShutsNoOtherOut` and `TestSeveralVersionsMakeWayForALargeOneThatIsSeldomAskedFor`, in `internal/role/scheduler/plan`.
 
 **Cost.** Where the provers can't hold every version in use, each is now refused for a part of the time, and the provers load a version every deadline or so. In the first test each tenant has under a third refused. Only more memory cures that, and `status` says so.

@@ -15,7 +15,7 @@
 
 All these seeds pass now. But any change to the planner gives a seed other events, so that shows little, and the last two rows pass by chance. World 2220 had stopped failing before we could trace it.
 
-**Tests.** `TestATrialDoesNotOvertakeAFullQueue`, `TestSmallProversKeepTheVersionsThatWereLastAskedFor` and `TestAWorldWithNoFaultIsOnTime`, in `internal/scheduler/plan`.
+**Tests.** `TestATrialDoesNotOvertakeAFullQueue`, `TestSmallProversKeepTheVersionsThatWereLastAskedFor` and `TestAWorldWithNoFaultIsOnTime`, in `internal/role/scheduler/plan`.
 
 **Seeds that had never been run.** Nothing was changed because of these runs.
 

@@ -8,6 +8,6 @@ An independent test of the chart found this.
 
 **Fix.** The script changes nothing if a Secret has a step that the folder lacks. A running pod keeps its key, as in [OP5](OP5-an-old-folder-deleted-the-master-key.md).
 
-**Test.** `TestAnOldFolderChangesNoSecretOfKubernetes`, in `internal/deploy`, with a stand-in for `kubectl`.
+**Test.** `TestAnOldFolderChangesNoSecretOfKubernetes`, in `internal/node/deploy`, with a stand-in for `kubectl`.
 
 **Cost.** The script must be allowed to read the Secrets.

@@ -8,6 +8,6 @@ The journal admitted this, and an independent test of the known bugs showed it.
 
 **Fix.** A switch must have `after`. The 400 gives the number, in its text and in a field. Only the caller knows what it had seen, so no default can be right.
 
-**Test.** `TestASwitchMustSayWhichItFollows`, in `internal/gateway`.
+**Test.** `TestASwitchMustSayWhichItFollows`, in `internal/role/gateway`.
 
 **Cost.** A script that switches over plain HTTP with no `after` must add it. The command line and the Go client already sent it.

@@ -8,7 +8,7 @@ The project had admitted this, and a review of the known issues listed it.
 
 **Fix.** `prove` salts from the user's salt key, as `submit` does. A gateway salts any request that has none, from a key that it derives from the tenant's own. [The design](../gateway-salts.md) has the options.
 
-**Tests.** Those in `internal/gateway/salt_test.go`, `TestAnUpgradeFromTheOldestReleaseRollsUnderLoad` in `test/upgrade`, and `prove.txtar`.
+**Tests.** Those in `internal/role/gateway/salt_test.go`, `TestAnUpgradeFromTheOldestReleaseRollsUnderLoad` in `test/upgrade`, and `prove.txtar`.
 
 **What is left.** A gateway of 0.2.0 that comes back after salts have begun calls a salted request's repeat a conflict. That program can't be changed, and to wait for it without end would keep the leak open. `TestAnOldGatewayThatReturnsLateKnowsASaltedRequest` is expected to fail.
 

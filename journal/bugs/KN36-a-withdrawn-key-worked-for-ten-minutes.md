@@ -6,7 +6,7 @@ The docs admitted this, and a review of the known issues listed it.
 
 **Fix.** It fetches the list again after 30 s, and believes it for a minute.
 
-**Test.** `TestAWithdrawnKeyStopsWorkingWithinAMinute`, in `internal/gateway/issuers`.
+**Test.** `TestAWithdrawnKeyStopsWorkingWithinAMinute`, in `internal/role/gateway/issuers`.
 
 **Cost.** Ten times as many fetches: two a minute from each gateway, while the issuer's tokens are in use.
 

@@ -10,6 +10,6 @@ The journal admitted this.
 
 If only a stopped gateway has a tenant's latest limits, and they are changed meanwhile, the change still replaces them whole.
 
-**Test.** `TestEveryLaterLeaseHasAChangeOfLimits`, in `internal/store/builtin`, and `TestARestoreGivesNoAccessBack`, in `test/storage`.
+**Test.** `TestEveryLaterLeaseHasAChangeOfLimits`, in `internal/storage/store/builtin`, and `TestARestoreGivesNoAccessBack`, in `test/storage`.
 
 **Cost.** `tenant add --dir` with limits takes 1.25 s longer.

@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** A submission carries the name in the header `Sliceproof-Tenant`, and a gateway answers 403, with the true name, if the token is another's.
 
-**Test.** `TestASubmissionThatNamesAnotherTenantSpendsNoID` in `internal/gateway`, and `TestASubmissionNamesTheTenantOfItsSalt` in `client`.
+**Test.** `TestASubmissionThatNamesAnotherTenantSpendsNoID` in `internal/role/gateway`, and `TestASubmissionNamesTheTenantOfItsSalt` in `client`.
 
 **Cost.** One more optional header in the API. A proxy that strips it brings the bug back.

@@ -6,6 +6,6 @@
 
 **Fix.** Cards of format 2 have the names, and one reader matches by them. [The design](../tables.md) has the options. Columns that are taken in order are still refused if their names show another, as `x_1,x_0` do. That check was [lost for a while](../older-tests.md).
 
-**Test.** All of `internal/csvinput`, `columns.txtar` in `cmd/sliceproof`, `TestAnUnknownCategoryIsListedWithItsNearMatch` in `receipt`, `python/tests/test_frames.py`, and `TestUsers/ColumnsByName`.
+**Test.** All of `internal/tool/csvinput`, `columns.txtar` in `cmd/sliceproof`, `TestAnUnknownCategoryIsListedWithItsNearMatch` in `receipt`, `python/tests/test_frames.py`, and `TestUsers/ColumnsByName`.
 
 **Cost.** A table for a model with no names needs `--columns-in-order`.

@@ -6,6 +6,6 @@
 
 **Fix.** The check takes off the live heap too, up to the 64 MiB that an idle gateway may hold. The answer is then the 413 that names a `GOMEMLIMIT`. `model publish` asks before it compiles, though it can't yet count the manifest.
 
-**Test.** `TestAnUploadThatFitsOnlyAnEmptyHeapIsToldTheLimitThatItNeeds` and `TestAModelThatCouldNotBeImportedInTheHeapIsRefused`, in `internal/gateway`.
+**Test.** `TestAnUploadThatFitsOnlyAnEmptyHeapIsToldTheLimitThatItNeeds` and `TestAModelThatCouldNotBeImportedInTheHeapIsRefused`, in `internal/role/gateway`.
 
 **Cost.** One more collection for an upload of over 96 MiB.

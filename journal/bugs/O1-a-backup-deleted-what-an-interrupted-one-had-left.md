@@ -10,6 +10,6 @@ An independent tester found this bug.
 
 An independent tester got past the first fix with an update that was killed when its state was whole, but not yet named (O25). Such a state now counts too.
 
-**Test.** `TestABackupKeepsWhatAnInterruptedUpdateLeft`, in `internal/store/builtin/server`.
+**Test.** `TestABackupKeepsWhatAnInterruptedUpdateLeft`, in `internal/storage/store/builtin/server`.
 
 **Cost.** After a restore from such a folder, backups need a new one. The checker used to write over it, and now sets it aside, as an operator would, once `backup` has refused it. The segments can be audited, but are not restored.

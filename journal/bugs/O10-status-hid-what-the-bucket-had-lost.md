@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** It lists the active versions' files, and names a model that lacks one, as on the built-in stores. A gateway, `fsck` or `audit` that finds a segment lost, or a file damaged, names that object in the database. Every gateway's `status` then shows it, and does not say `redundant`, until the object can be read again. A lost segment that nobody reads is found only by `fsck`, since gateways don't read a bucket through. See also [O61](O61-status-forgot-losses-that-were-not-mended.md).
 
-**Test.** `losses_test.go`, in `internal/store/external`.
+**Test.** `losses_test.go`, in `internal/storage/store/external`.
 
 **Cost.** While the status is being read, a listing and a small read for each active version, every 3 s at most. The state has a new field.

@@ -9,6 +9,6 @@
 **Fix.** The command refuses while that folder's data is locked. A supervisor may still start the old store from there afterwards. So before it joins, a store calls its own address, and stays out if another process answers.
 That did not help while the successor was silent, and the old one could then copy the results (O44). So a store that was replaced joins only once it has heard its own answer at that address.
 
-**Test.** `TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys`, `TestAReplacedMachineCopiesNothingWhileItsSuccessorIsSilent` and `TestASecondProcessWithAStoresKeysDoesNotJoin` in `internal/store/builtin/server`.
+**Test.** `TestAStoreThatRunsFromTheOperatorsFolderIsNotGivenItsSuccessorsKeys`, `TestAReplacedMachineCopiesNothingWhileItsSuccessorIsSilent` and `TestASecondProcessWithAStoresKeysDoesNotJoin` in `internal/storage/store/builtin/server`.
 
 **Cost.** A store that can't reach its own address joins a second later, and a successor that can't does not join, and says why. A store's report has one more field.

@@ -13,6 +13,6 @@ An independent tester found this way around the fix for O101.
 
 **What is not seen.** The limits on the page of S80 stay. `up` now warns if it could not count a run.
 
-**Test.** `TestACopyThatWasMadeJustAfterARestoreGrowsOld`, and those in `internal/deploy/runs_test.go`, of which the first tries restores, new disks and killed runs in pairs. `cluster.txtar` restores an old copy with the real commands. `TestOldDisksRunBesideANewOneAndSoDoRestoredOnes` had required that two old disks run beside one restored store, and now requires the opposite.
+**Test.** `TestACopyThatWasMadeJustAfterARestoreGrowsOld`, and those in `internal/node/deploy/runs_test.go`, of which the first tries restores, new disks and killed runs in pairs. `cluster.txtar` restores an old copy with the real commands. `TestOldDisksRunBesideANewOneAndSoDoRestoredOnes` had required that two old disks run beside one restored store, and now requires the opposite.
 
 **Cost.** A restore that is killed, or that another user makes onto empty disks, may have to be repeated before `up` runs the folder. A user whose configuration folder can't be looked into must set `XDG_CONFIG_HOME`.

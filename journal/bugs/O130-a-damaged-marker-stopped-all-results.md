@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** A damaged marker counts as a lost one, and is written again from the database by whoever needs it, or by `fsck`. If a go-on meets one at the log's end that the database does not know of, it says to put it back or delete it.
 
-**Test.** `TestADamagedMarkerIsMadeAgain`, in `internal/store/external`.
+**Test.** `TestADamagedMarkerIsMadeAgain`, in `internal/storage/store/external`.
 
 **Cost.** A marker can now be overwritten, though only after the bucket has shown it to be damaged.

@@ -12,6 +12,6 @@ An independent tester found this bug.
 
 **What is left.** It is K4's: a gateway that was named as switched off and is not, for as long as it reaches neither the database nor the bucket that went on. Its page shows why. If the command is killed after the database has gone on, run it again.
 
-**Test.** `TestAGatewayThatIsToldOfAGoOnStartsAfresh` in `internal/store/external`, and "the database of a half-finished move is lost" in `TestExternalStorage`.
+**Test.** `TestAGatewayThatIsToldOfAGoOnStartsAfresh` in `internal/storage/store/external`, and "the database of a half-finished move is lost" in `TestExternalStorage`.
 
 **Cost.** The command must reach the gateways' own ports, or be given their names.

@@ -10,6 +10,6 @@ An independent tester found this bug.
 
 **What is left.** A gateway that was named, and was not switched off, can answer reads from the old database until it has reached the bucket. That is K4. So is one that keeps both an old database and an old bucket, where nothing shows the go-on. `status` at such a gateway advises another go-on, where its configuration should be corrected.
 
-**Test.** `TestADatabaseThatAGoOnLeftBehindConfirmsNothing`, in `internal/store/external`.
+**Test.** `TestADatabaseThatAGoOnLeftBehindConfirmsNothing`, in `internal/storage/store/external`.
 
 **Cost.** One listing for each marker of changes and each segment, made at the same time as the write, and one a second for each gateway. Nothing is confirmed while the bucket can't be listed, and `status` says so.

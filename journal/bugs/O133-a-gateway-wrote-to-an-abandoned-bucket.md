@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** It refuses both. The second leaves no mark on the database, so the other gateways go on.
 
-**Test.** `TestABucketThatAGoOnLeftBehindIsRefused`, in `internal/store/external`.
+**Test.** `TestABucketThatAGoOnLeftBehindIsRefused`, in `internal/storage/store/external`.
 
 **Cost.** If the bucket loses both objects of the last incarnation, a gateway that restarts serves nothing until one is put back, or a go-on is run. At first there was only one: see [O170](O170-a-lost-incarnation-stopped-the-cluster.md).

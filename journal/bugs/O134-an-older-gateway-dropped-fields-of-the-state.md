@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** A trigger keeps the fields that a write leaves out. It is in the database, so it covers releases that are already out. `store migrate` adds it.
 
-**Test.** `TestAnEarlierReleaseDropsNoFieldOfTheState`, in `internal/store/external`.
+**Test.** `TestAnEarlierReleaseDropsNoFieldOfTheState`, in `internal/storage/store/external`.
 
 **Cost.** The tables are at version 3, and each write of the state runs the trigger.

@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** Any incarnation's name will do, so nothing needs the object any more. If it was the only one, the error names its folder, and `store go-on` makes it again, provided that the bucket has a marker of this cluster's.
 
-**Test.** `TestTheFirstIncarnationsObjectMayBeLost`, in `internal/store/external`.
+**Test.** `TestTheFirstIncarnationsObjectMayBeLost`, in `internal/storage/store/external`.
 
 **Cost.** While the object is missing, each check of health lists that folder.

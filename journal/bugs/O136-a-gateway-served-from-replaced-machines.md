@@ -10,6 +10,6 @@ An independent tester found this bug.
 
 **What was left.** A gateway with an old `node.json` that reached those machines and no gateway that knew better. [No guard can end that](../one-history.md). So `store replace` now refuses to replace most stores at once, and their backup goes into a new cluster, which no old token or certificate fits.
 
-**Test.** `TestMostStoresAreNotReplacedAtOnce` and `TestOldMachinesAreAnotherServiceAfterARestoreIntoNewStores` in `test/storage`, and `TestAStoreIsReplacedOnlyOnceEarlierSuccessorsHaveJoined` in `internal/store/builtin/server`.
+**Test.** `TestMostStoresAreNotReplacedAtOnce` and `TestOldMachinesAreAnotherServiceAfterARestoreIntoNewStores` in `test/storage`, and `TestAStoreIsReplacedOnlyOnceEarlierSuccessorsHaveJoined` in `internal/storage/store/builtin/server`.
 
 **Cost.** One small call a second to each other gateway. While another gateway is silent, a start takes a second longer.

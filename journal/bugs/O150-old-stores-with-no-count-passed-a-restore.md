@@ -8,6 +8,6 @@ An independent tester found this way around the fix for [O120](O120-a-copy-with-
 
 **Fix.** Every store with data and too low a count is old. One that is restored beside an old one keeps the user's count in a file of another name. That lets the last of several restores make the folder current, as long as the cluster has not run meanwhile.
 
-**Test.** `TestARestoreOfOneStoreDoesNotClearOldOnesThatHaveNoCount`, in `internal/deploy`.
+**Test.** `TestARestoreOfOneStoreDoesNotClearOldOnesThatHaveNoCount`, in `internal/node/deploy`.
 
 **Cost.** In a folder that is not current, a store that has been started on an empty disk must be restored too.

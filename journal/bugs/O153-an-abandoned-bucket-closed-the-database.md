@@ -8,6 +8,6 @@ An independent tester found this way around the fix for [O133](O133-a-gateway-wr
 
 **Fix.** A bucket's markers count against the database only once it has been seen to have the database's incarnation. No segment is read by its number from one that was seen to lack it.
 
-**Test.** `TestABucketThatAGoOnLeftBehindDoesNotCloseTheDatabase`, in `internal/store/external`.
+**Test.** `TestABucketThatAGoOnLeftBehindDoesNotCloseTheDatabase`, in `internal/storage/store/external`.
 
 **Cost.** None.

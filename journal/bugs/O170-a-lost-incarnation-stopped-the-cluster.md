@@ -8,6 +8,6 @@ An independent tester found this bug, which the fix for [O133](O133-a-gateway-wr
 
 **Fix.** Each incarnation but the first has two objects, and either will do. `status`, `fsck` and `store go-on` make a lost one again from the other. Nothing else makes one, so a bucket that was left behind never gets them. Having a gateway write the object from its memory was rejected, since its URL may have come to lead to such a bucket.
 
-**Test.** `TestEitherObjectOfAnIncarnationMayBeLost` and `TestTheStatusShowsThatBothObjectsOfTheIncarnationAreLost`, in `internal/store/external`.
+**Test.** `TestEitherObjectOfAnIncarnationMayBeLost` and `TestTheStatusShowsThatBothObjectsOfTheIncarnationAreLost`, in `internal/storage/store/external`.
 
 **Cost.** One more object for each incarnation, and two reads for a check of health, at most every 3 s. A bucket that has lost both can't be told from one that was left behind. `status` and `fsck` then say so at once, and one must be put back, or a go-on run, before a gateway or the database restarts.

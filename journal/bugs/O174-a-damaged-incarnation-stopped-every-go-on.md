@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** Since [O170](O170-a-lost-incarnation-stopped-the-cluster.md) it has a copy, from which `status`, `fsck` and `store go-on` make it again. If both are damaged, all three say so, and what to do.
 
-**Test.** `TestADamagedObjectOfAnIncarnationIsMadeAgain`, in `internal/store/external`.
+**Test.** `TestADamagedObjectOfAnIncarnationIsMadeAgain`, in `internal/storage/store/external`.
 
 **Cost.** None but O170's.

@@ -10,8 +10,8 @@ An independent tester found this bug.
 
 An independent tester found that `up` in a host's copy takes the marker away too, with the same effect (O26). The address now decides for a store whose `data` is empty there. See also [S74](S74-restore-and-fsck-mistook-where-a-store-is.md).
 
-**Test.** `TestAReplacedStoreIsWhereItsAddressIs` and `TestAStoreThatRunsFromACopyIsWhereItsAddressIs`, in `internal/deploy`.
+**Test.** `TestAReplacedStoreIsWhereItsAddressIs` and `TestAStoreThatRunsFromACopyIsWhereItsAddressIs`, in `internal/node/deploy`.
 
 **Cost.** A replaced store that runs from the operator's folder, behind a translated address, must be named with `--stores`.
 
-**Since then.** The operator names the stores, and the tests are in `internal/deploy/stores_test.go`. See [one-history.md](../one-history.md).
+**Since then.** The operator names the stores, and the tests are in `internal/node/deploy/stores_test.go`. See [one-history.md](../one-history.md).

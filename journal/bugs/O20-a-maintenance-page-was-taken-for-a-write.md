@@ -10,6 +10,6 @@ An independent tester found this bug, and its twin O21.
 
 Requiring an empty body was rejected, since a page may be empty.
 
-**Test.** `TestAMaintenancePageIsNeitherAWriteNorDamage` and `TestAWriteWithAnotherETagIsReadBack`, in `internal/store/external`. The test of `Reach` used such a page to stand for a damaged object, and now damages only the object.
+**Test.** `TestAMaintenancePageIsNeitherAWriteNorDamage` and `TestAWriteWithAnotherETagIsReadBack`, in `internal/storage/store/external`. The test of `Reach` used such a page to stand for a damaged object, and now damages only the object.
 
 **Cost.** One more MD5 for each write. A bucket whose ETags are not MD5s, as with SSE-KMS, has each write read back, which adds a round trip to each acceptance.

@@ -13,6 +13,6 @@
 **Fix.** One function, `includes` in package `backup`, says whether one state has all that another has confirmed, and all three commands ask it. The move asks in both directions.
 A stopped store's state is taken as it would be after the rest of its Raft log. A database records the switches that it was loaded with, and a second load must have those, and its open requests.
 
-**Test.** `TestARestoreUndoesNothingThatAnOldDiskHasConfirmed` and `TestAMoveLeavesOutNothingThatOldStoresHaveConfirmed` in `internal/store/builtin/server`, and `TestASecondRestoreUndoesNothingThatTheFirstBrought` in `internal/store/external`.
+**Test.** `TestARestoreUndoesNothingThatAnOldDiskHasConfirmed` and `TestAMoveLeavesOutNothingThatOldStoresHaveConfirmed` in `internal/storage/store/builtin/server`, and `TestASecondRestoreUndoesNothingThatTheFirstBrought` in `internal/storage/store/external`.
 
 **Cost.** `restore` reads the backup's state once more for each store. A deposed leader that was stopped with a change in its log that was never committed now needs `--accept-loss`, since nothing on its disk tells that from a confirmed one.

@@ -8,6 +8,6 @@
 
 **Fix.** Checks of one folder take turns. A folder that is in use passes only against what the cluster has committed. Without `--dir`, `fsck` asks as the store whose `node.json` is beside the data.
 
-**Test.** `TestOneFsckDoesNotTakeAnotherForARunningStore` in `internal/store/builtin/server`, and `cluster.txtar`.
+**Test.** `TestOneFsckDoesNotTakeAnotherForARunningStore` in `internal/storage/store/builtin/server`, and `cluster.txtar`.
 
 **Cost.** `fsck` of a running store exits 3 if the cluster has no quorum, or if no `node.json` is beside the data and there is no `--dir`.

@@ -8,6 +8,6 @@
 
 **Fix.** The command succeeds only if it has itself made a key. Otherwise it puts the folder's files in order, and refuses as it would have the first time. To record which run made the key would not do, since it may be stolen between the two.
 
-**Test.** `TestRunningAReplacementAgainShutsNoTenantOut` in `internal/deploy`. It had required that false success. It now requires that the key changes exactly when the command succeeds.
+**Test.** `TestRunningAReplacementAgainShutsNoTenantOut` in `internal/node/deploy`. It had required that false success. It now requires that the key changes exactly when the command succeeds.
 
 **Cost.** From the third replacement on, one that was interrupted after it had made its key is finished with `keys retire`, and not by running it again.

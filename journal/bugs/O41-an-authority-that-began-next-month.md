@@ -8,6 +8,6 @@
 
 **Fix.** An authority, and the link to it, are valid from 1970, so a clock that is ahead harms only certificates that the next run replaces. That holds even if no gateway answers. A tie refuses. A gateway that tells no time is not counted.
 
-**Test.** `TestAnAuthorityFromAClockThatWasAheadBreaksNoLaterChain` in `internal/pki`. `TestOneGatewayOfTwoDoesNotVouchForAClock` and `TestAGatewayThatTellsNoTimeIsNotTakenToHaveAWrongOne` in `internal/deploy`.
+**Test.** `TestAnAuthorityFromAClockThatWasAheadBreaksNoLaterChain` in `internal/node/pki`. `TestOneGatewayOfTwoDoesNotVouchForAClock` and `TestAGatewayThatTellsNoTimeIsNotTakenToHaveAWrongOne` in `internal/node/deploy`.
 
 **Cost.** If one of two gateways has the wrong clock, it must be set or stopped before a certificate can be issued.

@@ -8,6 +8,6 @@
 
 **Fix.** A disk on which the state can't be looked up pledges no log, as one that can't be read does. Any error of the disk at a voter's start is a fault, so the next round prefers the other stores, and `status` names it. `go-on` says to stop a store whose disk has failed.
 
-**Test.** `TestADeadDiskShowsNoLog` and `TestAnErrorOfTheDiskAtTheStartIsAFault` in `internal/store/builtin/voter`.
+**Test.** `TestADeadDiskShowsNoLog` and `TestAnErrorOfTheDiskAtTheStartIsAFault` in `internal/storage/store/builtin/voter`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is one. The gateways are told of it even if only other nodes are named, since it is they who are asked whether a folder is old.
 
-**Test.** `TestACopyFromBeforeARenewalIsAnOldCopy` in `internal/deploy`.
+**Test.** `TestACopyFromBeforeARenewalIsAnOldCopy` in `internal/node/deploy`.
 
 **Cost.** Renewing one node's certificate exits 3 if a gateway is down. The operator's backup of the folder must be taken again after a renewal.

@@ -8,7 +8,7 @@ An independent tester found these gaps in the fix for T5.
 
 **Fix.** The leaves are read with no commit, and used if the bucket has marked the last of their segments, which fixes the earlier ones. A cached hash is fixed by its name. Markers are read together. A read of an outcome gets its usual time while the database answers reads and the bucket is reached.
 
-**Test.** `TestTheLogIsHashedWithNoStandby` in `internal/store/external`, and `TestAnOutcomeIsAwaitedFromADatabaseThatStillAnswersReads` in `internal/gateway/contact`.
+**Test.** `TestTheLogIsHashedWithNoStandby` in `internal/storage/store/external`, and `TestAnOutcomeIsAwaitedFromADatabaseThatStillAnswersReads` in `internal/role/gateway/contact`.
 
 **Cost.** Reading 32 leaves takes a marker's read in place of a commit, and up to 1 s more if the bucket or the database hangs. A gateway whose primary hangs begins to refuse reads early 500 ms later than before.
 

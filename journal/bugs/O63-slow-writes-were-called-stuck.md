@@ -8,7 +8,7 @@ An independent tester found this bug.
 
 **Fix.** A write that its caller gave up counts only if it had twice the time that the last answered write took.
 
-**Test.** `TestAWriteIsNotStuckBecauseItsCallerAllowsLessThanWritesTake`, in `internal/store/external`.
+**Test.** `TestAWriteIsNotStuckBecauseItsCallerAllowsLessThanWritesTake`, in `internal/storage/store/external`.
 
 **Cost.** A write that hangs is noticed only after 10 s.
 

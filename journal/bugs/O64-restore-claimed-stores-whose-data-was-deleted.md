@@ -12,4 +12,4 @@ An independent tester found this way around the fix for [O2](O2-restore-claimed-
 
 **Cost.** A wiped store that runs from the operator's folder, behind a translated address, must be named with `--stores`. The refusal says so.
 
-**Since then.** The operator names the stores, and the tests are in `internal/deploy/stores_test.go`. See [one-history.md](../one-history.md).
+**Since then.** The operator names the stores, and the tests are in `internal/node/deploy/stores_test.go`. See [one-history.md](../one-history.md).

@@ -12,6 +12,6 @@ An independent tester got past that with an old copy that was put back at the fi
 
 That caused S77. Where hosts share their disks and the user's home, a store could not start again if another host's copy of the folder had been made after its first start. The message advised deleting that copy, which held another store's data. The list now names the stores that have run from each folder, and a copy counts only for those.
 
-**Test.** `TestAStaleCopyStaysRefused` and `TestACopyCountsOnlyForTheStoresThatHaveRunFromIt`, in `internal/deploy`.
+**Test.** `TestAStaleCopyStaysRefused` and `TestACopyCountsOnlyForTheStoresThatHaveRunFromIt`, in `internal/node/deploy`.
 
 **Cost.** One small file for each cluster that has been moved. Another user's copy, or one on another machine, is still not seen, just as an original there is not.

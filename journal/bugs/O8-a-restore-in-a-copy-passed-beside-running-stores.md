@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** It asks every store, before it tells any gateway, and refuses if one that it is restoring answers.
 
-**Test.** `TestARestoreInACopyOfTheFolderRefusesBesideTheRunningStore`, in `internal/store/builtin/server`.
+**Test.** `TestARestoreInACopyOfTheFolderRefusesBesideTheRunningStore`, in `internal/storage/store/builtin/server`.
 
 **Cost.** If a store's own address is silent, it must be named with `--without` even on its own host. A drill must be run where it can't reach the cluster.

@@ -10,6 +10,6 @@
 
 An interrupted run still counts as one of the three. Taking up its authority again would spare that, but an operator who replaces a stolen key would then be left with the same one.
 
-**Test.** `TestRunningAReplacementAgainShutsNoTenantOut` in `internal/deploy`.
+**Test.** `TestRunningAReplacementAgainShutsNoTenantOut` in `internal/node/deploy`.
 
 **Cost.** From the fourth replacement on, each must be retired before the next.

@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** It reads it under the lock.
 
-**Test.** `TestNodesThatAreAddedAtOnceShareNoNameOrPort`, in `internal/access`.
+**Test.** `TestNodesThatAreAddedAtOnceShareNoNameOrPort`, in `internal/admin/access`.
 
 **Cost.** None.

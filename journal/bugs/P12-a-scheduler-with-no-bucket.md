@@ -8,6 +8,6 @@
 
 Having the scheduler resign, and stand only with a bucket, was rejected. An outage of the bucket would throw its work away, and a bucket that is slow for all would leave the cluster with no scheduler.
 
-**Test.** `TestARivalTakesOverFromASchedulerThatHasLostTheBucket` and `TestTheSchedulerStaysWhileNobodyHasTheBucket`, in `internal/store/external`.
+**Test.** `TestARivalTakesOverFromASchedulerThatHasLostTheBucket` and `TestTheSchedulerStaysWhileNobodyHasTheBucket`, in `internal/storage/store/external`.
 
 **Cost.** Each gateway makes one more read of the bucket a second. The state has a new field, and the bucket may have an object named `probe`, which was empty until [X30](X30-a-path-that-lost-large-packets-stopped-the-cluster.md).

@@ -17,7 +17,7 @@ Nor does a request fail at twice the deadline while tasks of late batches are st
 A new scheduler starts both counts from zero. That alone would let a request stay open for ever if each term were shorter than a deadline, as when a seal always takes too long.
 So a gateway keeps its counts from one of its terms to the next. Since C41 they are saved too, and P17 and T1 have changed what counts.
 
-**Test.** `internal/scheduler/plan/expiry_test.go` holds both bounds to a second, from both sides. `internal/scheduler` has both with real stores, and
+**Test.** `internal/role/scheduler/plan/expiry_test.go` holds both bounds to a second, from both sides. `internal/role/scheduler` has both with real stores, and
 `TestTimeWithoutTheStoresDoesNotCountTowardsFailure` and `TestSchedulersWithShortTermsStillFailARequest`. `TestANewSchedulerGrantsNoNewDeadline` demanded the bug, and
 `TestANewSchedulerProvesARequestThatWaitedForIt` has replaced it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Beside a single heavy tenant, a light tenant's live request is admitted if its own batch is forecast to be done by 0.86 of the deadline. A version's opening is charged only to the other versions.
 
-**Tests.** `TestBesideAFloodTheReserveGoesToThoseWhoAskForLittle` and `TestABatchsOpeningIsNotChargedTwiceToItsOwnRows`, in `internal/scheduler/admission`.
+**Tests.** `TestBesideAFloodTheReserveGoesToThoseWhoAskForLittle` and `TestABatchsOpeningIsNotChargedTwiceToItsOwnRows`, in `internal/role/scheduler/admission`.
 
 **What is still open.** Over 30 seeds the light tenant now has 2.7% refused, in place of 19.7%. `TestAFloodUnderAShortDeadlineRefusesNoLightTenant` allows 1%, and is still marked as expected to fail. In its first ten seconds the cold provers seem three times as slow as they are, so the planner believes that it can finish 20 requests a second, and that the light tenant's next batch would be late.
 

@@ -11,6 +11,6 @@ The fixes for G7 and P7 had looked every row up and reserved its room first. Tha
 A call of several rows reads its IDs again whenever the version changed during those reads, as it must to be divided only one way. Switches that come faster than three reads of the stores
 can therefore hold it up. It then ends after 8 s in a 503, with nothing recorded. Only the operator can switch, so we left that.
 
-**Test.** `TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded`, `TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll` and `TestARowThatIsTakenAfterItWasLookedUp` in `internal/gateway`. The conformance tests in `storetest/together.go` run on both kinds of storage, and race sets against each other and against a switch.
+**Test.** `TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded`, `TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll` and `TestARowThatIsTakenAfterItWasLookedUp` in `internal/role/gateway`. The conformance tests in `storetest/together.go` run on both kinds of storage, and race sets against each other and against a switch.
 
 **Cost.** The stores' call and the log's command each have a new field, `With`, so the stores must be upgraded before the gateways. A call whose quantized rows exceed 8 MiB is a 413, and a gateway holds all of a call's codes at once.

@@ -11,6 +11,6 @@ The job's number would be a cursor that lasts, but it would tell a tenant how ma
 
 The listing of outcomes goes by the log's positions, and was sound. So were the clients that hold a request or a job's digest: they refuse another's outcome.
 
-**Test.** Those of `internal/gateway/expiry_test.go`, and `TestFetchDoesNotJoinTheJobsOfTwoInputs`.
+**Test.** Those of `internal/role/gateway/expiry_test.go`, and `TestFetchDoesNotJoinTheJobsOfTwoInputs`.
 
 **Cost.** One more reading of the ledger for each wait on an open job.

@@ -8,6 +8,6 @@ An independent check of the clients' record found this. It is the same bug as [A
 
 **Fix.** The gateway gives the stores the whole body as the nonce, with `after`. So a call is a repeat only if it asks for all the same.
 
-**Test.** `TestSwitchesThatShareANonceAreEachMade`, in `internal/gateway`.
+**Test.** `TestSwitchesThatShareANonceAreEachMade`, in `internal/role/gateway`.
 
 **Cost.** During an upgrade, a repeat that goes to a gateway of the other release gets 409. Our clients then read the number again.

@@ -14,7 +14,7 @@ The third fix goes on along the chain, through the damaged file. That file ends 
 
 One more thing is left, and has no safe fix. Nothing new is accepted until the file is put back, because any ID might be in it, and would then get a second outcome. The state has forgotten those IDs, and the index and the file are gone, so the store would see the same whether or not a given ID had been used. To accept it breaks the promise of one outcome in one of those two worlds.
 
-**Test.** `TestADamagedSegmentHidesNoLaterOne`, `TestTwoDamagedSegmentsHideNoneBetweenThem` and `TestADamagedSegmentOfAnotherHistoryVouchesForNothing` in `internal/store/builtin/server`, and `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` and `TestTwoMissingSegmentsHideNoneBetweenThem` are expected to fail.
+**Test.** `TestADamagedSegmentHidesNoLaterOne`, `TestTwoDamagedSegmentsHideNoneBetweenThem` and `TestADamagedSegmentOfAnotherHistoryVouchesForNothing` in `internal/storage/store/builtin/server`, and `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` and `TestTwoMissingSegmentsHideNoneBetweenThem` are expected to fail.
 
 **Cost.** None.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A store is left out only if it has not run on this machine, and the command says so. A stopped store must have the segments and blobs that its state names, in their places or staged.
 
-**Test.** `TestFsckFindsThatAStoreHasLostItsResults` in `internal/store/builtin/server`, and `cluster.txtar` in `cmd/sliceproof`.
+**Test.** `TestFsckFindsThatAStoreHasLostItsResults` in `internal/storage/store/builtin/server`, and `cluster.txtar` in `cmd/sliceproof`.
 
 **Cost.** `fsck` also exits 1 for a store that was stopped while it lagged behind its peers.

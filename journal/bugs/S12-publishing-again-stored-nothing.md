@@ -6,6 +6,6 @@
 
 **Fix.** It reads the version's files, and stores those that it can't read. If the manifest was among them, the trial is made again.
 
-**Test.** `TestPublishingAgainStoresTheFilesThatWereLost` in `internal/gateway`.
+**Test.** `TestPublishingAgainStoresTheFilesThatWereLost` in `internal/role/gateway`.
 
 **Cost.** Publishing a listed version reads its files once.

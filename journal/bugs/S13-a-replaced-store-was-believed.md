@@ -6,6 +6,6 @@
 
 **Fix.** A node checks each peer that it dials against the stores as it then knows them. It also keeps a list of those connections, and closes any whose peer has since been replaced, or has had its authority retired (`rpc/dial.go`). A check in the handshake alone would have left Raft's streams open to the old machine.
 
-**Test.** `TestAReplacedStoreIsNotCalled` and `TestACallToANodeEndsWhenItsAuthorityIsRetired` in `internal/rpc`.
+**Test.** `TestAReplacedStoreIsNotCalled` and `TestACallToANodeEndsWhenItsAuthorityIsRetired` in `internal/node/rpc`.
 
 **Cost.** None.

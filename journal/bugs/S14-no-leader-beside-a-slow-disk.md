@@ -6,7 +6,7 @@
 
 **Fix.** Each election that comes to nothing doubles the time of the next, up to 32 times, and a member does not stand while its own vote is being written. A store with no leader says so in its health. A disk whose every fsync takes longer than a proposal's 7 s still counts as a store that is down.
 
-**Test.** `TestAnElectionWaitsForASlowDisksVote` in `internal/store/builtin/consensus`.
+**Test.** `TestAnElectionWaitsForASlowDisksVote` in `internal/storage/store/builtin/consensus`.
 
 An independent review crashed or restarted stores of three beside fsyncs of 3, 4.5 and 6 s, on a crowded machine. Work went on in all nine runs, after at most 58, 95 and 163 s.
 

@@ -6,6 +6,6 @@
 
 **Fix.** It also refuses if the earlier backup has a file that the cluster lacks, or has counted more changes. With no manifest, it compares the last sound segment in the folder. An open request of an abandoned history is still overwritten once the cluster has counted as many changes.
 
-**Test.** `TestABackupIsNotReplacedByOneThatHoldsLess` in `internal/store/builtin/server`.
+**Test.** `TestABackupIsNotReplacedByOneThatHoldsLess` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The store's last sound segment must be in the backup. An archive that can't be read counts as newer, and a file of counters that can't be read is an error.
 
-**Test.** `TestARestoreRefusesToReplaceAnotherHistoryOfTheSameLength` in `internal/store/builtin/server`.
+**Test.** `TestARestoreRefusesToReplaceAnotherHistoryOfTheSameLength` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 An independent review broke that fix. Files that had been copied in from a backup of another history were pledged too, though they did not follow the store's head, and the stores never answered after their next restart. Now a store whose next file does not follow its head pledges only its head, and no incarnation begins until that file is moved aside. One such file beyond a gap was still enough to stop a restart. That was S26, which has [its own page](S26-a-file-of-another-history-was-trusted.md).
 
-**Test.** `TestGoingOnKeepsWhatLiesBeyondADamagedSegment`, `TestGoingOnWaitsForADamagedSegmentThatNobodyElseHas`, `TestSegmentsOfAnotherHistoryDoNotStopARestart` and `TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnKeepsWhatLiesBeyondADamagedSegment`, `TestGoingOnWaitsForADamagedSegmentThatNobodyElseHas`, `TestSegmentsOfAnotherHistoryDoNotStopARestart` and `TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead` in `internal/storage/store/builtin/server`.
 
 **Cost.** To give up what lies beyond a segment that is lost for good, the operator must move those files aside. A round's reply has a new field.

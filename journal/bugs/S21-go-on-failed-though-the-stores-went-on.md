@@ -6,6 +6,6 @@
 
 **Fix.** If every store takes part, and the incarnation has begun, the command waits for the quorum whoever brings it about. Any other failure from that point on exits 3, and says to run the command again.
 
-**Test.** `TestAGoOnThatTheStoresCompleteSucceeds` in `internal/store/builtin/server`.
+**Test.** `TestAGoOnThatTheStoresCompleteSucceeds` in `internal/storage/store/builtin/server`.
 
 **Cost.** If such a round can't be completed, the command says so only after five minutes.

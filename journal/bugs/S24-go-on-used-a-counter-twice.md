@@ -14,6 +14,6 @@
 
 **Fixes that failed.** The second part alone left the case in which no gateway had met the forgotten incarnation either.
 
-**Test.** `TestGoingOnUsesNoCounterThatAGatewayHasMet`, `TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet` and `TestARunningGatewayLeavesItsIncarnationForNoLoneStore` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnUsesNoCounterThatAGatewayHasMet`, `TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet` and `TestARunningGatewayLeavesItsIncarnationForNoLoneStore` in `internal/storage/store/builtin/server`.
 
 **Cost.** Every call to a store has one more header. After a go-on, the counter has ten digits, in `status` and in the log's origin. A gateway that was not told of a new incarnation starts afresh only once it reaches a store that reaches a majority. Gateways answer a new call.

@@ -8,6 +8,6 @@
 
 Files that continue the archive's own chain with no gap are still taken for committed. They look just like those of a store whose log has been rolled back, which must be kept.
 
-**Test.** `TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart`, `TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt` and `TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed` in `internal/store/builtin/server`. `TestARestartKeepsWhatLiesBeyondADamagedSegment` and the tests of S20 check that nothing of the store's own is given up.
+**Test.** `TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart`, `TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt` and `TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed` in `internal/storage/store/builtin/server`. `TestARestartKeepsWhatLiesBeyondADamagedSegment` and the tests of S20 check that nothing of the store's own is given up.
 
 **Cost.** Results between two segments of which no store has a sound copy are unavailable again after the index is rebuilt (S10). If a majority of the logs are rolled back, and a segment beyond their end has no sound copy either, a restart goes on from before that segment, as version 0.1.0 did, where the fix of S20 had waited. That was [S29](S29-a-restart-forgot-a-sound-segment.md), whose fix changed what a restart does with such a file. A round's request and reply each have a new field.

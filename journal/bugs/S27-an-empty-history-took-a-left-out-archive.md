@@ -6,6 +6,6 @@
 
 **Fix.** Among archives of the same length, the round takes one that counts.
 
-**Test.** `TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory` in `internal/store/builtin/server`.
+**Test.** `TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** If an archive with no gap reaches the same number, the round goes on from that archive's head.
 
-**Test.** `TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -17,6 +17,6 @@ A go-on that gives such files up begins by stopping stores that vote, and they c
 
 **Fixes that failed.** The fix of S20 waited for every file beyond a gap, and one stray file could then stop a restart.
 
-**Test.** `TestARestartDoesNotForgetASoundSegmentBeyondALostOne`, `TestARestartDoesNotForgetASegmentThatCannotBeRead` and `TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart` in `internal/store/builtin/server`. `TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart` checks that the file is kept.
+**Test.** `TestARestartDoesNotForgetASoundSegmentBeyondALostOne`, `TestARestartDoesNotForgetASegmentThatCannotBeRead` and `TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart` in `internal/storage/store/builtin/server`. `TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart` checks that the file is kept.
 
 **Cost.** Such a cluster waits for an operator, where it went on. After a go-on that fails, a restart takes up to 10 s longer. A round's request and reply have new fields.

@@ -6,6 +6,6 @@
 
 **Fix.** The store with the best log copies the longest archive before it begins the incarnation, and a file can be fetched by its hash from a store of any incarnation. Starting the store with the longest archive, as first proposed, would still have lost it if the round was cut short and repeated. The command now succeeds only once the stores have a quorum. An independent review then found [S20](S20-go-on-gave-up-what-lay-beyond-a-gap.md) and [S21](S21-go-on-failed-though-the-stores-went-on.md).
 
-**Test.** `TestGoingOnKeepsTheLongestArchiveWhereverItIs` in `internal/store/builtin/server`; the flaw `floorLeftBehind` in the recovery model, which now demands that a repeated go-on gives up nothing more.
+**Test.** `TestGoingOnKeepsTheLongestArchiveWhereverItIs` in `internal/storage/store/builtin/server`; the flaw `floorLeftBehind` in the recovery model, which now demands that a repeated go-on gives up nothing more.
 
 **Cost.** The command waits for the copy. If that takes over 45 s it fails, exits 3, and must be run again. The copy goes on meanwhile. It can't succeed while the longest archive has a damaged segment that no other store has.

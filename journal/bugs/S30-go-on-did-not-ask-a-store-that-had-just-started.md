@@ -8,6 +8,6 @@
 
 **Fix.** The store finds out afresh which of the others answer, and asks them all. The first fix asked the others only while those of the last survey left a doubt, and an independent review broke it ([S31](S31-go-on-gave-up-a-file-that-a-store-had.md)).
 
-**Test.** `TestGoingOnAsksAStoreThatHasJustStartedForASegment` in `internal/store/builtin/server`, which failed eight times of eight without the fix.
+**Test.** `TestGoingOnAsksAStoreThatHasJustStartedForASegment` in `internal/storage/store/builtin/server`, which failed eight times of eight without the fix.
 
 **Cost.** An attempt that has to look for a file takes up to 2 s longer beside silent stores.

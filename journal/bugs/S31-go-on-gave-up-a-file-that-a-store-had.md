@@ -8,6 +8,6 @@
 
 **Fix.** A file is lost only if every store that answers now says that it has no sound copy, and those are a majority. A read that fails is an error, which names the file, and the stores try again. An independent review then found [S42](S42-go-on-dropped-a-silent-stores-model.md).
 
-**Test.** `TestGoingOnDoesNotGiveUpAModelThatCannotBeRead` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnDoesNotGiveUpAModelThatCannotBeRead` in `internal/storage/store/builtin/server`.
 
 **Cost.** If the last copy can never be read again, the operator must move it aside before the stores go on.

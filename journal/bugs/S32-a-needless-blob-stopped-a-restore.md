@@ -8,6 +8,6 @@
 
 **Fix.** The check reads the blobs that the manifest names, which are all that a restore copies.
 
-**Test.** `TestADamagedBlobThatABackupDoesNotNeedStopsNoRestore` in `internal/store/builtin/server`.
+**Test.** `TestADamagedBlobThatABackupDoesNotNeedStopsNoRestore` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

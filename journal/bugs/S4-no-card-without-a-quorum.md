@@ -8,7 +8,7 @@
 
 The second half is left as it is. Suppose that store-1 and store-3 commit a request while store-2 lags, that store-3 is then lost, and that store-1 restarts. If store-1 came back from an older copy of its disk, the two survivors hold exactly what they would hold had the request never been sent. So any rule that lets them go on by themselves after a plain crash also lets them forget a confirmed request, while store-3 may only be cut off and still have it. They wait, and `status` names the two ways out. A result that both survivors have only staged can't be read until then either.
 
-**Test.** `TestACardIsServedWithoutAQuorum` in `internal/gateway`, and `TestWaitingStoresNameTheWayOut` in `internal/store/builtin/server`. `TestAnAcceptedRequestEndsThoughOneStoreIsLostAndAnotherRestarts` is expected to fail.
+**Test.** `TestACardIsServedWithoutAQuorum` in `internal/role/gateway`, and `TestWaitingStoresNameTheWayOut` in `internal/storage/store/builtin/server`. `TestAnAcceptedRequestEndsThoughOneStoreIsLostAndAnotherRestarts` is expected to fail.
 
 **Cost.** Without a quorum a card takes 2 s. A version has one more file for each of its names.
 

@@ -10,6 +10,6 @@
 
 **Fix.** For such a gateway, a majority is enough to confirm the incarnation of that same counter.
 
-**Test.** `TestARestoreThatComesToNothingLeavesAGatewayAbleToRead` in `internal/store/builtin/server`.
+**Test.** `TestARestoreThatComesToNothingLeavesAGatewayAbleToRead` in `internal/storage/store/builtin/server`.
 
 **Cost.** A gateway that was told must still hear from a majority once, before it reads from a lone store again. If a majority are put back to disks from before a restore, a gateway that has not yet met the new incarnation believes them.

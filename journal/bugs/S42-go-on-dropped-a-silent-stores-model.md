@@ -8,6 +8,6 @@
 
 **Fix.** The record of an incarnation lists the stores that were in its round. Nothing counts as lost until each of them has said that it lacks it.
 
-**Test.** `TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent` in `internal/storage/store/builtin/server`.
 
 **Cost.** If such a store is gone for good, and a file is missing, the operator must go on again without it. The record and a round's request each have a new field.

@@ -6,6 +6,6 @@
 
 **Fix.** A store's health also says whether each active version has its card, its manifest and every piece of its file. If one has not, `status` names it, says to publish it again, and does not say redundant. It still says ready, and `status --wait` still returns, because other models are served and the stores must be ready for the file to be published.
 
-**Test.** `TestHealthNamesAnActiveModelThatLacksAFile`, in `internal/store/builtin/server`.
+**Test.** `TestHealthNamesAnActiveModelThatLacksAFile`, in `internal/storage/store/builtin/server`.
 
 **Cost.** Each check of health reads one small file for each active version.

@@ -6,6 +6,6 @@
 
 **Fix.** The best log is moved into an incarnation first, and started last. So while it has been moved and not started, that incarnation has committed nothing. Its store reports this, and an ordinary round that finds too few logs then begins another incarnation from it.
 
-**Test.** `TestARoundThatBeginsAnIncarnationIsTakenUpAgain` in `internal/store/builtin/server`, and `TestARestoreIsCompletedWhereverItsRoundIsCutShort` in `recovery`.
+**Test.** `TestARoundThatBeginsAnIncarnationIsTakenUpAgain` in `internal/storage/store/builtin/server`, and `TestARestoreIsCompletedWhereverItsRoundIsCutShort` in `recovery`.
 
 **Cost.** Reports and pledges have a new field.

@@ -12,6 +12,6 @@ With no gateway running there is nothing to compare with. So a running node also
 
 That the check does nothing on a stopped cluster is no further bug. A host whose clock is two days ahead sees the same files, and the same silence, as one that is asked two days later, and that must be able to renew certificates that have expired. The command exits 3 then, since no node has confirmed. This was tried with certificates that began a day later: the nodes started and could not call each other, and `status` said not ready. With the clock right, the same command wrote new files, and the running nodes took them up and were ready within two seconds. Nothing was lost.
 
-**Test.** `TestNoCertificateIsIssuedByAWrongClock` and `TestANodeKeepsItsCertificateRatherThanTakeOneThatIsNotValidYet` in `internal/deploy`.
+**Test.** `TestNoCertificateIsIssuedByAWrongClock` and `TestANodeKeepsItsCertificateRatherThanTakeOneThatIsNotValidYet` in `internal/node/deploy`.
 
 **Cost.** If a cluster's only gateway has the wrong clock, that must be set first.

@@ -8,6 +8,6 @@
 
 **Fix.** It is one if the store's own state names any file. A running store writes the list again by itself, after its next scrub.
 
-**Test.** `TestFsckFindsThatTheListOfModelFilesIsGone` in `internal/store/builtin/server`.
+**Test.** `TestFsckFindsThatTheListOfModelFilesIsGone` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

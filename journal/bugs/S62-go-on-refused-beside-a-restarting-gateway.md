@@ -8,6 +8,6 @@
 
 **Fix.** It asks again for five seconds.
 
-**Test.** `TestGoingOnWaitsForAGatewayThatIsRestarting` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnWaitsForAGatewayThatIsRestarting` in `internal/storage/store/builtin/server`.
 
 **Cost.** A refusal for a gateway that is really away takes five seconds longer.

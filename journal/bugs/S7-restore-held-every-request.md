@@ -6,6 +6,6 @@
 
 **Fix.** A restore leaves that search out, since the chain shows that the segments are those that were committed. `fsck` makes one pass for each share of the hashes, of 33 million at most. Only the last folder of segments is listed.
 
-**Test.** `TestARestoreNeedsNoMemoryForEachResult` in `internal/store/builtin/backup`, and `TestASecondOutcomeIsFoundInAnyShareOfTheHashes` in `archive`.
+**Test.** `TestARestoreNeedsNoMemoryForEachResult` in `internal/storage/store/builtin/backup`, and `TestASecondOutcomeIsFoundInAnyShareOfTheHashes` in `archive`.
 
 **Cost.** `fsck` reads the segments at least twice, and 34 times after such a year.

@@ -8,7 +8,7 @@
 
 **Fix.** It is read from whatever can still be opened. A state that can't be opened at all has lost the seal, as an empty disk has, which is part of [X45](X45-stores-that-lack-the-seal.md).
 
-**Test.** `TestDamageToASealedStoreDoesNotLetItBeRestored` in `internal/store/builtin/server`.
+**Test.** `TestDamageToASealedStoreDoesNotLetItBeRestored` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `StageOnce` takes its first step only in the incarnation in which it looked. Opening begins a new one.
 
-**Test.** `TestASecondMoveDoesNotCloseADatabaseThatHasOpened` in `internal/store/external`.
+**Test.** `TestASecondMoveDoesNotCloseADatabaseThatHasOpened` in `internal/storage/store/external`.
 
 **Cost.** The second move fails, and passes when it is run again.
 

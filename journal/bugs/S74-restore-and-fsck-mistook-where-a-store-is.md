@@ -8,8 +8,8 @@
 
 **Fix.** Wherever a store's folder may only stand for one that runs elsewhere, both ask whether its address is this host's. That is so of an empty `data` beside a `cluster.json`, and of a copy whose stores `up` has not all taken over. The first of these replaces the file that the fix for O26 wrote, which a kill could leave out.
 
-**Test.** `TestAnotherHostsDataInACopyIsNotThatStore` and `TestAWipedStoreHasRunHereIfItsAddressIsThisHosts` in `internal/deploy`.
+**Test.** `TestAnotherHostsDataInACopyIsNotThatStore` and `TestAWipedStoreHasRunHereIfItsAddressIsThisHosts` in `internal/node/deploy`.
 
 **Cost.** In such a folder, a store whose address is not one of its host's own, as behind address translation, must be named with `--stores`.
 
-**Since then.** The operator names the stores, and the tests are in `internal/deploy/stores_test.go`. See [one-history.md](../one-history.md).
+**Since then.** The operator names the stores, and the tests are in `internal/node/deploy/stores_test.go`. See [one-history.md](../one-history.md).

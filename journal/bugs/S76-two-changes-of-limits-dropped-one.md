@@ -8,6 +8,6 @@
 
 **Fix.** A change names the limits that it was made from, and the stores take it only in their place. Otherwise the command fails, and says to run it again.
 
-**Test.** `TestOfTwoChangesAtOnceNeitherDropsTheOthersLimit` in `internal/access`, and the stores' shared test of tokens, on both kinds of storage.
+**Test.** `TestOfTwoChangesAtOnceNeitherDropsTheOthersLimit` in `internal/admin/access`, and the stores' shared test of tokens, on both kinds of storage.
 
 **Cost.** A change to the tokens has one more field.

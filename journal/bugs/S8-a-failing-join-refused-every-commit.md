@@ -6,6 +6,6 @@
 
 **Fix.** The entry before a copy is empty. A joiner still changes the epoch when it settles, which is before it can be reported sound. Attempts that fail now back off, up to 2 s.
 
-**Test.** `TestACopyOfTheStateRefusesNoCommit` in `internal/store/builtin/server`.
+**Test.** `TestACopyOfTheStateRefusesNoCommit` in `internal/storage/store/builtin/server`.
 
 **Cost.** After many failed attempts, a store may join 2 s later.

@@ -10,6 +10,6 @@ The author of the fix for [O7](O7-a-stale-copy-was-cleared-to-run.md) noticed th
 
 **What is not seen.** This is the limit that the promises give for a majority that is rolled back together. Nothing is counted for stores on several hosts, for nodes that `up` does not run, or for another user or machine. A copy that was made while the cluster ran is not known to be old until `up` has stopped cleanly or started again.
 
-**Test.** `TestAnOldCopyIsRefusedWhereverTheNewerFolderHasGone` and `TestOldDisksRunBesideANewOneAndSoDoRestoredOnes` in `internal/deploy`, and `cluster.txtar`.
+**Test.** `TestAnOldCopyIsRefusedWhereverTheNewerFolderHasGone` and `TestOldDisksRunBesideANewOneAndSoDoRestoredOnes` in `internal/node/deploy`, and `cluster.txtar`.
 
 **Cost.** One small file in the user's configuration folder for each cluster. If the newer folder is lost, an old copy needs a `restore`, or the deletion of that file, which the refusal names.

@@ -8,7 +8,7 @@ This was a part of [X45](X45-stores-that-lack-the-seal.md) that had no test.
 
 **Fix.** A store that has applied a seal also writes the file `sealed` in its data folder. `restore` refuses a folder with that file, and a store that has it answers no gateway, whatever its state says. The store that the move asks writes it before it answers, and the others within a tenth of a second. A disk that is emptied, or goes back as a whole, still loses both records, which is X45.
 
-**Test.** `TestAStoreWhoseStateIsLostOrOldStaysSealed`, in `internal/store/builtin/server`.
+**Test.** `TestAStoreWhoseStateIsLostOrOldStaysSealed`, in `internal/storage/store/builtin/server`.
 
 **Cost.** One empty file.
 

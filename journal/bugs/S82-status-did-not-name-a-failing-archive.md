@@ -8,6 +8,6 @@ An independent tester noticed this bug beside [O42](O42-a-failed-disk-spoiled-ev
 
 **Fix.** In that case `status` gives the archive's error, which names the file and what the disk said.
 
-**Test.** `TestHealthSaysWhyOnlyTheArchiveIsBehind`, in `internal/store/builtin/server`.
+**Test.** `TestHealthSaysWhyOnlyTheArchiveIsBehind`, in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ This bug was noticed while another was being fixed.
 
 **Fix.** It compares the list with the store's state. A running store does so itself, each time that it has read its archive through, and writes the list again.
 
-**Test.** `TestFsckFindsAnOldListOfTheModelsFiles`, in `internal/store/builtin/server`.
+**Test.** `TestFsckFindsAnOldListOfTheModelsFiles`, in `internal/storage/store/builtin/server`.
 
 **Cost.** A store that was killed just after a model's file was stored is reported too, until it has run again.

@@ -8,4 +8,4 @@ This is now intended: [the lease](../lease.md) withdrew promise 44, and the test
 
 **What a fix needs.** A second pool could ask the standbys, and use only outcomes whose segments the bucket has marked. But a standby may lag by any amount. One that has not replayed a `go-on` would name outcomes that were given up, so the gateway would also have to check the incarnation against the bucket. That has not been tried. With no server at all, the bucket would need an index of IDs.
 
-**Test.** `TestAMarkedOutcomeIsReadWithNoPrimary`, in `internal/store/external`, is expected to fail.
+**Test.** `TestAMarkedOutcomeIsReadWithNoPrimary`, in `internal/storage/store/external`, is expected to fail.

@@ -17,5 +17,5 @@ honest write to notice. A fault that all share would cause one election after an
 **The second half.** A scheduler can't tell a large write that hangs from a slow one for 10 s, but a rival can. The heartbeat now names a write that has taken 3 s, and twice as long as the last one.
 A rival makes a like write, and takes over if it began later and ended a second sooner. So the wait is 4.3 s in place of 24, and a bucket that is slow for all deposes nobody.
 
-**Tests.** They are in `internal/store/external/election`, on a simulated clock. On real servers the first of them failed once in a full run: each ballot's transaction took a quarter of a second
+**Tests.** They are in `internal/storage/store/external/election`, on a simulated clock. On real servers the first of them failed once in a full run: each ballot's transaction took a quarter of a second
 on the crowded machine, and that counted against its 3 s. The limits are the same as they were.

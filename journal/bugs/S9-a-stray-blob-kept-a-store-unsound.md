@@ -6,6 +6,6 @@
 
 **Fix.** A blob whose contents are wrong, that no file names and that no peer gives, is set aside.
 
-**Test.** `TestADamagedBlobThatNothingNamesIsSetAside` in `internal/store/builtin/server`.
+**Test.** `TestADamagedBlobThatNothingNamesIsSetAside` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ An independent tester found this way around the fix for S81.
 
 **Fix.** Each store tells a round whether it has that file, and whether its state has the seal. No round starts anybody if one has the file and none has the seal.
 
-**Test.** `TestNoRoundUndoesASealThatOnlyANoteRemembers`, in `internal/store/builtin/server`.
+**Test.** `TestNoRoundUndoesASealThatOnlyANoteRemembers`, in `internal/storage/store/builtin/server`.
 
 **Cost.** A round's reply has two new fields. If the move was interrupted, such stores can finish it only with `--accept-loss`.
 

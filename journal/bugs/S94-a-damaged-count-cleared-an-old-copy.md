@@ -8,6 +8,6 @@ An independent tester found this bug.
 
 **Fix.** That of [O120](O120-a-copy-with-no-count-never-grows-old.md): such a count is zero.
 
-**Test.** `TestACountThatCannotBeReadClearsNoOldCopy`, in `internal/deploy`.
+**Test.** `TestACountThatCannotBeReadClearsNoOldCopy`, in `internal/node/deploy`.
 
 **Cost.** If an only store's count is damaged, `up` refuses until the file that it names is deleted.

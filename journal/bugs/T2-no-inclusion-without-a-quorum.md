@@ -9,6 +9,6 @@
 **Fix.** A store that has no leader answers from its own state, which is safe because each value is named by a hash that fixes it. And the log can do without the cache: a call that fails or takes 2 s is given up, with the others
 of its kind for 10 s, and the hash is computed from the segments. If no store that is left has a running voter, that means reading the whole log once, over as many calls as it takes.
 
-**Test.** `TestAnInclusionIsServedWithoutAQuorum` in `internal/gateway`, and `TestTheLogsCachedHashesAreReadWithoutAQuorum` in `internal/store/builtin/server`.
+**Test.** `TestAnInclusionIsServedWithoutAQuorum` in `internal/role/gateway`, and `TestTheLogsCachedHashesAreReadWithoutAQuorum` in `internal/storage/store/builtin/server`.
 
 **Cost.** A gateway keeps 4,096 more hashes. If the cache takes over 2 s to answer, the gateway reads segments that it could have spared.

@@ -6,6 +6,6 @@
 
 **Fix.** A manifest that could not be read is asked for again each second, while its version has open requests.
 
-**Test.** `TestOpenRequestsAreServedOnceTheirManifestIsBack`, in `internal/scheduler`. It fails without the fix.
+**Test.** `TestOpenRequestsAreServedOnceTheirManifestIsBack`, in `internal/role/scheduler`. It fails without the fix.
 
 **Cost.** While a manifest is missing or wrong, the scheduler reads it, logs an error and looks through the open requests once a second.

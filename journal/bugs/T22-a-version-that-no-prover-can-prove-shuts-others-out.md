@@ -2,7 +2,7 @@
 
 **How it showed.** An independent tester killed the only prover with the memory for a large version's tasks, while one request of that version was open. The two other provers loaded the large version, which they could not prove, in place of a small one. Every request for the small version was then answered busy, until the one request failed after forty deadlines. `status` said ready. With no request open at the kill, none was refused.
 
-**Cause.** `Version.claim`, in `internal/scheduler/plan/catalog/loads.go`, gave any version with open requests the strongest claim on the provers' memory, even if no live prover could prove it. Taking turns waited for it to run out of work, which it never did.
+**Cause.** `Version.claim`, in `internal/role/scheduler/plan/catalog/loads.go`, gave any version with open requests the strongest claim on the provers' memory, even if no live prover could prove it. Taking turns waited for it to run out of work, which it never did.
 We found the same in the simulator if the large prover is still there, but can't load the version or is banned.
 
 **Fix.** A version that would never run out of work has no claim (`reviseClaim`). It gets only the memory that is left over, and its requests don't make the others' busy. That holds for as long as its tasks are too large for every prover.

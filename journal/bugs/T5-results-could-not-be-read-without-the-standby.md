@@ -10,6 +10,6 @@ An independent tester found this bug.
 
 **Fix.** Once a gateway knows that it can't commit, it also reads with no commit (`external/archived.go`). It uses only an outcome whose segment has the hash that the bucket has marked. Such a segment is final. Anything else, such as that an ID is pending or unknown, still needs a standby.
 
-**Test.** `TestAMarkedOutcomeIsReadWithNoStandby`, and the end of `TestNoGatewayShowsAnOutcomeThatNoStandbyHas`, in `internal/store/external`.
+**Test.** `TestAMarkedOutcomeIsReadWithNoStandby`, and the end of `TestNoGatewayShowsAnOutcomeThatNoStandbyHas`, in `internal/storage/store/external`.
 
 **Cost.** During such an outage each read of an ID makes a query, and reads a marker. With no primary at all, results still can't be read, since only the database knows an ID's segment ([S85](S85-results-cannot-be-read-with-no-primary.md)).

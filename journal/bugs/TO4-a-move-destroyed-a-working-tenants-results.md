@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** Such a restore [keeps the erasure](KN3-a-restore-brought-an-erased-tenant-back.md), and `tenant add` refuses any name on the list. Where 0.2.0 has already given such a name a token, the folder no longer counts it as erased. [VA1](VA1-a-go-on-erased-a-working-tenant.md) says how it learns of a token from a gateway.
 
-**Test.** `TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults`, in `internal/access`.
+**Test.** `TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults`, in `internal/admin/access`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** A name that has outcomes can be erased too, with `--dir` or `--gateway`.
 
-**Test.** `TestATenantThatHasOnlyOutcomesCanBeErased`, in `internal/gateway`.
+**Test.** `TestATenantThatHasOnlyOutcomesCanBeErased`, in `internal/role/gateway`.
 
 **Cost.** None.

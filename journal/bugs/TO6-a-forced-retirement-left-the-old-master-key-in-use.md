@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** A retirement is an entry among the revocations, and the command waits out the leases. A node uses no keyring whose master key is listed there. One that can't open the stored keyring exits, as it would at its start, so that a scheduler gives up its office.
 
-**Test.** `TestAGatewayThatMissedARetirementWritesNothingUnderTheOldMasterKey`, in `internal/gateway`.
+**Test.** `TestAGatewayThatMissedARetirementWritesNothingUnderTheOldMasterKey`, in `internal/role/gateway`.
 
 **Cost.** A retirement takes 1.25 s longer. A node that missed it must be started again with its `keys.json`.

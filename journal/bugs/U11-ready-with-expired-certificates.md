@@ -6,6 +6,6 @@
 
 **Fix.** Each end closes a connection when the other's certificate expires. A node that has a new certificate is then called again. One that has none is unreachable, and `status` shows that, with the reason. The timer runs on the monotonic clock, so a jump of the date closes nothing.
 
-**Test.** `TestNoConnectionOutlastsItsCertificates` in `internal/rpc`.
+**Test.** `TestNoConnectionOutlastsItsCertificates` in `internal/node/rpc`.
 
 **Cost.** A cluster whose certificates were never renewed stops when they expire, and not at some later moment.

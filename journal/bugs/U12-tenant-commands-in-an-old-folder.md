@@ -6,6 +6,6 @@
 
 **Fix.** `tenant add` issues a new token in place of a revoked one, refuses one that the stores have never heard of, and checks that its limits took. `tenant revoke` counts a gateway as having heard only by a token that worked until then, and its last line says when some have not. It still exits 0 then, since the revocation is durable. An independent review found the same untruth behind a load balancer (U22).
 
-**Test.** `TestAnOldCopyHandsOutNoRevokedToken` and `TestLimitsThatDidNotTakeAreNotConfirmed` in `internal/access`.
+**Test.** `TestAnOldCopyHandsOutNoRevokedToken` and `TestLimitsThatDidNotTakeAreNotConfirmed` in `internal/admin/access`.
 
 **Cost.** `tenant add` makes one more call to the stores.

@@ -6,6 +6,6 @@
 
 **Fix.** The stores note each name that is added, and the command passes over those and the revoked ones. If they don't answer it goes on, with a warning, since provers may be added to a cluster that is stopped. It refuses a folder whose keys the gateways know to be old.
 
-**Test.** `TestAnOldCopyGivesNoProverAnothersName` in `internal/access`.
+**Test.** `TestAnOldCopyGivesNoProverAnothersName` in `internal/admin/access`.
 
 **Cost.** `prover add` waits up to 4 s for the stores. A restore counts the noted name as a change to the tokens.

@@ -20,6 +20,6 @@ Three more gaps were closed later. A store keeps in memory every revocation that
 
 What is left is a gateway that reaches nobody who knows: no other gateway, and only stores that never got the revocation. No fix is possible that keeps two other promises. Take a gateway and one store that are cut off together, and let the gateway restart. In one world nothing has happened elsewhere. In the other the token was revoked after the store was cut off, and the gateway's disk was put back to a copy from before that. Both nodes hold the same bytes, and get the same calls, in both worlds. Results must stay readable with one store in the first, so the token reads them in the second. With no store at all it reads nothing, and can only learn that the gateway still takes it for a tenant's, as a restarted gateway must of a valid token. Only a memory that can't be rolled back with the disk could tell the two apart.
 
-**Test.** `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAnother`, `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromALoneStore` and `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits` in `internal/gateway`, with `TestAGatewayWithAnOldDiskDoesNotGoByAnEmptyStore`. `TestAStoreThatCannotReadItsStateStillTellsOfRevocations` in `internal/store/builtin/server`. `TestAGatewayWithAnOldDiskAndNobodyToAskRefusesARevokedToken` is expected to fail.
+**Test.** `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAnother`, `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromALoneStore` and `TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits` in `internal/role/gateway`, with `TestAGatewayWithAnOldDiskDoesNotGoByAnEmptyStore`. `TestAStoreThatCannotReadItsStateStillTellsOfRevocations` in `internal/storage/store/builtin/server`. `TestAGatewayWithAnOldDiskAndNobodyToAskRefusesARevokedToken` is expected to fail.
 
 **Cost.** Gateways and stores answer one more call. A gateway that starts with no quorum may take 1 s longer to serve, and one that starts with no store at all serves results up to 3 s after the first is back.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a node asks again every 30 s.
 
-**Test.** `TestARunningNodeThatMissedBothStepsLearnsOfARetiredAuthority` in `internal/rpc`. `TestEachRoleAsksWhetherItsAuthorityIsRetired` in `test` checks that gateways, stores and provers all ask.
+**Test.** `TestARunningNodeThatMissedBothStepsLearnsOfARetiredAuthority` in `internal/node/rpc`. `TestEachRoleAsksWhetherItsAuthorityIsRetired` in `test` checks that gateways, stores and provers all ask.
 
 **Cost.** Each node makes one more handshake every 30 s.

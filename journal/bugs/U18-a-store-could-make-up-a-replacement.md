@@ -6,6 +6,6 @@
 
 **Fix.** `store replace` signs the successor's name, address and generation, with the key of U17. A node takes a replacement from a store only with that signature.
 
-**Test.** `TestAStoreCanPassOnOnlyTheOperatorsReplacements` in `internal/rpc`.
+**Test.** `TestAStoreCanPassOnOnlyTheOperatorsReplacements` in `internal/node/rpc`.
 
 **Cost.** A replaced store's entry in `node.json` gains `signature`.

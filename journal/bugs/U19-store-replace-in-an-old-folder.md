@@ -6,6 +6,6 @@
 
 **Fix.** Both commands refuse a folder that lacks a gateway's last step, whose authority is retired, or whose authority vouches for none of the gateways that answer (`deploy/survey.go`). A folder that lacks only a store's replacement may still replace that store, which is how it becomes the newest again. If no gateway answers, an old folder can't be recognized. `store replace` then names those that it did not tell, and `prover add` no longer says for certain that the prover will work unless the stores have answered.
 
-**Test.** `TestAnOldCopyLaysOutNoStoreOrProver` in `internal/rpc`.
+**Test.** `TestAnOldCopyLaysOutNoStoreOrProver` in `internal/node/rpc`.
 
 **Cost.** A gateway that does not answer adds 3 s to `store replace`.

@@ -6,6 +6,6 @@
 
 **Fix.** A gateway with no authority or no enrolment token left certifies nobody. It does not call the token wrong either, so the replica keeps trying the others.
 
-**Test.** `TestAGatewayWhoseAuthorityIsRetiredCertifiesNoReplica` in `internal/rpc`.
+**Test.** `TestAGatewayWhoseAuthorityIsRetiredCertifiesNoReplica` in `internal/node/rpc`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** `up` removes the original's markers for the stores that it runs, so that those count there as lost disks, and wait. Refusing would not do, since on many hosts the original is the operator's own folder. Where the original can't be read, the refusal now says how to go on.
 
-**Test.** `TestAnOriginalThatNeverRanFoundsNoClusterAfterItsCopy` in `internal/deploy`.
+**Test.** `TestAnOriginalThatNeverRanFoundsNoClusterAfterItsCopy` in `internal/node/deploy`.
 
 **Cost.** A folder can't serve as a template for several clusters. Run `init` for each.

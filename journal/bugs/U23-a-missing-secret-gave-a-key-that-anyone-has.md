@@ -6,6 +6,6 @@
 
 **Fix.** The commands that load the operator's keys refuse such a folder, and say how to mend it.
 
-**Test.** `TestAMissingNoticeSecretGivesNodesNoKeyThatAnyoneHas` in `internal/deploy`.
+**Test.** `TestAMissingNoticeSecretGivesNodesNoKeyThatAnyoneHas` in `internal/node/deploy`.
 
 **Cost.** In a folder of version 0.1.0, the `keys` commands, `store replace` and `prover add` refuse until a secret has been added.

@@ -6,6 +6,6 @@
 
 **Fix.** A signature counts only in the spelling that the signer gave it.
 
-**Test.** `TestANoticeCountsOnlyAsItWasSigned` in `internal/pki`, which also tries another cluster's notices, and signatures that are moved to another key, store, address or generation.
+**Test.** `TestANoticeCountsOnlyAsItWasSigned` in `internal/node/pki`, which also tries another cluster's notices, and signatures that are moved to another key, store, address or generation.
 
 **Cost.** None.

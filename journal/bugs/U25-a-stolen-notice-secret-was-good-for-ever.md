@@ -8,6 +8,6 @@
 
 Simply changing the one secret would have brought back U5: a node with an old file could not have checked the news that its own keys were retired.
 
-**Test.** `TestAStolenNoticeSecretCanBeReplaced` in `internal/deploy`, and `stolen_test.go` in `internal/rpc`.
+**Test.** `TestAStolenNoticeSecretCanBeReplaced` in `internal/node/deploy`, and `stolen_test.go` in `internal/node/rpc`.
 
 **Cost.** `gateway-secrets.json` gains `earlier_notice_secrets`, and `keys.json` gains `earlier_notice_keys` and `successors`. The lists of keys grow by one entry for each replacement. The answer to an enrolment carries the same public keys. A gateway with an old file can't pass on the retirement of a key that is later than that file. A store that has missed both another's replacement and the retirement of the authority learns of the replacement only once it has its new `keys.json`.

@@ -10,6 +10,6 @@
 
 **Fix.** It waits up to 6 s for the first store's answer. A retry in the test had been tried, and was undone because it was less strict. An independent review of this fix found [U27](U27-a-slow-store-was-never-heard.md).
 
-**Test.** `TestAGatewayThatStartsWaitsForASlowStore` in `internal/gateway/tokens`.
+**Test.** `TestAGatewayThatStartsWaitsForASlowStore` in `internal/role/gateway/tokens`.
 
 **Cost.** A gateway that starts beside silent stores takes up to 5 s longer to serve.

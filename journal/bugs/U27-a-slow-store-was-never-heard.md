@@ -10,6 +10,6 @@
 
 **Fix.** The gateway waits for one second, but leaves a slow call open for ten, and takes in its answer at a later turn. Only its first turn, before it serves, waits longer.
 
-**Test.** `TestASlowStoreIsHeardBesideAQuickOneThatIsBehind` and `TestSilentStoresHoldUpOnlyTheFirstTurn` in `internal/gateway/tokens`.
+**Test.** `TestASlowStoreIsHeardBesideAQuickOneThatIsBehind` and `TestSilentStoresHoldUpOnlyTheFirstTurn` in `internal/role/gateway/tokens`.
 
 **Cost.** None.

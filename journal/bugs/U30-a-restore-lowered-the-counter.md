@@ -8,6 +8,6 @@
 
 **Fix.** The counter of a restore or a go-on now exceeds the time in seconds since 1970 too. So the old disk finds itself older, and rejoins. Two more rules hold even if the clock is wrong. `restore` compares what a store holds with the backup, though the store's counter is lower. And a go-on refuses to give up, for a higher counter, the outcomes of an incarnation that a majority are in. It says that there are two histories, and the operator moves the wrong one aside.
 
-**Test.** `TestAnOldDiskDoesNotOutrankARestoreOntoEmptyOnes` and `TestNoCommandGivesUpAHistoryForItsLowerCounter` in `internal/store/builtin/server`.
+**Test.** `TestAnOldDiskDoesNotOutrankARestoreOntoEmptyOnes` and `TestNoCommandGivesUpAHistoryForItsLowerCounter` in `internal/storage/store/builtin/server`.
 
 **Cost.** After a restore or a go-on the counter has ten digits. A restore over a store that was left out, and still has outcomes that were undone, needs `--accept-loss`.

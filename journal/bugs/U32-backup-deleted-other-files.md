@@ -8,6 +8,6 @@
 
 **Fix.** It removes only names of the form that it writes. Every pattern of the stores is now matched within its folder, whose name is taken literally. A store's start had removed leftovers in the same way.
 
-**Test.** `TestABackupDeletesNothingButItsOwnOldState` in `internal/store/builtin/server`.
+**Test.** `TestABackupDeletesNothingButItsOwnOldState` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

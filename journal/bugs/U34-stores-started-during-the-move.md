@@ -6,7 +6,7 @@
 
 **Fix.** The move ends by sealing the running stores, which refuse that if they have confirmed anything since the backup ([X13](X13-a-move-beside-running-stores.md)). With `--accept-loss` the stores are stopped instead. The move then holds the locks of those in the operator's folder until it ends, and asks all the stores again before it changes the configuration. It leaves a file in each local store's data, with which the store refuses to start.
 
-**Test.** `TestAMoveThatIsNotCompletedLeavesTheStoresWorking`, in `internal/store/builtin/server`, and `TestExternalStorage/a_store_is_started_during_the_move`, in `test`.
+**Test.** `TestAMoveThatIsNotCompletedLeavesTheStoresWorking`, in `internal/storage/store/builtin/server`, and `TestExternalStorage/a_store_is_started_during_the_move`, in `test`.
 
 **Cost.** The move may wait a second 20 s for a store that is silent.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A store that is marked as restored need not have one yet.
 
-**Test.** `TestFsckPassesAStoreThatHasJustBeenRestored` in `internal/store/builtin/server`.
+**Test.** `TestFsckPassesAStoreThatHasJustBeenRestored` in `internal/storage/store/builtin/server`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A replica follows its file, and keeps its certificate as it does so. Every node that trusts two authorities asks a gateway every two seconds whether one has been retired. Enrolling more often would have served only replicas, and only while their token was good.
 
-**Test.** `TestANodeThatWasNotToldLearnsOfARetiredAuthority` and `TestAReplicaTakesUpTheAuthoritiesInItsFile` in `internal/rpc`.
+**Test.** `TestANodeThatWasNotToldLearnsOfARetiredAuthority` and `TestAReplicaTakesUpTheAuthoritiesInItsFile` in `internal/node/rpc`.
 
 **Cost.** Between the two steps of replacing the authority, each node makes one more handshake every two seconds.

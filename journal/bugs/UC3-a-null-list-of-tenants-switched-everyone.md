@@ -8,6 +8,6 @@ An independent test of the core found this.
 
 **Fix.** The one function that parses all other bodies refuses a null, and a field that is given twice. The client sends an empty list.
 
-**Test.** `TestNoBodyTakesANullOrARepeatForAFieldThatIsLeftOut`, in `internal/gateway`.
+**Test.** `TestNoBodyTakesANullOrARepeatForAFieldThatIsLeftOut`, in `internal/role/gateway`.
 
 **Cost.** A script that sends nulls must leave those fields out.

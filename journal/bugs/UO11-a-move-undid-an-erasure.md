@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** Both read every copy that they can reach: the old storage, even with no quorum or no database, the nodes' disks on this machine, and the user's own copy ([KN4](KN4-a-restore-revived-a-revoked-token.md)).
 
-**Test.** `TestANewClusterInheritsWhatAnyStoreHasTakenAway`, in `internal/access`.
+**Test.** `TestANewClusterInheritsWhatAnyStoreHasTakenAway`, in `internal/admin/access`.
 
 **Cost.** Each waits up to 4 s more for old storage that does not answer.

@@ -8,6 +8,6 @@ An independent test of the operator's tools found this.
 
 **Fix.** `cluster.json` or the stores' roster will do too.
 
-**Test.** `TestANodeWithNoFolderHereCanBeRevoked`, in `internal/access`.
+**Test.** `TestANodeWithNoFolderHereCanBeRevoked`, in `internal/admin/access`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** One list of fields, outside which a request is refused. [The design](../tables.md#unknown-fields-of-a-request) says what is on it.
 
-**Test.** `TestInferGetsOnlyAVersionThatItLists` and `TestNothingThatARequestAsksForIsIgnored` in `internal/gateway`, and the unmodified tritonclient of `test/network`.
+**Test.** `TestInferGetsOnlyAVersionThatItLists` and `TestNothingThatARequestAsksForIsIgnored` in `internal/role/gateway`, and the unmodified tritonclient of `test/network`.
 
 **Cost.** A client that adds fields of its own must drop them.

@@ -15,6 +15,6 @@ That left two cases, which a later review pointed out.
 
 Neither applies to an erasure by this release, whose entry now goes into `cluster.json` at once. We did not let a store's old data decide in the same way, since that may be an old disk.
 
-**Test.** `TestAGoOnErasesNoTenantThatWasAddedAgain`, `TestARevocationBringsNoUndoneErasureBack`, `TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults`, `TestARestoreErasesNoTenantWhoseErasureIsOlderThanTheBackup` and `TestTheFolderKeepsAnErasureForAGoOn`, in `internal/access`. `TestARestoreLeavesAPresumedErasureToABucketWithLaterResults`, in `internal/store/external`.
+**Test.** `TestAGoOnErasesNoTenantThatWasAddedAgain`, `TestARevocationBringsNoUndoneErasureBack`, `TestAnErasureThatOnlyTheFolderHasDestroysNoLaterResults`, `TestARestoreErasesNoTenantWhoseErasureIsOlderThanTheBackup` and `TestTheFolderKeepsAnErasureForAGoOn`, in `internal/admin/access`. `TestARestoreLeavesAPresumedErasureToABucketWithLaterResults`, in `internal/storage/store/external`.
 
 **Cost.** A restore reads the backup's ledger once more. An operator must repeat an erasure by 0.2.0 of a tenant that `tenant add` made, if `admin.log` is lost with every disk before any backup by this release. `restore` says so.

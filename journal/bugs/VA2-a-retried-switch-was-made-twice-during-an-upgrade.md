@@ -10,6 +10,6 @@ An independent test of the fixes to access found this. No release had it.
 
 To store the bare nonce on its first use would suit every caller. But a switch with a shared nonce and an old `after` would then get 200 without being made, long after the upgrade.
 
-**Test.** `TestASwitchIsMadeOnceByGatewaysOfTwoReleases`, in `internal/gateway`.
+**Test.** `TestASwitchIsMadeOnceByGatewaysOfTwoReleases`, in `internal/role/gateway`.
 
 **Cost.** One more call to the stores before such a 409. A bare nonce that goes first to a new gateway and then to an old one still gets 409, which the command of 0.2.0 answers with a new switch. So switch with the new command while the gateways' releases differ.

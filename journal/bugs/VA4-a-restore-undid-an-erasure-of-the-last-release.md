@@ -8,6 +8,6 @@ An independent test of the fixes to access found this.
 
 **Fix.** A scheduler gives the tokens an entry for each erasure in the keyring. From there it reaches the gateways' disks, and the folder at the next `backup`. That also mends an erasure that was interrupted before its entry. The key is gone by then, so no working tenant is touched.
 
-**Test.** `TestAnErasureThatOnlyTheKeyringHasGetsItsEntry`, in `internal/vault`.
+**Test.** `TestAnErasureThatOnlyTheKeyringHasGetsItsEntry`, in `internal/storage/vault`.
 
 **Cost.** A few writes after the upgrade. An upgraded scheduler must have run before the disks are lost.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this.
 
 **Fix.** It reads that segment, and erases the tenant again unless the notice is there.
 
-**Test.** `TestAnErasureWhoseNoticeWasGivenUpIsLoggedAgain`, in `internal/vault`.
+**Test.** `TestAnErasureWhoseNoticeWasGivenUpIsLoggedAgain`, in `internal/storage/vault`.
 
 **Cost.** Three reads for each erased tenant when a scheduler starts.

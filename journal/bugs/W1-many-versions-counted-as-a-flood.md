@@ -8,7 +8,7 @@
 
 **Fix.** Each tenant's first batch is overhead, and the reserve is a share of what the overhead leaves (`headroom/tenants.go`). The limit for light tenants, which keeps the deadline, is unchanged. An overdue batch stays open until its seal is nearly next.
 
-**Tests.** `TestSlowSealsOfManyVersionsShutNoLightTenantOut`, `TestFortyModelsAreServedOnTime`, which now also has a seal of 1.2 s, and `TestFullBatchesDoNotKeepAnOverdueOneFromItsSeal`, in `internal/scheduler/plan`.
+**Tests.** `TestSlowSealsOfManyVersionsShutNoLightTenantOut`, `TestFortyModelsAreServedOnTime`, which now also has a seal of 1.2 s, and `TestFullBatchesDoNotKeepAnOverdueOneFromItsSeal`, in `internal/role/scheduler/plan`.
 
 **Fixes that failed.** The overhead alone left 31% of the heavy tenant's requests refused. Holding an overdue batch for its seal, while full batches still closed, starved it, and accepted requests failed. The third test is for that. We did not keep the provers' and the seals' backlogs apart, since a long proof followed by many short seals takes the sum of both.
 

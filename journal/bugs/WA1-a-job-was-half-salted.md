@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** An upload asks once.
 
-**Test.** `TestAJobThatIsUploadedAsAnUpgradeEndsMayBeSentAgain`, in `internal/gateway`.
+**Test.** `TestAJobThatIsUploadedAsAnUpgradeEndsMayBeSentAgain`, in `internal/role/gateway`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** The client sends `Sliceproof-Salt: none`. A first fix also knew an earlier client by Go's `User-Agent` with no `Accept-Encoding`, and so gave no salt to other Go programs that turn compression off. We [removed that](../gateway-salts.md).
 
-**Test.** `TestWhatWasAcceptedWithNoSaltMayBeSentAgain` and `TestNoOtherHeaderKeepsASaltFromARequest`, in `internal/gateway`.
+**Test.** `TestWhatWasAcceptedWithNoSaltMayBeSentAgain` and `TestNoOtherHeaderKeepsASaltFromARequest`, in `internal/role/gateway`.
 
 **Cost.** An unsalted client of 0.2.0 must be upgraded.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** It decides only what a new request gets. The client takes an added salt from the answer.
 
-**Test.** `TestARequestWithNoSaltConfirmsNoGuess`, in `internal/gateway`.
+**Test.** `TestARequestWithNoSaltConfirmsNoGuess`, in `internal/role/gateway`.
 
 **Cost.** Our clients still need the gateways' salt key to send a job again that `curl` sent first. So did `submit`, to check such a receipt in a later run, until YL1.

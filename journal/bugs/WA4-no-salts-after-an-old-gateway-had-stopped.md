@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** They believe it for 45 s ([the design](../gateway-salts.md)).
 
-**Test.** `TestSaltsWaitOnlyForAGatewayThatMayBeOld`, in `internal/gateway/salts`.
+**Test.** `TestSaltsWaitOnlyForAGatewayThatMayBeOld`, in `internal/role/gateway/salts`.
 
 **Cost.** If it comes back after that without an upgrade, it answers 409 to a salted request's repeat.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** It counts so only after 45 s, or if a marker in the stores says that the upgrade is over ([the design](../gateway-salts.md)).
 
-**Test.** `TestSaltsWaitOnlyForAGatewayThatMayBeOld`, in `internal/gateway/salts`.
+**Test.** `TestSaltsWaitOnlyForAGatewayThatMayBeOld`, in `internal/role/gateway/salts`.
 
 **Cost.** One small write when a gateway starts.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this.
 
 **Fix.** The restore asks again, and revokes their new tokens.
 
-**Test.** `TestATenantThatIsRevokedDuringAMoveLosesItsNewToken`, in `internal/access`.
+**Test.** `TestATenantThatIsRevokedDuringAMoveLosesItsNewToken`, in `internal/admin/access`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ An independent test of the fixes to access found this. No release had it.
 
 **Fix.** It has only what can be changed through a gateway, and so no key or node.
 
-**Test.** `TestTheUsersCopyHasOnlyWhatAGatewayCanChange`, in `internal/access`.
+**Test.** `TestTheUsersCopyHasOnlyWhatAGatewayCanChange`, in `internal/admin/access`.
 
 **Cost.** None.

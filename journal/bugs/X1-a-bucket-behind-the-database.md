@@ -8,6 +8,6 @@
 
 An independent review broke the first fix's way back. `go-on` went to the last marker and not to the last segment, so it forgot results that the bucket still had. It took a rival in place of a lost segment, and said that it had given up nothing. So did a second `go-on` after one that was cut short. It now follows the database's own hashes, and the state remembers how long the log was until a `go-on` has finished.
 
-**Test.** `TestTheLogGoesOnPastALostSegment`, `TestGoOnGoesBackToABucketThatIsBehind`, `TestGoOnRefusesAMarkedHeadWithNoSegment`, `TestGoOnGoesBackNoFurtherThanItMust`, `TestGoOnTakesNoRivalOfASegmentThatWasShown` and `TestASecondGoOnSaysWhatTheFirstGaveUp`, in `internal/store/external`.
+**Test.** `TestTheLogGoesOnPastALostSegment`, `TestGoOnGoesBackToABucketThatIsBehind`, `TestGoOnRefusesAMarkedHeadWithNoSegment`, `TestGoOnGoesBackNoFurtherThanItMust`, `TestGoOnTakesNoRivalOfASegmentThatWasShown` and `TestASecondGoOnSaysWhatTheFirstGaveUp`, in `internal/storage/store/external`.
 
 **Cost.** The database has a new table, with a row for each segment, so an older one needs `store migrate`. A segment's tree is computed before it is committed, and by `go-on` and `restore`. A checkpoint needs one more transaction for each new segment. While the last segment is missing, a gateway that starts serves no older result either. `go-on` reads the whole table of outcomes when it goes back.

@@ -10,6 +10,6 @@ A second review broke that for a role without the grant. A checkpointer that is 
 
 Three other ways were weighed. Seeing the transaction's own commit wait proves nothing, since the late reload releases it with no warning. A replication slot shows any role a standby's position, but not whether that standby is synchronous, and a standby need not have one. Demanding the grant would have shut out the databases whose owners can't give it.
 
-**Test.** `standby_test.go` in `internal/store/external`. The last case is `TestACommitThatDidNotWaitIsRefusedAfterALateReloadWithNoSightOfTheStandby`.
+**Test.** `standby_test.go` in `internal/storage/store/external`. The last case is `TestACommitThatDidNotWaitIsRefusedAfterALateReloadWithNoSightOfTheStandby`.
 
 **Cost.** Without the grant, each transaction takes a second connection and a second wait for the standby, and keeps a core of the database busy until that wait begins. On two cores with a local standby, the median of 1,000 reads went from 2.3 ms to 5.1 ms. With the standby held up for 300 ms, as in X4, all 450 submissions were still accepted and none was late. Such a role serves nobody from when a standby is first named until the checkpoint in progress ends. A failover beside a deposed primary may take longer, perhaps because both connections must be to the new one. On two cores, acceptance stopped for about 54 s and 52 s in two runs of that fault, and for 36 s in one run without the fix, which is too few to be sure. With the grant there is no cost. This fix also had a healthy database called unsafe, which is [X31](X31-a-fast-standby-was-called-unsafe.md).

@@ -10,6 +10,6 @@ The reading is under the head's hash, but not under a checkpoint, so an operator
 
 The review proposed to count segments of equal times in any period since the last earlier time. That was not taken, because after several batches with wrong clocks the last earlier time is wrong too.
 
-**Test.** `TestClocksThatWereAheadHideNoOutcomeFromItsPeriod`, `TestNoReadingOfAClockHidesAnOutcomeInSilence` and `TestASegmentThatIsDatedInTheFutureIsAProblemUntilTheClocksAreMended` in `internal/audit`. `TestConformance` checks that both kinds of storage keep the reading.
+**Test.** `TestClocksThatWereAheadHideNoOutcomeFromItsPeriod`, `TestNoReadingOfAClockHidesAnOutcomeInSilence` and `TestASegmentThatIsDatedInTheFutureIsAProblemUntilTheClocksAreMended` in `internal/tool/audit`. `TestConformance` checks that both kinds of storage keep the reading.
 
 **Cost.** A segment has one more field, which is left out unless its time was raised. Two periods may count the same outcome. A batch that was made by wrong clocks counts in the period in which they were mended, since nothing records its true time.

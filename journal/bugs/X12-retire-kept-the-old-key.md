@@ -6,6 +6,6 @@
 
 **Fix.** A replacement first notes that it has begun, and has the new key in all of the operator's files before it sends any. `retire` refuses while that note stands, or while the files disagree on the newest key, and says so when nothing was left to retire. `keys status` names an interrupted replacement, and no longer calls a node's keys the newest if its file was never written.
 
-**Test.** `TestARetirementWaitsForAnInterruptedReplacement` in `internal/rpc`.
+**Test.** `TestARetirementWaitsForAnInterruptedReplacement` in `internal/node/rpc`.
 
 **Cost.** None.

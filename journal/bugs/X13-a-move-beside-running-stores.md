@@ -16,7 +16,7 @@ The seal is as durable as any commit. Like any commit, it does not outlast a maj
 
 Two other designs were rejected. If every move asked for `--accept-loss`, operators would always give it. If `backup` sealed the stores, a wrong password for the database would leave the cluster down, and whatever lifted the seal would make the backup's claim false.
 
-**Test.** `TestTheMoveNoticesAStoreThatWasRestoredElsewhere`, `TestTheMoveNoticesAStaleFolderBesideAStaleBackup` and `TestExternalStorage`, in `test`; `move_test.go` in `internal/store/builtin/server`; and `TestASealFitsOnlyItsBackupAndEndsAllPromises` in `…/state`.
+**Test.** `TestTheMoveNoticesAStoreThatWasRestoredElsewhere`, `TestTheMoveNoticesAStaleFolderBesideAStaleBackup` and `TestExternalStorage`, in `test`; `move_test.go` in `internal/storage/store/builtin/server`; and `TestASealFitsOnlyItsBackupAndEndsAllPromises` in `…/state`.
 
 **Cost.** The steps of the move have changed: the stores are stopped after it, and not before. With stopped stores it needs `--accept-loss` even if the backup is their last, because nothing tells that case from the one that loses results. The tests that stopped the stores first, and the first reproduction of X9, now stop them afterwards. The stores' log has a new command, so upgrade every store before a move.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Each transaction turns the statement's timeout off, and has the server end it after 5 s of idleness. The server's timer misses a session that has stopped halfway through a batch, so the eviction is mended too: it runs as the login's own role, and does without the query's start. Such a session of another login can still be ended only by the server's TCP keepalive, so the guide asks for one login.
 
-**Test.** `TestAPausedGatewayIsEvictedUnderAnySettings`, in `internal/store/external`.
+**Test.** `TestAPausedGatewayIsEvictedUnderAnySettings`, in `internal/storage/store/external`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The manifests are read side by side, for 10 s at most. A batch whose manifest has not come is dropped, and its requests are batched again once it can be read. Publishing the file again mends it (X8).
 
-**Test.** `TestAManifestThatCannotBeReadStopsNoOtherVersion`, in `internal/scheduler`.
+**Test.** `TestAManifestThatCannotBeReadStopsNoOtherVersion`, in `internal/role/scheduler`.
 
 **Cost.** If the stores take over 10 s to give a manifest, a new scheduler proves that version's unfinished batches afresh.

@@ -6,6 +6,6 @@
 
 **Fix.** A 404 or a 412 counts only with S3's error document, a listing only with its own document, and a write only with an `ETag`. Anything else is an error, and is tried again.
 
-**Test.** `TestAProxysPageIsNotTheBucketsAnswer`, in `internal/store/external`.
+**Test.** `TestAProxysPageIsNotTheBucketsAnswer`, in `internal/storage/store/external`.
 
 **Cost.** None.

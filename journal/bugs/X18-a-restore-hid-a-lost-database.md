@@ -6,6 +6,6 @@
 
 **Fix.** It refuses if the bucket has marked a change that the database lacks, or a head that the backup lacks. `store go-on --accept-loss` is the way on. Also, a failed read of the database's state no longer counts as an empty database when tables are made or migrated.
 
-**Test.** `TestARestoreHidesNoLossOfTheDatabases`, in `internal/store/external`. The failed read has no test.
+**Test.** `TestARestoreHidesNoLossOfTheDatabases`, in `internal/storage/store/external`. The failed read has no test.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The scheduler drops the record itself.
 
-**Test.** `TestABatchThatIsGivenUpLeavesNoRecord`, in `internal/scheduler`.
+**Test.** `TestABatchThatIsGivenUpLeavesNoRecord`, in `internal/role/scheduler`.
 
 **Cost.** One more write for each batch that is given up.

@@ -6,6 +6,6 @@
 
 **Fix.** `go-on` and `restore` compute them as they index the segments, and save each in the transaction of its last segment (`translog.Subtrees`). A subtree that begins before the first segment that they index, or that has a leaf whose card could not be read, is still left for a gateway.
 
-**Test.** `TestGoOnLeavesNoSubtreeForAGatewayToHash`, in `internal/store/external`.
+**Test.** `TestGoOnLeavesNoSubtreeForAGatewayToHash`, in `internal/storage/store/external`.
 
 **Cost.** One more hash for each segment, and one more row for every 16.

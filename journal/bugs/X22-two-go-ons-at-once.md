@@ -6,6 +6,6 @@
 
 **Fix.** It first records the counter in the database, in a step that fails once another repair has ended or has recorded its own. So the repair that ends has the highest counter.
 
-**Test.** `TestAGoOnThatIsOvertakenLeavesTheDatabaseServing`, in `internal/store/external`.
+**Test.** `TestAGoOnThatIsOvertakenLeavesTheDatabaseServing`, in `internal/storage/store/external`.
 
 **Cost.** One more transaction in a repair, and a new field in the state.

@@ -6,6 +6,6 @@
 
 **Fix.** It goes on if the bucket has a later incarnation, which shows that the restore did finish. As with an empty database, the versions and tokens that the copy lacks stay lost.
 
-**Test.** `TestGoOnMendsADatabaseFromTheMidstOfARestore`, in `internal/store/external`.
+**Test.** `TestGoOnMendsADatabaseFromTheMidstOfARestore`, in `internal/storage/store/external`.
 
 **Cost.** One more listing of the bucket.

@@ -12,6 +12,6 @@ Two other designs were rejected. A larger probe would need a size that no limit 
 
 At first the rival wrote to another folder. An independent tester denied all gateways the segments' folder (O22), and the lead passed round while `status` mostly said ready.
 
-**Test.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies`, `TestARivalTakesOverFromASchedulerThatCannotReadOneObject` and `TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody`, in `internal/store/external`; and `TestOnlyATransferThatKeepsFailingBesideOthersIsStuck`, in `…/bucket`.
+**Test.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies`, `TestARivalTakesOverFromASchedulerThatCannotReadOneObject` and `TestALimitThatAllShareShowsInEveryStatusAndDeposesNobody`, in `internal/storage/store/external`; and `TestOnlyATransferThatKeepsFailingBesideOthersIsStuck`, in `…/bucket`.
 
 **Cost.** While the scheduler is stuck, each rival makes a like transfer every 5 s, and may leave an object named `-probe` in that folder. One object that a gateway keeps failing to read makes `status` say not ready, though other work goes on. The state has a new field.

@@ -10,6 +10,6 @@ The author of the fix for [A82](A82-an-outage-of-the-bucket-failed-a-sound-audit
 
 **Fixes that failed.** The first took two failures for damage if a probe succeeded after each. A fault that spares small objects got past it.
 
-**Test.** `TestFsckTakesNoOutageOfTheBucketForDamage` and `TestAFaultThatSparesOtherObjectsIsNoDamage`, in `internal/store/external`.
+**Test.** `TestFsckTakesNoOutageOfTheBucketForDamage` and `TestAFaultThatSparesOtherObjectsIsNoDamage`, in `internal/storage/store/external`.
 
 **Cost.** A damaged object is read twice.

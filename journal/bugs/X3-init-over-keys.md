@@ -6,6 +6,6 @@
 
 **Fix.** It refuses a folder that holds any key or configuration of a cluster, or that it can't read, and two runs take turns. That alone would have made an interrupted `init` need an operator. So it first writes `cluster.json.unfinished`, which becomes `cluster.json` in one step. That file also keeps the cluster's identity: before, a second `init` was refused by the database that the first had founded.
 
-**Test.** `TestInitOverwritesNothingOfAnotherCluster` and `TestAnInterruptedInitCanBeRunAgain` in `internal/deploy`.
+**Test.** `TestInitOverwritesNothingOfAnotherCluster` and `TestAnInterruptedInitCanBeRunAgain` in `internal/node/deploy`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It reads and writes an object of 16 KiB, which is more than a packet on any network. A fault that spares objects of that size and fails larger ones is not seen by the probe, which was [X24](X24-a-limit-on-bodies-is-not-seen.md).
 
-**Test.** `TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects`, in `internal/store/external`.
+**Test.** `TestARivalTakesOverFromASchedulerThatCanMoveOnlySmallObjects`, in `internal/storage/store/external`.
 
 **Cost.** Each gateway reads 16 KiB a second from the bucket, which is 1.4 GB a day.

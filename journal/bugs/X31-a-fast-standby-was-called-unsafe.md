@@ -8,6 +8,6 @@
 
 Sending the empty commits in runs that double up to 64 was tried too. It writes far less to the log, and passed the tester's script. But with the primary on a disk and a standby that did not sync, on one busy core, eight go-ons took about 30 s with it and 7 s with the messages.
 
-**Test.** `TestAStandbyThatAnswersAtOnceIsSeen`, in `internal/store/external`.
+**Test.** `TestAStandbyThatAnswersAtOnceIsSeen`, in `internal/storage/store/external`.
 
 **Cost.** A miss writes more to the log. While commits really do not wait, each refused transaction writes 16 MiB, and takes a second. A reader of the database's logical stream sees messages with the prefix `sliceproof`. A role with the grant pays nothing.

@@ -8,6 +8,6 @@
 
 An independent review broke that with six gateways, since each held the row while it waited for the standby. Of 450 submissions 47 had no definite answer, and 56 of the 214 that were accepted were late. Now the transaction that has the row commits without waiting, and a second one with no lock waits for the standby. In one run with six gateways all 450 were then accepted, none was late, and the slowest took 7 s.
 
-**Test.** `TestCallsThatWaitShareASlowCommit` and `TestGatewaysWaitForTheStandbySideBySide`, in `internal/store/external`, beside two tests of what sharing must not break.
+**Test.** `TestCallsThatWaitShareASlowCommit` and `TestGatewaysWaitForTheStandbySideBySide`, in `internal/storage/store/external`, beside two tests of what sharing must not break.
 
 **Cost.** A gateway's next transaction begins only when its last has been confirmed, so one gateway alone makes fewer a second. A statement that fails now fails the calls that share its transaction, and they try again. Each commit uses two of PostgreSQL's transaction IDs and a new sequence, so an older database needs `store migrate`. While no standby answers, more of the calls that get 503 take effect.

@@ -8,7 +8,7 @@ An independent review suspected this bug, and a run of real processes confirmed 
 
 **Fix.** That of [G42](G42-a-move-takes-an-abandoned-database.md). The stores take only one destination, and the database of the move that loses never serves. It begins no incarnation either, so it does not stop the winner's if they share a bucket. A move also locks the operator's folder, since one with `--accept-loss` has no seal.
 
-**Test.** "two moves run at once", in `TestExternalStorage`; `TestOnlyOneOfTwoMovesAtOnceSucceeds`, in `internal/store/builtin/server`; and `TestASealHasOneDestination`, in `…/state`.
+**Test.** "two moves run at once", in `TestExternalStorage`; `TestOnlyOneOfTwoMovesAtOnceSucceeds`, in `internal/storage/store/builtin/server`; and `TestASealHasOneDestination`, in `…/state`.
 
 **Cost.** That of G42.
 

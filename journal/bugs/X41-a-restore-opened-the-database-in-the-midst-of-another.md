@@ -8,6 +8,6 @@ The author of the fix for [X40](X40-two-moves-at-once.md) found this bug by read
 
 **Fix.** A repair's first step records a random number, and each later step requires it. So the repair that began last is the only one that can end.
 
-**Test.** `TestARestoreThatAnotherHasOvertakenOpensNothing`, in `internal/store/external`.
+**Test.** `TestARestoreThatAnotherHasOvertakenOpensNothing`, in `internal/storage/store/external`.
 
 **Cost.** The database's state has a new field.

@@ -10,6 +10,6 @@ An independent review suspected this bug, and a run of real processes confirmed 
 
 At first a write of over 2 s counted as refused, as an independent tester found. The check now goes on in the background, and the election's probe allows for the time that the last write took.
 
-**Test.** `TestTheStatusIsNotReadyWhileTheBucketRefusesWrites` and `TestABucketWhoseWritesAreSlowIsReady`, in `internal/store/external`.
+**Test.** `TestTheStatusIsNotReadyWhileTheBucketRefusesWrites` and `TestABucketWhoseWritesAreSlowIsReady`, in `internal/storage/store/external`.
 
 **Cost.** One more call to the bucket for each reading of the status.

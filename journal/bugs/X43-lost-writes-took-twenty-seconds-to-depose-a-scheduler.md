@@ -10,6 +10,6 @@ An independent review suspected this bug, and a run of real processes confirmed 
 
 That is still longer than the two seconds which a killed scheduler costs. Anything much shorter would depose a scheduler for one slow answer of the bucket's.
 
-**Test.** `TestTheProbeWritesWhileAWriteHangs`, in `internal/store/external`.
+**Test.** `TestTheProbeWritesWhileAWriteHangs`, in `internal/storage/store/external`.
 
 **Cost.** A write of over a second is followed by writes of the probe, of 16 KiB.

@@ -8,6 +8,6 @@ An independent review suspected this bug, and a test confirmed it.
 
 **Fix.** Each session asks the server to end it after 30 s of idleness, or of silence at the level of TCP. A gateway closes its own idle connections sooner.
 
-**Test.** `TestADeadGatewaysSessionsMakeRoom`, in `internal/store/external`.
+**Test.** `TestADeadGatewaysSessionsMakeRoom`, in `internal/storage/store/external`.
 
 **Cost.** One more statement for each connection, and a connection that has been idle for 15 s is made again. PostgreSQL before version 14 has only the timeouts of TCP.

@@ -10,6 +10,6 @@ An independent review found that a marker was made again only beyond the databas
 
 A second review broke that last rule, since it asked the database for the incarnation. Once that was lost too, `go-on` took a segment that an earlier `go-on` had passed over, and so failed a request whose result had been shown. It also gave up a segment that an earlier one had kept, if that had a rival and no marker. An incarnation's object in the bucket now holds the head at which it began, and `go-on` reads the last.
 
-**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestGoOnTakesNoneOfSeveralRivals`, `TestGoOnTakesNoRivalThatAnEarlierOnePassedOver`, `TestGoOnKeepsTheSegmentThatTheLastIncarnationBeganAt`, `TestAMissingMarkerHidesNoResult`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
+**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestGoOnTakesNoneOfSeveralRivals`, `TestGoOnTakesNoRivalThatAnEarlierOnePassedOver`, `TestGoOnKeepsTheSegmentThatTheLastIncarnationBeganAt`, `TestAMissingMarkerHidesNoResult`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/storage/store/external`.
 
 **Cost.** The bucket's keys must allow listing. A gateway makes four listings, in place of two reads, when it starts and after a failover. An incarnation's object is no longer empty, but for the first.

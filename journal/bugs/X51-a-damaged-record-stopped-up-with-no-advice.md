@@ -8,6 +8,6 @@ An independent tester noticed this bug.
 
 **Fix.** The error says what the file is for, and to delete it if this folder is the one that ran last. `up` still refuses, since the file may have been all that knew of a newer folder.
 
-**Test.** `TestADamagedRecordOfTheFoldersIsNamedWithAWayOut`, in `internal/deploy`.
+**Test.** `TestADamagedRecordOfTheFoldersIsNamedWithAWayOut`, in `internal/node/deploy`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** What a process has read from the bucket counts only for the incarnation in which it was read. In a new one it looks again. That also covers a gateway that had not yet committed anything.
 
-**Test.** `TestARunningGatewayDoesNotUndoAGoOn`, in `internal/store/external`.
+**Test.** `TestARunningGatewayDoesNotUndoAGoOn`, in `internal/storage/store/external`.
 
 **Cost.** None.

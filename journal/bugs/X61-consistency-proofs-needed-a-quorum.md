@@ -10,6 +10,6 @@ An independent tester found it too, as T30, and saw that the wait for many outco
 
 **Fix.** If it can't learn that, it reads the segment of that number. Only a committed segment is served by its number, so the log is then at least that long. If there is none, the answer is 503 as before, and never the 400 that would tell a client of a fork. On external storage a gateway that can't commit also follows the log as far as the bucket has marked it, which is what the wait for many searches.
 
-**Test.** `TestARestartedGatewayProvesConsistencyWithNoQuorum`, in `internal/gateway`, and `TestTheMarkedLogIsFollowedWithNoStandby` in `internal/store/external`.
+**Test.** `TestARestartedGatewayProvesConsistencyWithNoQuorum`, in `internal/role/gateway`, and `TestTheMarkedLogIsFollowedWithNoStandby` in `internal/storage/store/external`.
 
 **Cost.** With no quorum, such a call reads one more segment, and its 503 can come 2 s later.

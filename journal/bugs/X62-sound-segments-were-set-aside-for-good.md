@@ -8,6 +8,6 @@ An independent review suspected this, and reading confirmed it. It was not seen 
 
 **Fix.** If no other store gives a committed segment, a store looks there for a file with its hash. It does so only for a hash on the chain to a committed head, so nothing that was undone comes back. Waiting for the file in place of setting it aside would have kept a store with one bad sector from ever rejoining.
 
-**Test.** `TestSegmentsThatWereSetAsideAreTakenBackIfNoOtherStoreHasThem`, in `internal/store/builtin/server`. It sets the segments aside by the call that a store uses, and does not inject the read error.
+**Test.** `TestSegmentsThatWereSetAsideAreTakenBackIfNoOtherStoreHasThem`, in `internal/storage/store/builtin/server`. It sets the segments aside by the call that a store uses, and does not inject the read error.
 
 **Cost.** A store that lacks a segment lists that folder at each attempt.

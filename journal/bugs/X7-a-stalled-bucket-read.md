@@ -6,6 +6,6 @@
 
 **Fix.** Every call to the bucket ends once no byte has moved for 10 s, in either direction. A slow transfer that keeps moving has no limit but its caller's.
 
-**Test.** `TestATransferThatStallsIsMadeAgain`, in `internal/store/external`.
+**Test.** `TestATransferThatStallsIsMadeAgain`, in `internal/storage/store/external`.
 
 **Cost.** None.

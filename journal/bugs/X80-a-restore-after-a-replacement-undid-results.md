@@ -8,6 +8,6 @@ An independent tester suspected this bug.
 
 **Fix.** Without `--accept-loss` it refuses, on every host, if any store has been replaced since the backup. A generation is the time of its replacement, so this relies on the clocks of the two commands. Disks that were lost, and not replaced, still need no flag: what they had is gone before the restore.
 
-**Test.** `TestARestoreAfterAReplacementUndoesNothingUnasked`, in `internal/store/builtin/server`.
+**Test.** `TestARestoreAfterAReplacementUndoesNothingUnasked`, in `internal/storage/store/builtin/server`.
 
 **Cost.** Such a restore needs the flag even if nothing happened after the backup.

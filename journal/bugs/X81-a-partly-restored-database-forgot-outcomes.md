@@ -8,6 +8,6 @@ An independent tester suspected this bug.
 
 **Fix.** `store go-on` refuses unless the database has outcomes of every segment up to its head. On an empty database it indexes them all from the bucket. A gateway that meets a new server refuses a log with no outcomes at all. Single rows that someone has deleted are found only by `fsck`.
 
-**Test.** `TestADatabaseThatWasPartlyRestoredIsRefused`, in `internal/store/external`.
+**Test.** `TestADatabaseThatWasPartlyRestoredIsRefused`, in `internal/storage/store/external`.
 
 **Cost.** A go-on reads the table of outcomes once, while the database is closed.

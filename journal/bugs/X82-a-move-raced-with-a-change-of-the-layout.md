@@ -8,7 +8,7 @@ An independent tester suspected this bug.
 
 **Fix.** It takes the lock.
 
-**Test.** `TestAMoveWaitsForAnotherChangeOfTheLayout`, in `internal/deploy`.
+**Test.** `TestAMoveWaitsForAnotherChangeOfTheLayout`, in `internal/node/deploy`.
 
 **Cost.** None.
 

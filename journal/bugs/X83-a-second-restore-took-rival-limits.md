@@ -8,6 +8,6 @@ An independent tester suspected this bug.
 
 **Fix.** A backup names each change of limits among its switches, so the same comparison covers them.
 
-**Test.** `TestABackupNamesEachChangeOfLimitsAmongItsSwitches`, in `internal/store/builtin/server`, with `TestASecondRestoreUndoesNothingThatTheFirstBrought`.
+**Test.** `TestABackupNamesEachChangeOfLimitsAmongItsSwitches`, in `internal/storage/store/builtin/server`, with `TestASecondRestoreUndoesNothingThatTheFirstBrought`.
 
 **Cost.** A row in the database for each such change.

@@ -6,6 +6,6 @@
 
 **Fix.** `logproof` tries each key alone. A note that no given key opens is of another key if any of its lines could open it, whatever the key's name, and `submit` stops at that. It falls back on the inclusion files only for a damaged file, keeps that file under another name, and stops if there is none or if one can't be checked. Only `--accept-new-log` goes on without a checkpoint.
 
-**Test.** `TestNoChangeOfKeysHidesAFork` and `TestADamagedCheckpointIsNeverThrownAway` in `internal/submit`, and `TestAFalseLineVoidsNoSignature` in `receipt/logproof`.
+**Test.** `TestNoChangeOfKeysHidesAFork` and `TestADamagedCheckpointIsNeverThrownAway` in `internal/tool/submit`, and `TestAFalseLineVoidsNoSignature` in `receipt/logproof`.
 
 **Cost.** A folder with a damaged checkpoint and no receipts now needs `--accept-new-log`.

@@ -8,6 +8,6 @@
 
 An independent review broke the first fix. An acceptance is dropped once its result has come, so a later run believed a refusal of that request. With `--no-receipts` it wrote the refusal over the only copy of the score. A refusal of a request that has a result, in the file of results or as a receipt with no inclusion file, now stops the run.
 
-**Test.** `TestNoRefusalTakesBackAResult`, `TestNoRefusalEndsARequestThatWasSignedFor` and `TestALaterRunBelievesNoRefusalOfWhatWasSignedFor` in `internal/submit`. `TestAnIDIsSpentOnAnotherVersionOnlyIfThatIsSigned` and `TestARefusedProofOfConsistencyEndsNoRequest` in `client`.
+**Test.** `TestNoRefusalTakesBackAResult`, `TestNoRefusalEndsARequestThatWasSignedFor` and `TestALaterRunBelievesNoRefusalOfWhatWasSignedFor` in `internal/tool/submit`. `TestAnIDIsSpentOnAnotherVersionOnlyIfThatIsSigned` and `TestARefusedProofOfConsistencyEndsNoRequest` in `client`.
 
 **Cost.** A 404 for an accepted request is now `ErrUnverified`, and not `ErrNotFound`. After a restore that lost an accepted request which the network then refuses, `submit` needs `--accept-new-log`. With `--no-receipts`, a claim that was changed under its ID stops the run too.

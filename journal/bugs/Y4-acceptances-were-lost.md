@@ -8,6 +8,6 @@
 
 An independent review found that Python, with no folder of `receipts`, deleted the acceptances just when a run had stopped for want of an outcome. The error now carries them.
 
-**Test.** `TestAnAcceptanceIsSavedWhileItsRequestIsPending` and `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/submit`, and `TestPaddedFilesAreRefused` in `receipt/logproof`. In Python, `test_a_call_with_no_folder_hands_over_the_acceptances_that_were_not_met`.
+**Test.** `TestAnAcceptanceIsSavedWhileItsRequestIsPending` and `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/tool/submit`, and `TestPaddedFilesAreRefused` in `receipt/logproof`. In Python, `test_a_call_with_no_folder_hands_over_the_acceptances_that_were_not_met`.
 
 **Cost.** A run writes up to 10 MB twice a second while 16,384 requests are open. A line now has `tenant`, `id`, `model`, `fingerprint` and `acceptance`. `audit` still takes the body of a 202.

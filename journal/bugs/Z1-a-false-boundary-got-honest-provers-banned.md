@@ -6,6 +6,6 @@
 
 **Fix.** A prover verifies every proof before it sends it. If a slice fails in any way, the prover runs the chunks itself and disputes the first that differs, and the scheduler's referee does the rest. Checking the asserted ranges would not have been enough, since a false sum can wrap back into its range.
 
-**Test.** `TestBoundariesThatHaveNoProofAreDisputed`, in `internal/prover`.
+**Test.** `TestBoundariesThatHaveNoProofAreDisputed`, in `internal/role/prover`.
 
 **Cost.** Each proof is verified once more, by its prover. That has not been timed apart from the other fixes.

@@ -6,6 +6,6 @@
 
 **Fix.** `parallel.For` waits for all its goroutines, and then panics in its caller's. The goroutines that gather boundaries and load versions recover too.
 
-**Test.** `TestAPanicReachesTheCallerOnceAllCallsHaveEnded`, in `internal/parallel`, and `TestBoundariesThatHaveNoProofAreDisputed`, which ended its process without the fix.
+**Test.** `TestAPanicReachesTheCallerOnceAllCallsHaveEnded`, in `internal/base/parallel`, and `TestBoundariesThatHaveNoProofAreDisputed`, which ended its process without the fix.
 
 **Cost.** None.

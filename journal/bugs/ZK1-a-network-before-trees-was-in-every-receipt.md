@@ -6,7 +6,7 @@
 
 **Cause.** Whatever comes before trees is computed by the card. `MatMul` was allowed there for PCA, and skl2onnx writes a perceptron with it.
 
-**Fix.** `internal/importer/public.go` is now the one rule for what a card may show, and every import ends with it. It refuses the weights of a product or a sum, a table's rows, and the points of a distance. `prepare` proves such a model in secret. `inspect` and `publish` count the card's numbers, and deny nothing.
+**Fix.** `internal/ml/importer/public.go` is now the one rule for what a card may show, and every import ends with it. It refuses the weights of a product or a sum, a table's rows, and the points of a distance. `prepare` proves such a model in secret. `inspect` and `publish` count the card's numbers, and deny nothing.
 
 At first PCA's axes, ascending tables and round weights were let through, so that those pipelines would go on working. But 200 quantiles of 200 training rows are those rows' values, and a scorecard's points are its weights. Now only a formula's lone round numbers pass.
 

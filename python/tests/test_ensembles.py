@@ -17,7 +17,7 @@ import sliceproof
 import test_fidelity
 from cases import f32, model, normal, random
 
-EXPORTS = Path(__file__).parents[2] / "internal/importer/trees/testdata"
+EXPORTS = Path(__file__).parents[2] / "internal/ml/importer/trees/testdata"
 
 
 def members(*names: str) -> list[tuple[str, Any]]:

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/sliceproof/sliceproof/internal/sparse"
+	"github.com/sliceproof/sliceproof/internal/base/sparse"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/sparse"
+	"github.com/sliceproof/sliceproof/internal/base/sparse"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -108,7 +108,7 @@ func TestPlantedBugsAndTheLiarStillCompile(t *testing.T) {
 
 func TestRelistingsAreStillKnownByTheirNames(t *testing.T) {
 	for file, name := range map[string]string{"term.go": faults.Relisting, "metrics.go": `"relistings_total"`} {
-		if text, _ := os.ReadFile(filepath.Join(root, "internal/scheduler", file)); !strings.Contains(string(text), name) {
+		if text, _ := os.ReadFile(filepath.Join(root, "internal/role/scheduler", file)); !strings.Contains(string(text), name) {
 			t.Errorf("the scheduler's %s no longer has %s, so the checker can't see a relisting", file, name)
 		}
 	}

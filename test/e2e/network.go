@@ -18,8 +18,8 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/tool/rig"
 )
 
 // A Network is a running cluster in the folder "cluster" of Dir, where commands run.

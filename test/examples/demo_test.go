@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 

@@ -14,9 +14,9 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/load"
-	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/tool/load"
+	"github.com/sliceproof/sliceproof/internal/tool/rig"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/base/process"
 )
 
 // An agent stands in for the kubelet and the cluster's DNS. It has podman run each pod that the scheduler

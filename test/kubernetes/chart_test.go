@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 

@@ -49,7 +49,7 @@ var sources = []struct {
 var witnesses = []string{"./internal/zk/circuit", "./internal/proof/slice", "./receipt", "./internal/proof"}
 
 // logWitnesses takes their place for the checks of the log, which no proof depends on.
-var logWitnesses = []string{"./internal/translog", "./internal/audit"}
+var logWitnesses = []string{"./internal/storage/translog", "./internal/tool/audit"}
 
 // redundant is the checks whose loss no test can notice, by their functions. These parsers end by encoding what they have
 // read and comparing it with their input, which refuses all that their earlier checks do.

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/sliceproof/sliceproof/internal/sparse"
-	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/internal/base/sparse"
+	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )

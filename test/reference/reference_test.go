@@ -16,16 +16,16 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
-	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
-	trees  = "../../internal/importer/trees/testdata/"
+	trees  = "../../internal/ml/importer/trees/testdata/"
 	tenant = "insurer-01"
 )
 

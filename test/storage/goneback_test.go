@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/audit"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/tool/audit"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 

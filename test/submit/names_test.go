@@ -17,8 +17,8 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/receiptdir"
-	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )

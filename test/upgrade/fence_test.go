@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/connect"
-	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/release"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/test/e2e"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )

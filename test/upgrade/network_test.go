@@ -19,10 +19,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/pki"
-	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/tool/rig"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )

@@ -24,9 +24,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/importer/onnx/pb"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx/pb"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -59,10 +59,10 @@ func TestRecord(t *testing.T) {
 	root := t.TempDir()
 	old(t, root, "model generate first.onnx --layers 4 --width 4 --inputs 4 --requests claims.jsonl")
 	old(t, root, "model generate second.onnx --layers 4 --width 4 --inputs 4 --seed 7")
-	trees := e2e.Must(os.ReadFile("../../internal/importer/trees/testdata/boosted_binary.onnx"))
+	trees := e2e.Must(os.ReadFile("../../internal/ml/importer/trees/testdata/boosted_binary.onnx"))
 	write(t, filepath.Join(root, "trees.onnx"), trees)
 	var refused pb.ModelProto
-	e2e.Check(t, proto.Unmarshal(e2e.Must(os.ReadFile("../../internal/importer/trees/testdata/tree_words.onnx")), &refused))
+	e2e.Check(t, proto.Unmarshal(e2e.Must(os.ReadFile("../../internal/ml/importer/trees/testdata/tree_words.onnx")), &refused))
 	refused.MetadataProps = append(refused.MetadataProps, &pb.StringStringEntryProto{Key: new("sliceproof.columns"), Value: new("no JSON")})
 	write(t, filepath.Join(root, "refused.onnx"), e2e.Must(proto.Marshal(&refused)))
 

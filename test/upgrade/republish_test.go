@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -79,7 +79,7 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 		earlier := e2e.Release(t, "0.2.0")
 		n := e2e.StartProgram(t, earlier, storage)
 		write(t, n.Path("changed.onnx"), ofBytes("LayerNormalization", 4, "gain"))
-		write(t, n.Path("unfit.onnx"), e2e.Must(os.ReadFile("../../internal/importer/trees/testdata/pipeline_components.onnx")))
+		write(t, n.Path("unfit.onnx"), e2e.Must(os.ReadFile("../../internal/ml/importer/trees/testdata/pipeline_components.onnx")))
 		command := func(file, name string) string {
 			return "model publish " + file + ".onnx --slices 1 --dir cluster --name " + name
 		}

@@ -3,7 +3,7 @@ package upgrade
 import (
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/audit"
-	"github.com/sliceproof/sliceproof/internal/body"
-	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
-	"github.com/sliceproof/sliceproof/internal/vault"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
+	"github.com/sliceproof/sliceproof/internal/tool/audit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )

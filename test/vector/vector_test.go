@@ -140,7 +140,7 @@ func TestNoLegacySSEWhileTheUpperHalvesAreInUse(t *testing.T) {
 	}
 	// go test runs a test again only if something that it looked at has changed.
 	sources, _ := filepath.Glob("../../internal/zk/*/*.go")
-	more, _ := filepath.Glob("../../internal/model/*.go")
+	more, _ := filepath.Glob("../../internal/ml/model/*.go")
 	for _, file := range append(sources, more...) {
 		if _, err := os.Stat(file); err != nil {
 			t.Fatal(err)

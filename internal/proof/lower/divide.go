@@ -1,8 +1,8 @@
 package lower
 
 import (
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
 // divide commits to the quotient, and bounds both it and the remainder. Without the first bound, every

@@ -3,9 +3,9 @@ package lower
 import (
 	"fmt"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
-	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // forest commits to a leaf of each tree, and shows that the request is in that leaf's box, which it is for only one

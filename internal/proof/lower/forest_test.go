@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor/tensortest"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
-	"github.com/sliceproof/sliceproof/internal/tensor"
-	"github.com/sliceproof/sliceproof/internal/tensor/tensortest"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 

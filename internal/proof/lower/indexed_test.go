@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
-	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // The forger changes one index, and reads every table there. So only the statement that pins the index can refuse it.

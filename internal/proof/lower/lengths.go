@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 

@@ -3,9 +3,9 @@ package lower
 import (
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/parallel"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 

@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
-	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // A table is one of the Members.

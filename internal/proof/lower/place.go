@@ -3,8 +3,8 @@ package lower
 // This file is how the prover finds the run of each input of a step function.
 
 import (
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
 // A placer finds the runs of inputs, a line at a time, and counts their remainders.

@@ -3,7 +3,7 @@ package slice
 import (
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 )
 

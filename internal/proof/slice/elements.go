@@ -3,8 +3,8 @@ package slice
 import (
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
 )

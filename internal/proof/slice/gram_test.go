@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/tensor"
-	"github.com/sliceproof/sliceproof/internal/tensor/tensortest"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor/tensortest"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"

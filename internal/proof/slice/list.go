@@ -5,7 +5,7 @@ package slice
 import (
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/logup"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"

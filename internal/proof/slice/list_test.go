@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
 // Each shape is that of a Member's tuples and of a Read's index. The last two are large enough for twins.

@@ -3,7 +3,7 @@ package circuit
 import (
 	"errors"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/logup"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"

@@ -1,7 +1,7 @@
 package poly
 
 import (
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 

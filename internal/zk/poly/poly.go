@@ -6,7 +6,7 @@ package poly
 import (
 	"math/bits"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 

@@ -37,7 +37,7 @@ type Size struct {
 	Stores int `default:"5" enum:"3,5" help:"Storage nodes."`
 	// External checks the other kind of storage, with faults of its own. Three planted bugs can be caught only with it. It is off
 	// because it needs the servers of make servers, and leaves out the built-in stores' faults. Turn it on after a change to
-	// internal/store/external, as make check-external does. See journal/external-storage.md.
+	// internal/storage/store/external, as make check-external does. See journal/external-storage.md.
 	External bool `xor:"storage" help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
 	// Hot puts most results in a cold bucket, under any of the stores' faults. Two planted bugs can be caught only with it. It is off
 	// because it needs the servers of make servers. Turn it on after a change to the archive, as make check-cold does. See journal/tiers.md.

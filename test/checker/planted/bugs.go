@@ -16,7 +16,7 @@ func importTime(file string) Edit {
 	return Edit{file, "\nimport (\n", "\nimport (\nplanted \"time\"\n"}
 }
 
-const builtin, external = "internal/store/builtin/", "internal/store/external/"
+const builtin, external = "internal/storage/store/builtin/", "internal/storage/store/external/"
 
 const withJobs = "--faults=none --job-every=300ms"
 
@@ -34,20 +34,20 @@ var (
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
 	Story: "A gateway releases the score of the segment's first row, beside the right receipt.",
-	Edits: []Edit{{"internal/gateway/results/outcome.go", "codes := b.row.Output",
+	Edits: []Edit{{"internal/role/gateway/results/outcome.go", "codes := b.row.Output",
 		"s, _ := r.Body(ctx, h.Key.Tenant, status.Segment)\nrows, _ := s.Rows(s.Tenants[0])\ncodes := rows[0].Output"}},
 }, {
 	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=none",
 	Story: "Nobody verifies a stack, and the provers spoil every one.",
 	Edits: []Edit{
 		// A prover that cheats at random is mostly banned before it is given a stack.
-		{"internal/prover/stack.go", "\tresult := &", "stack[len(stack)/2] ^= 1\nresult := &"},
-		{"internal/scheduler/results.go", "membersOf(a), result.Data)\n", "membersOf(a), result.Data)\nheld, err = nil, nil\nfor range a.Members { held = append(held, true) }\n"},
-		{"internal/scheduler/finish.go", "t.Credentials, to)\n", "t.Credentials, to)\nif err != nil { sealed, err = &proof.Sealed{Seal: s.Proof}, nil\n" +
+		{"internal/role/prover/stack.go", "\tresult := &", "stack[len(stack)/2] ^= 1\nresult := &"},
+		{"internal/role/scheduler/results.go", "membersOf(a), result.Data)\n", "membersOf(a), result.Data)\nheld, err = nil, nil\nfor range a.Members { held = append(held, true) }\n"},
+		{"internal/role/scheduler/finish.go", "t.Credentials, to)\n", "t.Credentials, to)\nif err != nil { sealed, err = &proof.Sealed{Seal: s.Proof}, nil\n" +
 			"for range s.Taken { sealed.Places = append(sealed.Places, receipt.Place{Kind: 1, Path: make([]receipt.Digest, 1)}) } }\n"},
-		{"internal/scheduler/finish.go", "if i > 0 &&", "if i < 0 &&"},
-		{"internal/scheduler/finish.go", "return batches, shared.Verify(sealed.Seal)", "return batches, nil"},
-		{"internal/gateway/results/result.go", "err = r.VerifySeal(", "_ = r.VerifySeal("},
+		{"internal/role/scheduler/finish.go", "if i > 0 &&", "if i < 0 &&"},
+		{"internal/role/scheduler/finish.go", "return batches, shared.Verify(sealed.Seal)", "return batches, nil"},
+		{"internal/role/gateway/results/result.go", "err = r.VerifySeal(", "_ = r.VerifySeal("},
 	},
 }, {
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
@@ -84,7 +84,7 @@ var Bugs = []Bug{{
 	// It shows only if the very next segment decides a request, and the clients follow one in ten that way.
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none --duration=60s",
 	Story: "A wait for many requests begins one segment too late.",
-	Edits: []Edit{{"internal/gateway/core/lone.go", "co.results.Cursor()\n", "co.results.Cursor()\nr.After++\n"}},
+	Edits: []Edit{{"internal/role/gateway/core/lone.go", "co.results.Cursor()\n", "co.results.Cursor()\nr.After++\n"}},
 }, {
 	Name: "request-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Now and then the scheduler is not told of a request, which stays open.",
@@ -104,26 +104,26 @@ var Bugs = []Bug{{
 }, {
 	Name: "rival-job-taken", Breaks: history.OneOutcome, Shows: "job-", Run: withJobs,
 	Story: "Other lines under a job's name are answered as if they were the job.",
-	Edits: []Edit{{"internal/gateway/intake/job.go", "first.Fingerprint != u.details.Fingerprint", "first.Fingerprint == store.Digest{}"}},
+	Edits: []Edit{{"internal/role/gateway/intake/job.go", "first.Fingerprint != u.details.Fingerprint", "first.Fingerprint == store.Digest{}"}},
 }, {
 	Name: "line-repeated", Breaks: history.Contract, Shows: "with another ID", Run: withJobs,
 	Story: "A job's results go on one line too early.",
-	Edits: []Edit{{"internal/gateway/jobs/results.go", `q.Count("from", 0, 0)+1`, `max(1, q.Count("from", 0, 0))`}},
+	Edits: []Edit{{"internal/role/gateway/jobs/results.go", `q.Count("from", 0, 0)+1`, `max(1, q.Count("from", 0, 0))`}},
 }, {
 	Name: "all-jobs-cancelled", Breaks: history.OneOutcome, Shows: "before forty deadlines", Run: withJobs,
 	Story: "Cancelling one job cancels the later ones too.",
 	Edits: []Edit{
-		{"internal/scheduler/feeder.go", "planned.Cancelled = j.Cancelled", "f.cancelled = f.cancelled || j.Cancelled\nplanned.Cancelled = f.cancelled"},
-		{"internal/scheduler/feeder.go", "type feeder struct {", "type feeder struct {\ncancelled bool"},
+		{"internal/role/scheduler/feeder.go", "planned.Cancelled = j.Cancelled", "f.cancelled = f.cancelled || j.Cancelled\nplanned.Cancelled = f.cancelled"},
+		{"internal/role/scheduler/feeder.go", "type feeder struct {", "type feeder struct {\ncancelled bool"},
 	},
 }, {
 	Name: "half-a-file-taken", Breaks: history.OneOutcome, Shows: "BROKEN 92", Scene: "open-jobs.py calm",
 	Story: "An upload that breaks off counts as a whole file.",
-	Edits: []Edit{{"internal/gateway/jobfile/cut.go", "err := c.next(to)\n", "err := c.next(to)\nif err != nil { err = io.EOF }\n"}},
+	Edits: []Edit{{"internal/role/gateway/jobfile/cut.go", "err := c.next(to)\n", "err := c.next(to)\nif err != nil { err = io.EOF }\n"}},
 }, {
 	Name: "cursor-skips", Breaks: history.Contract, Shows: "BROKEN 98", Scene: "open-jobs.py calm",
 	Story: "A page that ends within a segment passes over the rest of it.",
-	Edits: []Edit{{"internal/gateway/jobs/listing.go", "int(p.at.Rows) < all; !p.more {", "int(p.at.Rows) < all; true {"}},
+	Edits: []Edit{{"internal/role/gateway/jobs/listing.go", "int(p.at.Rows) < all; !p.more {", "int(p.at.Rows) < all; true {"}},
 }, {
 	Name: "usage-overwritten", Breaks: history.Contract, Shows: "BROKEN 99", Scene: "open-jobs.py calm",
 	Story: "A day's usage is that of its last segment.",
@@ -131,23 +131,23 @@ var Bugs = []Bug{{
 }, {
 	Name: "class-ignored", Breaks: history.Busy, Shows: "BROKEN 100", Scene: "open-jobs.py calm",
 	Story: "Every job is recorded as bulk.",
-	Edits: []Edit{{"internal/gateway/intake/job.go", "Class: u.Class, Accepted:", "Class: service.Bulk, Accepted:"}},
+	Edits: []Edit{{"internal/role/gateway/intake/job.go", "Class: u.Class, Accepted:", "Class: service.Bulk, Accepted:"}},
 }, {
 	Name: "sealers-in-one-zone", Breaks: history.Recovery, Shows: "no result without the zone", Scene: "open-jobs.py zones",
 	Story: "Every sealer is dealt to the first zone, and the status does not count them.",
 	Edits: []Edit{
-		{"internal/deploy/layout.go", "c.Zone = p.Zones[i%len(p.Zones)]", "if c.Zone = p.Zones[i%len(p.Zones)]; c.Role == cluster.Sealer { c.Zone = p.Zones[0] }"},
-		{"internal/gateway/status/nodes.go", " left[cluster.Sealer],", ""},
+		{"internal/node/deploy/layout.go", "c.Zone = p.Zones[i%len(p.Zones)]", "if c.Zone = p.Zones[i%len(p.Zones)]; c.Role == cluster.Sealer { c.Zone = p.Zones[0] }"},
+		{"internal/role/gateway/status/nodes.go", " left[cluster.Sealer],", ""},
 	},
 }, {
 	Name: "sealer-awaited", Breaks: history.Recovery, Shows: "with a sealer paused", Run: "--faults=pause-sealer --rounds=4 --stores=3",
 	Story: "The scheduler sends every seal to the first sealer, whichever it has chosen.",
-	Edits: []Edit{{"internal/scheduler/sealers/task.go", "attempt(ctx, s.Peer)",
+	Edits: []Edit{{"internal/role/scheduler/sealers/task.go", "attempt(ctx, s.Peer)",
 		`attempt(ctx, func() cluster.Peer { p.mu.Lock(); defer p.mu.Unlock(); if first := p.sealers["sealer-1"]; first != nil { return first.Peer }; return s.Peer }())`}},
 }, {
 	Name: "old-ids-freed", Breaks: history.Retrievable, Shows: "BROKEN 81", Scene: "migration.py 1",
 	Story: "The migration files old results under IDs that no gateway looks for.",
-	Edits: []Edit{{"internal/twin/twin.go", "\t\tif err = keys.Hide(", "o.Header.Key.ID += \".\"\nif err = keys.Hide("}},
+	Edits: []Edit{{"internal/storage/twin/twin.go", "\t\tif err = keys.Hide(", "o.Header.Key.ID += \".\"\nif err = keys.Hide("}},
 }, {
 	Name: "old-logs-kept", Breaks: history.Revocation, Shows: "BROKEN 109", Scene: "migration.py 1",
 	Story: "A migrated store keeps the log that has old requests in the clear.",
@@ -171,7 +171,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
 	Story: "A segment counts as copied before it is on disk.",
-	Edits: []Edit{{"internal/durable/durable.go", "errors.Join(fill(f), f.Sync(), f.Close())", "errors.Join(fill(f), f.Close())"}},
+	Edits: []Edit{{"internal/base/durable/durable.go", "errors.Join(fill(f), f.Sync(), f.Close())", "errors.Join(fill(f), f.Close())"}},
 }, {
 	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn,blackout --stores=3 --rounds=3",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
@@ -186,7 +186,7 @@ var Bugs = []Bug{{
 		{builtin + "server/accept.go", " && group[i].Since >= active[asked].Since", ""},
 		{builtin + "state/apply.go", " || version.Model != c.Model || version.Since != c.Since", ""},
 		// Or a gateway's word would be wrong for only a tenth of a second, in which a run may send nothing.
-		{"internal/gateway/catalog/catalog.go", "\treturn active(c.Cached(), name, tenant)\n}",
+		{"internal/role/gateway/catalog/catalog.go", "\treturn active(c.Cached(), name, tenant)\n}",
 			"newest := c.Cached()\ntime.AfterFunc(time.Second, func() { lagging = newest })\nreturn active(lagging, name, tenant)\n}\nvar lagging *store.Catalog"},
 	},
 }, {
@@ -197,21 +197,21 @@ var Bugs = []Bug{{
 }, {
 	Name: "canary-outlives-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --canaries=1 --job-every=1s",
 	Story: "A switch for all tenants leaves the canaries in place.",
-	Edits: []Edit{{"internal/store/catalog.go", "return strings.HasPrefix(slot,", "return false && strings.HasPrefix(slot,"}},
+	Edits: []Edit{{"internal/storage/store/catalog.go", "return strings.HasPrefix(slot,", "return false && strings.HasPrefix(slot,"}},
 }, {
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
-		{"internal/gateway/models/models.go", "\tswitch err := h.activate(ctx, to, v.Nonce); {",
+		{"internal/role/gateway/models/models.go", "\tswitch err := h.activate(ctx, to, v.Nonce); {",
 			"go func(late store.Switch) { for range 3 {" + pause(3000) + "late.Nonce = rand.Text()\n" +
 				"if now, err := h.Catalog.Fresh(context.Background()); err == nil { late.After = now.Active.Last(name) }\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
 				"switch err := h.activate(ctx, to, v.Nonce); {"},
-		importTime("internal/gateway/models/models.go"),
+		importTime("internal/role/gateway/models/models.go"),
 	},
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1500 --duration=50s --deadline=20s --width=2048 --layers=16 --versions=1 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
-	Edits: []Edit{{"internal/scheduler/admission/admission.go", "; short > 0 {", "; false {"}},
+	Edits: []Edit{{"internal/role/scheduler/admission/admission.go", "; short > 0 {", "; false {"}},
 }, {
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
@@ -234,66 +234,66 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Shows: "refuses a revoked token", Run: "--faults=none --revoke-every=2s",
 	Story: "A gateway learns of a revocation, and goes on taking the token.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.byHolder[e.holder] = e\n"}},
+	Edits: []Edit{{"internal/role/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.byHolder[e.holder] = e\n"}},
 }, {
 	Name: "no-lease", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
 	Story: "A gateway that reaches no store answers by the tokens on its disk, which has missed a revocation.",
 	Edits: []Edit{
-		{"internal/gateway/caller/caller.go", "lease != nil &&", "false &&"},
-		{"internal/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{Issued: Saved(h.Node).Issued}"},
+		{"internal/role/gateway/caller/caller.go", "lease != nil &&", "false &&"},
+		{"internal/role/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{Issued: Saved(h.Node).Issued}"},
 	},
 }, {
 	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=restart-gateways-in-outage",
 	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
 	Edits: []Edit{
-		{"internal/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{}"},
-		{"internal/gateway/routes.go", " && (g.lease.Lost()", " && false && (g.lease.Lost()"},
+		{"internal/role/gateway/lease/memory.go", "Saved(h.Node)", "store.Tokens{}"},
+		{"internal/role/gateway/routes.go", " && (g.lease.Lost()", " && false && (g.lease.Lost()"},
 	},
 }, {
 	Name: "models-forgotten", Breaks: history.Contract, Shows: "only its own models", Run: "--faults=kill-gateways --rounds=2",
 	Story: "A gateway that restarts puts no limits into force.",
 	Edits: []Edit{
-		{"internal/gateway/lease/memory.go", "\th.mark = readFile", "h.Tokens.Restarted = !h.Tokens.All().Empty()\n\th.mark = readFile"},
-		{"internal/gateway/tokens/tokens.go", "type Table struct {", "type Table struct {\nRestarted bool"},
-		{"internal/gateway/tokens/limits.go", "(holder string) Limits {", "(holder string) Limits { if t.Restarted { return Limits{} }"},
+		{"internal/role/gateway/lease/memory.go", "\th.mark = readFile", "h.Tokens.Restarted = !h.Tokens.All().Empty()\n\th.mark = readFile"},
+		{"internal/role/gateway/tokens/tokens.go", "type Table struct {", "type Table struct {\nRestarted bool"},
+		{"internal/role/gateway/tokens/limits.go", "(holder string) Limits {", "(holder string) Limits { if t.Restarted { return Limits{} }"},
 	},
 }, {
 	Name: "rate-per-gateway", Breaks: history.Contract, Shows: "held to its rate", Run: "--faults=limit-tenant",
 	Story: "Each gateway allows a tenant its whole rate.",
-	Edits: []Edit{{"internal/gateway/rates/rates.go", "if counter == l.self {", "if true {"}},
+	Edits: []Edit{{"internal/role/gateway/rates/rates.go", "if counter == l.self {", "if true {"}},
 }, {
 	Name: "retired-connection-kept", Breaks: history.Revocation, Shows: "a retired authority", Run: "--faults=replace-keys --rounds=2 --stores=3",
 	Story: "A node keeps the open connections of callers whose authority has been retired.",
 	Edits: []Edit{
-		{"internal/rpc/listener.go", "if !roots.Anchor(chains) {", "if !roots.Anchor(chains) && false {"},
-		{"internal/rpc/listener.go", "!c.Keys().Trusted.Anchor(handshake.VerifiedChains)", "false"},
+		{"internal/node/rpc/listener.go", "if !roots.Anchor(chains) {", "if !roots.Anchor(chains) && false {"},
+		{"internal/node/rpc/listener.go", "!c.Keys().Trusted.Anchor(handshake.VerifiedChains)", "false"},
 	},
 }, {
 	Name: "admin-token-kept", Breaks: history.Revocation, Shows: "a retired admin-token", Run: "--faults=replace-keys --stores=3",
 	Story: "Retiring the admin's token leaves it in the gateways' keys.",
-	Edits: []Edit{{"internal/deploy/rotate.go", "s.AdminTokens = []string{cluster.HashToken(k.layout.AdminToken)}", ""}},
+	Edits: []Edit{{"internal/node/deploy/rotate.go", "s.AdminTokens = []string{cluster.HashToken(k.layout.AdminToken)}", ""}},
 }, {
 	Name: "enrolment-token-kept", Breaks: history.Revocation, Shows: "a retired enrolment-token", Run: "--faults=replace-keys --stores=3",
 	Story: "Retiring the enrolment token leaves it in the gateways' keys.",
-	Edits: []Edit{{"internal/deploy/rotate.go", "s.EnrolmentTokens = []string{cluster.HashToken(k.layout.EnrolmentToken)}", ""}},
+	Edits: []Edit{{"internal/node/deploy/rotate.go", "s.EnrolmentTokens = []string{cluster.HashToken(k.layout.EnrolmentToken)}", ""}},
 }, {
 	Name: "stop-hangs", Breaks: history.Recovery, Shows: "stops cleanly", Run: "--faults=stop-workers",
 	Story: "A gateway that is told to stop waits for a loop that never ends.",
-	Edits: []Edit{{"internal/gateway/serve.go", "g.lease.Run(ctx)", "g.lease.Run(context.Background())"}},
+	Edits: []Edit{{"internal/role/gateway/serve.go", "g.lease.Run(ctx)", "g.lease.Run(context.Background())"}},
 }, {
 	// This one and all that follow were real.
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
 	Story: "A node waits for the reader of its log.",
-	Edits: []Edit{{"internal/telemetry/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
+	Edits: []Edit{{"internal/node/telemetry/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
 }, {
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
 	Story: "Requests age by the scheduler's wall clock, and fail at two deadlines.",
-	Edits: []Edit{{"internal/scheduler/plan/expiry.go", "p.clock.Since(p.counted); {\n\tcase p.noQuorum || passed > maxTick:\n\tcase p.holding:", "20 * p.clock.Now.Round(0).Sub(p.counted); {\ncase false:"},
-		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+	Edits: []Edit{{"internal/role/scheduler/plan/expiry.go", "p.clock.Since(p.counted); {\n\tcase p.noQuorum || passed > maxTick:\n\tcase p.holding:", "20 * p.clock.Now.Round(0).Sub(p.counted); {\ncase false:"},
+		{"internal/node/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
-	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+	Edits: []Edit{{"internal/node/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	// The stores were once like this.
 	Name: "reads-wait-for-disks", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
@@ -305,7 +305,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "four-versions", Breaks: history.Recovery, Shows: "the provers can't hold it", Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
 	Story: "Provers hold four versions, however small they are.",
-	Edits: []Edit{{"internal/scheduler/plan/placement/placement.go", "len(s.versions) < duty.MaxLoads", "len(s.versions) < min(4, duty.MaxLoads)"}},
+	Edits: []Edit{{"internal/role/scheduler/plan/placement/placement.go", "len(s.versions) < duty.MaxLoads", "len(s.versions) < min(4, duty.MaxLoads)"}},
 }, {
 	Name: "checksums-unread", Breaks: history.Recovery, Run: "--faults=aim-running --rounds=20 --stores=3",
 	Story: "A store believes whatever its archive's files say.",
@@ -325,7 +325,7 @@ var Bugs = []Bug{{
 		// Nor would it have a lease from one store, or from stores that are behind its mark.
 		{builtin + "lease.go", "2*len(confirming) <= len(stores)", "len(confirming) == 0"},
 		{builtin + "lease.go", "2*(len(confirming)+awaited) <= len(stores)", "awaited == 0"},
-		{"internal/gateway/lease/memory.go", "h.mark = readFile[store.Mark](h.path(\"mark\"))", ""},
+		{"internal/role/gateway/lease/memory.go", "h.mark = readFile[store.Mark](h.path(\"mark\"))", ""},
 	},
 }, {
 	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",
@@ -349,27 +349,27 @@ var Bugs = []Bug{{
 }, {
 	Name: "origin-kept", Breaks: history.Logged, Run: "--faults=restore-backup --rounds=4 --stores=3 --wave=0",
 	Story: "After a restore the log signs another history under the same origin. This one was never real.",
-	Edits: []Edit{{"internal/translog/log.go", "incarnation.Counter == 1 &&", "incarnation.Counter > 0 &&"}},
+	Edits: []Edit{{"internal/storage/translog/log.go", "incarnation.Counter == 1 &&", "incarnation.Counter > 0 &&"}},
 }, {
 	Name: "wall-clock-believed", Breaks: history.Retrievable, Shows: "is deleted early", Scene: "deletions.py retention",
 	Story: "Retention takes a segment's age from the wall clocks, which all jump ahead. This one was never real.",
-	Edits: []Edit{{"internal/retention/ages.go", "now.Elapsed-by >= k.Vault.Retention", "now.Elapsed >= by"}},
+	Edits: []Edit{{"internal/storage/retention/ages.go", "now.Elapsed-by >= k.Vault.Retention", "now.Elapsed >= by"}},
 }, {
 	Name: "expired-outcome-served", Breaks: history.OneOutcome, Shows: "106", Scene: "deletions.py retention",
 	Story: "A gateway serves what it has cached of an ID that has expired. This one was never real.",
-	Edits: []Edit{{"internal/gateway/gateway.go", " Retention: stores,", ""}},
+	Edits: []Edit{{"internal/role/gateway/gateway.go", " Retention: stores,", ""}},
 }, {
 	Name: "erased-key-kept", Breaks: history.Revocation, Shows: "can still be read", Scene: "deletions.py erasure",
 	Story: "An erasure is logged, and its key is not destroyed. This one was never real.",
-	Edits: []Edit{{"internal/vault/notices.go", "return ring.WithoutTenant(tenant)", "return ring"}},
+	Edits: []Edit{{"internal/storage/vault/notices.go", "return ring.WithoutTenant(tenant)", "return ring"}},
 }, {
 	Name: "neighbour-erased", Breaks: history.Retrievable, Run: "--faults=erase-tenant --stores=3",
 	Story: "An erasure deletes the wrong tenants' sections. This one was never real.",
-	Edits: []Edit{{"internal/store/disposal.go", "&& slices.Contains(d.Erased", "&& !slices.Contains(d.Erased"}},
+	Edits: []Edit{{"internal/storage/store/disposal.go", "&& slices.Contains(d.Erased", "&& !slices.Contains(d.Erased"}},
 }, {
 	Name: "old-authority-forgotten", Breaks: history.Recovery, Run: "--faults=replace-keys --rounds=3 --stores=3",
 	Story: "A tenant's copy of the authority outlasts two replacements, and not the third.",
-	Edits: []Edit{{"internal/pki/authority.go", "maxCrossCertificates = 3", "maxCrossCertificates = 2"}},
+	Edits: []Edit{{"internal/node/pki/authority.go", "maxCrossCertificates = 3", "maxCrossCertificates = 2"}},
 }, {
 	Name: "warning-ignored", Breaks: history.OneOutcome, Run: "--external --faults=cancel-commits",
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",

@@ -13,8 +13,8 @@ const cue = `os.Getenv("` + LiarsCue + `")`
 
 // Liar is no bug, but a hostile prover. It fills the boundaries of its forward passes with 0xff, and then leaves the slices to others.
 var Liar = Bug{Name: "liar", Edits: []Edit{
-	{"internal/prover/gather.go", "\nimport (\n", "\nimport (\n\"os\"\n"},
-	{"internal/prover/gather.go", "a.version.prover.Run(cut, claims)\n", `a.version.prover.Run(cut, claims)
+	{"internal/role/prover/gather.go", "\nimport (\n", "\nimport (\n\"os\"\n"},
+	{"internal/role/prover/gather.go", "a.version.prover.Run(cut, claims)\n", `a.version.prover.Run(cut, claims)
 	if _, err := os.Stat(` + cue + `); err == nil && a.Task.Run {
 		os.WriteFile(` + cue + `, []byte("it has lied"), 0)
 		for id, x := range tensors {
@@ -22,7 +22,7 @@ var Liar = Bug{Name: "liar", Edits: []Edit{
 		}
 	}
 `},
-	{"internal/prover/gather.go", "recomputed []byte, _ error) {\n", `recomputed []byte, _ error) {
+	{"internal/role/prover/gather.go", "recomputed []byte, _ error) {\n", `recomputed []byte, _ error) {
 	if lied, _ := os.ReadFile(` + cue + `); len(lied) > 0 { return nil, nil, os.ErrInvalid }
 `},
 }}

@@ -1,0 +1,93 @@
+package access
+
+// A cluster that is laid out from another takes over that one's restrictions, from every copy that is left.
+
+import (
+	"context"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/lease"
+	"github.com/sliceproof/sliceproof/internal/storage/grant"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
+)
+
+// Recall adds to a plan's old layout, in memory, the restrictions that its cluster.json lacks. The new folder gets the erasures,
+// since the old one may be gone by the time of a restore.
+func Recall(ctx context.Context, plan *deploy.Plan) error {
+	known := copiesOf(ctx, plan.From, true)
+	plan.FromErasures = store.Erasing(known.Erased()...)
+	return remember(plan.From, known)
+}
+
+// Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
+// new tokens of the tenants that have been revoked there since.
+func Inherited(ctx context.Context, dir string, backup *store.Contents) (none store.Tokens, ended map[string]bool) {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return none, nil
+	}
+	old := folderOf(backup.Cluster, l)
+	if old == nil || old == l {
+		return none, nil
+	}
+	all, ended := copiesOf(ctx, old, true), map[string]bool{}
+	all.Merge(backup.Tokens)
+	if known, err := ledger(old, all); err == nil {
+		works := map[string]bool{}
+		for _, g := range append(known.All, grant.All(hashesOf(old), &store.Tokens{})...) { // the folder may have the only copy of a token
+			works[g.Tenant] = works[g.Tenant] || !g.IsRevoked(all) && g.Ended(nil, backup.Taken) == ""
+		}
+		for tenant, token := range l.Tenants {
+			if still, had := works[tenant]; had && !still {
+				ended[cluster.HashToken(token)] = true
+			}
+		}
+	}
+	return all.Restrictions(), ended
+}
+
+// remnants are stores that can tell of the tokens with no quorum.
+type remnants interface {
+	RemainingTokens(context.Context) store.Tokens
+}
+
+// copiesOf unites what a cluster's storage, its nodes' disks on this machine, its folder and the user's have of its tokens.
+// It waits for a quorum only if the cluster may be running.
+func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) *store.Tokens {
+	all, _ := remembered(l)
+	for _, n := range l.Nodes {
+		config, err := cluster.LoadConfig(n.Config)
+		if err != nil {
+			continue
+		}
+		if n.Role != cluster.Store {
+			all.Merge(lease.Saved(config))
+		} else if promised, err := voter.Promised(config.Data); err == nil { // unless it is running
+			all.Merge(promised.Tokens)
+		}
+	}
+	if own, err := deploy.LoadAdmin(l.Dir); err == nil {
+		users, _ := kept(own.Cluster)
+		all.Merge(users)
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefPatience)
+	defer cancel()
+	withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error {
+		var asking sync.WaitGroup
+		asking.Go(func() { all.Merge(stores.Store.(remnants).RemainingTokens(ctx)) })
+		if !mayRun {
+			asking.Wait()
+			return nil
+		}
+		known, err := stores.Tokens(ctx, store.Tokens{})
+		if asking.Wait(); err == nil {
+			all.Merge(*known)
+		}
+		return err
+	})
+	return &all
+}

@@ -1,0 +1,306 @@
+// Package importer turns an ONNX file into a model. It promises that the model has the file's outputs,
+// bit for bit, under the arithmetic of docs/reference/models.md or floats.md, or else that the file is refused.
+//
+// It runs the graph once, on symbols. Float arithmetic and rearrangements pile up in expressions (expr.go), and emit
+// nothing. Each expression becomes ops where the graph quantizes it (lower.go), so every spelling of a function gives
+// the same table. An operator sees ONNX's own shapes, and codes.go takes it to the model's tensors and back.
+// In a file in floats, a proved float is one more kind of leaf (floats.go).
+//
+// Of the project, the package imports onnx, trees (which takes any graph that has trees), model with its float and portable, tensor and receipt.
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
+)
+
+var errTooLarge = fmt.Errorf("its output is empty, or has more than %d dimensions or %d elements", tensor.MaxRank, maxElements)
+
+// Import reads a model that is in one file. Its errors are one line each. It does not keep the file.
+// With ErrUnfit it returns the model too.
+func Import(file []byte) (*model.Model, error) { return ImportWithin(file, MostKept(len(file))) }
+
+// ImportWithin returns ErrNoRoom for a model that would keep more than so many bytes, if that is less than MostKept.
+func ImportWithin(file []byte, room int) (*model.Model, error) { return importFile(file, room, false) }
+
+// ImportEarlier returns the model that release 0.2.0 made of a file, fit or not. It is only for a version that is published already.
+func ImportEarlier(file []byte, room int) (*model.Model, error) {
+	m, err := importFile(file, room, true)
+	if errors.Is(err, ErrUnfit) {
+		return m, nil
+	}
+	return m, err
+}
+
+func importFile(file []byte, room int, earlier bool) (*model.Model, error) {
+	g, err := onnx.Read(file)
+	if err != nil {
+		return nil, err
+	}
+	g.Earlier = earlier
+	m, err := importGraph(g, len(file), room)
+	if err != nil && !errors.Is(err, ErrUnfit) {
+		return nil, err
+	}
+	if err := describe(m, g); err != nil {
+		return nil, err
+	}
+	return m, cmp.Or(err, checkSecrecy(g, m.Inputs))
+}
+
+func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
+	if g.Floats {
+		return newImporter(g, 1, fileBytes, room).run()
+	}
+	if trees.Has(g) {
+		return importTrees(g)
+	}
+	if isFloatModel(g) {
+		return nil, ErrFloatModel
+	}
+	batch := fixedBatch(g.Inputs)
+	m, err := newImporter(g, batch, fileBytes, room).run()
+	if m == nil && batch > 1 {
+		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
+		return newImporter(g, 1, fileBytes, room).run()
+	}
+	return m, err
+}
+
+func importTrees(g *onnx.Graph) (*model.Model, error) {
+	var unsupported []UnsupportedNode
+	m, err := trees.Import(g, func(n *onnx.Node, reason error) {
+		unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, reason.Error()})
+	})
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
+	return m, err
+}
+
+type importer struct {
+	graph     *onnx.Graph
+	inference *onnx.Inference
+	values    map[string]value // by name; none for what follows a refused node
+	b         model.Builder
+	budget    *budget
+	floats    *floats // nil unless the file is in floats
+
+	// An activation's shape is that of one request. If batch is more than 1, the graph fixes its first dimension at that
+	// many requests, and every activation has a 1 there instead.
+	batch int
+
+	inputs        []*input
+	quantized     map[quantizedExpr]*expr         // so that nothing is computed twice
+	derived       map[model.TensorID]derivation   // the tensors that are tables of another
+	unbiased      map[model.TensorID]bool         // quantized products whose bias may be still to come
+	distributions map[model.TensorID]distribution // the codes of softmaxes
+	counted       map[*onnx.Tensor]bool           // among the parameters
+	parameters    int
+
+	watched int // how many of the graph's watched values have been computed
+
+	writers map[string]*onnx.Node // of each value
+	doubted atomic.Pointer[error] // the first reason why the file is unfit
+	version int                   // the importer's, if this model needs a later one than Version
+}
+
+func newImporter(g *onnx.Graph, batch, fileBytes, room int) *importer {
+	return &importer{
+		graph: g, batch: batch, budget: newBudget(g, fileBytes, room), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
+		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
+		distributions: map[model.TensorID]distribution{}, writers: map[string]*onnx.Node{},
+	}
+}
+
+func (im *importer) run() (_ *model.Model, err error) {
+	defer func() {
+		if err != nil && im.budget.short && im.budget.spent {
+			err = ErrNoRoom
+		}
+	}()
+	im.inference, err = onnx.NewInference(im.graph)
+	if err != nil {
+		return nil, err
+	}
+	if im.graph.Floats {
+		im.floats = im.newFloats()
+	}
+	for _, t := range im.graph.Initializers {
+		im.values[t.Name] = &constant{Tensor: t}
+	}
+	inputErr := im.declareInputs()
+	unsupported := im.maskedCalibration()
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
+	for _, n := range im.graph.Nodes {
+		im.b.Name = nameOf(n)
+		err := im.apply(n)
+		if err != nil {
+			unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, err.Error()})
+		}
+		if errors.Is(err, errOverBudget) || err != nil && im.afford(0) != nil {
+			break
+		}
+	}
+	// An odd input often comes with the odd operator that reads it, which is the more useful of the two to hear about.
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
+	err = cmp.Or(inputErr, im.inference.Done())
+	if err != nil {
+		return nil, err
+	}
+	m, err := im.finish()
+	if err != nil {
+		return nil, err
+	}
+	m.Importer = im.version
+	if unfit := im.doubted.Load(); unfit != nil {
+		return m, *unfit
+	}
+	return m, nil
+}
+
+func nameOf(n *onnx.Node) string { return cmp.Or(n.Name, n.Out[0]) }
+
+func isFloatModel(g *onnx.Graph) bool {
+	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
+		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isQuantized(t.Type) }) &&
+		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
+}
+
+// apply defines a node's outputs. It passes over a known operator that reads what a refused node should have written,
+// so that one fault is reported once.
+func (im *importer) apply(n *onnx.Node) error {
+	op, known := operators[n.Op]
+	switch {
+	case !known:
+		return unknownOperator(n.Op)
+	case n.Err != nil:
+		return n.Err
+	case len(n.In) > op.inputs && slices.ContainsFunc(n.In[op.inputs:], func(name string) bool { return name != "" }):
+		return fmt.Errorf("it has more than the %d inputs that are supported for this operator", op.inputs)
+	}
+	im.noteWriter(n)
+	in := make([]value, max(len(n.In), min(op.inputs, maxOptional)))
+	for i, name := range n.In {
+		if name == "" {
+			continue
+		}
+		in[i] = im.values[name]
+		if im.budget.handle(in[i]); im.budget.workLeft < 0 {
+			return errOverworked
+		}
+		switch v := in[i].(type) {
+		case nil:
+			return nil
+		case *activation:
+			if im.batch > 1 && !op.batched {
+				return errMixesRequests
+			}
+		case *constant:
+			err := v.check()
+			if err != nil {
+				return fmt.Errorf("its input %.80q %w", name, err)
+			}
+		}
+	}
+	if im.floats != nil {
+		return im.applyInFloats(n, op, in)
+	}
+	err := im.compute(n, op, slices.Clone(in))
+	if errors.Is(err, errOverBudget) || errors.Is(err, errOverworked) {
+		return err
+	}
+	if err != nil {
+		// If the node would do on quantized inputs, its outputs' shapes are known, and the nodes after it can be checked.
+		_ = im.compute(n, op, mapped(in, im.standIn))
+		return err
+	}
+	return im.watch(n)
+}
+
+// standIn returns a quantized value of the same shape as one of floats.
+func (im *importer) standIn(v value) value {
+	switch {
+	case v == nil || typeOf(v) != onnx.Float:
+		return v
+	case isActivation(v):
+		x := v.(*activation)
+		return &activation{x.dims, x.typ, im.held(im.b.Input(x.size), 1)}
+	case len(dimsOf(v)) > 1 && v.(*constant).grid == nil:
+		zeros := &onnx.Tensor{Type: onnx.Int8, Dims: dimsOf(v), Data: make([]byte, onnx.Count(dimsOf(v)))}
+		return &constant{zeros, &grid{scales: []float32{1}, zeros: []int64{0}}}
+	}
+	return v
+}
+
+func (im *importer) compute(n *onnx.Node, op operator, in []value) error {
+	out, err := op.apply(im, n, in)
+	unprovable := im.b.Err()
+	if unprovable != nil && im.floats != nil {
+		return unprovable
+	}
+	if unprovable != nil {
+		return fmt.Errorf("%w: use fewer bits, or %s", unprovable, prepareAdvice)
+	}
+	if err != nil {
+		return err
+	}
+	outs, several := out.([]value)
+	if !several {
+		outs = []value{out}
+	}
+	if y, ok := out.(*activation); ok && y.kind == accumulated && slices.ContainsFunc(in, isWide) {
+		y.product.wide = true
+	}
+	return im.define(n, outs[:min(len(outs), len(n.Out))])
+}
+
+func (im *importer) define(n *onnx.Node, outs []value) error {
+	inferred := make([]onnx.Value, len(outs))
+	for i, out := range outs {
+		x, isActivation := out.(*activation)
+		switch {
+		case len(dimsOf(out)) > tensor.MaxRank || isActivation && (!fits(x.dims) || x.size >= math.MaxInt32/im.batch):
+			return errTooLarge
+		case isActivation && im.batch > 1 && (len(x.dims) == 0 || x.dims[0] != 1):
+			return errMixesRequests
+		case isActivation && x.unfolded(map[*expr]int{}) > maxUnfolded:
+			return errTangled
+		}
+		im.budget.keep(out)
+		if _, kept := out.(*constant); !kept { // the memory bounds those
+			im.budget.handle(out)
+		}
+		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
+	}
+	err := cmp.Or(im.afford(0), im.inference.Node(n, inferred...))
+	if err != nil {
+		return err
+	}
+	for i, out := range outs {
+		im.values[n.Out[i]] = out
+	}
+	return nil
+}
+
+// count adds a constant to the model's parameters, once.
+func (im *importer) count(c *constant) {
+	if !im.counted[c.Tensor] {
+		im.counted[c.Tensor] = true
+		im.parameters += c.Len()
+	}
+}

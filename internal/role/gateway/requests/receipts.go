@@ -1,0 +1,186 @@
+package requests
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/caller"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+const (
+	maxWantedBytes = 256 * api.MaxWanted
+	// maxReceiptBytes is about the most that one answer holds. A card may be large.
+	maxReceiptBytes = 4 << 20
+)
+
+// Receipts is one wait for many requests. A wait for each would hold a stream
+// and a goroutine, and cost the stores a read: this one only searches the segments
+// that the gateway reads anyway. It answers with the first that decides any of them.
+func (h *Handler) Receipts(c *call.Call) error {
+	withCard, err := wants(c, "card")
+	if err != nil {
+		return err
+	}
+	withInclusion, err := c.Flag("inclusion")
+	if err != nil {
+		return err
+	}
+	ids, after, err := readWanted(c)
+	if err != nil {
+		return err
+	}
+	after, statuses, err := h.Results.WaitAny(c.R.Context(), c.Tenant, ids, after, time.Now().Add(c.Wait))
+	if err := cmp.Or(err, c.CheckToken()); err != nil {
+		return err
+	}
+	return h.sendReceipts(c, ids, after, statuses, answer{withCard: withCard, withInclusion: withInclusion})
+}
+
+// Known says which of some IDs have been accepted.
+func (h *Handler) Known(c *call.Call) error {
+	ids, _, err := readWanted(c)
+	if err == nil {
+		ids, err = h.Core.Known(c.Caller, ids)
+	}
+	if err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, api.Known{IDs: ids})
+}
+
+// readWanted charges the tenant for the IDs until the call ends.
+func readWanted(c *call.Call) (ids []string, after uint64, err error) {
+	defer c.BodyCharge.Release()
+	body, err := c.ReadBody(quota.Brief)
+	if err != nil {
+		return nil, 0, err
+	}
+	// An ID has no comma, and a list of empty strings would take many times its size to parse.
+	if len(body) > maxWantedBytes || bytes.Count(body, []byte(",")) > 2*api.MaxWanted {
+		return nil, 0, errTooManyIDs
+	}
+	var wanted api.Wanted
+	if err := c.ParseList(func() error { return call.ParseJSON(body, &wanted) }); err != nil {
+		return nil, 0, err
+	}
+	if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
+		return nil, 0, errTooManyIDs
+	}
+	slices.Sort(wanted.IDs)
+	ids = slices.Compact(wanted.IDs)
+	for _, id := range ids {
+		if err := receipt.CheckID(id); err != nil {
+			return nil, 0, problem.Malformed(err)
+		}
+	}
+	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
+	if !c.Charge.Grow(len(body)+32*len(wanted.IDs), quota.Brief) {
+		return nil, 0, caller.ErrCrowded
+	}
+	return ids, wanted.After, nil
+}
+
+var errTooManyIDs = problem.New(problem.Invalid, "ids: there must be from 1 to %d", api.MaxWanted)
+
+// sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
+// on, so that they hide no others. The answer's cursor stays before any outcome that it leaves out.
+func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statuses []store.Status, a answer) error {
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	err := h.gather(ctx, c, &a, statuses)
+	after, until := segment, segment+results.MaxSearch
+	if len(a.outcomes) < len(statuses) {
+		after = min(after, statuses[0].Segment-1)
+	}
+	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(ids) {
+		segment, statuses, err = h.Results.Search(ctx, c.Tenant, ids, segment, until)
+		if err == nil {
+			err = h.gather(ctx, c, &a, statuses)
+		}
+	}
+	if len(a.withheld) == len(ids) {
+		return a.why
+	} else if err != nil && len(a.outcomes)+len(a.withheld) == 0 {
+		return err
+	}
+	start, end := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, after), []byte("]}\n")
+	if len(a.withheld) > 0 {
+		h.Warn("results are withheld", "error", a.why)
+		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(call.Encode(a.withheld)))
+	}
+	return c.Send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
+}
+
+// An answer is encoded as it is gathered, so that a slow reader holds no batch.
+type answer struct {
+	withCard, withInclusion bool
+
+	outcomes [][]byte
+	size     int // which the tenant is charged twice, since the outcomes are joined to be sent
+	withheld []string
+	why      error
+}
+
+// gather adds statuses, all of one segment, or as many as the tenant can be charged for.
+func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses []store.Status) error {
+	var b *results.Result
+	var err error
+	for _, status := range statuses {
+		ctx := results.FoundIn(ctx, status.Segment)
+		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
+		paid := 0 // before it is made
+		if status.Failure == "" {
+			if !errors.Is(err, results.ErrUnsound) { // which no cache remembers
+				b, err = h.Results.Result(ctx, status)
+			}
+			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) {
+				a.withheld, a.why = append(a.withheld, d.ID), err
+				continue
+			} else if err != nil {
+				return err
+			}
+			if paid = 2 * b.HeadBytes(a.withCard); !c.Charge.Grow(paid, quota.Brief) {
+				return caller.ErrCrowded
+			}
+			d.Receipt, d.Proof = b.Head(a.withCard), new(b.ProofHash)
+		}
+		if a.withInclusion {
+			h.include(ctx, &d, status, len(a.outcomes) == 0)
+		}
+		outcome := call.Encode(d)
+		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {
+			return caller.ErrCrowded
+		}
+		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)
+	}
+	return nil
+}
+
+// include leaves out what it can't make. The caller then asks for that inclusion file alone, and is told why.
+func (h *Handler) include(ctx context.Context, d *api.Decision, status store.Status, first bool) {
+	segment, key := status.Segment, status.Header.Key
+	if leaf, err := h.Log.LeafOf(ctx, segment, key); err == nil {
+		d.Leaf = leaf.Bytes()
+	}
+	if first {
+		// An old hash can take some tens of segments to compute.
+		h.hashing.Do(ctx, key.Tenant, func() error {
+			file, err := h.Log.Inclusion(ctx, segment, key)
+			d.Inclusion = string(file)
+			return err
+		})
+	}
+}

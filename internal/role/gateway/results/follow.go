@@ -1,0 +1,100 @@
+package results
+
+import (
+	"context"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+// A change is the next thing that the follower has to tell the waits.
+type change struct {
+	done chan struct{}
+	// lost is set before done is closed. It says that the follower has lost track of the log.
+	lost bool
+}
+
+// announce wakes every wait.
+func (r *Reader) announce(lost bool) {
+	c := r.next.Swap(&change{done: make(chan struct{})})
+	c.lost = lost
+	close(c.done)
+}
+
+// Follow wakes the waits as segments are committed, until ctx ends.
+func (r *Reader) Follow(ctx context.Context) {
+	var seen uint64
+	for ctx.Err() == nil {
+		head, err := r.nextHead(ctx, seen)
+		if err != nil || head < seen { // stores that have gone back are about to stop
+			// Their own reads will fail too, and send the callers to another gateway.
+			if ctx.Err() == nil {
+				r.announce(true)
+			}
+			process.Sleep(ctx, time.Second)
+			continue
+		}
+		r.noteHead(head)
+		if head > seen {
+			r.announce(false)
+		}
+		seen = head
+	}
+}
+
+func (r *Reader) noteHead(head uint64) {
+	for known := r.head.Load(); head > known && !r.head.CompareAndSwap(known, head); {
+		known = r.head.Load()
+	}
+}
+
+// nextHead waits a while for the log to change. Silence may also mean that the
+// gateway is cut off, or hears only from a store that is, so it then asks a majority.
+func (r *Reader) nextHead(ctx context.Context, seen uint64) (uint64, error) {
+	const silence = 3 * time.Second
+	quiet, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	if head, err := r.Stores.WaitHead(quiet, seen); err == nil {
+		return head, nil
+	}
+	if r.Idle() {
+		return seen, nil
+	}
+	asking, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	return r.Stores.Head(asking)
+}
+
+// Head returns the number of the last segment that this gateway knows of.
+func (r *Reader) Head() uint64 { return r.head.Load() }
+
+// Cursor returns Head, and whether a majority of the stores has ever been asked for it.
+func (r *Reader) Cursor() (after uint64, known bool) {
+	known = r.asked.Load()
+	return r.head.Load(), known
+}
+
+// AskHead stands in for a follower that has lost track of the log, or has yet to find it.
+// If the gateway is cut off it fails too, and sends the caller to another.
+func (r *Reader) AskHead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	head, err := r.asking.Fresh(ctx)
+	if err == nil {
+		r.noteHead(head)
+		r.asked.Store(true)
+	}
+	return err
+}
+
+// Locate returns the log's length, and a request's status since then.
+func (r *Reader) Locate(ctx context.Context, key store.Key) (uint64, store.Status, error) {
+	if err := r.AskHead(ctx); err != nil {
+		return 0, store.Status{}, err
+	}
+	head := r.head.Load()
+	status, err := r.read(ctx, key)
+	return head, status, err
+}

@@ -1,0 +1,144 @@
+package results
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/role/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Why a whole batch is withheld, and why one of its results is.
+var (
+	ErrUnsound   = errors.New("does not verify")
+	ErrMisplaced = errors.New("is not the request that it is said to decide")
+)
+
+// A Result is a row of a batch whose seal this process has verified. Every result that a gateway releases comes from one.
+type Result struct {
+	Card      *receipt.Card
+	Proof     []byte
+	ProofHash receipt.Digest
+
+	row  *body.Row
+	tree *receipt.Tree
+}
+
+// Head is the receipt without the seal that ends it, and perhaps without all that comes up to the end of its card.
+func (r *Result) Head(withCard bool) []byte {
+	whole := r.row.Receipt(r.tree)
+	if !withCard {
+		return whole.Own()
+	}
+	whole.Proof = nil
+	return whole.Bytes()
+}
+
+// HeadBytes is about the length of the Head.
+func (r *Result) HeadBytes(withCard bool) int {
+	if !withCard {
+		return len(r.row.Output)
+	}
+	return len(r.Card.Bytes()) + len(r.row.Output)
+}
+
+// Result returns that of a request which has one.
+//
+// The scheduler verified the proof before it stored it. Verifying it again costs
+// little for a whole segment, and takes the scheduler, the stores and their disks
+// out of what the first promise rests on.
+func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, error) {
+	h := status.Header
+	card, err := r.Catalog.Card(ctx, h.Model)
+	if errors.Is(err, catalog.ErrForged) {
+		return nil, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.segment(ctx, h.Key.Tenant, status.Segment)
+	if err != nil {
+		return nil, err
+	}
+	row, err := s.Find(h.Key)
+	if errors.Is(err, store.ErrExpired) {
+		return nil, err
+	}
+	if row != nil && row.Failure == "" && row.Header == h {
+		b, err := r.verified(ctx, s, row, card)
+		if err != nil {
+			return nil, err
+		}
+		if row, _ := b.Find(h.Key); row != nil && row.Header == h && row.In(b.tree) {
+			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
+				r.released.note(status, b.Time)
+			}
+			return &Result{card, b.Proof, b.proofHash(), row, b.tree}, nil
+		}
+	}
+	r.withheld.Add(1)
+	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, ErrMisplaced)
+}
+
+// A batchName is a batch as some result names it.
+type batchName struct {
+	segment uint64
+	index   int
+	model   store.Digest
+}
+
+// A verifiedBatch is the tree of a batch for which its segment's seal has been verified.
+type verifiedBatch struct {
+	*segment
+	tree *receipt.Tree
+}
+
+// verified returns a result's batch. It lets go of the segment while it waits for its turn, and so must its caller. Reading is
+// quicker than verifying, so the calls for old results would otherwise queue here, each with a segment that the cache has let go.
+func (r *Reader) verified(ctx context.Context, s *segment, row *body.Row, card *receipt.Card) (verifiedBatch, error) {
+	name, key := batchName{s.Number, row.Batch, row.Header.Model}, row.Header.Key
+	if tree, done := s.trees.Load(name); done {
+		return verifiedBatch{s, tree.(*receipt.Tree)}, nil
+	}
+	return r.verifying.Do(ctx, key.Tenant, name, func(ctx context.Context) (verifiedBatch, error) {
+		r.verifiers <- struct{}{}
+		defer func() { <-r.verifiers }()
+		s, err := r.readThroughCache(ctx, name.segment)
+		if err != nil {
+			return verifiedBatch{}, err
+		}
+		tree, err := r.verify(s, key, card)
+		if err != nil {
+			r.withheld.Add(1)
+			r.segments.Remove(s.Number) // another store may have a sound copy
+			return verifiedBatch{}, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
+		}
+		s.trees.Store(name, tree)
+		return verifiedBatch{s, tree}, nil
+	})
+}
+
+// verify checks the seal once for all the batches of its stack, since they have one statement.
+func (r *Reader) verify(s *segment, key store.Key, card *receipt.Card) (*receipt.Tree, error) {
+	s.verifying.Lock()
+	defer s.verifying.Unlock()
+	row, err := s.Find(key)
+	if row == nil {
+		return nil, cmp.Or(err, ErrMisplaced)
+	}
+	tree, err := s.Tree(row, card)
+	if err != nil {
+		return nil, err
+	}
+	statement, err := tree.Statement()
+	if this := (proved{statement, s.proofHash()}); err == nil && s.proved != this {
+		if err = r.VerifySeal(statement, s.Proof); err == nil {
+			s.proved = this
+		}
+	}
+	return tree, err
+}

@@ -1,0 +1,123 @@
+// Package results follows the log of outcomes for a gateway, and lets calls wait on it.
+//
+// It promises that a Result is returned only after this process has verified its seal, and only for
+// the request that its row holds. It may import catalog.
+package results
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sliceproof/sliceproof/internal/base/cache"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/latest"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Config is what a Reader needs.
+type Config struct {
+	Stores store.Store
+	// Open is the vault's.
+	Open func(context.Context, *store.Segment) (*body.Body, error)
+	// SegmentOf is the vault's, or nil if no wait is to pass a segment that can't be read.
+	SegmentOf func(context.Context, store.Key) (uint64, error)
+	// Retention is the vault too, or nil if nothing expires.
+	Retention Retention
+	Catalog   *catalog.Catalog
+	Log       *slog.Logger
+	// VerifySeal is receipt.Statement's Verify, except in tests.
+	VerifySeal func(s receipt.Statement, proof []byte) error
+	// Stopping is closed to end every wait but those of WaitOut, and Stopped to end those.
+	Stopping, Stopped <-chan struct{}
+}
+
+// Retention says whether what has been cached of a segment may still be served.
+type Retention interface {
+	Young(context.Context, time.Time) bool
+	CheckKept(context.Context, *store.Segment) error
+}
+
+// maxWorkers bounds the cores and the memory that callers can take by asking for old results, or for open lines.
+const maxWorkers = 4
+
+// A Reader finds outcomes in the log. Its waits end early only while Follow runs.
+type Reader struct {
+	Config
+
+	segments  *cache.Cache[uint64, *segment] // by number
+	slow      atomic.Pointer[storedRead]     // the one that has outlasted its callers
+	outlines  outlines
+	holding   *semaphore.Weighted // counts the bytes of each Hold
+	released  released
+	withheld  atomic.Int64
+	verifiers chan struct{} // holds a token for each batch that is being verified
+
+	head   atomic.Uint64         // the last segment that is known of
+	asked  atomic.Bool           // whether AskHead has ever succeeded
+	asking *latest.Value[uint64] // shares a reading of the head among AskHead's callers
+	next   atomic.Pointer[change]
+	waits  atomic.Int64
+
+	loading   quota.Loads[uint64, *segment] // for what is not cached
+	verifying quota.Loads[batchName, verifiedBatch]
+	searching quota.TenantLock // held while one segment is searched
+
+	lineIndexes *cache.Cache[uint64, lineIndex] // by the job's number, since its name may be used again
+	indexing    quota.Loads[uint64, lineIndex]
+	finding     quota.TenantLock    // held while a piece is read for one line
+	finders     *semaphore.Weighted // counts those of all tenants
+}
+
+// NewReader returns a Reader that knows nothing of the log yet.
+func NewReader(config Config) *Reader {
+	r := &Reader{
+		Config:      config,
+		asking:      latest.New(20*time.Millisecond, func(ctx context.Context) (uint64, error) { return config.Stores.Head(ctx) }),
+		segments:    cache.New[uint64, *segment](limit.SegmentCacheBytes, limit.StoreTime),
+		lineIndexes: cache.New[uint64, lineIndex](limit.LineIndexBytes, lineIndexTime),
+		holding:     semaphore.NewWeighted(limit.HeldSegmentBytes),
+		finders:     semaphore.NewWeighted(maxWorkers),
+		verifiers:   make(chan struct{}, maxWorkers),
+	}
+	r.next.Store(&change{done: make(chan struct{})})
+	return r
+}
+
+// Released returns the status of a result that was released lately, without asking the stores.
+func (r *Reader) Released(key store.Key) (store.Status, bool) {
+	found := r.released.find(key)
+	if found == nil || r.Retention != nil && !r.Retention.Young(context.Background(), found.decided) {
+		return store.Status{}, false
+	}
+	return found.Status, true
+}
+
+// Withheld counts the times that a stored result did not verify.
+func (r *Reader) Withheld() int64 { return r.withheld.Load() }
+
+// CachedBytes estimates the size of the segments in memory.
+func (r *Reader) CachedBytes() int { return r.segments.Size() }
+
+// Idle reports whether nobody is waiting.
+func (r *Reader) Idle() bool { return r.waits.Load() == 0 }
+
+// DropCaches forgets all that has been read of the segments.
+func (r *Reader) DropCaches() {
+	r.segments.Clear()
+	r.outlines.clear()
+	r.released.clear()
+}
+
+func (r *Reader) read(ctx context.Context, key store.Key) (store.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	return r.Stores.Read(ctx, key)
+}

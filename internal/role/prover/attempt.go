@@ -1,0 +1,251 @@
+package prover
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/codec"
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+)
+
+// maxKeptBytes bounds the answers that are kept in case the scheduler dies.
+const maxKeptBytes = 128 << 20
+
+// An attempt is one order, from fetching its input to delivering its result.
+type attempt struct {
+	*node
+	proverapi.Order
+	ref     proverapi.Ref
+	version *version // nil if it isn't loaded
+}
+
+// A computation is what an attempt starts. It outlives the attempt if the scheduler is replaced, and its
+// result is kept until its batch ends.
+type computation struct {
+	input  [32]byte // a digest of all that decides the result
+	cancel context.CancelFunc
+	done   chan struct{}
+	// These belong to the node's lock. An orphaned one has no attempt waiting for it.
+	result   *proverapi.Result
+	orphaned bool
+}
+
+func (a *attempt) run(ctx context.Context) {
+	result := &proverapi.Result{Error: "the version is not loaded"}
+	if a.version != nil || a.Stack {
+		in, err := call(ctx, a.node, proverapi.InputCall, &a.ref)
+		if err != nil {
+			return
+		}
+		if result = a.answer(ctx, in); ctx.Err() != nil {
+			return
+		}
+	}
+	result = a.tamper(result)
+	if a.faults.happens(a.faults.Stall) {
+		// It is sent even if it has been cancelled, as a real straggler's might be.
+		if process.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
+			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
+			defer cancel()
+			proverapi.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
+		}
+	}
+	// The scheduler would refuse this unread, however often it was sent.
+	if size := int64(len(result.Data) + len(result.Hashes)); size > proverapi.ResultCall.MaxRequest-1024 {
+		result = &proverapi.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
+	}
+	call(ctx, a.node, proverapi.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
+}
+
+// answer's result is of no use if the attempt has been cancelled.
+func (a *attempt) answer(ctx context.Context, in *proverapi.Input) *proverapi.Result {
+	if a.Stack {
+		return a.compute(ctx, ctx, in) // which is not kept, since the next scheduler would pack other members
+	}
+	result := a.await(ctx, a.start(ctx, in, a.Resume))
+	if result != nil && result.Error != "" && a.Resume {
+		// The kept work failed, probably because it still needed the last scheduler. Start it afresh.
+		result = a.await(ctx, a.start(ctx, in, false))
+	}
+	return result
+}
+
+// start returns the work for an input, which is new unless there is some to resume.
+func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *computation {
+	digest := inputDigest(in)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	old := a.computations[a.Task]
+	if old != nil && resume && old.input == digest {
+		a.metrics.resumed.Inc()
+		old.orphaned = false
+		return old
+	}
+	if old != nil && old.orphaned {
+		old.cancel()
+	}
+	// Proving continues until the work is cancelled. Steps that need the scheduler also stop when the attempt is.
+	proving, cancel := context.WithCancel(a.ctx)
+	w := &computation{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
+	a.computations[a.Task] = w
+	a.running.Go(func() {
+		defer cancel()
+		result := a.compute(proving, ctx, in)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		w.result = result
+		if a.computations[a.Task] == w && (result.Data == nil || a.keptBytes() > maxKeptBytes) {
+			delete(a.computations, a.Task)
+		}
+		close(w.done)
+	})
+	return w
+}
+
+// inputDigest leaves out who holds the boundaries, and the rows, which the batch
+// root binds.
+func inputDigest(in *proverapi.Input) [32]byte {
+	canonical := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
+	for i := range canonical.Sources {
+		canonical.Sources[i].Holders = nil
+	}
+	return sha256.Sum256(codec.Marshal(canonical))
+}
+
+// await returns nil if the attempt is cancelled first.
+func (a *attempt) await(ctx context.Context, w *computation) *proverapi.Result {
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if ctx.Err() == nil {
+		return w.result
+	}
+	if a.ref.Term == a.term {
+		w.cancel()
+	}
+	return nil
+}
+
+// compute does a task, and turns whatever goes wrong into its result.
+func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (result *proverapi.Result) {
+	kind, start := "run", time.Now()
+	var err error
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v", p)
+		}
+		outcome := "done"
+		if d, ok := errors.AsType[dispute](err); ok {
+			result, outcome = &proverapi.Result{Dispute: new(int(d))}, "disputed"
+		} else if err != nil {
+			result, outcome = &proverapi.Result{Error: err.Error()}, "failed"
+		}
+		if err != nil && (ctx.Err() != nil || ordered.Err() != nil) {
+			outcome = "cancelled"
+		} else if err != nil {
+			a.log.Warn("a task failed", "batch", a.Task.Batch, "kind", kind, "index", a.Task.Index, "error", err)
+		}
+		a.metrics.computed(kind, outcome, time.Since(start))
+		a.log.Debug("task", "batch", a.Task.Batch, "kind", kind, "index", a.Task.Index, "outcome", outcome, "took", time.Since(start))
+	}()
+
+	need := min(max(a.Memory, 0), a.machine.Memory)
+	if err = a.memory.enter(ctx, need); err != nil {
+		return nil
+	}
+	defer a.memory.leave(need)
+	ctx, leave := a.cores.enter(ctx, a.Attempt, a.Memory)
+	defer leave()
+	witness := a.witnesses.take(a.Task, in.Sources)
+	if witness != nil {
+		defer witness.Release()
+	}
+	a.giveWay()
+	lie := a.faults.happens(a.faults.Lie)
+	if a.Stack {
+		kind = "stack"
+		result, err = a.proveStack(ctx, in, lie)
+		return result
+	}
+	if a.Task.Run {
+		if lie {
+			corruptOne(in.Claims[0])
+		}
+		result, err = a.runChunk(ctx, in)
+		return result
+	}
+	node := a.version.manifest.Tree(in.Task.Slices)[in.Task.Node]
+	kind, result = node.Kind.String(), &proverapi.Result{HadMemo: a.borrowMemo(ordered, a.version.manifest, in.Task)}
+	if !result.HadMemo {
+		defer a.lendMemo(a.version.manifest, in.Task)
+	}
+	switch node.Kind {
+	case proof.Slice:
+		if witness != nil && !lie {
+			a.metrics.witnessed.Inc()
+			result.Data, err = a.prove(in.Task, func() ([]byte, error) { return witness.Prove(ctx, in.Task) })
+			break
+		}
+		tensors, recomputed, gatherErr := a.gather(ordered, in)
+		if err = gatherErr; err != nil {
+			return nil
+		}
+		if result.Recomputed = recomputed; lie {
+			corruptOne(tensors[node.Reads[0]].Codes)
+		}
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
+		if err != nil && ctx.Err() == nil {
+			err = cmp.Or(a.audit(ordered, in), err)
+		}
+	case proof.Ends:
+		if lie {
+			corruptOne(in.Rows[0].Claim.Codes)
+		}
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveEnds(ctx, in.Task, in.Rows) })
+	default:
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveJoin(ctx, in.Task, in.Children) })
+	}
+	return result
+}
+
+// kept lists the tasks that are done or being done. It needs the node's lock, as
+// do keptBytes and forgetAllBut.
+func (n *node) kept() (ids []duty.TaskID) {
+	for id := range n.computations {
+		if len(ids) < proverapi.MaxKept {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (n *node) keptBytes() (total int) {
+	for _, w := range n.computations {
+		if w.result != nil {
+			total += len(w.result.Data)
+		}
+	}
+	return total
+}
+
+func (n *node) forgetAllBut(batches []string) {
+	for id, w := range n.computations {
+		if !slices.Contains(batches, id.Batch) {
+			w.cancel()
+			delete(n.computations, id)
+		}
+	}
+	n.boundaries.forgetAllBut(batches)
+	n.witnesses.forgetAllBut(batches)
+}

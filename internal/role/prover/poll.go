@@ -1,0 +1,130 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+)
+
+// pollLimit is short enough to leave a paused scheduler before its successor has
+// warmed up.
+const pollLimit = proverapi.PollTime + 1500*time.Millisecond
+
+// offerEvery is how soon an offer that has not changed is sent again.
+const offerEvery = 200 * time.Millisecond
+
+// follow polls a scheduler until it stops answering, or the prover has drained. The polls are the prover's
+// heartbeats, and wait for nothing that a task can hold.
+func (n *node) follow(scheduler cluster.Peer) {
+	var last *proverapi.Orders
+	var offer duty.Offer
+	var offered time.Time
+	for n.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(n.ctx, pollLimit)
+		n.mu.Lock()
+		n.scheduler, n.repoll = scheduler, cancel
+		poll := proverapi.Poll{Offer: n.offer()}
+		if last != nil {
+			poll.Term, poll.Revision = last.Term, last.Revision
+		} else {
+			poll.Kept = n.kept()
+		}
+		n.mu.Unlock()
+		if last != nil && !offer.Draining && time.Since(offered) < offerEvery && reflect.DeepEqual(poll.Offer, offer) {
+			poll.Offer, poll.Brief = duty.Offer{}, true
+		} else {
+			offer, offered = poll.Offer, time.Now()
+		}
+
+		orders, err := proverapi.PollCall.Call(ctx, n.credentials, scheduler, &poll)
+		cut := errors.Is(ctx.Err(), context.Canceled)
+		cancel()
+		switch {
+		case err != nil && cut:
+			offered = time.Time{} // it may not have arrived
+		case errors.Is(err, proverapi.ErrNameTaken):
+			// Another process is polling with this certificate. If it is this prover's own predecessor, the
+			// refusal soon ends. Otherwise this process waits as a standby.
+			n.log.Warn("the scheduler refused this prover", "error", err)
+			if last = nil; poll.Offer.Draining {
+				return
+			}
+			process.Sleep(n.ctx, proverapi.PollTime)
+		case err != nil:
+			n.log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
+			return
+		case last != nil && orders.Term != last.Term:
+			last = nil // the same scheduler in a new term, which must hear what was kept
+		case poll.Offer.Draining && len(orders.Tasks) == 0:
+			return
+		default:
+			last = orders
+			n.heard.Store(true)
+			n.applyOrders(orders)
+		}
+	}
+}
+
+// offer needs the node's lock.
+func (n *node) offer() duty.Offer {
+	offer := n.machine
+	offer.Draining = n.draining
+	offer.BatchMemory, offer.Broken = n.batchMemory, map[duty.Digest]string{}
+	for _, v := range n.versions {
+		if v.prover != nil {
+			offer.Loaded = append(offer.Loaded, v.commitment)
+		} else if v.err != nil && len(offer.Broken) < proverapi.MaxBroken {
+			offer.Broken[v.commitment] = fmt.Sprintf("%.300s", v.err)
+		}
+	}
+	return offer
+}
+
+// applyOrders starts what is newly ordered, and stops what no longer is.
+func (n *node) applyOrders(orders *proverapi.Orders) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if orders.Term != n.term {
+		n.log.Info("following a scheduler", "scheduler", n.scheduler.Name, "term", orders.Term)
+		// The attempts end with their term, but the work goes on, for the new
+		// scheduler will probably ask for it.
+		for _, w := range n.computations {
+			w.orphaned = true
+		}
+	}
+	for id, cancel := range n.attempts {
+		if orders.Term != n.term || !slices.ContainsFunc(orders.Tasks, func(o proverapi.Order) bool { return o.Attempt == id }) {
+			cancel()
+			delete(n.attempts, id)
+		}
+	}
+	n.term = orders.Term
+	n.load(orders.Load)
+	if orders.Placed && n.loadedAll() {
+		n.stocked.Store(true)
+	}
+	n.forgetAllBut(orders.Batches)
+	var yielding []uint64
+	for _, order := range orders.Tasks {
+		if order.Yields {
+			yielding = append(yielding, order.Attempt)
+		}
+	}
+	n.cores.setYielding(yielding)
+	for _, order := range orders.Tasks {
+		if n.attempts[order.Attempt] == nil {
+			ctx, cancel := context.WithCancel(n.ctx)
+			n.attempts[order.Attempt] = cancel
+			a := &attempt{n, order, proverapi.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model)}
+			n.running.Go(func() { a.run(ctx) })
+		}
+	}
+}

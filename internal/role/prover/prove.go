@@ -1,0 +1,56 @@
+package prover
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+)
+
+// What a proof is made from comes from other provers. Boundaries that are each in range may still contradict each
+// other, and proving a slice of those can fail, panic, or give a proof that doesn't verify. The scheduler would blame
+// that proof on this prover. So a prover sends only what it has verified, and looks for the false chunk if a slice fails.
+
+// prove returns a proof that verifies, or an error.
+func (a *attempt) prove(task proof.Task, build func() ([]byte, error)) (data []byte, err error) {
+	defer failOnPanic(&err)
+	if data, err = build(); err != nil {
+		return nil, err
+	}
+	if _, err = a.version.manifest.Verify(task, data); err != nil {
+		return nil, fmt.Errorf("its own proof does not verify: %w", err)
+	}
+	return data, nil
+}
+
+// audit runs a slice's chunks, and disputes the first whose boundaries are not those that the scheduler named.
+func (a *attempt) audit(ctx context.Context, in *proverapi.Input) error {
+	select {
+	case a.boundaries.recomputing <- struct{}{}:
+		defer func() { <-a.boundaries.recomputing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for chunk, source := range in.Sources {
+		claims, err := call(ctx, a.node, proverapi.ClaimsCall, &proverapi.ChunkRef{Ref: a.ref, Chunk: chunk})
+		if err != nil {
+			return err
+		}
+		// A false pass may name a true hash for the wrong tensor, so each is compared with its own.
+		_, hashes := proverapi.RunResult(a.version.prover.Run(in.Task.Slices, *claims))
+		for id, hash := range source.Hashes {
+			if hashes[id] != hash {
+				return dispute(chunk)
+			}
+		}
+	}
+	return nil
+}
+
+// failOnPanic must be deferred. It makes a panic end only the function that defers it.
+func failOnPanic(err *error) {
+	if p := recover(); p != nil {
+		*err = fmt.Errorf("panic: %v", p)
+	}
+}

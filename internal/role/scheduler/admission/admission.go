@@ -1,0 +1,251 @@
+// Package admission is admission control as a gateway sees it. The scheduler works out how much more
+// work the cluster could finish in time, and each gateway spends its share of that headroom without
+// asking again. Work is counted in seconds of the whole cluster's time.
+//
+// It promises that the gateways together admit no more than the room that was granted, give or take one request
+// each, and that as the headroom runs out it goes to the tenants who hold least work. It does no
+// I/O, reads no clock, and of the project imports only service.
+package admission
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
+
+const (
+	// Lifetime is how long a grant may be spent: long enough to outlast an
+	// election, and short enough that the cluster is much as it was.
+	Lifetime = 15 * time.Second
+	// overdue is the age at which a grant should have been renewed.
+	overdue = time.Second
+	// lag is slack on the time by which a grant says that the scheduler has heard of a request.
+	lag = 250 * time.Millisecond
+	// A tenant is a giant beside those that hold so many times less.
+	giant = 10
+)
+
+// A Grant is the scheduler's view of the headroom, as of one moment.
+type Grant struct {
+	// Gateways is how many share the headroom.
+	Gateways int
+	// Terms is by model commitment. All versions draw on the same cluster, so a request for any of
+	// them shrinks the headroom of all.
+	Terms map[[32]byte]Terms
+	// Held is the work of each tenant's open requests.
+	Held map[string]float64
+	// Overflowing are the tenants that hold more than their share of the live work.
+	Overflowing map[string]bool
+	// Behind is the age of what the scheduler has heard from the stores. It may know of no request that is younger.
+	Behind time.Duration
+	// Expires is the served time at which a request that is accepted now is to fail.
+	Expires time.Duration
+}
+
+// Terms are those on which requests for one version are admitted. The zero value admits none.
+type Terms struct {
+	// Price is the work of one request, and Opening what the first adds by starting a batch.
+	Price, Opening float64
+	// Live requests pass the work that is due later, unless their tenant is overflowing. Those and standard ones join the end of the line.
+	Live, Overflow, Standard Room
+	// TooSlow says that even the version's quickest batch would miss the deadline. It only explains refusals.
+	TooSlow bool
+}
+
+// Room is how much more work may be admitted.
+type Room struct {
+	// Headroom is how much more work could go ahead of a request and leave it on time.
+	// It is negative if there is already too much to do.
+	Headroom float64
+	// Reserve is the last part of Headroom, which is kept for the lighter tenants.
+	Reserve float64
+	// Extra is more headroom, for a tenant as far as it is not to blame for any overload.
+	Extra float64
+}
+
+// A Verdict is the scheduler's answer to a job that asks to be admitted.
+type Verdict struct {
+	Admitted bool
+	Expires  time.Duration // as in a Grant
+	Busy     service.Busy
+}
+
+// A Controller holds a gateway's share of the latest grant. Its zero value is empty,
+// and it is safe for concurrent use.
+type Controller struct {
+	mu    sync.Mutex
+	grant Grant
+	asked time.Time
+	// The most that any tenant holds, and the mean of those that hold any.
+	heaviest, mean float64
+	demand         demand
+
+	// permits are those that the grant may not take account of. The rest are their totals.
+	permits []*Permit
+	spent   float64
+	spentBy map[string]float64
+	opened  map[[32]byte]bool
+}
+
+// A Permit allows some requests to be accepted. Call Settle once it is known what became of them.
+type Permit struct {
+	// Expires is the grant's, as if all the time since the scheduler last heard the stores had been served. So it is never early.
+	Expires time.Duration
+
+	controller *Controller
+	tenant     string
+	model      [32]byte
+	count      int
+	// work is the requests', as if every gateway had admitted as many like them.
+	work    float64
+	settled time.Time
+	void    bool
+}
+
+// Renew replaces the grant with one that was asked for at the given time.
+func (c *Controller) Renew(asked time.Time, g Grant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.demand.fade(asked.Sub(c.asked))
+	c.grant, c.asked = g, asked
+	c.grant.Gateways = max(1, g.Gateways)
+	c.permits = slices.DeleteFunc(c.permits, func(p *Permit) bool {
+		return p.void || !p.settled.IsZero() && p.settled.Before(asked.Add(-g.Behind-lag))
+	})
+	c.heaviest, c.mean = 0, 0
+	for _, work := range g.Held {
+		c.heaviest, c.mean = max(c.heaviest, work), c.mean+work/float64(len(g.Held))
+	}
+	c.spent, c.spentBy, c.opened = 0, map[string]float64{}, map[[32]byte]bool{}
+	for _, p := range c.permits {
+		c.count(p)
+	}
+}
+
+func (c *Controller) count(p *Permit) {
+	// The other gateways' first requests for the version would share the same batch.
+	if !c.opened[p.model] {
+		c.opened[p.model] = true
+		c.spent += c.grant.Terms[p.model].Opening
+	}
+	c.spent += p.work
+	c.spentBy[p.tenant] += p.work
+	c.heaviest = max(c.heaviest, c.held(p.tenant))
+}
+
+func (c *Controller) held(tenant string) float64 { return c.grant.Held[tenant] + c.spentBy[tenant] }
+
+// weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. One half is proportional to what the
+// tenant holds, which evens out the heavy tenants. The other half is a smooth step: without it, one
+// giant tenant would make all the others weigh nearly the same.
+//
+// The step is at the mean, which by Little's law is what a tenant holds if it uses an equal share. One that uses
+// half of that may come near the mean when its requests bunch up, so beside a giant, which holds over ten times the
+// mean, the step moves up to twice the mean. It can't always be there: many heavy tenants would then fill the reserve,
+// which is also slack for the deadline.
+func (c *Controller) weight(held float64) float64 {
+	if held <= 0 {
+		return 0
+	}
+	heaviest := max(c.heaviest, held)
+	middle := max(min(2*c.mean, heaviest/giant), c.mean, 1e-9)
+	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/middle, 4)) }
+	return (held/heaviest + step(held)/max(step(heaviest), 1e-9)) / 2
+}
+
+// Covers reports whether the controller knows enough to answer a request for the model that arrived at the given time.
+// A grant that shows no capacity at all counts only if it is newer than the request.
+func (c *Controller) Covers(arrived time.Time, model [32]byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	terms, ok := c.grant.Terms[model]
+	return ok && (c.asked.After(arrived) || terms.Price > 0 && arrived.Sub(c.asked) < Lifetime)
+}
+
+// Excuse counts a job among what is asked of this gateway, and returns its Excused, for the scheduler that is to admit it.
+// A job can't be sent in parts, so that goes by what was asked before it.
+func (c *Controller) Excuse(job service.Ask) float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	price := c.grant.Terms[job.Model].Price * float64(c.grant.Gateways)
+	if price == 0 {
+		return 0
+	}
+	blame := c.demand.add(job.Tenant, 0)
+	c.demand.add(job.Tenant, price*float64(job.Count))
+	return 1 - blame
+}
+
+// Admit returns a permit, or else nil and how long the tenant should wait.
+//
+// A tenant must leave a fraction of the reserve untouched, according to what it
+// holds: all of it if it is the heaviest, none if it holds nothing. So a lone
+// tenant may fill the cluster, those who ask for too much level out, and the rest
+// are not refused. This is the dynamic threshold of Choudhury and Hahne's
+// shared-memory switches (1998).
+func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Busy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	terms, age := c.grant.Terms[ask.Model], now.Sub(c.asked)
+	if terms.Price <= 0 || age >= Lifetime {
+		return nil, service.Busy{RetryAfter: 5 * time.Second}
+	}
+	price, room := terms.Price*float64(c.grant.Gateways), terms.Standard
+	if ask.Class == service.Live && c.grant.Overflowing[ask.Tenant] {
+		room = terms.Overflow
+	} else if ask.Class == service.Live {
+		room = terms.Live
+	}
+	blame := 1 - ask.Excused
+	if ask.Job == "" {
+		blame = c.demand.add(ask.Tenant, price*float64(ask.Count))
+	}
+	room.Headroom += room.Extra * (1 - blame)
+	// A version's own room allows for its opening already. Counting that again would keep out the rest of its batch.
+	opened := 0.0
+	if c.opened[ask.Model] {
+		opened = terms.Opening
+	}
+	// free is the room for one more request, once so many have been admitted.
+	free := func(admitted int) float64 {
+		work, held := price*float64(admitted), c.held(ask.Tenant)
+		// A job can't be sent in parts, so it is weighed by what its tenant held before it.
+		if ask.Job == "" {
+			held += work
+		}
+		free := room.Headroom + opened - c.spent - work
+		// During an election the reserve is all the headroom that is to come.
+		if age < overdue {
+			free -= room.Reserve * c.weight(held) * blame
+		}
+		return free
+	}
+	if short := -free(ask.Count - 1); short > 0 {
+		fit := sort.Search(ask.Count-1, func(n int) bool { return free(n) < 0 })
+		return nil, service.Busy{Fit: fit, TooSlow: terms.TooSlow, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
+	}
+	p := &Permit{
+		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Model,
+		count: ask.Count, work: price * float64(ask.Count),
+	}
+	c.permits = append(c.permits, p)
+	c.count(p)
+	return p, service.Busy{}
+}
+
+// Settle says how many of the requests were recorded by the given time, or may have been. Only the first call counts.
+func (p *Permit) Settle(now time.Time, recorded int) {
+	c := p.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.settled.IsZero() {
+		unused := p.work * float64(p.count-recorded) / float64(p.count)
+		p.settled, p.void, p.work = now, recorded == 0, p.work-unused
+		c.spent -= unused
+		c.spentBy[p.tenant] -= unused
+	}
+}

@@ -1,0 +1,83 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+// Forget leaves the scheduler as if it had never heard of a request, if it has.
+func (c *Candidate) Forget(key store.Key) (known bool) {
+	t := c.serving.Load()
+	if t == nil {
+		return false
+	}
+	t.step(func(p *plan.Planner, now time.Time) {
+		known = t.requests[planKey(key)] != nil
+		t.apply(p, now, store.Change{Decided: []store.Key{key}})
+	})
+	return known
+}
+
+// Classes lists the classes that a scheduler uses if its referee has so many bytes, and says why it refuses the version, if it does.
+func Classes(m *proof.Manifest, bytes int64) ([]*shape.Class, error) {
+	return shapeOf(m, bytes).Classes, whyUncheckable(m, bytes)
+}
+
+// Resign ends the term, if there is one.
+func (c *Candidate) Resign() {
+	if t := c.serving.Load(); t != nil {
+		t.resign(nil)
+	}
+}
+
+// Freeze stops the scheduler's every step until thaw is called. That is nil if it is not elected.
+func (c *Candidate) Freeze() (thaw func()) {
+	t := c.serving.Load()
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	return t.mu.Unlock
+}
+
+// OpenCalls counts the provers' calls besides polls.
+func (c *Candidate) OpenCalls() (n int) {
+	t := c.serving.Load()
+	if t == nil {
+		return 0
+	}
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, p := range g.limiters {
+		n += p.bulk.open
+	}
+	return n
+}
+
+// FillReplicasBudgets leaves the scheduler as if replicas' calls held all the bytes that they may.
+func (c *Candidate) FillReplicasBudgets() (release func()) {
+	r := c.serving.Load().gate.replicas
+	r.polls.held.Acquire(context.Background(), r.polls.size)
+	r.bulk.held.Acquire(context.Background(), r.bulk.size)
+	return func() {
+		r.polls.held.Release(r.polls.size)
+		r.bulk.held.Release(r.bulk.size)
+	}
+}
+
+// Decide has the term store some outcomes.
+func (c *Candidate) Decide(d body.Draft) { c.serving.Load().recorder.decide(d) }
+
+// Starve leaves the scheduler as if it had had hardly any processor time.
+func (c *Candidate) Starve() {
+	for range 20 {
+		c.starvation.wake(time.Now().Add(time.Hour), time.Second)
+	}
+}

@@ -1,0 +1,117 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/sealers"
+	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// The batches of a stack that has had no seal for sealMark deadlines, and at least minSealLimit, are proved again.
+const sealMark, minSealLimit = 4, 2 * time.Minute
+
+// finish seals a stack, and stores its batches' results as one segment. It is the only way that a result is released.
+func (t *term) finish(s *command.Stack) {
+	provedAt := time.Now()
+	sealed, took, err := t.seal(s)
+	sealedAt := time.Now()
+	if err != nil {
+		if t.ctx.Err() == nil {
+			t.Log.Error("no sealer has sealed a stack, so its batches are given up", "batches", len(s.Batches), "error", err)
+			t.step(func(p *plan.Planner, now time.Time) { p.Unsealed(now, s) })
+		}
+		return
+	}
+	t.step(func(p *plan.Planner, now time.Time) { p.Sealed(now, s, took) })
+	var draft body.Draft
+	var recorded []string
+	for i, proved := range s.Batches {
+		b := contents(proved.Batch)
+		t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows, "slices", b.Slices,
+			"trial", b.Trial(), "took", proved.Took.Round(time.Millisecond), "forecast", proved.Forecast.Round(time.Millisecond), "stack_units", s.Units,
+			"live", proved.Live, "open", proved.Open.Round(time.Millisecond), "stacking", proved.Stacking.Round(time.Millisecond), "sealing", sealedAt.Sub(provedAt).Round(time.Millisecond))
+		if !b.Trial() {
+			draft.Members = append(draft.Members, body.Member{Card: b.version.manifest.Card(), Batch: sealed[i], Requests: b.members()})
+			recorded = append(recorded, b.ID)
+		}
+	}
+	stored, ok := 0, true
+	if len(recorded) > 0 {
+		if stored, ok = t.recorder.decide(draft, recorded...); ok {
+			t.metrics.finished(s)
+			recordTraces(s, provedAt, sealedAt)
+		}
+	}
+	t.step(func(p *plan.Planner, now time.Time) {
+		if ok {
+			p.Stored(now, s, stored)
+		} else if t.ctx.Err() == nil {
+			p.Unstored(now, s)
+		}
+	})
+}
+
+// seal returns a stack's batches as they are to be stored, and how long its sealer took. The stack goes no further: only
+// its seal does. The seal's secret is drawn here, is sent only to sealers, and is kept nowhere.
+func (t *term) seal(s *command.Stack) ([]*receipt.Batch, time.Duration, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, max(sealMark*t.Node.Deadline.Duration, minSealLimit))
+	defer cancel()
+	task := &proof.SealTask{Stack: s.Proof}
+	rand.Read(task.Seed[:])
+	call := sealerapi.SealCall.Prepare(task)
+	return sealers.Do(ctx, &t.seals, s.Due, func(ctx context.Context, to cluster.Peer) ([]*receipt.Batch, error) {
+		sealed, err := call(ctx, t.Credentials, to)
+		if err != nil {
+			return nil, t.sealerFailed(ctx, to, err)
+		}
+		batches, err := underSeal(s, sealed)
+		if err != nil {
+			t.metrics.badSeals.Inc()
+			return nil, t.sealerFailed(ctx, to, fmt.Errorf("its seal does not verify: %w", err))
+		}
+		return batches, nil
+	})
+}
+
+// sealerFailed logs an attempt's error, unless the attempt was no longer wanted, and returns it.
+func (t *tenure) sealerFailed(ctx context.Context, sealer cluster.Peer, err error) error {
+	if ctx.Err() != context.Canceled && t.logLimiter.Allow() {
+		t.Log.Warn("a sealer failed", "sealer", sealer.Name, "error", err)
+	}
+	return err
+}
+
+var errOtherPlaces = errors.New("its places are not those of the stack's members")
+
+// underSeal gives each of a stack's batches its place and the seal, and checks them as a client will check its receipt.
+// The stack has been verified once already, but this way the promise doesn't rest on the scheduler's bookkeeping.
+func underSeal(s *command.Stack, sealed *proof.Sealed) (batches []*receipt.Batch, _ error) {
+	var shared receipt.Statement
+	for i, proved := range s.Batches {
+		if proved.Place >= len(sealed.Places) {
+			return nil, errOtherPlaces
+		}
+		b := contents(proved.Batch)
+		results := b.withOutputs(proved.Pass).Batch
+		results.Place, results.Proof = sealed.Places[proved.Place], sealed.Seal
+		statement, err := results.Tree(b.version.manifest.Card()).Statement()
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 && statement != shared {
+			return nil, errOtherPlaces
+		}
+		shared, batches = statement, append(batches, &results)
+	}
+	return batches, shared.Verify(sealed.Seal)
+}

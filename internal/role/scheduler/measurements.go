@@ -1,0 +1,63 @@
+package scheduler
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+)
+
+// measurements keeps what the planner has measured in the stores' cached values, as JSON, so that the next scheduler
+// can admit requests at once. Each version has one for its costs.
+type measurements struct {
+	*tenure
+	speedsSaved time.Time // belongs to the term's lock
+}
+
+const (
+	costsName  = "costs"
+	speedsName = "speeds"
+	saveEvery  = 20 * time.Second
+)
+
+// fleetKey stands in for a model commitment in the key of the provers' speeds.
+var fleetKey shape.Digest
+
+// load leaves value as it is if it can't be read, since it can be measured again.
+func (m *measurements) load(model shape.Digest, name string, value any) {
+	if data, err := m.Store.Cached(m.ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
+		m.Log.Warn("saved measurements are unreadable", "name", name)
+	}
+}
+
+func (m *measurements) save(ctx context.Context, model shape.Digest, name string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return m.Store.PutCached(ctx, model, name, data)
+}
+
+// update saves a version's costs and the provers' speeds now and then. It needs the term's lock.
+func (m *measurements) update(p *plan.Planner, v *version, costs capacity.Costs) {
+	if time.Since(v.saved) > saveEvery {
+		v.saved = time.Now()
+		go m.save(m.ctx, v.commitment, costsName, costs)
+	}
+	if time.Since(m.speedsSaved) > saveEvery {
+		m.speedsSaved = time.Now()
+		go m.save(m.ctx, fleetKey, speedsName, p.Record())
+	}
+}
+
+// saveTrial saves all that a trial has measured.
+func (m *measurements) saveTrial(ctx context.Context, end command.Tried, speeds capacity.Record) error {
+	if err := m.save(ctx, fleetKey, speedsName, speeds); err != nil {
+		return err
+	}
+	return m.save(ctx, end.Model, costsName, end.Costs)
+}

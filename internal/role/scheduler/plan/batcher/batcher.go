@@ -1,0 +1,348 @@
+// Package batcher decides when each version's queue becomes a batch, and in which class.
+//
+// It promises to close an open batch that is worth its fixed cost, once its growth would make it or one behind it
+// overdue. It also keeps the backlog, which admission goes by. It may import dispatch, workload and the packages below those.
+package batcher
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispatch"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
+)
+
+// A batch stays open for as long as it may, since every request that joins it shares its fixed cost.
+// It closes for one of three reasons:
+//
+//  1. It would otherwise miss the target latency, or is full, or no more requests are coming; and the
+//     provers are about to need it; and recent batches' fixed costs are within their share.
+//  2. Its oldest request is past the target already, and a prover has nothing to do.
+//  3. If it grew any more, it or a batch behind it would be overdue. This keeps the deadline, which
+//     admission alone can't: a request that joins an old batch goes ahead of all younger ones.
+//     Behind a backlog of over a deadline nothing is admitted, so nothing grows. Batches then close only as the
+//     provers need them, since the classes that suit a fleet which has mostly gone would outlast its return.
+//
+// Requests that may wait for longer than the target do so even if no more seem to be coming, unless their batch is cheap
+// already or the cluster has nothing else to do. A bulk batch closes only when the provers are about to run out of work.
+
+const (
+	// gather is how long a first request waits to see whether it is alone. While the provers have other
+	// work it waits up to busyGather, by when the gateways have heard that its batch has room.
+	gather, busyGather = 20 * time.Millisecond, 500 * time.Millisecond
+	// A fixed cost of under noticeMark of the deadline is too small to warn the gateways of (see giveNotice).
+	noticeMark = 0.04
+	// The last lines of a bulk job wait for restMark of the deadline, to share their batch with the next job's.
+	restMark = 0.25
+	// A cluster whose load is under thriftyLoad has all its provers share each batch, though one alone would spend less.
+	thriftyLoad = 0.25
+)
+
+// A Batcher closes batches.
+type Batcher struct {
+	clock      *clock.Clock
+	requests   *queue.Table
+	meter      *capacity.Meter
+	catalog    *catalog.Catalog
+	work       *workload.Workload
+	dispatcher *dispatch.Dispatcher
+
+	backlogs map[*catalog.Team]*Backlog
+	pacer    pacer
+	loads    [queue.Lanes]queue.Rate // seconds of the cluster's time
+	liveRows queue.Rate              // the part of the live lane's that is no overhead
+	peakLive float64
+	peaked   time.Time
+	// awaited says that a batch waits for the provers before it closes.
+	awaited bool
+	// waiting is why each lane is not a batch yet, and notice is when the gateways were last told that it is about to be.
+	waiting map[*queue.Waiting]Reason
+	notice  map[*catalog.Version]time.Time
+}
+
+// New returns the batcher of a catalog's queues.
+func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, dispatcher *dispatch.Dispatcher) *Batcher {
+	return &Batcher{
+		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher,
+		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
+	}
+}
+
+// CloseBatches measures the backlog, and closes the batches that should wait no longer. It is called at every tick.
+func (c *Batcher) CloseBatches() {
+	clear(c.waiting)
+	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
+	_, done := c.work.MeasureBacklog()
+	c.work.ExpectClosed()
+	l := c.measure()
+	backlog := c.Outstanding().Total
+	// A little backlog comes and goes with each batch, and one that waits for the stores is no fault of the provers.
+	c.meter.Tick(c.clock.Now, backlog > c.clock.Mark(clock.GrowthMark) && (c.dispatcher.BackedUp || c.awaited) && !c.work.WaitsForStoring(), done)
+	c.dispatcher.SetBacklog(backlog)
+	live := c.Load(queue.Overflow)
+	if c.dispatcher.SetLiveLoad(live); live > c.PeakLiveLoad() {
+		c.peakLive, c.peaked = live, c.clock.Now
+	}
+	switch {
+	case !c.clock.Warm():
+	case l.frozen > 0 && backlog <= c.clock.Mark(1):
+		for _, next := range l.list[:l.frozen] {
+			// A padded batch may have taken this one's requests too.
+			if w := next.waiting(); w.Len() > 0 && next.first >= 0 && !c.hasJustPassed(l, next) && !c.awaitsLines(next) {
+				next.accepted, next.due = w.Accepted(0), w.Due(0)
+				c.closeBatch(next, next.menu().Now(c.describe(next)))
+			}
+		}
+	default:
+		c.closeForTarget(l)
+	}
+}
+
+// wait is how long a pending batch's first request should take at most. One that has overflowed still wants its result at once.
+func (c *Batcher) wait(p pending) time.Duration {
+	if p.lane == queue.Overflow {
+		return c.clock.Target
+	}
+	return p.due.Sub(p.accepted)
+}
+
+// hasTime reports whether a batch is in no hurry yet: a live request that came now would be due sooner.
+func (c *Batcher) hasTime(p pending) bool {
+	return c.wait(p)-c.clock.Since(p.accepted) > c.clock.Target
+}
+
+// from is the first lane that a pending batch takes from. Live requests that may not pass a flood go along with it.
+func (c *Batcher) from(p pending) queue.Lane {
+	if p.lane == queue.Overflow && c.waiting[p.version.Queue.Lane(queue.Live)] > Filling {
+		return queue.Live
+	}
+	return p.lane
+}
+
+func (c *Batcher) describe(p pending) capacity.Queue {
+	w, spent := p.waiting(), c.clock.Since(p.accepted).Seconds()+c.closedBefore(p)
+	q := capacity.Queue{
+		Length: w.Len(), Flow: w.Flow(c.clock.Now), Filler: p.version.Queue.From(p.lane + 1), OnTime: p.lane == queue.Live && p.version.OnTime,
+		Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(), Remaining: c.wait(p).Seconds() - spent, Due: c.clock.Mark(clock.DueMark) - spent,
+	}
+	if from := c.from(p); from != p.lane {
+		q.Length += p.version.Queue.Lane(from).Len()
+	}
+	if p.lane == queue.Bulk {
+		q.Length, q.Flow, q.Due = w.Companions(c.clock.Deadline), 0, math.Inf(1)
+	}
+	if c.wait(p) <= c.clock.Target {
+		q.LatencyWeight = max(0, 1-c.Backlog(p.version).Total/c.clock.Mark(clock.GrowthMark))
+	}
+	return q
+}
+
+// A round is one pass over the lanes' first batches, the most urgent first.
+type round struct {
+	*Batcher
+	line
+	// holding says that a batch is being held back. No other overtakes it, except to keep the provers at work.
+	holding bool
+	// idle says that the cluster had nothing to do when the round began. The batches that then close together share a stack.
+	idle bool
+}
+
+// closeForTarget closes at most one batch of each lane, for the first two reasons. The overdue
+// batches wait for nothing but the provers and the seals.
+func (c *Batcher) closeForTarget(l line) {
+	r := round{Batcher: c, line: l, idle: c.work.Idle()}
+	c.awaited = false
+	for i, next := range l.list {
+		w := next.waiting()
+		if next.first != 0 || w.Len() == 0 {
+			continue
+		}
+		overdue := i < l.overdue && !c.hasJustPassed(l, next)
+		f, why := r.consider(next, overdue)
+		if f != nil {
+			if r.passesFlood(next) {
+				c.pacer.pass(c.clock.Now, c.clock.Target, c.overhead(next, f))
+			}
+			c.closeBatch(next, f)
+			continue
+		}
+		// Not even a full batch may overtake an overdue one that waits for its seal.
+		if c.waiting[w] = why; why == BusyStores && overdue {
+			return
+		}
+		r.holding = r.holding || why != Filling && why != Flooded && !c.hasTime(next)
+	}
+}
+
+func (l line) passesFlood(p pending) bool {
+	return p.lane == queue.Live && !l.flood.IsZero() && l.flood.Before(p.accepted)
+}
+
+// hasJustPassed reports whether a young batch is ahead of a flood. Closing it would not help the flood, since the next
+// would pass that too, at another fixed cost.
+func (c *Batcher) hasJustPassed(l line, p pending) bool {
+	return l.passesFlood(p) && c.clock.Since(p.accepted) < c.clock.Target
+}
+
+// consider returns the class in which a batch should close now, or else what it waits for.
+func (r *round) consider(p pending, overdue bool) (*capacity.Forecast, Reason) {
+	now, target, menu := r.clock.Now, r.clock.Target, p.menu()
+	waited, backlog := r.clock.Since(p.accepted), r.closedBefore(p)
+	if waited < min(max(clock.Duration(backlog/2), gather), busyGather) && p.lane != queue.Bulk {
+		return nil, Filling
+	}
+	q := r.describe(p)
+	// A bulk job's last lines count as a full batch once it is nearly due, or live batches could keep the pacer in debt for ever.
+	full := q.Length >= menu.Bulk.Rows || p.lane == queue.Bulk && p.waiting().JobDueBy(now.Add(r.clock.Deadline))
+	provers, stores := r.pacer.allows(now, target)
+	finishing := len(r.work.Sealing)+len(r.work.Storing) > 0
+	alone := q.Flow == 0 && (r.work.Idle() || r.idle && provers && stores) && !finishing
+	f, wait := menu.Choose(q)
+	if r.givesWay(p) && waited >= target && stores && r.hasIdleProver(p.version, f, false) {
+		return menu.Now(q), Filling
+	}
+	if q.Flow == 0 && p.lane != queue.Bulk && r.wait(p) > target && (!alone || r.expectsCompany(p)) {
+		wait = f.Patience(q) > 0 && !menu.Cheap(f, q.Length)
+	}
+	if p.lane == queue.Bulk {
+		wait = !full && !alone && waited.Seconds() < r.clock.Mark(restMark) && r.isThrifty(p)
+	}
+	// Work that waits takes headroom. Once there is much of it, a little more saving is not worth refusing any.
+	if p.lane == queue.Standard && r.Backlog(p.version).Total-backlog > target.Seconds() && menu.Cheap(menu.Now(q), q.Length) {
+		f, wait = menu.Now(q), false
+	}
+	switch {
+	case overdue && !stores && r.work.StoringBacklog() > backlog+f.Makespan+f.Storing:
+		// Closing a batch that would only wait for its seal adds the next one's seal to the backlog, for nothing.
+		return nil, BusyStores
+	case r.awaitsLines(p):
+		return nil, Filling
+	case overdue:
+		f, provers, stores = menu.Now(q), true, true
+	case wait:
+		return nil, Filling
+	case p.lane != queue.Live && p.due.Sub(now) > target && finishing && r.work.StoringBacklog() > backlog+f.Makespan:
+		return nil, BusyStores // where live batches would wait behind it
+	case full: // it would gain nothing by waiting
+		provers, stores = true, true
+	case r.passesFlood(p) && !r.pacer.allowsPassing(now, target) && !(waited >= r.wait(p) && r.hasIdleProver(p.version, f, false)):
+		return nil, Flooded
+	}
+	needed := provers && (!r.holding || full && p.lane != queue.Live) && backlog <= f.Drain
+	late := waited >= r.wait(p) || full && (p.lane == queue.Standard || p.lane == queue.Bulk && r.dispatcher.TakesPatient())
+	if alone || stores && (needed || late && r.hasIdleProver(p.version, f, provers || r.pacer.nearlyAllows(now, target))) {
+		return f, Filling
+	}
+	switch {
+	case backlog > f.Drain:
+		r.awaited = r.awaited || p.lane != queue.Bulk
+	case !stores:
+		return nil, BusyStores
+	case !provers:
+		return nil, FixedCosts
+	}
+	return nil, BusyProvers
+}
+
+// awaitsLines reports whether jobs' lines are on their way to a batch. Even an overdue one waits for them, or each small
+// job would have its own. But none waits long for a read that hangs.
+func (c *Batcher) awaitsLines(p pending) bool {
+	w, patience := p.waiting(), time.Second
+	if c.hasTime(p) {
+		patience = queue.SlowRead
+	}
+	return w.Len() < p.menu().Bulk.Rows && c.requests.Loading(w) && c.clock.Since(w.Fed()) < patience
+}
+
+// isThrifty reports whether a batch may take longer in order to cost less. Its lines then stay loaded for longer, and must not keep out others.
+func (c *Batcher) isThrifty(p pending) bool {
+	return p.lane >= queue.Standard && c.requests.Roomy(p.lane) && !c.requests.BulkDueBy(c.clock.Now.Add(c.clock.Deadline))
+}
+
+// givesWay reports whether a live batch is due later than the target only for the sake of busier versions. It still takes time that nothing else needs.
+func (c *Batcher) givesWay(p pending) bool {
+	return p.lane == queue.Live && p.waiting().Asked(0) <= c.clock.Target && c.wait(p) > c.clock.Target
+}
+
+// expectsCompany reports whether another live request should come while a batch waits, though they are too rare to be a flow.
+func (c *Batcher) expectsCompany(p pending) bool {
+	return p.lane == queue.Live && p.version.Queue.Rate(c.clock.Now, service.Live)*c.wait(p).Seconds() > 1
+}
+
+// giveNotice reports whether a version's batch may close now. Gateways admit requests into an open batch without
+// counting its fixed cost. Requests admitted just after it closed would open another batch, whose fixed cost
+// nobody had made room for. So if that cost is large and the cluster nearly full, the grants include it for a
+// while before the batch closes.
+func (c *Batcher) giveNotice(v *catalog.Version) bool {
+	if opening := v.Menu.Share(1); opening < c.clock.Mark(noticeMark) || c.Backlog(v).Total+opening+v.Menu.Steady.Tail < c.clock.Mark(clock.AdmitMark) {
+		return true
+	}
+	if !c.Closing(v) {
+		c.notice[v] = c.clock.Now
+	}
+	return c.clock.Since(c.notice[v]) >= busyGather
+}
+
+// Closing reports whether the gateways should be told that a version's open batch is about to close.
+func (c *Batcher) Closing(v *catalog.Version) bool { return c.clock.Since(c.notice[v]) < 2*busyGather }
+
+// hasIdleProver reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
+// that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
+func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
+	idle := func(prover *fleet.Prover) bool {
+		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*capacity.VerySlow >= v.Fastest
+		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(f.Memory)
+	}
+	return len(c.work.UnderWay()) == len(c.work.Batches) && slices.ContainsFunc(v.Eligible, idle)
+}
+
+// overhead is what a batch would take of the whole cluster's time beyond its requests' rows.
+func (c *Batcher) overhead(p pending, f *capacity.Forecast) overhead {
+	return overhead{f.Overhead(p.version.Queue.From(c.from(p))) * c.catalog.Fleet().Overlap(p.version.Team), f.Storing}
+}
+
+func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
+	v := p.version
+	// While a more urgent batch waits out its notice, this one must too. It may then need no batch of its own.
+	if (v.Queue.Len() < f.Rows || c.Closing(v)) && p.lane != queue.Bulk && !c.giveNotice(v) {
+		return
+	}
+	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
+	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
+		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing})
+	} else if p.lane == queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
+		c.pacer.charge(c.clock.Now, c.clock.Target, c.overhead(p, f))
+	}
+	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team), f.Storing))
+	if p.lane == queue.Live {
+		c.liveRows.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team)-c.overhead(p, f).provers)
+	}
+	c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && c.Load(queue.Lanes) >= thriftyLoad)
+	c.dispatcher.Dispatch()
+}
+
+// Doubt is how much longer than the backlog the closed batches may take. One that has outlasted its forecast shows that the
+// forecasts are short, before any measurement can. And in one that is larger than any that its version has had, a prover's first
+// task hashes a key and touches new memory, which can cost as much as a stall.
+func (c *Batcher) Doubt() (seconds float64) {
+	for _, b := range c.work.Batches {
+		seconds = max(seconds, min(b.Overrun(c.clock.Now).Seconds(), c.clock.Mark(clock.GrowthMark)/2))
+		if b.Trial() || b.Service == service.Bulk || b.Rows <= b.Version.Costs.Largest {
+			continue
+		}
+		for _, f := range b.Version.Forecasts {
+			if f.Class == b.Class {
+				seconds = max(seconds, f.Stall)
+			}
+		}
+	}
+	return seconds
+}

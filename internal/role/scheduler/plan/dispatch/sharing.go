@@ -1,0 +1,100 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
+)
+
+// The live tasks on one prover get equal shares of its cores, and the others are paused unless cores are left. So a live task
+// may start beside any that are not live, but none of those starts beside it.
+
+// A task is long if it should take longMark of the deadline.
+const longMark = 0.04
+
+// isLive reports whether a batch is due within the target latency. A flood's are not, and nor are those of a version that gives way,
+// until their own time has come.
+func (d *Dispatcher) isLive(b *workload.Batch) bool {
+	return !b.Trial() && b.Due.Sub(d.clock.Now) <= d.clock.Target
+}
+
+// finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
+// share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
+// spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
+func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
+	if t.Kind != shape.Stack && !(r.mixed && r.isLive(t.Batch)) {
+		return float64(len(c.Jobs())+1) * alone
+	}
+	seconds := alone
+	for _, job := range c.Jobs() {
+		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
+		delay := min(alone, max(expected-served, served-expected, expected/8))
+		if job.Yields && r.isLive(t.Batch) {
+			delay /= 4 // until it has paused
+		}
+		seconds += delay
+	}
+	return seconds
+}
+
+// extraForLive gives a live task one more slot on a prover that has other work than live.
+func (r *round) extraForLive(t *workload.Task, prover *fleet.Prover) int {
+	if r.mixed && r.isLive(t.Batch) && slices.ContainsFunc(prover.Jobs(), func(job *fleet.Job) bool { return !r.isLive(r.work.Attempts[job.ID].Batch) }) {
+		return 1
+	}
+	return 0
+}
+
+// wouldDelayOthers reports whether a task should wait, rather than share a prover that is already working. A
+// second task uses the cores that the first leaves idle, but that gain matters only once work is backed up. A long
+// task leaves few cores idle, and slowing it would also delay noticing a stall.
+func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
+	live, others := r.isLive(t.Batch), 0
+	for _, job := range prover.Jobs() {
+		switch a := r.work.Attempts[job.ID]; {
+		case job.Late || job.Repeat || live && !r.isLive(a.Batch):
+		case !live && r.isLive(a.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
+			others++
+		case t.Kind == shape.Slice && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
+			others++
+		}
+	}
+	return others > 0 && 2*others >= prover.AllottedSlots()
+}
+
+// SetLiveLoad takes the fraction of the cluster's time that live work has lately taken. A live task needs a slot, and memory,
+// which a paused one keeps. So while there is any, standard and bulk tasks that have time don't share cores with each other.
+func (d *Dispatcher) SetLiveLoad(load float64) {
+	if d.maxPatient = math.MaxInt; load < capacity.NoticeableLoad {
+		return
+	}
+	tasks := 0.0
+	for _, prover := range d.fleet.Live() {
+		tasks += 1 / prover.Crowding()
+	}
+	d.maxPatient = int(math.Round(tasks))
+}
+
+func (d *Dispatcher) hasTime(b *workload.Batch) bool {
+	return b.Patient() && b.Due.Sub(d.clock.Now) > d.clock.Target
+}
+
+// TakesPatient reports whether one more task that has time may start.
+func (d *Dispatcher) TakesPatient() bool { return d.sparePatient() > 0 }
+
+// sparePatient is how many more tasks that have time may start.
+func (d *Dispatcher) sparePatient() int {
+	spare := d.maxPatient
+	for _, prover := range d.fleet.Live() {
+		for _, job := range prover.Jobs() {
+			if !job.Late && !job.Repeat && d.hasTime(d.work.Attempts[job.ID].Batch) {
+				spare--
+			}
+		}
+	}
+	return spare
+}

@@ -1,0 +1,79 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
+)
+
+// A departing stack is one that the timetable has packed, and its assignment.
+type departing struct {
+	workload.Assignment
+	packed timetable.Stack
+}
+
+// leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
+func (d *Dispatcher) leaving() map[*workload.Batch]departing {
+	var joins []*workload.Task
+	for _, b := range d.work.UnderWay() {
+		if t := b.LastJoin(); d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) {
+			joins = append(joins, t)
+		}
+	}
+	if len(joins) == 0 {
+		return nil
+	}
+	// However quick stacks are, a live member that has had a quarter of its wait leaves with the next, for the sake of the median.
+	notice := max(clock.Duration(d.meter.Notice()), d.clock.Target*3/4)
+	members := make([]timetable.Member, len(joins))
+	for i, t := range joins {
+		members[i] = timetable.Member{
+			Units: t.Batch.Class.Units, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests), Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
+			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
+		}
+	}
+	stacks := map[*workload.Batch]departing{}
+	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), d.meter.LargestStack().Units) {
+		var tasks []*workload.Task
+		for _, i := range s.Members {
+			tasks = append(tasks, joins[i])
+		}
+		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), s}
+	}
+	return stacks
+}
+
+// nextMember is when one more batch should be ready for a stack, or zero if none is coming. An open batch
+// closes in time to wait for one headway.
+func (d *Dispatcher) nextMember() (next time.Time) {
+	notice := clock.Duration(d.meter.Notice()) + d.meter.Headway()
+	expect := func(t time.Time) {
+		if next.IsZero() || t.Before(next) {
+			next = t
+		}
+	}
+	for _, b := range d.work.UnderWay() {
+		if d.mayStart(b) && !b.Stuck() && !b.Ledger.Provable(b.LastJoin().Index) {
+			expect(d.clock.Now.Add(clock.Duration(b.Before + b.Left)))
+		}
+	}
+	for _, v := range d.catalog.Versions {
+		if v.Menu != nil && v.Queue.Len() > 0 {
+			expect(v.Queue.Due().Add(-notice))
+		}
+	}
+	return next
+}
+
+// startStack tells the timetable if the stack finds a prover.
+func (r *round) startStack(s departing) {
+	first := !s.Assigned()
+	if r.listCandidates(s.Task); !r.start(s.Assignment, false) {
+		r.noteWaiting(s.Task)
+	} else if first {
+		r.timetable.Left(r.clock.Now, s.packed, r.meter.Headway(), clock.Duration(r.meter.Finishing(s.Size, 0)/capacity.MaxStoringShare))
+	}
+}

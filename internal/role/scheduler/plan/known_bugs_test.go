@@ -1,0 +1,82 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+// Each test in this file shows a bug that is still open. When one is fixed, its test moves to its subject's file.
+
+// markIfKnown marks the worlds of make check-worlds that show an open bug. Every other world must pass.
+func markIfKnown(t *testing.T) {
+	switch t.Name() {
+	case "TestWorlds/31045":
+		knownbug.Expect(t, "C10")
+	case "TestWorldsWithClasses/31586", "TestWorldsWithClasses/31603", "TestWorldsWithClasses/31700":
+		knownbug.Expect(t, "K9")
+	}
+}
+
+// A fleet of under two cores refuses a little of a light load.
+func TestASmallWorldRefusesNoLightLoad(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	playWithClasses(t, 31586)
+}
+
+// These are the three seeds of the first thirty that still fail.
+func TestEveryFloodUnderAShortDeadlineRefusesNoLightTenant(t *testing.T) {
+	knownbug.Expect(t, "P8")
+	floodUnderAShortDeadline(t, 6, 7, 14)
+}
+
+// The world loses two of its three provers in half a minute. Thirty versions' fixed costs are too much for the last.
+func TestAWorldThatLosesNearlyAllItsCapacitySoonRecovers(t *testing.T) {
+	knownbug.Expect(t, "C10")
+	playWorld(t, 31045)
+}
+
+// With no job, the same prover refuses none of 200 requests a second.
+func TestTheLargestBulkJobHasNoLiveWorkRefused(t *testing.T) {
+	knownbug.Expect(t, "KN28")
+	s := newExchange(t, 0, 1, 4)
+	s.fillWithBulk(6 * time.Minute)
+	if s.trade(6*time.Minute, 150, 0); sum(s.refused) > 0 {
+		t.Error("live work was refused:", s)
+	}
+}
+
+// The provers have an eighth of a core between them, which is enough for the load. The scheduler has lost their
+// measurements, and takes new ones while their host is slower still.
+func TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart(t *testing.T) {
+	knownbug.Expect(t, "KN21")
+	const speed = 0.06
+	provers := crowd(4, 2)
+	host := provers[0].host
+	host.speed = speed
+	s := newCluster(t, 1, Config{Deadline: 40 * time.Second, Target: 5 * time.Second}, provers)
+	s.sealTime, s.sealers, s.wiring = 3*time.Second, make([]time.Time, 2), 0.12
+	s.elect()
+	s.mustPublish(smallModel(0).withKeys(0.3))
+	refusedAfterAMinute := func() float64 {
+		s.run(20, time.Minute)
+		s.reset()
+		s.run(20, 30*time.Second)
+		return sum(s.refused) / sum(s.offered)
+	}
+	usually := refusedAfterAMinute()
+	s.record, s.models[0].costs = capacity.Record{}, capacity.Costs{}
+	s.kill(provers...)
+	s.join(provers...)
+	s.elect()
+	for range 4 {
+		host.speed = speed / between(s.rand, 1, 40)
+		s.run(20, 10*time.Second)
+	}
+	host.speed = speed
+	if refused := refusedAfterAMinute(); refused > usually+0.01 {
+		t.Errorf("a minute later it refuses %.0f%% of its load, where it refused %.0f%%", 100*refused, 100*usually)
+	}
+}

@@ -1,0 +1,125 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
+)
+
+// Hear is a prover's heartbeat, and its first is how it joins. kept are the tasks that it has done, or is
+// doing, for an earlier scheduler. Hear reports false, and ignores the offer, while another process is
+// sending heartbeats under the same name.
+func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...duty.TaskID) bool {
+	p.clock.Advance(now)
+	switch p.fleet.Identify(now, name, offer) {
+	case fleet.Departed:
+		return true
+	case fleet.Duplicate:
+		return false
+	case fleet.Restarted:
+		p.lose(p.fleet.Prover(name), "it restarted")
+	}
+	if prover := p.fleet.Prover(name); prover == nil || !prover.Alive() || len(prover.Loaded) != len(offer.Loaded) {
+		p.catalog.Invalidate()
+	}
+	prover, joined := p.fleet.Hear(now, name, offer)
+	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
+	// only serve to hold them up.
+	early := p.clock.Since(p.clock.Started) < fleet.Silence
+	if early {
+		p.work.AddKept(prover, kept)
+	}
+	// Any number of one replica's names can be there early. So that counts only if no scheduler has said whom it knew.
+	if joined && (slices.Contains(p.known, name) || early && len(p.known) == 0) {
+		prover.SetKnown()
+	}
+	if len(p.fleet.Live()) == p.expected {
+		p.clock.EndWarmup()
+	}
+	if joined {
+		p.out.Wake(name)
+		p.out.Emit(command.Incident{Prover: name, What: command.Joined})
+	}
+	return true
+}
+
+// Leave says that a prover is stopping, and which session that ends, unless it is 0.
+func (p *Planner) Leave(now time.Time, name string, session uint64) {
+	p.clock.Advance(now)
+	if prover := p.fleet.EndSession(name, session); prover != nil {
+		p.lose(prover, "it stopped")
+		p.dispatcher.Dispatch()
+	}
+}
+
+func (p *Planner) lose(prover *fleet.Prover, why string) {
+	p.judge.Lost(prover)
+	p.fleet.Remove(prover)
+	p.catalog.ForgetProver(prover)
+	p.out.Emit(command.Incident{Prover: prover.Name, What: command.Left, Detail: why})
+}
+
+// forgetReplicas drops all that is kept of the replicas that are long gone, since their names have no bound. It
+// spares any that a batch's ledger may name.
+func (p *Planner) forgetReplicas() {
+	before := p.clock.Now.Add(-fleet.ForgetAfter)
+	for _, b := range p.work.Batches {
+		if b.Began().Before(before) {
+			before = b.Began()
+		}
+	}
+	for _, name := range p.fleet.ForgetReplicas(before.Add(-fleet.Silence)) {
+		p.meter.Forget(name)
+		p.out.Forget(name)
+	}
+}
+
+// Deliver says that an attempt's answer has come. It returns nil for all but the attempt's first answer. Otherwise
+// the driver must check the answer, or only read it if it is trusted, and call Conclude.
+func (p *Planner) Deliver(now time.Time, name string, id uint64) (_ *command.Attempt, trusted bool) {
+	p.clock.Advance(now)
+	a := p.work.Awaited(name, id)
+	if a == nil {
+		return nil, false
+	}
+	p.work.Deliver(a)
+	p.dispatcher.Dispatch()
+	return a.Order, p.judge.Trusts(a)
+}
+
+// Conclude ends a delivered attempt. A task's first good answer wins.
+func (p *Planner) Conclude(now time.Time, a *command.Attempt, result command.Result) {
+	p.clock.Advance(now)
+	if p.judge.Conclude(a, result) {
+		p.dispatcher.Dispatch()
+	}
+}
+
+// Refereed answers the command Referee with the chunk's true answer.
+func (p *Planner) Refereed(now time.Time, c command.Referee, truth *dispute.Answer) {
+	p.clock.Advance(now)
+	if b := p.work.InFlight(c.Batch); b != nil {
+		p.judge.Refereed(b, c.Chunk, truth)
+		p.dispatcher.Dispatch()
+	}
+}
+
+// Arbitrated answers the command Arbitrate.
+func (p *Planner) Arbitrated(now time.Time, c command.Arbitrate, v dispute.Verdict) {
+	p.clock.Advance(now)
+	p.judge.Arbitrated(c, v)
+	p.dispatcher.Dispatch()
+}
+
+// Checked answers the command Check. The proof has verified if why is empty.
+func (p *Planner) Checked(now time.Time, c command.Check, why string) {
+	p.clock.Advance(now)
+	if b := p.work.InFlight(c.Batch); b != nil {
+		p.judge.Checked(b, c, why)
+		p.dispatcher.Dispatch()
+	}
+}

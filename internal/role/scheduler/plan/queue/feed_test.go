@@ -1,0 +1,56 @@
+package queue
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
+
+func TestACancellationDoesNotWaitForTheLinesThatHaveStarted(t *testing.T) {
+	for _, started := range []bool{false, true} {
+		j := &OpenJob{Job: Job{Class: service.Bulk, Unloaded: 1, Cancelled: true}, Lane: Bulk, queue: new(Queue), loaded: budgets[forFailing].bytes / MinRequestBytes, failing: true}
+		for range j.loaded {
+			if j.lines = append(j.lines, new(request)); started {
+				j.lines[len(j.lines)-1].group = new(Group)
+			}
+		}
+		table := Table{jobs: jobs{list: []*OpenJob{j}}}
+		if feeds := table.Feeds(time.Time{}, nil); (len(feeds) == 1) != started {
+			t.Errorf("with its loaded lines started (%t), the feeds are %v", started, feeds)
+		}
+	}
+}
+
+func TestAJobThatBecomesUrgentTakesItsLoadedLinesAhead(t *testing.T) {
+	table, now := NewTable(), time.Unix(1_700_000_000, 0)
+	for i, name := range []string{"soon", "night", "soon"} {
+		table.SetJob(Job{Key: Key{ID: name}, Class: service.Bulk, Due: now})
+		table.Add(now, Request{Key: Key{ID: strconv.Itoa(i)}, Job: name, Class: service.Bulk}, 0)
+	}
+	q := table.Queue([32]byte{})
+	closed := q.Take(Bulk, Bulk, 1)
+	table.SetUrgent(func(j *OpenJob) bool { return j.Key.ID == "soon" })
+	if next := q.Take(Bulk, Bulk, 1); !closed.Due.Before(never) || next.Keys[0].ID != "2" {
+		t.Errorf("its batch is due at %v, and line %s is next", closed.Due, next.Keys[0].ID)
+	}
+}
+
+// The lines have wide outputs, so each job's one piece counts for more than a whole budget.
+func TestAnUrgentJobIsLoadedBesideThoseThatAreDueLater(t *testing.T) {
+	for due, want := range map[time.Duration]int{time.Minute: 1, 2 * time.Hour: 0} {
+		table, now := NewTable(), time.Unix(1_700_000_000, 0)
+		q := table.Queue([32]byte{})
+		q.SetPrice(0, 1<<20)
+		table.SetJob(Job{Key: Key{ID: "wide"}, Class: service.Bulk, Due: now.Add(time.Hour)})
+		for i := range 200 {
+			table.Add(now, Request{Key: Key{ID: strconv.Itoa(i)}, Job: "wide", Class: service.Bulk}, 0)
+		}
+		table.SetJob(Job{Key: Key{ID: "small"}, Class: service.Bulk, Due: now.Add(due), Unloaded: 10})
+		table.SetUrgent(func(*OpenJob) bool { return true })
+		if feeds := table.Feeds(now, map[*Queue]int{q: 256}); len(feeds) != want {
+			t.Errorf("for a job that is due in %v, the feeds are %v", due, feeds)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package queue
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
+
+// A Job is requests that were accepted together, and are loaded a few at a time.
+type Job struct {
+	Key           Key
+	Model         [32]byte
+	Class         service.Class
+	Accepted, Due time.Time
+	Expires       time.Duration
+	// Unloaded counts its lines that have no outcome, and have not been added to the table.
+	Unloaded int
+	// InputBytes is the size of a line as it is stored.
+	InputBytes int
+	// Cancelled says to fail the lines that are in no batch.
+	Cancelled bool
+}
+
+// An OpenJob is a job that has lines with no outcome.
+type OpenJob struct {
+	Job
+	// Lane and Place are those of its lines. A bulk job has no place: each of its lines gets one as it is loaded.
+	Lane  Lane
+	Place time.Time
+	// Pressing says that it is a bulk job which can wait no longer for its version to be loaded.
+	Pressing bool
+	// Guarded says that light live work may be refused for its sake. A small bulk job needs only the gaps between
+	// live batches, unless those are backed up.
+	Guarded bool
+
+	queue  *Queue
+	lines  []*request // the loaded ones, and some that are gone
+	loaded int
+	// reserved is until when it keeps the room that it was admitted to. It is zero once the stores have told of it.
+	reserved time.Time
+	// failing says that its lines are loaded only to fail, and urgent that it can't wait for its tenant's turn.
+	failing, urgent bool
+	// ahead is the bytes of its loaded lines, and those of the urgent jobs that are due before it.
+	ahead int
+	// read is nil unless some of its lines are being loaded. stuck says that the last read, which began at lastRead, loaded none.
+	read     *read
+	lastRead time.Time
+	stuck    bool
+	// unreadable says that its reads have long failed, since stuckSince. Its unloaded lines then count only against new bulk jobs.
+	unreadable bool
+	stuckSince time.Time
+}
+
+// Left counts the job's lines that are yet to be proved, and can be.
+func (j *OpenJob) Left() (unloaded, loaded int) {
+	switch {
+	case j.failing:
+		return 0, 0
+	case j.unreadable:
+		return 0, j.loaded
+	}
+	return j.Unloaded, j.loaded
+}
+
+// Awaited counts the lines that Left omits because they can't be read, if they could still be on time.
+func (j *OpenJob) Awaited(now time.Time) int {
+	if j.unreadable && !j.failing && now.Before(j.Due) {
+		return j.Unloaded
+	}
+	return 0
+}
+
+// Press sets Pressing, for good.
+func (j *OpenJob) Press() { j.Pressing = true }
+
+// Guard sets Guarded, for good.
+func (j *OpenJob) Guard() { j.Guarded = true }
+
+// started counts the job's lines that are in batches.
+func (j *OpenJob) started() (lines int) {
+	for _, r := range j.lines {
+		if r.group != nil && !r.gone {
+			lines++
+		}
+	}
+	return lines
+}
+
+type jobs struct {
+	list     []*OpenJob // by due time
+	byKey    map[Key]*OpenJob
+	unloaded int
+	supply   supply
+	// served is the seconds of bulk work that each tenant with a bulk job has had loaded (see Table.Feeds).
+	// A tenant that joins them starts from turn, which is that of the last to be chosen.
+	served map[string]float64
+	turn   float64
+}
+
+// Jobs lists the open jobs by due time. The caller must not change or keep the list.
+func (t *Table) Jobs() []*OpenJob { return t.jobs.list }
+
+// BulkDueBy reports whether any bulk job is due by the given time.
+func (t *Table) BulkDueBy(by time.Time) bool {
+	i := slices.IndexFunc(t.jobs.list, func(j *OpenJob) bool { return j.Lane == Bulk && !j.unreadable })
+	return i >= 0 && !t.jobs.list[i].Due.After(by)
+}
+
+// SetJob adds a job, or takes the news of it.
+func (t *Table) SetJob(job Job) {
+	t.Release(job.Key)
+	j := t.jobs.byKey[job.Key]
+	if j == nil {
+		j = &OpenJob{Job: job, Lane: Bulk, queue: t.Queue(job.Model)}
+		if j.Unloaded = 0; job.Class != service.Bulk {
+			j.Lane, j.Place = t.shares.place(job.Key.Tenant, job.Class, j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
+		} else if _, ok := t.jobs.served[job.Key.Tenant]; !ok {
+			t.jobs.served[job.Key.Tenant] = t.jobs.turn
+		}
+		i := sort.Search(len(t.jobs.list), func(i int) bool { return t.jobs.list[i].Due.After(job.Due) })
+		t.jobs.list, t.jobs.byKey[job.Key] = slices.Insert(t.jobs.list, i, j), j
+		t.nextExpiry = min(t.nextExpiry, j.Expires)
+	}
+	t.jobs.addUnloaded(j, job.Unloaded-j.Unloaded)
+	j.Cancelled, j.failing = job.Cancelled, j.failing || job.Cancelled
+}
+
+func (s *jobs) addUnloaded(j *OpenJob, lines int) {
+	if j.unreadable {
+		j.queue.unreadable += lines
+	} else {
+		j.queue.hold(j.Key.Tenant, j.Class, lines)
+	}
+	j.Unloaded, s.unloaded = j.Unloaded+lines, s.unloaded+lines
+}
+
+func (s *jobs) setUnreadable(j *OpenJob, unreadable bool) {
+	lines := j.Unloaded
+	s.addUnloaded(j, -lines)
+	j.unreadable = unreadable
+	s.addUnloaded(j, lines)
+}
+
+// Reserve counts a job that has been admitted as open, until the given time or until SetJob tells of it.
+func (t *Table) Reserve(job Job, until time.Time) {
+	if t.jobs.byKey[job.Key] == nil {
+		t.SetJob(job)
+		t.jobs.byKey[job.Key].reserved = until
+	}
+}
+
+// Release undoes Reserve.
+func (t *Table) Release(key Key) {
+	if j := t.jobs.byKey[key]; j != nil && !j.reserved.IsZero() {
+		t.jobs.drop(func(other *OpenJob) bool { return other == j })
+	}
+}
+
+// ForgetJobs drops the jobs that have ended, and those that were admitted and never recorded.
+func (t *Table) ForgetJobs(now time.Time) {
+	t.jobs.drop(func(j *OpenJob) bool {
+		return j.Unloaded+j.loaded == 0 && j.read == nil || !j.reserved.IsZero() && now.After(j.reserved)
+	})
+}
+
+func (s *jobs) drop(ended func(*OpenJob) bool) {
+	served := map[string]float64{}
+	s.list = slices.DeleteFunc(s.list, func(j *OpenJob) bool {
+		if !ended(j) {
+			if j.Lane == Bulk {
+				served[j.Key.Tenant] = s.served[j.Key.Tenant]
+			}
+			return false
+		}
+		s.addUnloaded(j, -j.Unloaded)
+		delete(s.byKey, j.Key)
+		return true
+	})
+	s.served = served
+}

@@ -1,0 +1,109 @@
+package queue
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
+
+// Only so much live work can be on time at once, and the tenants share that budget by max-min fairness. Whatever a tenant
+// sends beyond its share could not be on time without making another's late. It overflows, and is due later.
+
+// Waits say when requests are due.
+type Waits struct {
+	// Budget is the seconds of live work that the tenants share.
+	Budget float64
+	// Longest is the wait at the end of the line, and the most that a live request has. When it falls, work does
+	// not pass that which joined before it, unless it would then wait for more than Most.
+	Longest, Most time.Duration
+}
+
+// never is the due time of the first bulk line. It is after every live and standard request's.
+var never = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A holding is some open live requests, and the seconds of their work.
+type holding struct {
+	requests int
+	work     float64
+}
+
+func (h holding) plus(n int, price float64) holding {
+	if h.requests+n == 0 {
+		return holding{} // with no rounding errors
+	}
+	return holding{h.requests + n, h.work + float64(n)*price}
+}
+
+type shares struct {
+	waits   Waits
+	tenants map[string]holding
+	// level is the most that one tenant may hold.
+	level float64
+	// overflowed counts the open requests that did. end is the latest due time that has been given to work at the end of the line.
+	overflowed int
+	end        time.Time
+}
+
+func (s *shares) count(r *request, n int) {
+	if r.Class != service.Live {
+		return
+	}
+	if r.lane == Overflow {
+		s.overflowed += n
+	}
+	if h := s.tenants[r.Key.Tenant].plus(n, r.price); h.requests > 0 {
+		s.tenants[r.Key.Tenant] = h
+	} else {
+		delete(s.tenants, r.Key.Tenant)
+	}
+}
+
+// Share divides the budget by what the tenants hold now. It binds the requests that are added from now on.
+func (t *Table) Share(waits Waits) {
+	held := make([]float64, 0, len(t.shares.tenants))
+	for _, h := range t.shares.tenants {
+		held = append(held, h.work)
+	}
+	slices.Sort(held)
+	left := waits.Budget
+	for len(held) > 1 && held[0]*float64(len(held)) <= left {
+		left, held = left-held[0], held[1:]
+	}
+	t.shares.waits, t.shares.level = waits, left/float64(max(1, len(held)))
+	// Two lanes need two batches, which is a waste if neither can pass the other. But a flood must not pass itself.
+	if waits.Longest.Seconds() <= 2*waits.Budget && t.shares.overflowed == 0 {
+		t.shares.level = math.Inf(1)
+	}
+}
+
+// Longest is that of the last Waits.
+func (t *Table) Longest() time.Duration { return t.shares.waits.Longest }
+
+// Overflowing lists the tenants that are over their share.
+func (t *Table) Overflowing() map[string]bool {
+	over := map[string]bool{}
+	for tenant, h := range t.shares.tenants {
+		if h.work > t.shares.level {
+			over[tenant] = true
+		}
+	}
+	return over
+}
+
+// place returns the lane and the due time of some live or standard work, which asks to be due at the given time.
+func (s *shares) place(tenant string, class service.Class, work float64, accepted, due time.Time) (Lane, time.Time) {
+	end := accepted.Add(max(s.waits.Longest, min(s.end.Sub(accepted), s.waits.Most)))
+	switch {
+	case class != service.Live:
+		s.end = end
+		return Standard, end
+	case s.tenants[tenant].work+work > s.level:
+		s.end = end
+		return Overflow, end
+	}
+	return Live, accepted.Add(min(due.Sub(accepted), s.waits.Longest))
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

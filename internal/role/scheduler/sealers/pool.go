@@ -1,0 +1,178 @@
+// Package sealers gives a scheduler's tasks to the sealers.
+//
+// It promises that a task is tried until one attempt succeeds or its context ends, that a sealer which stalls, dies or is
+// slow delays it only a little if there is another, and that the most urgent task gets the next free slot.
+// It knows nothing of what the tasks are, and may import cluster and proverapi.
+package sealers
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+)
+
+const (
+	// firstGuess is what a task is taken to need until one has been timed.
+	firstGuess = 2 * time.Second
+	// A sealer's timing is forgotten after forgetAfter, so that one which was slow is tried again.
+	forgetAfter = time.Minute
+)
+
+// A Pool is the sealers that a scheduler hears, for one kind of task. The zero value is empty. It is safe for concurrent use.
+type Pool struct {
+	mu      sync.Mutex
+	sealers map[string]*sealer
+	waiting []*waiter // the most urgent first
+}
+
+type sealer struct {
+	cluster.Peer
+	slots, running int
+	heard          time.Time
+	// took is its usual time for a task, as of timed.
+	took  time.Duration
+	timed time.Time
+}
+
+// A waiter is an attempt that has no slot yet.
+type waiter struct {
+	since time.Time
+	// It gets no slot of busy, which is at the same task, nor one of failed while another sealer is live.
+	busy, failed *sealer
+	got          chan *sealer
+}
+
+// Hear takes a sealer's offer.
+func (p *Pool) Hear(peer cluster.Peer, slots int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sealers == nil {
+		p.sealers = map[string]*sealer{}
+	}
+	if s := p.sealers[peer.Name]; s == nil || s.Peer != peer {
+		p.sealers[peer.Name] = &sealer{Peer: peer}
+	}
+	s := p.sealers[peer.Name]
+	s.slots, s.heard = slots, time.Now()
+	p.deal()
+}
+
+// live lists the sealers that take work, by name.
+func (p *Pool) live() (live []*sealer) {
+	for _, name := range slices.Sorted(maps.Keys(p.sealers)) {
+		if s := p.sealers[name]; s.slots > 0 && time.Since(s.heard) < proverapi.GreetingLasts {
+			live = append(live, s)
+		}
+	}
+	return live
+}
+
+// Live lists the sealers that take work.
+func (p *Pool) Live() (peers []cluster.Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.live() {
+		peers = append(peers, s.Peer)
+	}
+	return peers
+}
+
+// Slots is how many tasks the live sealers do at once. A slow sealer's count for less.
+func (p *Pool) Slots() (slots float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	best := p.usual()
+	for _, s := range p.live() {
+		slots += float64(s.slots) * min(1, float64(best)/float64(s.expected(best)))
+	}
+	return slots
+}
+
+// usual is the time that the fastest live sealer takes.
+func (p *Pool) usual() (best time.Duration) {
+	for _, s := range p.live() {
+		if s.took > 0 && (best == 0 || s.took < best) {
+			best = s.took
+		}
+	}
+	return cmp.Or(best, firstGuess)
+}
+
+// expected takes a sealer that has not been timed lately to be as fast as the best.
+func (s *sealer) expected(best time.Duration) time.Duration {
+	if s.took == 0 || time.Since(s.timed) > forgetAfter {
+		return best
+	}
+	return s.took
+}
+
+// deal gives free slots to the waiters, each that of the sealer which should be done first.
+func (p *Pool) deal() {
+	live, best := p.live(), p.usual()
+	wait := func(s *sealer) time.Duration { return time.Duration(s.running+1) * s.expected(best) }
+	p.waiting = slices.DeleteFunc(p.waiting, func(w *waiter) bool {
+		var chosen *sealer
+		for _, s := range live {
+			if s.running < s.slots && s != w.busy && (s != w.failed || len(live) == 1) && (chosen == nil || wait(s) < wait(chosen)) {
+				chosen = s
+			}
+		}
+		if chosen != nil {
+			chosen.running++
+			w.got <- chosen
+		}
+		return chosen != nil
+	})
+}
+
+// ask queues an attempt. The caller must receive from its channel and then release that sealer, or else withdraw it.
+func (p *Pool) ask(since time.Time, busy, failed *sealer) *waiter {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w := &waiter{since, busy, failed, make(chan *sealer, 1)}
+	i := len(p.waiting)
+	for i > 0 && p.waiting[i-1].since.After(since) {
+		i--
+	}
+	p.waiting = slices.Insert(p.waiting, i, w)
+	p.deal()
+	return w
+}
+
+func (p *Pool) withdraw(w *waiter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = slices.DeleteFunc(p.waiting, func(other *waiter) bool { return other == w })
+	select {
+	case s := <-w.got:
+		s.running--
+		p.deal()
+	default:
+	}
+}
+
+// release frees a slot that was held for so long. An attempt that did not succeed can show only that its sealer is slow.
+func (p *Pool) release(s *sealer, took time.Duration, succeeded bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.running--
+	switch fresh := s.took == 0 || time.Since(s.timed) > forgetAfter; {
+	case succeeded && !fresh:
+		s.took, s.timed = s.took+(took-s.took)/4, time.Now()
+	case succeeded || took > s.expected(p.usual()):
+		s.took, s.timed = max(took, time.Millisecond), time.Now()
+	}
+	p.deal()
+}
+
+// patience is how long an attempt may take before it gets a copy.
+func (p *Pool) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return lateFactor*p.usual() + lateSlack
+}

@@ -1,0 +1,137 @@
+package sealers
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+)
+
+// These tests run in simulated time.
+
+const fails, hangs = -1, 1000 * time.Hour
+
+// A rig is a pool whose sealers take given times.
+type rig struct {
+	Pool
+	t     *testing.T
+	takes sync.Map // by name; a sealer that is not there sends no offers
+}
+
+func test(t *testing.T, slots int, takes map[string]time.Duration, f func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t}
+		for name, d := range takes {
+			r.takes.Store(name, d)
+		}
+		go func() {
+			for ok := true; ok; ok = process.Sleep(t.Context(), proverapi.GreetEvery) {
+				for name := range r.takes.Range {
+					r.Hear(cluster.Peer{Name: name.(string)}, slots)
+				}
+			}
+		}()
+		synctest.Wait()
+		f(r)
+	})
+}
+
+func (r *rig) attempt(ctx context.Context, to cluster.Peer) (string, error) {
+	d, there := r.takes.Load(to.Name)
+	if !there || d.(time.Duration) == fails || !process.Sleep(ctx, d.(time.Duration)) {
+		return "", errors.New("no seal")
+	}
+	return to.Name, nil
+}
+
+// expect does so many tasks at once, and checks that the last is done within a time.
+func (r *rig) expect(tasks int, within time.Duration) {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.t.Context(), within)
+	defer cancel()
+	var all sync.WaitGroup
+	for range tasks {
+		all.Go(func() {
+			if _, _, err := Do(ctx, &r.Pool, time.Now(), r.attempt); err != nil {
+				r.t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	synctest.Wait()
+	for _, s := range r.sealers {
+		if s.running != 0 || len(r.waiting) > 0 {
+			r.t.Errorf("%s still has %d slots taken, and %d attempts wait", s.Name, s.running, len(r.waiting))
+		}
+	}
+}
+
+func TestAllSlotsWorkAtOnce(t *testing.T) {
+	test(t, 4, map[string]time.Duration{"a": time.Second, "b": time.Second}, func(r *rig) { r.expect(16, 2100*time.Millisecond) })
+}
+
+func TestASealerThatFailsOrStallsCostsLittle(t *testing.T) {
+	for fault, within := range map[time.Duration]time.Duration{fails: 1100 * time.Millisecond, hangs: 3300 * time.Millisecond} {
+		test(t, 1, map[string]time.Duration{"a": time.Second, "b": time.Second}, func(r *rig) {
+			r.expect(2, 1100*time.Millisecond)
+			r.takes.Store("a", fault)
+			r.expect(1, within)
+		})
+	}
+}
+
+// A starved sealer has a twentieth of its time.
+func TestASlowSealerIsPassedOverUntilItHasRecovered(t *testing.T) {
+	test(t, 1, map[string]time.Duration{"a": 20 * time.Second, "b": time.Second}, func(r *rig) {
+		r.expect(1, 6*time.Second)
+		for range 20 {
+			r.expect(1, 1100*time.Millisecond)
+		}
+		if slots := r.Slots(); slots > 1.5 {
+			t.Errorf("they count for %.2f slots", slots)
+		}
+		r.takes.Store("a", time.Second)
+		if time.Sleep(forgetAfter); r.Slots() != 2 {
+			t.Errorf("they count for %.2f slots after its recovery", r.Slots())
+		}
+	})
+}
+
+func TestTheOnlySealerIsTriedAgainAndMayBeVerySlow(t *testing.T) {
+	for _, fault := range []time.Duration{fails, hangs} {
+		test(t, 1, map[string]time.Duration{"a": fault}, func(r *rig) {
+			time.AfterFunc(10*time.Second, func() { r.takes.Store("a", time.Second) })
+			r.expect(1, firstLimit+2*time.Second)
+		})
+	}
+	test(t, 1, map[string]time.Duration{"a": 100 * time.Second}, func(r *rig) { r.expect(1, 200*time.Second) })
+}
+
+func TestTasksWaitForASealerAndTheOldestGoesFirst(t *testing.T) {
+	test(t, 1, nil, func(r *rig) {
+		var all sync.WaitGroup
+		done := make(chan int, 3)
+		for _, age := range []int{1, 3, 2} {
+			all.Go(func() {
+				Do(r.t.Context(), &r.Pool, time.Now().Add(-time.Duration(age)*time.Hour), r.attempt)
+				done <- age
+			})
+		}
+		time.Sleep(time.Minute)
+		r.takes.Store("a", time.Second)
+		if all.Wait(); !slices.Equal([]int{<-done, <-done, <-done}, []int{3, 2, 1}) {
+			t.Error("they were done in another order")
+		}
+		r.takes.Delete("a")
+		if time.Sleep(proverapi.GreetingLasts); len(r.Live()) > 0 || r.Slots() > 0 {
+			t.Error("a silent sealer still counts")
+		}
+	})
+}

@@ -1,0 +1,419 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/remote"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A tenure is what all the parts of a term share.
+type tenure struct {
+	*Candidate
+	ctx    context.Context
+	resign context.CancelCauseFunc
+	// logLimiter keeps provers from filling the log.
+	logLimiter *rate.Limiter
+}
+
+// agreedTime ends the term if the wall clock is wrong. The caller must then do nothing.
+func (t *tenure) agreedTime() (_ time.Time, ok bool) {
+	agreed, err := t.Clock.Now(t.ctx)
+	if err != nil {
+		t.resign(err)
+	}
+	return agreed, err == nil
+}
+
+// A term is the time from a scheduler's election until it is deposed or resigns. It starts from nothing
+// but the stores' records, and nothing of it outlasts its context but its measurements and the served time.
+//
+// Events reach the planner one at a time, through step. Whatever takes longer
+// than a map lookup, such as verifying or calling the stores, happens outside. The term itself carries out the planner's
+// commands and answers calls. Each other job has a part: the gate, the library, the measurements, the referee, the feeder and the recorder.
+type term struct {
+	*tenure
+	number int64
+	// office ends when another may be elected. The term then begins nothing, and lasts only for what it is finishing.
+	office    context.Context
+	finishing sync.WaitGroup
+	// served and halted are as the planner says, for the renewals of the leader's record, which must not wait for the lock.
+	served *atomic.Int64
+	halted atomic.Bool
+	mux    *http.ServeMux
+	// verifying holds a token for each check in progress.
+	verifying chan struct{}
+	// admitting lets one job at a time wait for the lock, since its admission goes through all the open ones.
+	admitting sync.Mutex
+
+	gate         *gate
+	library      *library
+	measurements *measurements
+	referee      *referee
+	recorder     *recorder
+	feeder       *feeder
+
+	mu       sync.Mutex
+	planner  *plan.Planner
+	requests map[queue.Key]*store.Request
+	names    names
+	gateways map[string]time.Time // when each last asked for grants
+	// The planner knows of every request that was accepted before followed.
+	followed time.Time
+	// answered is when the stores last said so.
+	answered time.Time
+}
+
+func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int64) *term {
+	ctx, resign := context.WithCancelCause(ctx)
+	shared := &tenure{Candidate: c, ctx: ctx, resign: resign, logLimiter: rate.NewLimiter(20, 500)}
+	t := &term{
+		tenure: shared, number: number, served: served, mux: http.NewServeMux(), verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
+		measurements: &measurements{tenure: shared}, recorder: &recorder{tenure: shared, wide: semaphore.NewWeighted(shape.MaxStackBytes)},
+		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{},
+	}
+	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), t.resultWanted)
+	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}}
+	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}}
+	t.referee = &referee{tenure: shared, step: t.step, inFlight: t.inFlight, turn: make(chan struct{}, 1)}
+	proverapi.TermCall.Handle(t.mux, func(context.Context, pki.Identity, *proverapi.None) (*int64, error) { return &number, nil })
+	remote.GrantCall.Handle(t.mux, t.grant)
+	remote.JobCall.Handle(t.mux, t.admitJob)
+	remote.ReleaseCall.Handle(t.mux, t.releaseJob)
+	remote.RoomCall.Handle(t.mux, t.room)
+	remote.TrialCall.Handle(t.mux, t.trial)
+	remote.SnapshotCall.Handle(t.mux, t.snapshot)
+	proverapi.PollCall.Handle(t.mux, t.poll)
+	proverapi.InputCall.Handle(t.mux, t.input)
+	proverapi.ClaimsCall.Handle(t.mux, t.claims)
+	proverapi.FileCall.Handle(t.mux, t.library.file)
+	proverapi.MemoCall.Handle(t.mux, t.library.takeMemo)
+	proverapi.ResultCall.Handle(t.mux, t.result)
+	return t
+}
+
+func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(t.office, cancel)()
+	if r = r.WithContext(ctx); rpc.Caller(r).Role == cluster.Prover {
+		t.gate.ServeHTTP(w, r)
+	} else {
+		t.mux.ServeHTTP(w, r)
+	}
+}
+
+// run returns why the term ended.
+func (t *term) run() error {
+	tookOver := t.watch("taking over", takeOverLimit)
+	defer tookOver()
+	t.Log.Info("elected scheduler", "term", t.number)
+	defer t.metrics.standDown()
+	defer t.serving.Store(nil)
+	var ticking sync.WaitGroup
+	defer ticking.Wait()
+	tally := tally{patience: tallyPatience}
+	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
+		following, listAgain := context.WithCancel(t.ctx)
+		err := t.Store.Follow(following, func(change store.Change) {
+			if t.planner == nil {
+				if t.takeOver(change) {
+					t.serving.Store(t)
+					ticking.Go(t.tick)
+					go t.recorder.watchBucket(t.step)
+					tookOver()
+				}
+				return
+			}
+			t.step(func(p *plan.Planner, now time.Time) {
+				t.apply(p, now, change)
+				if lone := len(t.requests) - t.feeder.lines; tally.diverged(now, lone, change.Open) {
+					t.Log.Error("lost count of the open requests, and will list them again", "known", lone, "stored", change.Open)
+					t.metrics.relistings.Inc()
+					listAgain()
+				}
+			})
+		})
+		if following.Err() == nil {
+			t.resign(fmt.Errorf("%w: it can't follow the open requests: %v", errStuck, err))
+		}
+		listAgain()
+	}
+	return context.Cause(t.ctx)
+}
+
+// recoveryTime is how long a new term waits for the recorded batches' manifests. A batch whose manifest has not come by
+// then is dropped, and its requests wait for a new one, so one version's trouble stops no other.
+const recoveryTime = 10 * time.Second
+
+// takeOver rebuilds the planner from the first listing of what is open.
+func (t *term) takeOver(change store.Change) bool {
+	// The recorded batches' versions are needed at once. The planner starts only
+	// then, since it counts the provers' time to find it from its start.
+	known := map[shape.Digest]*version{}
+	ctx, cancel := context.WithTimeout(t.ctx, recoveryTime)
+	defer cancel()
+	var reading sync.WaitGroup
+	for _, record := range change.Batches {
+		if known[record.Model] == nil {
+			v := newVersion(record.Model)
+			known[record.Model] = v
+			reading.Go(func() { t.library.read(ctx, v) })
+		}
+	}
+	feedRecorded := t.feeder.readRecorded(ctx, change, &reading)
+	reading.Wait()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	var record capacity.Record
+	t.measurements.load(fleetKey, speedsName, &record)
+	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
+	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
+	t.planner = plan.New(time.Now(), config, record)
+	t.step(func(p *plan.Planner, now time.Time) {
+		for _, v := range known {
+			t.library.describe(p, now, v)
+		}
+		t.apply(p, now, change)
+		feedRecorded(p, now)
+		recovered := 0
+		for _, record := range change.Batches {
+			keys := make([]queue.Key, len(record.Members))
+			for i, key := range record.Members {
+				keys[i] = planKey(key)
+			}
+			recorded := command.Batch{ID: record.ID, Model: record.Model, Rows: record.Rows, Slices: record.Slices, Members: keys}
+			if b := p.Recover(now, recorded); b != nil {
+				t.newBatch(b, record.Seed)
+				recovered++
+			} else {
+				go t.Store.DropBatch(t.ctx, record.ID)
+			}
+		}
+		t.Log.Info("took over", "requests", len(t.requests), "batches", recovered)
+	})
+	go t.preload()
+	return true
+}
+
+// firstStamp is that of a plan.Config.
+func firstStamp(listing store.Change) (first time.Duration) {
+	count := func(class service.Class, stamp time.Duration) {
+		if class != service.Bulk && stamp != 0 {
+			first = min(cmp.Or(first, stamp), stamp)
+		}
+	}
+	for _, r := range listing.Accepted {
+		count(r.Class, r.Expires)
+	}
+	for _, j := range cmp.Or(listing.Jobs, new(store.JobNews)).Changed {
+		count(j.Class, j.Expires)
+	}
+	return first
+}
+
+// preload has the provers get ready for the active versions before any request comes.
+func (t *term) preload() {
+	if catalog, err := t.Store.Catalog(t.ctx); err == nil {
+		t.step(func(*plan.Planner, time.Time) {
+			active := catalog.Active.Models()
+			for _, model := range active[:min(len(active), duty.MaxLoads)] {
+				t.library.version(model)
+			}
+		})
+	}
+}
+
+// names are those of tenants and models, each held once.
+type names map[string]string
+
+func (n names) intern(name string) string {
+	if _, ok := n[name]; !ok {
+		n[name] = name
+	}
+	return n[name]
+}
+
+func planKey(k store.Key) queue.Key { return queue.Key{Tenant: k.Tenant, ID: k.ID} }
+
+func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
+	agreed, ok := t.agreedTime()
+	if !ok {
+		return
+	}
+	if t.missedAnExpiry(change) {
+		t.resign(errBehind)
+		return
+	}
+	if !change.AsOf.IsZero() {
+		t.followed, t.answered = change.AsOf, now
+	}
+	var unlisted map[queue.Key]*store.Request
+	if change.Reset {
+		unlisted = maps.Clone(t.requests)
+		maps.DeleteFunc(unlisted, func(_ queue.Key, r *store.Request) bool { return r.Line > 0 })
+	}
+	for _, r := range change.Accepted {
+		// Intern tenant and model names to cut GC time: 200,000 open requests share a few dozen strings.
+		r.Header.Key.Tenant, r.Header.ModelName = t.names.intern(r.Header.Key.Tenant), t.names.intern(r.Header.ModelName)
+		key := planKey(r.Header.Key)
+		delete(unlisted, key)
+		if t.requests[key] == nil {
+			t.requests[key] = &r
+			t.library.version(r.Header.Model)
+			accepted, due := planTimes(now, agreed, r.Accepted, r.Due)
+			p.Accept(now, queue.Request{
+				Key: key, Model: r.Header.Model, Class: r.Class, Accepted: accepted, Due: due, Expires: r.Expires,
+			})
+		}
+	}
+	decided := slices.Collect(maps.Keys(unlisted))
+	for _, key := range change.Decided {
+		decided = append(decided, planKey(key))
+	}
+	for _, key := range decided {
+		if r := t.requests[key]; r != nil {
+			t.metrics.requestSeconds.WithLabelValues(r.Class.String()).Observe(agreed.Sub(r.Accepted).Seconds())
+		}
+		delete(t.requests, key)
+	}
+	p.Decide(now, decided...)
+	t.feeder.apply(p, now, agreed, change.Jobs)
+}
+
+var errBehind = errors.New("it has fallen so far behind the stores that an ID has expired and been used again")
+
+// missedAnExpiry reports whether a change has a new request or job under the key of one that the term takes to be open.
+// The queues and the batches know work only by its key, so a new term must start from what is open now.
+func (t *term) missedAnExpiry(change store.Change) bool {
+	return slices.ContainsFunc(change.Accepted, func(r store.Request) bool {
+		known := t.requests[planKey(r.Header.Key)]
+		return known != nil && !known.Accepted.Equal(r.Accepted)
+	}) || change.Jobs != nil && slices.ContainsFunc(change.Jobs.Changed, func(j store.JobStatus) bool {
+		known := t.feeder.jobs[planKey(j.Key)]
+		return known != nil && !known.Accepted.Equal(j.Accepted)
+	})
+}
+
+// planTimes moves a request's times from the wall clock, which says agreed, to the planner's. They decide only its place in line.
+func planTimes(now, agreed, accepted, due time.Time) (_, _ time.Time) {
+	arrived := now.Add(-max(agreed.Sub(accepted), 0))
+	return arrived, arrived.Add(max(due.Sub(accepted), 0))
+}
+
+func (t *term) tick() {
+	for n := 0; process.Sleep(t.ctx, plan.TickEvery); n++ {
+		if _, ok := t.agreedTime(); !ok {
+			return
+		}
+		done := t.watch("a tick", tickLimit)
+		t.step(func(p *plan.Planner, now time.Time) {
+			p.SetQuorum(now.Sub(t.answered) < quorumLasts && t.recorder.working(now))
+			p.SetSealers(t.seals.Slots())
+			p.Tick(now)
+			t.served.Store(int64(p.Served()))
+			if n%int(time.Second/plan.TickEvery) == 0 {
+				t.halted.Store(p.Halted())
+				snapshot := t.describe(p)
+				t.metrics.observe(snapshot, len(t.requests), len(t.seals.Live()), t.Node.Deadline.Duration, t.Node.TargetLatency.Duration)
+				t.gate.forgetIdle(now)
+				t.library.readAgain(t.requests, t.feeder.jobs)
+				t.library.dropIdleWeights(now)
+			}
+		})
+		done()
+	}
+}
+
+// A stepper is a term's step, by which its parts reach the planner.
+type stepper func(func(p *plan.Planner, now time.Time))
+
+// step gives f the planner, and then carries out the planner's commands.
+func (t *term) step(f func(p *plan.Planner, now time.Time)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(t.planner, time.Now())
+	for _, c := range t.planner.Commands() {
+		if t.office.Err() == nil {
+			t.execute(c)
+		}
+	}
+}
+
+func (t *term) execute(c command.Command) {
+	switch c := c.(type) {
+	case command.Wake:
+		t.gate.wake(c.Prover)
+	case command.Open:
+		t.open(c.Batch)
+	case command.Referee:
+		go t.referee.runChunk(contents(c.Batch), c)
+	case command.Arbitrate:
+		go t.referee.arbitrate(contents(c.Batch), c)
+	case command.Check:
+		go t.recheck(contents(c.Batch), c, c.Answer.Data)
+	case command.Finish:
+		t.finishing.Go(func() { t.finish(c.Stack) })
+	case command.Drop:
+		go t.Store.DropBatch(t.ctx, c.Batch.ID)
+		if c.Requeued {
+			t.Log.Warn("a batch is given up for smaller ones, since no prover that delivers has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
+		}
+	case command.Expire:
+		t.recorder.expire(c, t.requests)
+	case command.Feed:
+		t.feeder.feed(c)
+	case command.Unload:
+		t.feeder.unload(c)
+	case command.Measured:
+		t.measurements.update(t.planner, t.library.versions[c.Model], c.Costs)
+	case command.Tried:
+		v := t.library.versions[c.Model]
+		for _, waiter := range v.trials {
+			waiter <- c
+		}
+		v.trials = nil
+	case command.Forget:
+		delete(t.library.versions, c.Model)
+	case command.Refusal:
+		t.Log.Warn("requests for a version are refused", "model", receipt.Digest(c.Model), "why", c.Why)
+	case command.Incident:
+		t.metrics.incidents.WithLabelValues(string(c.What)).Inc()
+		level := slog.LevelWarn
+		if c.What == command.Joined || c.What == command.Left || c.What == command.Straggled {
+			level = slog.LevelInfo
+		}
+		if t.logLimiter.Allow() {
+			t.Log.Log(t.ctx, level, "prover "+string(c.What), "prover", c.Prover, "detail", c.Detail)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// A testMember has a disk in memory, and keeps the commands that it applies.
+type testMember struct {
+	node          atomic.Pointer[Node[int]]
+	db            *pebble.DB
+	stalled, deaf atomic.Bool
+	slow          atomic.Bool // each fsync outlasts the longest first election
+
+	mu       sync.Mutex
+	applied  recovery.Position
+	commands []string
+}
+
+func (m *testMember) apply(entries []Entry) (results []int, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, e := range entries {
+		m.applied = e.Position
+		if e.Command != nil {
+			m.commands = append(m.commands, string(e.Command))
+		}
+		results = append(results, len(m.commands))
+	}
+	return results, nil
+}
+
+// wire is a connection that fails once either end is cut off.
+type wire struct {
+	net.Conn
+	from, to *testMember
+}
+
+func (w wire) Write(p []byte) (int, error) {
+	if w.from.deaf.Load() || w.to.deaf.Load() {
+		return 0, errors.New("cut off")
+	}
+	return w.Conn.Write(p)
+}
+
+func startThree(t *testing.T) []*testMember {
+	members := []*testMember{{}, {}, {}}
+	for i, m := range members {
+		stall := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			for m.stalled.Load() && op.Kind == errorfs.OpFileWrite {
+				time.Sleep(time.Millisecond)
+			}
+			if m.slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(2*electionTicks*tick + 5*tick)
+			}
+			return nil
+		})
+		m.db = must(pebble.Open("", &pebble.Options{FS: errorfs.Wrap(vfs.NewMem(), stall)}))
+		m.applied = recovery.Position{Term: 1, Index: 1}
+		check(SpentVote(1, i).Save(m.db))
+		dial := func(_ context.Context, to int) (net.Conn, error) {
+			node := members[to].node.Load()
+			if node == nil {
+				return nil, errStopped
+			}
+			near, far := net.Pipe()
+			go node.Receive(far, i)
+			return wire{near, m, members[to]}, nil
+		}
+		m.node.Store(must(Start(Config[int]{
+			Self: i, Count: 3, DB: m.db, Log: must(ReadLog(m.db, m.applied)), Apply: m.apply, Dial: dial,
+			Logger: slog.New(slog.DiscardHandler),
+		})))
+		t.Cleanup(func() {
+			m.stalled.Store(false)
+			m.slow.Store(false)
+			m.node.Load().Stop()
+			check(m.db.Close())
+		})
+	}
+	return members
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for start := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// commit has a member commit a command, and returns the leader.
+func (m *testMember) commit(t *testing.T, command string) (leader int) {
+	eventually(t, "it is committed", func() bool {
+		_, err := m.node.Load().Propose(t.Context(), []byte(command))
+		status := m.node.Load().Status()
+		leader = status.Leader
+		return err == nil && status.Led
+	})
+	return leader
+}
+
+func TestReadsNeedNoDisk(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	members[0].commit(t, "first")
+	for _, m := range members {
+		eventually(t, "all have applied it", func() bool { return m.node.Load().Sync(t.Context()) == nil })
+	}
+	for _, m := range members {
+		m.stalled.Store(true)
+	}
+	go members[0].node.Load().Propose(t.Context(), []byte("second"))
+	time.Sleep(2 * electionTicks * tick) // and the leader must outlast this
+	for _, m := range members {
+		check(m.node.Load().Sync(t.Context()))
+	}
+}
+
+func TestALeaderWhoseDiskHasStalledHandsOver(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	stalled := members[0].commit(t, "first")
+	members[stalled].stalled.Store(true)
+	eventually(t, "another leads", func() bool { return members[(stalled+1)%3].commit(t, "more") != stalled })
+}
+
+func TestAnElectionWaitsForASlowDisksVote(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	leader := members[0].commit(t, "first")
+	members[(leader+1)%3].slow.Store(true)
+	members[leader].node.Load().Stop()
+	members[(leader+2)%3].commit(t, "second")
+}
+
+func TestADeposedLeadersEntriesLeaveItsDisk(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	leader := members[0].commit(t, "first")
+	deposed, other := members[leader], members[(leader+1)%3]
+	deposed.deaf.Store(true)
+	var wg sync.WaitGroup
+	for range 20 {
+		wg.Go(func() { deposed.node.Load().Propose(t.Context(), []byte("lost")) })
+	}
+	wg.Wait()
+	if deposed.node.Load().Sync(t.Context()) == nil {
+		t.Error("a member that is cut off reads")
+	}
+	other.commit(t, "second")
+	deposed.deaf.Store(false)
+	eventually(t, "it has caught up", func() bool { return deposed.node.Load().Sync(t.Context()) == nil })
+	deposed.node.Load().Stop()
+
+	var onDisk []string
+	for _, command := range must(ReadLog(deposed.db, deposed.applied)).After(0) {
+		onDisk = append(onDisk, string(command))
+	}
+	if want := []string{"first", "second"}; !reflect.DeepEqual(slices.Compact(deposed.commands), want) || slices.Contains(onDisk, "lost") {
+		t.Errorf("it applied %q, and has %q on disk", deposed.commands, onDisk)
+	}
+}
+
+func TestAMemberKeepsALogThatHasTheCopysEntry(t *testing.T) {
+	t.Parallel()
+	m := startThree(t)[0]
+	m.commit(t, "first")
+	m.mu.Lock()
+	has := m.applied
+	m.mu.Unlock()
+	if _, halted := m.node.Load().HaltFor(has); halted {
+		t.Fatal("it would give up entries that it may have acknowledged")
+	}
+	vote, halted := m.node.Load().HaltFor(recovery.Position{Term: has.Term, Index: has.Index + 100})
+	if !halted || vote.Term < has.Term || m.node.Load().Err() == nil {
+		t.Errorf("for a later copy it gives %v, %v", vote, halted)
+	}
+}

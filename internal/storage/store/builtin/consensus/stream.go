@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+)
+
+// A stream carries one member's messages to another, each after its length. The receiver sends back one byte every
+// keepAlive. If those stop, the sender opens a new stream, since a member that has lost power or been cut off
+// never closes the old one.
+const (
+	keepAlive, silence = time.Second, 4 * time.Second
+	maxMessage         = 512 << 20
+	// outboxSize bounds the messages that wait for a stream. Raft bounds their bytes.
+	outboxSize = 2048
+)
+
+// A sender keeps the stream to one member. It loses messages when that fails, which Raft allows.
+type sender struct {
+	dial   func(context.Context) (net.Conn, error)
+	outbox chan *pb.Message
+}
+
+func newSender(dial func(context.Context) (net.Conn, error)) *sender {
+	return &sender{dial, make(chan *pb.Message, outboxSize)}
+}
+
+// send reports whether there was room for the message.
+func (s *sender) send(m *pb.Message) bool {
+	select {
+	case s.outbox <- m:
+		return true
+	default:
+		return false
+	}
+}
+
+// run opens a stream whenever there is something to send, until ctx ends. It calls lost when one fails.
+func (s *sender) run(ctx context.Context, lost func()) {
+	for {
+		select {
+		case m := <-s.outbox:
+			s.stream(ctx, m)
+		case <-ctx.Done():
+			return
+		}
+		for len(s.outbox) > 0 { // they are stale by now
+			<-s.outbox
+		}
+		lost()
+		process.Sleep(ctx, tick/2)
+	}
+}
+
+// stream sends m, and then all that follow, until something fails.
+func (s *sender) stream(ctx context.Context, m *pb.Message) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := s.dial(ctx)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() {
+		defer cancel()
+		for conn.SetReadDeadline(time.Now().Add(silence)) == nil {
+			if _, err := conn.Read(make([]byte, 16)); err != nil {
+				return
+			}
+		}
+	}()
+	w := bufio.NewWriterSize(conn, 64<<10)
+	for {
+		size, err := protodelim.MarshalTo(w, m)
+		rpc.BytesSent.Add(int64(size))
+		if err != nil || len(s.outbox) == 0 && w.Flush() != nil {
+			return
+		}
+		select {
+		case m = <-s.outbox:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Receive takes in another member's stream, until it fails or the node stops. It closes conn.
+func (n *Node[R]) Receive(conn net.Conn, from int) error {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() {
+		defer cancel()
+		for process.Sleep(ctx, keepAlive) {
+			if _, err := conn.Write([]byte{0}); err != nil {
+				return
+			}
+		}
+	}()
+	r := bufio.NewReaderSize(counted{conn}, 64<<10)
+	for {
+		m := &pb.Message{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: maxMessage}).UnmarshalFrom(r, m); err != nil {
+			return err
+		}
+		if m.GetTo() != id(n.config.Self) || m.GetFrom() != id(from) && m.GetType() != pb.MsgProp && m.GetType() != pb.MsgReadIndex {
+			return errors.New("the stores' configurations list them in different orders")
+		}
+		n.drive(func() { n.step(m) })
+	}
+}
+
+type counted struct{ io.Reader }
+
+func (c counted) Read(p []byte) (int, error) {
+	size, err := c.Reader.Read(p)
+	rpc.BytesReceived.Add(int64(size))
+	return size, err
+}

@@ -1,0 +1,70 @@
+package copies
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
+)
+
+// These are StageCall and HoldCall for jobs' pieces.
+var (
+	StagePieceCall = rpc.Method[[]byte, builtin.None]{Path: "/peer/piece/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
+	HoldPiecesCall = rpc.Method[[]store.Digest, builtin.None]{Path: "/peer/piece/hold", Callers: peers.StoresOnly}
+)
+
+// pieceLinger is how long the slower stores get for a piece that a majority have. Pieces can come at the speed of the
+// network, so a store that is silent must not keep a minute of them in memory.
+const pieceLinger = time.Second
+
+func (s *Syncer) StagePiece(_ context.Context, data []byte) (builtin.None, error) {
+	return builtin.None{}, s.archive.PutPiece(data)
+}
+
+// HoldPieces returns once this store has the pieces.
+func (s *Syncer) HoldPieces(ctx context.Context, pieces []store.Digest) (none builtin.None, _ error) {
+	for _, hash := range pieces {
+		if s.archive.HasPiece(hash) {
+			continue
+		}
+		held, err := s.fromPeers(ctx, archive.Item{Hash: hash})
+		if err == nil {
+			err = s.archive.PutPiece(held.Data)
+		}
+		if err != nil {
+			return none, err
+		}
+	}
+	return none, nil
+}
+
+// StagePieceOnMajority is StageOnMajority for a piece.
+func (s *Syncer) StagePieceOnMajority(ctx context.Context, data []byte) error {
+	return onMajority(ctx, s, StagePieceCall, s.StagePiece, data, pieceLinger)
+}
+
+// HoldPiecesOnMajority is HoldOnMajority for pieces.
+func (s *Syncer) HoldPiecesOnMajority(ctx context.Context, pieces []store.Digest) error {
+	return onMajority(ctx, s, HoldPiecesCall, s.HoldPieces, pieces, pieceLinger)
+}
+
+// fetchPieces gets those that are wanted and missing. Like repair, it stops early if the log has grown.
+func (s *Syncer) fetchPieces(ctx context.Context, target archive.Inventory) (failure error) {
+	for i, hash := range target.Pieces {
+		if s.archive.HasPiece(hash) {
+			continue
+		}
+		if _, err := s.HoldPieces(ctx, target.Pieces[i:i+1]); err != nil {
+			failure = fmt.Errorf("a job's piece is missing, and if no store has it `store go-on` gives that job up: %w", err)
+		}
+		if now := s.Wanted(); now.Head != target.Head || now.Revision != target.Revision {
+			break
+		}
+	}
+	return failure
+}

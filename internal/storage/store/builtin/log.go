@@ -1,0 +1,80 @@
+package builtin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+// This file is the calls about the log of outcomes.
+
+func (c *Client) Finish(ctx context.Context, f store.Finish) (uint64, error) {
+	if f.By.IsZero() {
+		return value(ask(ctx, c, FinishCall, &f, bulky))
+	}
+	fresh, cancel := context.WithDeadline(ctx, f.By)
+	defer cancel()
+	number, err := value(ask(fresh, c, FinishCall, &f, bulky))
+	if errors.Is(err, store.ErrUnavailable) && fresh.Err() != nil {
+		if _, err = c.Head(ctx); err == nil {
+			err = store.ErrStale
+		}
+	}
+	return number, err
+}
+
+func (c *Client) Head(ctx context.Context) (uint64, error) {
+	return value(ask(ctx, c, HeadCall, new(uint64(0)), quick))
+}
+
+func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+	for {
+		head, err := ask(ctx, c, HeadCall, new(after+1), PollTime+quick)
+		if err != nil {
+			return 0, err
+		}
+		if *head != after {
+			return *head, nil
+		}
+	}
+}
+
+func (c *Client) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	data, err := c.EncodedSegment(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return store.ParseSegment(data)
+}
+
+// EncodedSegment is Segment, as the bytes whose hash its child names.
+func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
+	return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
+}
+
+// RemainsCall is for a segment whose pack is lost. Release 0.2.0 does not know it.
+var RemainsCall = call[uint64, store.Remains]("remains", 16, store.MaxSegment)
+
+func (c *Client) Remains(ctx context.Context, number uint64) (store.Remains, error) {
+	return value(ask(ctx, c, RemainsCall, &number, c.readPatience()))
+}
+
+func (c *Client) Headings(ctx context.Context, first uint64, count int) ([]store.Heading, error) {
+	return value(ask(ctx, c, HeadingsCall, &HeadingsQuery{first, count}, c.readPatience()))
+}
+
+func (c *Client) Positions(ctx context.Context, tenant string, from store.Position, limit int) ([]store.Position, error) {
+	return value(ask(ctx, c, PositionsCall, &PositionsQuery{tenant, from, limit}, quick))
+}
+
+func (c *Client) Usage(ctx context.Context, q store.UsageQuery) ([]store.Usage, error) {
+	return value(ask(ctx, c, UsageCall, &q, bulky))
+}
+
+// ExpiredCall is store.Log's.
+var ExpiredCall = call[None, store.Position]("expired", 16, 64)
+
+func (c *Client) Expired(ctx context.Context) (store.Position, error) {
+	return value(ask(ctx, c, ExpiredCall, &None{}, quick))
+}

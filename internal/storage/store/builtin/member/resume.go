@@ -1,0 +1,43 @@
+package member
+
+// A pact's round turns off the voters of the stores that have kept running. If the round's other store is then lost, they must still
+// be able to go on with those that return. That is safe, since such a store is intact: it has forgotten nothing, so to Raft it was
+// only paused. It has all that the pact committed, and a store that the round has started shuts the absent ones out until it has settled.
+//
+// No other round leaves a store intact. One that was not chosen could outvote the best log, together with one that was.
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+)
+
+// remembers reports whether the voter runs, and is known to have forgotten nothing.
+func (m *Member) remembers() bool {
+	v := m.running.Load()
+	return v != nil && v.Err() == nil && (m.settled.Load() != nil || m.intact.Load() != nil)
+}
+
+// stillIntact reports whether a log that has just been read has all that it had when the voter was turned off. It needs m.lifecycle.
+func (m *Member) stillIntact(log recovery.Position, term uint64) bool {
+	if was := m.intact.Load(); was != nil && (log.Before(was.Log) || term < was.Term) {
+		m.intact.Store(nil)
+	}
+	return m.intact.Load() != nil
+}
+
+// resume turns on the voter of a store that is intact.
+func (m *Member) resume() error {
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
+	if m.running.Load() != nil || m.intact.Load() == nil {
+		return nil
+	}
+	log, term, err := m.readLog()
+	if !m.stillIntact(log, term) || err != nil {
+		return errors.Join(errors.New("the log is not as it was before the last round"), err)
+	}
+	m.gate.Claim(freshNonce())
+	m.Log.Info("voting again, since a round was cut short")
+	return m.turnOn("resumed", term, m.floor)
+}

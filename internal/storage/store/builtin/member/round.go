@@ -1,0 +1,343 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/release"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
+)
+
+// RoundCall is answered in any incarnation.
+var RoundCall = rpc.Method[RoundRequest, RoundReply]{
+	Path: "/peer/round", Callers: peers.StoresAndAdmin, MaxRequest: maxInventory, MaxReply: maxInventory,
+}
+
+// A RoundRequest is one call of a round.
+type RoundRequest struct {
+	Call recovery.Call
+	// ByOperator asks the store to convene no round of its own for a while, which would spoil this one.
+	ByOperator bool
+	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
+	Floor     store.Head
+	BestNonce recovery.Nonce
+	// Whole is as far as an archive that counts has no gap. What lies between that and Floor may be of another history.
+	Whole store.Head
+	// Beyond is the last of the replies' Beyond, among the stores that are in the round's incarnation already.
+	Beyond store.Head
+	// TookPart says which stores have pledged.
+	TookPart [recovery.MaxStores]bool
+	// Record is the best log's, as it was pledged.
+	Record incarnation.Record
+	// Keyring is the latest of the archives that count. The best log may be behind it, and no other way leads a keyring into a
+	// new incarnation. A convener of release 0.2.0 leaves it nil.
+	Keyring *store.Keyring
+	// Named is the best log's, as it was pledged. It is zero if that store or the convener is of release 0.2.0.
+	Named archive.Inventory `cbor:",omitzero"`
+}
+
+func (r RoundRequest) undoesNothing() bool { return r.Call.Incarnation == r.Record.Incarnation }
+
+// A RoundReply is empty, except for Freeze.
+type RoundReply struct {
+	Pledge recovery.Pledge
+	Record incarnation.Record
+	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
+	Archive store.Head
+	// Whole is the last segment before any gap.
+	Whole store.Head
+	// Beyond is the last segment beyond a gap that the store's incarnation has committed. It has no hash if it can't be read.
+	Beyond store.Head
+	// Unread is the error of a file that may be, or may hide, a later segment. No incarnation begins then, since that would give it up.
+	Unread string
+	// Keyring is the archive's copy. Release 0.2.0 leaves it nil.
+	Keyring *store.Keyring `cbor:",omitzero"`
+	// Named is all that the log names, applied or not. It is only for a round that may start an empty store and undo nothing.
+	Named archive.Inventory `cbor:",omitzero"`
+}
+
+// archiveTime is how long a round waits for an archive to be copied. The syncer continues, so a later round finds less to copy.
+const archiveTime = 45 * time.Second
+
+func incarnationValue() uint64 { return rand.Uint64() | 1 }
+
+// An Operator is told of the incarnation that a round begins, before any store has entered it. An error ends the round.
+type Operator func(recovery.Incarnation) error
+
+// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is greater than after.
+func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, operator Operator) error {
+	stores := credentials.Stores()
+	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
+	if err != nil {
+		return err
+	}
+	return convene(ctx, credentials, stores, round, operator)
+}
+
+// convene makes a round's calls, to the convener's own store as to any other. A store's round has no operator.
+func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, round recovery.Round, operator Operator) error {
+	frozen := make([]RoundReply, len(stores))
+	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
+		if i := slices.IndexFunc(frozen, func(r RoundReply) bool { return r.Unread != "" }); call.Verb == recovery.Begin && i >= 0 {
+			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
+		}
+		if call.Verb == recovery.Begin && operator != nil {
+			if err := operator(call.Incarnation); err != nil {
+				return err
+			}
+		}
+		longest, best := frozen[call.Longest], frozen[call.Best]
+		request := &RoundRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: best.Pledge.Nonce, Record: best.Record}
+		request.Keyring, request.Named = cmp.Or(longest.Keyring, new(store.Keyring)), best.Named
+		for i, r := range frozen {
+			request.TookPart[i] = r.Pledge.Nonce != 0
+			if round.Counts(i) && r.Keyring != nil && r.Keyring.Replaces(*request.Keyring) {
+				request.Keyring = r.Keyring
+			}
+			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
+				request.Whole = r.Whole
+			}
+			if r.Pledge.Incarnation == call.Incarnation && r.Beyond.Number > request.Beyond.Number {
+				request.Beyond = r.Beyond
+			}
+		}
+		if request.Floor.Number == request.Whole.Number { // a file beyond a gap yields to an archive with none
+			request.Floor = request.Whole
+		}
+		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
+		if err != nil {
+			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
+		}
+		if call.Verb == recovery.Freeze {
+			if operator != nil && reply.Keyring == nil {
+				return fmt.Errorf("%s runs an earlier release, with which a go-on could lose a key: start it with release %s", stores[call.Store].Name, release.Current)
+			}
+			frozen[call.Store] = *reply
+		}
+		if err := round.Succeeded(reply.Pledge); errors.Is(err, recovery.ErrHiddenLog) {
+			return fmt.Errorf("%s %w", stores[round.Hider()].Name, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// TakePart answers RoundCall.
+func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply, _ error) {
+	if _, err := m.Syncer.Head(ctx); err != nil {
+		return none, err
+	}
+	if r.ByOperator && r.Keyring == nil {
+		return none, fmt.Errorf("a go-on by an earlier release could lose a key: run it with release %s", release.Current)
+	}
+	r.Keyring = cmp.Or(r.Keyring, new(store.Keyring))
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
+	if r.ByOperator {
+		m.operatorCalled.Store(new(time.Now()))
+	}
+	switch call := r.Call; {
+	case ctx.Err() != nil:
+		return none, ctx.Err() // the convener has given up, or this store is stopping
+	case call.Verb == recovery.Freeze:
+		return m.freeze(ctx, call)
+	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
+		return m.confirm(ctx, call)
+	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
+		return none, m.begin(ctx, r)
+	case call.Verb == recovery.Start && m.gate.Open(call.Nonce):
+		return none, m.startChosen(ctx, r)
+	}
+	return none, ErrOvertaken
+}
+
+func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RoundReply, err error) {
+	intact := m.remembers() && call.Without != 0 && call.Without == m.Pact().Out()
+	if m.running.Load() != nil {
+		m.intact.Store(nil)
+	}
+	m.turnOff()
+	synced := m.Disk.Known()
+	if reply.Whole, err = m.Syncer.Head(ctx); err != nil {
+		return reply, err
+	}
+	if reply.Archive, err = m.Syncer.Last(); err != nil {
+		reply.Unread = err.Error()
+	}
+	reply.Beyond, reply.Record, reply.Keyring = m.Syncer.LastCommitted(), m.Peers.Incarnation(), new(m.Syncer.Wanted().Keyring)
+	reply.Pledge = recovery.Pledge{
+		Nonce: m.claim(call.Without), Incarnation: reply.Record.Incarnation, Segments: reply.Archive.Number,
+		Full: m.Full() || m.Disk.Retry() != nil, // so that others are chosen, if they can be
+	}
+	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
+	if !m.stillIntact(reply.Pledge.Log, reply.Pledge.Term) && intact && err == nil && !reply.Pledge.Log.Before(synced) {
+		m.intact.Store(new(reply.Pledge))
+	}
+	if reply.Pledge.Log == (recovery.Position{}) {
+		reply.Pledge.Hidden = m.Disk.Known()
+	} else if err == nil && (call.Without != 0 || call.Through) {
+		promised, err := m.Disk.Promised()
+		if err != nil {
+			return reply, err
+		}
+		reply.Named = archive.InventoryOf(promised)
+	}
+	reply.Pledge.Generations, reply.Pledge.Beginning = m.Peers.Generations(), m.Disk.Carried()
+	reply.Pledge.Applied, reply.Pledge.Unused = m.Disk.Applied(), m.unused.Load()
+	return reply, err
+}
+
+// confirm finds out whether a promise has lapsed before it vouches for a pact. A store that is no guarantor asks too, so that the promises
+// which the round has made to it can lapse.
+func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply RoundReply, _ error) {
+	if call.Without != 0 {
+		if err := m.getRenewals(ctx, call.Without); err != nil && m.Pact().Spares() != 0 {
+			return reply, err
+		}
+	}
+	m.pact.do(func(p *recovery.Pact) {
+		reply.Pledge.Spares = p.Spares()
+		m.pact.renewals.Confirmed(time.Now())
+	})
+	return reply, nil
+}
+
+// next is the incarnation that a round begins, or in which it goes on.
+func (m *Member) next(r RoundRequest) incarnation.Record {
+	if r.undoesNothing() {
+		return r.Record
+	}
+	return incarnation.Record{Cluster: m.Peers.Incarnation().Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor, TookPart: r.TookPart}
+}
+
+// begin takes this store's log, which is the best, into a new incarnation, together with the longest archive and the latest keyring.
+func (m *Member) begin(ctx context.Context, r RoundRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTime)
+	defer cancel()
+	if r.Floor.Number > r.Whole.Number {
+		if err := m.Syncer.NewSearch(ctx).Link(ctx, r.Floor, r.Whole); err != nil {
+			return err
+		}
+	}
+	if err := m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Floor, Keyring: *r.Keyring}); err != nil {
+		return err
+	}
+	history := archive.History{Shared: r.Floor.Number, Keyring: m.Syncer.Wanted().Keyring}
+	if err := m.Syncer.SetKeyring(history.Keyring); err != nil { // since the store that it came from will count no more
+		return err
+	}
+	if err := m.Disk.Carry(m.next(r).ID()); err != nil {
+		return err
+	}
+	if err := m.enter(m.next(r), history); err != nil {
+		return err
+	}
+	_, _, err := m.readLog()
+	return err
+}
+
+func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
+	if r.Call.Copy && m.Peers.Incarnation() != m.next(r) {
+		if err := m.followBest(ctx, r); err != nil {
+			return err
+		}
+	}
+	m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Keyring: *r.Keyring})
+	if err := m.copyBest(ctx, r); err != nil {
+		return err
+	}
+	m.Log.Info("chosen to restart the cluster", "best_log", m.Peers.Stores()[r.Call.Best].Name, "term", r.Call.Term)
+	if err := m.turnOn("chosen", r.Call.Term, floor{r.Whole, r.Beyond}); err != nil {
+		return err
+	}
+	if r.Call.Best == m.Peers.Self { // which is started last, and can win
+		m.running.Load().Campaign()
+	}
+	return nil
+}
+
+// followBest moves this store into the incarnation of the one with the best log.
+func (m *Member) followBest(ctx context.Context, r RoundRequest) error {
+	holder, chain := r.Call.Best, r.Floor // which has copied the longest archive, with no gap
+	if r.undoesNothing() {
+		holder, chain = r.Call.Longest, r.Whole
+	}
+	history, err := m.Syncer.Compare(ctx, m.Peers.Stores()[holder], chain, *r.Keyring)
+	if err != nil {
+		return err
+	}
+	// An archive that counts in a go-on may have segments beyond the best log, and the files that those need.
+	if m.Peers.Incarnation().Incarnation != r.Record.Incarnation && len(r.Named.Files) > 0 {
+		history.Committed = &r.Named
+	}
+	return m.enter(m.next(r), history)
+}
+
+// searchedSegments is more than a crash takes from an index. A store that has its log, and lacks no more, looks for them one by one,
+// so that it can do without one that is lost. Any other waits for the whole chain.
+const searchedSegments = 1000
+
+// gather copies all that the best log names, since this store is about to count as one of its few copies. It does without what no
+// store that answers has, and gives none of that up: a store that is away may have it. If the round names nothing, it goes by the log
+// that this store is to start with.
+func (m *Member) gather(ctx context.Context, r RoundRequest, own func() (*store.Contents, error)) error {
+	if len(r.Named.Files) == 0 {
+		promised, err := own()
+		if err != nil {
+			return err
+		}
+		r.Named = archive.InventoryOf(promised)
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTime)
+	defer cancel()
+	has, err := m.Syncer.Head(ctx)
+	if err == nil && (r.Call.Copy || has.Number+searchedSegments < r.Whole.Number) {
+		has, err = r.Whole, m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Whole})
+	}
+	if err != nil {
+		return err
+	}
+	if r.Named.Head.Number < r.Whole.Number {
+		r.Named.Head = r.Whole
+	}
+	search := m.Syncer.NewSearch(ctx)
+	_, err = search.Secure(ctx, r.Named, has)
+	if err = cmp.Or(err, search.AwaitRepairs(ctx)); err != nil {
+		return fmt.Errorf("copying the models, the jobs' inputs and any damaged files: %w", err)
+	}
+	return nil
+}
+
+// copyBest takes the state of the store with the best log, if the round calls for that, and all that this names.
+func (m *Member) copyBest(ctx context.Context, r RoundRequest) (err error) {
+	var seed *voter.Seed
+	promised := m.Disk.Promised
+	if r.Call.Copy {
+		if seed, err = m.download(ctx, m.Peers.Stores()[r.Call.Best], SnapshotRequest{Nonce: r.BestNonce}); err != nil {
+			return err
+		}
+		defer seed.Discard()
+		promised = seed.Promised
+	}
+	if r.Call.Without != 0 || r.Call.Copy && r.undoesNothing() {
+		err = m.gather(ctx, r, promised)
+	}
+	if err != nil || seed == nil {
+		return err
+	}
+	m.intact.Store(nil)
+	return m.Disk.Install(seed)
+}

@@ -1,0 +1,145 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
+)
+
+// serveRounds returns a member that answers surveys and rounds, and calls beforeFreeze before each Freeze.
+// The caller may run it.
+func serveRounds(t *testing.T, config *cluster.Config, beforeFreeze func()) *Member {
+	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.DiscardHandler)
+	others := must(peers.Open(config, credentials))
+	a := must(archive.Open(filepath.Join(config.Data, archive.Folder), nil, log))
+	m := must(New(Config{
+		Disk:   must(voter.OpenDisk(config, others.Incarnation().ID(), 0, log)),
+		Syncer: copies.New(t.Context(), a, others, log), Peers: others, Log: log,
+		Full: func() bool { return false }, Started: func(string) {},
+	}))
+	mux := http.NewServeMux()
+	peers.ReportCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*recovery.Report, error) {
+		return new(m.report()), nil
+	})
+	RoundCall.Handle(mux, func(ctx context.Context, _ pki.Identity, r *RoundRequest) (*RoundReply, error) {
+		if r.Call.Verb == recovery.Freeze {
+			beforeFreeze()
+		}
+		reply, err := m.TakePart(ctx, *r)
+		return &reply, err
+	})
+	listener := must(net.Listen("tcp", config.Listen))
+	var wg sync.WaitGroup
+	wg.Go(m.Syncer.Run)
+	wg.Go(func() { credentials.Serve(t.Context(), listener, mux) })
+	t.Cleanup(func() {
+		wg.Wait()
+		a.Close()
+		credentials.Close()
+	})
+	return m
+}
+
+func layOutThree(t *testing.T) (configs []*cluster.Config) {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		configs = append(configs, must(cluster.LoadConfig(filepath.Join(dir, name, "node.json"))))
+	}
+	return configs
+}
+
+// A store reads all of its state to answer Freeze, which may take any time. If the others then lost
+// patience and convened too, their rounds would spoil each other for ever.
+func TestNobodySpoilsASlowRound(t *testing.T) {
+	t.Parallel()
+	var freezes atomic.Int32
+	convened := make(chan struct{})
+	slowAtFirst := func() {
+		if freezes.Add(1) == 1 {
+			close(convened)
+			process.Sleep(t.Context(), 2*convenerStagger)
+		}
+	}
+	var members []*Member
+	for _, config := range layOutThree(t) {
+		members = append(members, serveRounds(t, config, slowAtFirst))
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, m := range members {
+		running.Go(func() { m.Run(t.Context()) })
+		<-convened
+	}
+	for members[0].Voter() == nil && freezes.Load() <= 3 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if n := freezes.Load(); n != 3 {
+		t.Errorf("three stores were frozen %d times", n)
+	}
+}
+
+// Behind a NAT, a store may reach all the others and not its own address. None of its rounds can succeed,
+// so they must not keep the others from convening.
+func TestAStoreThatCannotReachItselfHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	configs := layOutThree(t)
+	configs[0].Stores[0].Addr = "127.0.0.1:1"
+	var members []*Member
+	for _, config := range configs {
+		members = append(members, serveRounds(t, config, func() {}))
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, m := range members {
+		running.Go(func() { m.Run(t.Context()) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for !slices.ContainsFunc(members, func(m *Member) bool { return m.Voter() != nil }) {
+		if !process.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatal("no round has started any store")
+		}
+	}
+}
+
+func TestAVersionOfTheCommandsIsUsableOnlyOnceEveryStoreHasReportedIt(t *testing.T) {
+	t.Parallel()
+	configs := layOutThree(t)
+	m := serveRounds(t, configs[0], nil)
+	serveRounds(t, configs[1], nil)
+	awaitVerdict := func(version byte, want string) {
+		t.Helper()
+		for began := time.Now(); !strings.Contains(fmt.Sprint(m.Peers.AllApply(version)), want); m.Peers.Survey(t.Context(), m.report) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("version %d gets %v, and not %q", version, m.Peers.AllApply(version), want)
+			}
+		}
+	}
+	awaitVerdict(state.LastVersion, "store-3 has not reported it")
+	serveRounds(t, configs[2], nil)
+	awaitVerdict(state.LastVersion, "<nil>")
+	awaitVerdict(state.LastVersion+1, "store-1 has not reported it")
+}

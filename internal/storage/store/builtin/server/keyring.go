@@ -1,0 +1,37 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+)
+
+// keyring falls back on the archive's copy, since an outcome can't be read without it. Only a quorum can say that there is none.
+func (s *server) keyring(ctx context.Context, next store.Keyring) (store.Keyring, error) {
+	if next.Serial > 0 {
+		if _, err := s.propose(ctx, state.Command{Keyring: &next}); err != nil {
+			return store.Keyring{}, err
+		}
+	}
+	current, err := query(ctx, s, (*state.View).Keyring)
+	if copied := s.syncer.Wanted().Keyring; err != nil && next.IsNone() && copied.Serial > 0 {
+		return copied, nil
+	}
+	return current, err
+}
+
+// fenceArchive shuts release 0.1.0 out once the archive has an encrypted segment, which the state does not show.
+func (s *server) fenceArchive(ctx context.Context) {
+	for ok := true; ok; ok = process.Sleep(ctx, 100*time.Millisecond) {
+		head, _ := s.archive.Head()
+		if head.Number == 0 {
+			continue
+		}
+		if last, err := s.archive.Headings(head.Number, 1); err == nil && !last[0].Format1 && s.member.Disk.Fence() == nil {
+			return
+		}
+	}
+}

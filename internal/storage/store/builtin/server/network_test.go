@@ -1,0 +1,118 @@
+package server_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
+)
+
+// A network stands at every store's address, and holds back the bytes to and from
+// stores that are cut off. Holding everyone's keys, it can tell who is calling.
+type network struct {
+	d   *drill
+	cut sync.Map // of names
+	// held has the pairs of names between which the stores' own calls are held back, one
+	// way, while Raft goes on.
+	held sync.Map
+	// parted has the pairs of names between which Raft is held back too.
+	parted sync.Map
+	// resets counts the times that all connections were to end, and lose what had been held back.
+	resets atomic.Int64
+}
+
+// wire puts the stores, which must not have started, behind a network.
+func (d *drill) wire() *drill {
+	defer storetest.NoForks()()
+	d.network = &network{d: d}
+	for i, n := range d.nodes {
+		front := must(tls.Listen("tcp", d.config(n.Name).Addr, &tls.Config{
+			Certificates: d.network.keys(n.Name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{"h2", "http/1.1"},
+		}))
+		d.t.Cleanup(func() { front.Close() })
+		back := fmt.Sprint("127.0.0.1:", must(deploy.FreePort()))
+		d.edit(i, func(c *cluster.Config) { c.Listen = back })
+		go func() {
+			for {
+				conn, err := front.Accept()
+				if err != nil {
+					return
+				}
+				go d.network.relay(conn.(*tls.Conn), n.Name, back)
+			}
+		}()
+	}
+	return d
+}
+
+func (d *drill) cutOff(i int)    { d.network.cut.Store(d.nodes[i].Name, true) }
+func (d *drill) reconnect(i int) { d.network.cut.Delete(d.nodes[i].Name) }
+
+func (d *drill) hold(from int, to ...int) {
+	for _, i := range to {
+		d.network.held.Store([2]string{d.nodes[from].Name, d.nodes[i].Name}, true)
+	}
+}
+
+func (d *drill) part(i, j int) {
+	d.network.parted.Store([2]string{d.nodes[i].Name, d.nodes[j].Name}, true)
+	d.network.parted.Store([2]string{d.nodes[j].Name, d.nodes[i].Name}, true)
+}
+
+func (d *drill) release(from, to int) {
+	d.network.held.Delete([2]string{d.nodes[from].Name, d.nodes[to].Name})
+}
+
+func (n *network) keys(name string) []tls.Certificate {
+	keys := pki.Keys{Node: &pki.Pair{}}
+	cluster.ReadJSON(filepath.Join(n.d.dir, name, cluster.KeysFile), &keys) // the folder is gone if the test has ended
+	return []tls.Certificate{keys.Node.Certificate}
+}
+
+func (n *network) relay(front *tls.Conn, to, addr string) {
+	defer front.Close()
+	if front.Handshake() != nil || n.d.ctx.Err() != nil {
+		return
+	}
+	state := front.ConnectionState()
+	from := state.PeerCertificates[0].Subject.CommonName
+	config := &tls.Config{Certificates: n.keys(from), InsecureSkipVerify: true}
+	if state.NegotiatedProtocol != "" {
+		config.NextProtos = []string{state.NegotiatedProtocol}
+	}
+	back, err := tls.Dial("tcp", addr, config)
+	if err != nil {
+		return
+	}
+	pair, resets := [2]string{from, to}, n.resets.Load()
+	pump := func(dst, src net.Conn) {
+		defer dst.Close()
+		for buffer := make([]byte, 32<<10); ; {
+			size, err := src.Read(buffer)
+			for n.has(&n.cut, from) || n.has(&n.cut, to) || n.has(&n.parted, pair) || state.NegotiatedProtocol == "h2" && n.has(&n.held, pair) {
+				time.Sleep(20 * time.Millisecond)
+			}
+			if n.resets.Load() != resets {
+				return
+			}
+			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
+				return
+			}
+		}
+	}
+	go pump(back, front)
+	pump(front, back)
+}
+
+func (n *network) has(set *sync.Map, key any) bool {
+	_, ok := set.Load(key)
+	return ok && n.d.ctx.Err() == nil
+}

@@ -1,0 +1,133 @@
+package external
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/base/cache"
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
+)
+
+// A ledger is one process's transactions on the database. It confirms only what the bucket does not contradict (history.go),
+// and lets calls share transactions (turns.go). Every part of a Store is built on it.
+type ledger struct {
+	cluster string
+	data    string // the node's data folder
+	db      *postgres.DB
+	bucket  *blobs.Bucket
+	seen    witness
+	noted   notedMark
+	queue   queue
+	pace    pace
+	tokens  *cache.Cache[string, store.Tokens] // by their version, if they are many
+	moves   *rate.Limiter                      // from a server that fails at once, since each takes new logins
+
+	commits, objects *monitor
+	commitTime       prometheus.Histogram
+}
+
+func openLedger(config *cluster.Config) (_ *ledger, err error) {
+	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
+	if s.bucket, err = blobs.Open(config.External.Blobs, config.Cluster, s.rememberHead); err != nil {
+		return nil, err
+	}
+	trust := postgres.Trust{Trial: config.External.Trial, ReplicatedDisks: config.External.ReplicatedDisks}
+	if s.db, err = postgres.Open(config.External.Database, trust); err != nil {
+		return nil, err
+	}
+	s.makeMonitors()
+	return s, nil
+}
+
+// Close waits for the calls in progress, and closes the connections.
+func (s *ledger) Close() {
+	s.db.Close()
+	s.bucket.Close()
+}
+
+// retry calls attempt until it succeeds, or fails in a way that another attempt would too, or ctx ends.
+func retry(ctx context.Context, attempt func() error) error {
+	var last error
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		err := attempt()
+		if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrInvalid) {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if errors.Is(err, store.ErrNewIncarnation) || !process.Sleep(ctx, pause) {
+			return store.Unavailable(last)
+		}
+	}
+}
+
+// Time reads the database's wall clock. It makes one attempt.
+func (s *ledger) Time(ctx context.Context) (now time.Time, _ error) {
+	err := s.db.Pool.QueryRow(ctx, `SELECT clock_timestamp()`).Scan(&now)
+	return now, err
+}
+
+// BucketClock tells the time by the bucket, as Time does by the database.
+func (s *ledger) BucketClock() *bucket.Bucket { return s.bucket.Bucket }
+
+// commit makes the reads and runs f in one transaction, and saves what f made of the state. It returns nil only
+// if that is durable. After an error the transaction may still have taken effect.
+func (s *ledger) commit(ctx context.Context, f func(*txn) error, reads ...read) error {
+	found := false
+	err := s.db.Commit(ctx, all(reads), func(inner *postgres.Txn) error {
+		t := &txn{Txn: inner}
+		if err := json.Unmarshal(t.Record, &t.state); err != nil {
+			return err
+		}
+		if found = true; t.Cluster != s.cluster {
+			return errTaken
+		}
+		before := t.state
+		if server := t.Started.UnixMicro(); t.Server != server {
+			t.Server, t.Since = server, t.Counter
+		}
+		err := f(t)
+		if !reflect.DeepEqual(t.state, before) {
+			t.Queue(`UPDATE state SET record = $1 WHERE one`, t.state)
+		}
+		return err
+	})
+	if !found && isUndefined(err) {
+		if updated, err := s.updateTables(ctx); err != nil {
+			return err
+		} else if updated {
+			return s.commit(ctx, f, reads...)
+		}
+	}
+	if !found && isEmpty(err) {
+		return fmt.Errorf("%w: %s", errOld, emptied)
+	}
+	return err
+}
+
+// snapshot makes the reads from one snapshot that may not be durable, and returns its state.
+func (s *ledger) snapshot(ctx context.Context, reads ...read) (now state, _ error) {
+	switch err := s.db.Snapshot(ctx, all(append(reads, readValue(&now, `SELECT record FROM state`)))); {
+	case err != nil:
+		return now, err
+	case now.Cluster != s.cluster:
+		return now, errTaken
+	case now.Old != "":
+		return now, fmt.Errorf("%w: %s", errOld, now.Old)
+	}
+	// That binds the process to this incarnation, as any other answer does.
+	return now, s.seen.committed(&txn{now, &postgres.Txn{}})
+}

@@ -1,0 +1,72 @@
+package external
+
+// This file is what a backup and a restore do about a body that the bucket has lost.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
+)
+
+// whatRemains returns a store.LostBody, or else the cause if the header can't be read either.
+func (s *outcomes) whatRemains(ctx context.Context, number uint64, cause error) error {
+	header, unread := s.readMarked(ctx, number, s.bucket.ReadHeader)
+	heading, err := store.ParseHeading(header)
+	if unread != nil || err != nil || heading.Format1 {
+		return cause
+	}
+	return &store.LostBody{Cause: cause, Heading: heading, Read: func(ctx context.Context) (store.Remains, error) { return s.readRemains(ctx, heading) }}
+}
+
+// readRemains scans the tables, since none has an index by segment.
+func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Remains, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	r := store.Remains{Heading: h}
+	if err := s.lookAtTallies(ctx, func(batch) {}); err != nil {
+		return r, err
+	}
+	_, err := s.snapshot(ctx, func(b batch) {
+		r.Keys, r.Usage = nil, nil
+		var tenant, id, model []byte
+		var u store.Usage
+		each(b, `SELECT tenant, id FROM outcomes WHERE segment = $1 AND tenant <> ''`, []any{h.Number}, []any{&tenant, &id}, func() error {
+			r.Keys = append(r.Keys, store.Key{Tenant: string(tenant), ID: string(id)})
+			return nil
+		})
+		each(b, `SELECT day, tenant, model, class, done, failed FROM tallies WHERE segment = $1`, []any{h.Number},
+			[]any{(*uint32)(&u.Day), &tenant, &model, (*uint8)(&u.Class), &u.Done, &u.Failed}, func() error {
+				u.Tenant, u.ModelName = string(tenant), string(model)
+				r.Usage = append(r.Usage, u)
+				return nil
+			})
+	})
+	if err != nil {
+		return r, store.Unavailable(err)
+	}
+	return r, nil
+}
+
+// loadRemains replaces no body, since the bucket may have that again. The last segment gets an empty one, which reads as damaged.
+// A bucket that had none would seem to be behind the database.
+func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, begun []store.JobStatus, last bool) error {
+	remains, err := lost.Read(ctx)
+	if err != nil {
+		return err
+	}
+	h := remains.Heading
+	if last {
+		if err := r.bucket.Create(ctx, blobs.BodyName(h.Body), nil); err != nil && !errors.Is(err, bucket.ErrExists) {
+			return err
+		}
+	}
+	if err := cmp.Or(r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun)); err != nil {
+		return err
+	}
+	return r.extend(ctx, remains.StandIn(), h.Head())
+}

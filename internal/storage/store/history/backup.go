@@ -1,0 +1,201 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
+)
+
+// Storage is a running cluster's.
+type Storage interface {
+	store.Ledger
+	store.Blobs
+}
+
+// Take writes a backup to dir, or brings the one there up to date. It reads all that is there again, and mends it.
+func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
+	if _, err := incarnation.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
+	}
+	lock, err := durable.LockFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	previous, err := Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		previous, err = &Manifest{dir: dir}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	// Whatever segments are there may be the last copies, so they too must be of the cluster's history.
+	last, err := archive.LastSound(previous.archivePath())
+	if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	copied := archive.Copy{Dir: previous.archivePath(), From: from.Get, Last: previous.Inventory.Head}
+	if last.Number > copied.Last.Number {
+		copied.Last = last
+	}
+	// What the cluster deletes during the copy, a later state does not need. Each try has less left to copy.
+	var m *Manifest
+	var losses []string
+	for range 5 {
+		if m, err = takeState(ctx, previous, from, copied.Lost); err != nil {
+			return nil, err
+		}
+		err = copied.Extend(ctx, m.Inventory)
+		if losses = copied.Forms.Losses(m.Inventory.Keyring); !errors.Is(err, archive.ErrNoPiece) && (err != nil || losses == nil) {
+			break
+		}
+	}
+	if errors.Is(err, archive.ErrOtherHistory) {
+		return nil, fmt.Errorf("%s holds outcomes that the cluster has since gone on without: keep it, and use a new folder", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if losses != nil && copied.ReplacesOriginals() {
+		return nil, fmt.Errorf("%s is from before the migration, and may hold what the cluster has lost: %s. Keep it, and use a new folder", dir, strings.Join(losses, "; "))
+	}
+	if err := checksummed.Save(filepath.Join(dir, manifestName), m); err != nil {
+		return nil, err
+	}
+	for _, path := range statesIn(dir) {
+		if path != m.statePath() {
+			os.Remove(path)
+		}
+	}
+	archive.Prune(m.archivePath(), m.Inventory)
+	if err := copied.Finish(ctx); err != nil {
+		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired, or been erased or encrypted: %w", err)
+	}
+	if m.lacksFile { // a retired version's card is a loss only while a result needs it
+		findings, err := Fsck(ctx, dir, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		losses = findings.Problems
+	}
+	if len(losses) > 0 {
+		return nil, fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
+			strings.Join(losses, "; "))
+	}
+	return m, nil
+}
+
+// statesIn lists the files that have a name like statePath's, and nothing else that the folder may hold.
+func statesIn(dir string) []string {
+	return durable.Glob(dir, "state-"+strings.Repeat("[0-9a-f]", 2*sha256.Size))
+}
+
+// takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them. It leaves out
+// the files that have lost a blob, unless the previous ones have them.
+func takeState(ctx context.Context, previous *Manifest, from Storage, lost []store.Digest) (*Manifest, error) {
+	m := &Manifest{Version: version, Time: time.Now().UTC(), dir: previous.dir}
+	partial := filepath.Join(m.dir, "state-partial")
+	if _, err := readState(partial, false); unreadable(err) {
+		return nil, err
+	} else if err == nil { // an interrupted update had finished writing it
+		if err := m.nameState(partial); err != nil {
+			return nil, err
+		}
+	}
+	c, err := from.Contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if previous.Version != 0 && previous.Incarnation.Cluster != c.Cluster {
+		return nil, fmt.Errorf("%s is a backup of another cluster", m.dir)
+	}
+	lacking := modelfile.Lacking(ctx, &c.Catalog, c.Files, from)
+	if keeps, err := keepsAll(ctx, c, from, previous); err != nil {
+		return nil, err
+	} else if !keeps && lacking != nil {
+		return nil, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", m.dir, strings.Join(lacking, "; "))
+	} else if !keeps {
+		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
+	}
+	listed := len(c.Files)
+	c.Files = slices.DeleteFunc(c.Files, func(f store.FileBlobs) bool {
+		return slices.ContainsFunc(f.Blobs, func(blob store.Digest) bool { return slices.Contains(lost, blob) }) &&
+			!slices.ContainsFunc(previous.Inventory.Files, func(had store.FileBlobs) bool { return had.File == f.File })
+	})
+	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
+	m.Inventory, m.lacksFile = archive.InventoryOf(c), lacking != nil || lacksCard(c) || len(c.Files) < listed
+	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(partial)
+	m.Meta, err = state.WriteContents(f, c)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return nil, fmt.Errorf("the backup can't be written: %w", err)
+	}
+	if _, err := readState(partial, false); err != nil { // since Check compares only its hash
+		return nil, err
+	}
+	return m, m.nameState(partial)
+}
+
+func lacksCard(c *store.Contents) bool {
+	has := map[store.ModelKey]bool{}
+	for _, file := range c.Files {
+		has[file.File] = true
+	}
+	for _, versions := range c.Catalog.Published {
+		if slices.ContainsFunc(versions, func(v store.Digest) bool { return !has[store.ModelKey{Model: v, Name: store.CardFile}] }) {
+			return true
+		}
+	}
+	return false
+}
+
+// nameState makes a sound snapshot the manifest's.
+func (m *Manifest) nameState(path string) (err error) {
+	if m.State, err = hashFile(path); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, m.statePath()), durable.SyncDir(m.dir))
+}
+
+// keepsAll reports whether c has all that an update would delete: the previous state, and any sound one that an interrupted update has left.
+func keepsAll(ctx context.Context, c *store.Contents, blobs store.Blobs, previous *Manifest) (bool, error) {
+	// The manifest shows this much even if its state is lost.
+	held := []*store.Contents{{Promises: previous.Meta.Promises, Head: previous.Inventory.Head, Files: previous.Inventory.Files}}
+	for _, path := range statesIn(previous.dir) {
+		if earlier, err := readState(path, false); unreadable(err) {
+			return false, err
+		} else if err == nil {
+			held = append(held, earlier)
+		}
+	}
+	for _, earlier := range held {
+		if includes, err := c.Includes(ctx, blobs, earlier); !includes || c.Promises < earlier.Promises {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// unreadable reports whether a file that failed may yet be sound.
+func unreadable(err error) bool {
+	_, fromDisk := errors.AsType[*fs.PathError](err)
+	return fromDisk && !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,162 @@
+// Package history backs a cluster up and restores it. It sees storage only as a store.Ledger, store.Blobs and a store.Target,
+// so a backup of either kind can be restored to either kind.
+//
+// A backup is a folder:
+//
+//	manifest     what the backup holds, written last
+//	state-HASH   the ledger's contents, as a snapshot of a built-in store's state
+//	archive/     the segments up to their head, and the models, as a built-in store keeps them
+//
+// It promises that an interrupted backup leaves the previous one whole, and that a backup which Check passes can be restored.
+// It imports packages store, fsck and modelfile, and those below builtin that have these files' formats.
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/storage/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
+)
+
+// A Manifest says what a backup holds. It is also the backup's store.Blobs.
+type Manifest struct {
+	Version     int
+	Incarnation incarnation.Record
+	Time        time.Time
+	State       store.Digest // the hash of the snapshot
+	Meta        state.Meta
+	Inventory   archive.Inventory
+
+	dir string // the folder that it was read from
+	// lacksFile says, while it is being taken, that a published version may lack one.
+	lacksFile bool
+	// EndedInNew may be set before a Restore into another cluster, to the hashes of that one's tokens that are to be revoked.
+	EndedInNew map[string]bool `json:"-" cbor:"-"`
+}
+
+const (
+	version      = 1
+	manifestName = "manifest"
+)
+
+// Is reports whether dir is a backup or the beginning of one, and not a store's data folder.
+func Is(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, manifestName))
+	return err == nil || len(durable.Glob(dir, "state-*")) > 0
+}
+
+// Open reads a backup's manifest, and checks nothing else.
+func Open(dir string) (*Manifest, error) {
+	m := Manifest{dir: dir}
+	if err := checksummed.Load(filepath.Join(dir, manifestName), &m); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if m.Version != version {
+		return nil, fmt.Errorf("%s is a backup of version %d, and this program reads version %d", dir, m.Version, version)
+	}
+	return &m, nil
+}
+
+func (m *Manifest) statePath() string   { return filepath.Join(m.dir, fmt.Sprintf("state-%x", m.State)) }
+func (m *Manifest) archivePath() string { return filepath.Join(m.dir, archive.Folder) }
+
+// Get implements store.Blobs.
+func (m *Manifest) Get(ctx context.Context, blob store.Blob) ([]byte, error) {
+	return archive.FolderSource(m.archivePath(), m.Inventory.Keyring).Get(ctx, blob)
+}
+
+// Contents reads the backup's ledger. The open requests have their inputs only if those are asked for.
+func (m *Manifest) Contents(inputs bool) (*store.Contents, error) {
+	c, err := readState(m.statePath(), inputs)
+	if err != nil {
+		return nil, err
+	}
+	c.Cluster, c.Incarnation, c.Taken = m.Incarnation.Cluster, store.Incarnation{Counter: m.Incarnation.Counter, ID: m.Incarnation.Value}, m.Time
+	return c, nil
+}
+
+func readState(path string, inputs bool) (*store.Contents, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return state.ReadContents(f, inputs)
+}
+
+// Beyond returns the last segment in the backup's folder, if an interrupted update has left any after its head, or else zero.
+func (m *Manifest) Beyond() uint64 {
+	if last, _ := archive.LastSound(m.archivePath()); last.Number > m.Inventory.Head.Number {
+		return last.Number
+	}
+	return 0
+}
+
+// Check reads all of the backup. If it finds no problem, the backup can be restored.
+func (m *Manifest) Check(ctx context.Context) (*fsck.Findings, error) {
+	return m.check(ctx, time.Time{}, false)
+}
+
+func (m *Manifest) check(ctx context.Context, from time.Time, twice bool) (*fsck.Findings, error) {
+	findings, err := archive.CheckCopy(ctx, m.archivePath(), m.Inventory, from, twice)
+	if err != nil {
+		return nil, err
+	}
+	// These very bytes were checked when the backup was taken.
+	if hash, err := hashFile(m.statePath()); err != nil {
+		findings.Problem("the state: %v", err)
+	} else if hash != m.State {
+		findings.Problem("the state does not match its hash")
+	}
+	return findings, nil
+}
+
+func hashFile(path string) (store.Digest, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return store.Digest{}, err
+	}
+	defer f.Close()
+	h := sha256.New()
+	_, err = io.Copy(h, f)
+	return store.Digest(h.Sum(nil)), err
+}
+
+// Fsck is Check from a time on, and also looks for requests with two outcomes, for outcomes that are gone before their time, and for
+// versions that have lost files.
+func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, error) {
+	m, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := m.check(ctx, from, true)
+	if err != nil {
+		return nil, err
+	}
+	if len(findings.Problems) == 0 { // so the state and the blobs can be read
+		c, err := m.Contents(false)
+		if err != nil {
+			return nil, err
+		}
+		findings.Problems = append(findings.Problems, modelfile.Lacking(ctx, &c.Catalog, c.Files, m)...)
+	}
+	findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
+	findings.CheckCards(m.Inventory.Files)
+	return findings, nil
+}

@@ -1,0 +1,198 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A file is a receipt that has yet to be read.
+type file struct {
+	name string
+	// listed is the request that a folder's list says it is for, if it is in one.
+	listed receiptdir.Key
+	read   func(context.Context) (receipt.Parts, error)
+}
+
+// A Holder is a file of one receipt, or some of those in a folder that submit wrote.
+type Holder iter.Seq[file]
+
+// Receipts lists what holds receipts in dir and below it.
+func Receipts(dir string) (holders []Holder, _ error) {
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a folder", dir)
+	}
+	listed := map[string]bool{}
+	err := walk(dir, map[string]bool{}, func(path string) error {
+		switch parent := filepath.Dir(path); {
+		case filepath.Ext(path) == ".receipt":
+			holders = append(holders, single(path))
+		case !listed[parent] && (filepath.Base(path) == receiptdir.ListFile || strings.HasSuffix(path, receiptdir.PackedSuffix)):
+			folder, err := receiptdir.Read(parent)
+			if err != nil {
+				return err
+			}
+			listed[parent], holders = true, append(holders, lists(parent, folder)...)
+		}
+		return nil
+	})
+	return holders, err
+}
+
+func single(path string) Holder {
+	return func(yield func(file) bool) {
+		yield(file{name: strconv.Quote(path), read: func(context.Context) (receipt.Parts, error) {
+			whole, err := receiptdir.ReadFile(path, receipt.MaxSize)
+			if err != nil {
+				return receipt.Parts{}, err
+			}
+			return receipt.PartsOf(whole)
+		}})
+	}
+}
+
+// lists divides a folder, so that an audit can show its progress without first unpacking it all.
+func lists(dir string, folder *receiptdir.Reader) (holders []Holder) {
+	for _, e := range folder.Entries {
+		holders = append(holders, entries(dir, folder, func(yield func(*receiptdir.Entry, error) bool) { yield(e, nil) }))
+	}
+	for _, name := range folder.Lists {
+		holders = append(holders, entries(dir, folder, folder.Packed(name)))
+	}
+	return holders
+}
+
+func entries(dir string, folder *receiptdir.Reader, list iter.Seq2[*receiptdir.Entry, error]) Holder {
+	return func(yield func(file) bool) {
+		for e, err := range list {
+			f := file{name: strconv.Quote(dir), read: func(context.Context) (receipt.Parts, error) { return receipt.Parts{}, err }}
+			if err == nil {
+				f = file{fmt.Sprintf("%q, line %d", filepath.Join(dir, e.List), e.Line), e.Key, func(ctx context.Context) (receipt.Parts, error) {
+					if _, err := folder.Inclusion(ctx, e); err != nil && e.Leaf != nil {
+						return receipt.Parts{}, fmt.Errorf("its inclusion file: %w", err)
+					}
+					return folder.Parts(ctx, e)
+				}}
+			}
+			if !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// windows yields the holders' files, a window of them at a time, with the number of holders that are then done.
+func windows(holders []Holder) iter.Seq2[int, []file] {
+	return func(yield func(int, []file) bool) {
+		var part []file
+		for i, holder := range holders {
+			for f := range holder {
+				if part = append(part, f); len(part) < window {
+					continue
+				}
+				if !yield(i, part) {
+					return
+				}
+				part = nil
+			}
+		}
+		yield(len(holders), part)
+	}
+}
+
+// walk visits each file below dir. It follows symbolic links, but enters no folder twice. A link that leads nowhere is
+// an error, since it may stand for a folder on a disk that is not mounted.
+func walk(dir string, entered map[string]bool, visit func(path string) error) error {
+	resolved, err := filepath.EvalSymlinks(dir)
+	if err == nil {
+		resolved, err = filepath.Abs(resolved)
+	}
+	if err != nil || entered[resolved] {
+		return err
+	}
+	entered[resolved] = true
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path, isDir := filepath.Join(dir, entry.Name()), entry.IsDir()
+		if entry.Type()&fs.ModeSymlink != 0 {
+			target, err := os.Stat(path)
+			if err != nil {
+				return fmt.Errorf("a symbolic link can't be followed: %w", err)
+			}
+			isDir = target.IsDir()
+		}
+		if isDir {
+			err = walk(path, entered, visit)
+		} else {
+			err = visit(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Files verifies receipts. Nothing in them can show that another was left out: only
+// a Log can.
+func Files(ctx context.Context, holders []Holder, o Options) (*Report, error) {
+	// A model and an input determine the outputs.
+	type scored struct{ model, input receipt.Digest }
+	var verifier receipt.Verifier
+	report, seen := newReport(), map[receiptdir.Key]scored{}
+	for done, part := range windows(holders) {
+		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
+		parallel.For(len(part), func(i int) {
+			if ctx.Err() == nil {
+				results[i], errs[i] = o.verifyFile(ctx, &verifier, part[i])
+			}
+		})
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		for i, r := range results {
+			if errs[i] != nil {
+				report.problem("%s: %v", part[i].name, errs[i])
+				continue
+			}
+			key, this := receiptdir.Key{Tenant: r.Tenant, ID: r.ID}, scored{r.Model, r.InputCommitment}
+			switch first, repeated := seen[key]; {
+			case !repeated:
+				seen[key] = this
+				report.verified(r.Model, r.Tenant, 1)
+				if len(r.Saturated) > 0 {
+					report.saturated(key)
+				}
+			case first == this:
+				report.Repeats++
+			default:
+				report.problem("%s: the request %s of %q has another result too", part[i].name, r.ID, r.Tenant)
+			}
+		}
+		o.progress(done, len(holders))
+	}
+	return report, nil
+}
+
+func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f file) (*receipt.Result, error) {
+	parts, err := f.read(ctx)
+	if err == nil {
+		err = o.approve(parts.NamedModel())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return verifier.VerifyParts(parts, receipt.Expect{Model: parts.NamedModel(), Tenant: f.listed.Tenant, ID: f.listed.ID})
+}

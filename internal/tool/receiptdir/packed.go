@@ -1,0 +1,131 @@
+package receiptdir
+
+// A job's receipts have a list of their own, which is written whole and compressed.
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// PackedSuffix ends the name of a job's list.
+const PackedSuffix = ".receipts.jsonl.zst"
+
+// pageBytes of lines are parsed at once, on all cores.
+const window, pageBytes = 1 << 20, 1 << 20
+
+// An Item is a request's receipt, and its inclusion file, which may be nil.
+type Item struct {
+	Key
+	receipt.Parts
+	Inclusion *logproof.Proved
+}
+
+// Pack writes the named list, in place of any other, if fill adds something and returns nil. It is then durable.
+func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Item) error) error) error {
+	empty := errEmpty
+	err := durable.Replace(filepath.Join(w.reader.dir, name+PackedSuffix), func(file io.Writer) error {
+		packer, _ := zstd.NewWriter(file, zstd.WithWindowSize(window), zstd.WithEncoderLevel(zstd.SpeedFastest)) // the options are valid
+		tails := newTails()
+		err := fill(func(items []Item) error {
+			if len(items) > 0 {
+				empty = nil
+			}
+			records, errs := make([]packedRecord, len(items)), make([]error, len(items))
+			parallel.For(len(items), func(i int) { records[i].record, errs[i] = w.record(ctx, items[i]) })
+			if err := cmp.Or(errs...); err != nil {
+				return err
+			}
+			for i := range records {
+				records[i] = tails.pack(records[i].record)
+			}
+			lines := make([][]byte, len(items)+1)
+			parallel.For(len(items), func(i int) { lines[i], errs[i] = json.Marshal(&records[i]) })
+			_, err := packer.Write(bytes.Join(lines, []byte("\n")))
+			return cmp.Or(cmp.Or(errs...), err)
+		})
+		return cmp.Or(err, packer.Close(), empty)
+	})
+	if errors.Is(err, errEmpty) {
+		return nil
+	}
+	return err
+}
+
+var errEmpty = errors.New("it is empty")
+
+// Reader reads the folder's packed lists and shared parts.
+func (w *Writer) Reader() *Reader { return w.reader }
+
+// Packed yields the entries of the named list. An error ends them.
+func (r *Reader) Packed(name string) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		path := filepath.Join(r.dir, name+PackedSuffix)
+		if err := unpack(path, yield); err != nil {
+			yield(nil, fmt.Errorf("%q can't be read: %w", path, err))
+		}
+	}
+}
+
+func unpack(path string, yield func(*Entry, error) bool) error {
+	if err := checkPlain(path, math.MaxInt64); err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	text, err := zstd.NewReader(file, zstd.WithDecoderMaxWindow(window))
+	if err != nil {
+		return err
+	}
+	defer text.Close()
+	lines, count := bufio.NewScanner(text), 0
+	lines.Buffer(make([]byte, pageBytes), 2*receipt.MaxSize)
+	lines.Split(func(data []byte, atEOF bool) (end int, _ []byte, _ error) {
+		if end = bytes.LastIndexByte(data, '\n') + 1; atEOF {
+			end = len(data)
+		}
+		if end == 0 {
+			return 0, nil, nil
+		}
+		return end, data[:end], nil
+	})
+	for tails := newTails(); lines.Scan(); {
+		texts := slices.Collect(bytes.Lines(lines.Bytes()))
+		page, errs := make([]packedRecord, len(texts)), make([]error, len(texts))
+		parallel.For(len(page), func(i int) { errs[i] = json.Unmarshal(texts[i], &page[i]) })
+		for i, packed := range page {
+			count++
+			r, ok := tails.unpack(packed)
+			if !ok || errs[i] != nil || !r.named() {
+				return fmt.Errorf("line %d is damaged", count)
+			}
+			if !yield(&Entry{record: r, List: filepath.Base(path), Line: count}, nil) {
+				return nil
+			}
+		}
+	}
+	if count == 0 {
+		return cmp.Or(lines.Err(), errEmpty)
+	}
+	return lines.Err()
+}

@@ -1,0 +1,63 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+)
+
+// A Fault is written WHO@WHEN, or WHO@WHEN+DOWN if the victims come back. WHO is a node's
+// name, "scheduler", "all", a zone such as "zone-a", or a part of the provers such as "10%".
+type Fault struct {
+	Who      string
+	At, Down time.Duration
+}
+
+// UnmarshalText parses, for example, "scheduler@2m" or "store-1@30s+10s".
+func (k *Fault) UnmarshalText(text []byte) (err error) {
+	who, when, _ := strings.Cut(string(text), "@")
+	at, down, returns := strings.Cut(when, "+")
+	k.Who = who
+	if k.At, err = time.ParseDuration(at); err == nil && returns {
+		k.Down, err = time.ParseDuration(down)
+	}
+	if err != nil || who == "" {
+		return fmt.Errorf("%q is not WHO@WHEN or WHO@WHEN+DOWN, such as scheduler@2m", text)
+	}
+	return nil
+}
+
+// Victims returns the names that k means at this moment.
+func (r *Rig) Victims(ctx context.Context, admin *client.Client, k Fault) ([]string, error) {
+	if k.Who == "scheduler" {
+		status, err := Await(ctx, admin, func(s client.Status) bool { return s.Scheduler != "" })
+		return []string{status.Scheduler}, err
+	}
+	if number, ok := strings.CutSuffix(k.Who, "%"); ok {
+		percent, err := strconv.Atoi(number)
+		if err != nil || percent < 1 || percent > 100 {
+			return nil, fmt.Errorf("%q is not a part of the provers", k.Who)
+		}
+		provers := r.Nodes(cluster.Prover)
+		var names []string
+		for _, node := range provers[:(len(provers)*percent+99)/100] {
+			names = append(names, node.Name)
+		}
+		return names, nil
+	}
+	var names []string
+	for _, node := range r.Layout.Nodes {
+		if k.Who == node.Name || k.Who == "all" || node.Zone != "" && k.Who == "zone-"+node.Zone {
+			names = append(names, node.Name)
+		}
+	}
+	if names == nil {
+		return nil, fmt.Errorf("no node is named %q", k.Who)
+	}
+	return names, nil
+}

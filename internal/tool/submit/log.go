@@ -1,0 +1,99 @@
+package submit
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// CheckpointFile is the latest checkpoint that a run has accepted. The next run goes on from it.
+const CheckpointFile = "checkpoint"
+
+// readCheckpoint gives the client the folder's checkpoint. If the file is missing or damaged, it uses the largest
+// checkpoint among the folder's inclusion files. Only with AcceptNewLog does a folder that had a checkpoint go
+// on without one, and the file is then kept under another name, since it may be evidence.
+func (r *run) readCheckpoint(ctx context.Context) (err error) {
+	if r.Config.LogKey == "" {
+		return nil
+	}
+	r.logKey, err = logproof.ParseKey(r.Config.LogKey)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(r.Out, CheckpointFile)
+	signed, err := os.ReadFile(path)
+	exists := err == nil
+	if !exists && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	setAside := func() error {
+		if !exists {
+			return nil
+		}
+		sum := sha256.Sum256(signed)
+		return durable.WriteFile(fmt.Sprintf("%s-before-%x", path, sum[:4]), signed)
+	}
+	if r.AcceptNewLog {
+		if err := setAside(); err != nil || !exists {
+			return err
+		}
+		return os.Remove(path)
+	}
+	_, damage := r.logKey.OpenCheckpoint(signed)
+	if damage == nil {
+		r.Config.Checkpoint = signed
+		return nil
+	}
+	// If a checkpoint of another key were ignored, an operator could hide a fork by replacing the log's key.
+	if errors.Is(damage, logproof.ErrOtherKey) {
+		return r.unchecked(damage)
+	}
+	var largest int64
+	for _, signed := range r.folder.Checkpoints(ctx) { // whose hashes show that they are whole
+		c, err := r.logKey.OpenCheckpoint(signed)
+		if err != nil {
+			return r.unchecked(err)
+		}
+		if c.Size > largest {
+			largest, r.Config.Checkpoint = c.Size, signed
+		}
+	}
+	switch {
+	case largest > 0:
+		if err := setAside(); err != nil {
+			return err
+		}
+		return durable.WriteFile(path, r.Config.Checkpoint)
+	case exists:
+		return r.unchecked(damage)
+	}
+	return nil
+}
+
+// ErrEvidence means that the network contradicts what the folder has kept, or that that can't be checked.
+var ErrEvidence = errors.New("the folder's evidence is in doubt")
+
+func (r *run) unchecked(err error) error {
+	return fmt.Errorf("%w: a checkpoint in %s can't be checked: %w", ErrEvidence, r.Out, err)
+}
+
+// saveCheckpoint must come before any result under a new checkpoint is kept. It needs r.mu while requests are in progress.
+func (r *run) saveCheckpoint() error {
+	signed := r.client.Checkpoint()
+	if bytes.Equal(signed, r.Config.Checkpoint) {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(r.Out, CheckpointFile), signed); err != nil {
+		return err
+	}
+	r.Config.Checkpoint = signed
+	return nil
+}
