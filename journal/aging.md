@@ -2,7 +2,7 @@
 
 A failure spends an ID for good. Yet a batch that can't be proved must fail, or it would shut its version for ever. In 0.2.0 a request failed after forty deadlines
 of served time, one counter that ran whenever a scheduler could store a result. So an hour with no prover or no sealer failed all accepted work
-([KN34](bugs/KN34-an-hour-without-provers-failed-accepted-work.md)).
+([KN34](bugs/fixed/KN34-an-hour-without-provers-failed-accepted-work.md)).
 
 | Option | Why not |
 |---|---|

@@ -91,8 +91,8 @@ The ciphers and the tree were read as a tenant with many inclusion files, as a t
 
 - **A recorded batch outlived an erasure.** It was under the common key, and has its members' IDs and the seed. So the present ring and any old log or backup gave an erased tenant's IDs, and the nonces with which a stored leaf
   confirms a guess. Destroying the old master key did not help. Its key now comes from those of all its members' tenants, at one HMAC for each.
-- **An erased tenant's leaves can hide another's outcome from an audit**: [Y12](bugs/Y12-an-erased-tenants-leaf-can-be-anothers.md).
-- **A model's pieces are named by plain hashes**: [X90](bugs/X90-the-names-of-a-models-pieces-confirm-a-guess.md).
+- **An erased tenant's leaves can hide another's outcome from an audit**: [Y12](bugs/fixed/Y12-an-erased-tenants-leaf-can-be-anothers.md).
+- **A model's pieces are named by plain hashes**: [X90](bugs/fixed/X90-the-names-of-a-models-pieces-confirm-a-guess.md).
 
 These held, on paper.
 

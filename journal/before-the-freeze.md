@@ -9,7 +9,7 @@ No proof did. Each test here failed before its fix. Those of the audit are in `i
 
 | An operator could | Because | Now |
 |---|---|---|
-| Log a new result under no owner, which is [Y12](bugs/Y12-an-erased-tenants-leaf-can-be-anothers.md) again | Verifiers skipped the owner in a tree of any other size than 2²¹ | Only a receipt of format 1 may be in such a tree |
+| Log a new result under no owner, which is [Y12](bugs/fixed/Y12-an-erased-tenants-leaf-can-be-anothers.md) again | Verifiers skipped the owner in a tree of any other size than 2²¹ | Only a receipt of format 1 may be in such a tree |
 | Add a false twin, with any leaves, at a period's start | The audit refused one only after a segment with outcomes, and from outside it knew of just one earlier entry | No segment of 0.1.0 may follow a later one. No twin's tree has 2²¹ leaves |
 | Put an erasure's notice, or a made-up failure, into an old twin that had lost a key, and keep every checkpoint | A twin's root comes from its old leaves, and nothing tied its list to those | A twin has no notice, and each outcome's leaf must be in its tree |
 | Keep segments from two consecutive audits from outside: by showing the first an early checkpoint, or with the months 1 1 1 1 **2 2** 1, and later another 1 | The second audit followed only the times, and only from the first's checkpoint | It repeats the first's search, and verifies and reports all from there |

@@ -59,15 +59,15 @@ The gateway's tests ran under the race detector, up to seven processes at once o
 
 | Test | Cause | Now |
 |---|---|---|
-| An `infer` of 900 wide rows got 503 | [G21](bugs/G21-quantizing-used-up-the-stores-time.md) | fixed in the system |
-| A gateway that was restarted had no file of tokens | [G22](bugs/G22-a-write-of-the-tokens-outlasted-its-gateway.md) | fixed in the system |
+| An `infer` of 900 wide rows got 503 | [G21](bugs/fixed/G21-quantizing-used-up-the-stores-time.md) | fixed in the system |
+| A gateway that was restarted had no file of tokens | [G22](bugs/fixed/G22-a-write-of-the-tokens-outlasted-its-gateway.md) | fixed in the system |
 | Several of the tokens | They took a change that was in force for one that was saved, or given back to the stores | They wait for that too |
 | `TestDamageAnywhere` was told busy | Its own request waited in the load's queue while the stores restarted, and that queue says busy after 3 s | It has a client of its own, and takes no refusal |
 | Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once. That changes no check, since each test has its own cluster. With no such bound, under the race detector, 32 at once on three cores pass, and 96 get the 503 or 429 that a starved store earns |
 
 **Not traced.** `TestARivalTakesOverFromASchedulerWhoseProxyLimitsBodies` failed in one of two full runs of the same code, at cb9501a1: the scheduler stayed for the test's 20 s. Alone it passed three times, in under 5 s each.
 A transfer counts as stuck only if another succeeded within 2 s before each failure, and the rival needs five good probes in a row, so crowded cores may be the cause. The test and its limit are unchanged.
-Probes have since become 2.5 times as frequent ([S86](bugs/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md)). The test then passed ten times in ten, at the lowest priority on a crowded machine. That shows no cause.
+Probes have since become 2.5 times as frequent ([S86](bugs/fixed/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md)). The test then passed ten times in ten, at the lowest priority on a crowded machine. That shows no cause.
 Later the six such tests took 10 s each on one core, setting up included, and 52 to 57 s on about a thirtieth of one. Every rival took over. So starvation alone can pass 20 s, and the limit stays at two minutes.
 
 ## Beside other work, at a load of 100 to 150

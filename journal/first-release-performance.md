@@ -93,5 +93,5 @@ These runs, from shortly before 1ee043d, had 42 cores and models so small that t
 | Gateways of one core, and a client that never slows down | 3,600 and 15,000, for 35 s each | almost none at 15,000 | **most** | | 1.8 GiB |
 
 The rest were busy.
-The last row is from before callers [took turns](bugs/G1-one-flood-made-requests-late.md), and has not been run again on this cluster.
+The last row is from before callers [took turns](bugs/fixed/G1-one-flood-made-requests-late.md), and has not been run again on this cluster.
 Nor has the third, but stores that were slowed to a few hundred results a second levelled off with none late.

@@ -16,11 +16,11 @@ We first meant to add a call for each ID's salt. A job would have needed 100,000
 A request with no salt matches a known ID with either fingerprint. So what 0.2.0 accepted may be sent again, and the answer then names no salt.
 
 A gateway of 0.2.0 would call a salted request's repeat a conflict. So salts begin once every other gateway has named a later release, or been silent for 45 s, and a marker in the stores keeps that through restarts. A new cluster has the marker from the start.
-At first each gateway went by what it had heard itself, which was wrong in both directions ([WA4](bugs/WA4-no-salts-after-an-old-gateway-had-stopped.md), [WA5](bugs/WA5-a-paused-old-gateway-called-a-repeat-a-conflict.md)). To wait for a silent gateway without end would let one dead host keep the leak open.
+At first each gateway went by what it had heard itself, which was wrong in both directions ([WA4](bugs/fixed/WA4-no-salts-after-an-old-gateway-had-stopped.md), [WA5](bugs/fixed/WA5-a-paused-old-gateway-called-a-repeat-a-conflict.md)). To wait for a silent gateway without end would let one dead host keep the leak open.
 If one of 0.2.0 comes back later still, it answers 409 to the repeat of a salted request. No ID gets a second outcome.
 
 Our clients compute the input commitment themselves, and with `--no-salt` would reject an added salt. They send `Sliceproof-Salt: none`, and nothing else turns the gateways' salt off.
-At first a gateway took any call for theirs that had `Sliceproof-Tenant`, or Go's `User-Agent` and no `Accept-Encoding` ([WA2](bugs/WA2-an-unsalted-client-rejected-its-results.md)). That kept 0.2.0's clients working, but left other programs' requests bare, though they had not asked for that.
+At first a gateway took any call for theirs that had `Sliceproof-Tenant`, or Go's `User-Agent` and no `Accept-Encoding` ([WA2](bugs/fixed/WA2-an-unsalted-client-rejected-its-results.md)). That kept 0.2.0's clients working, but left other programs' requests bare, though they had not asked for that.
 
 So an unsalted client of 0.2.0 now stops with "the gateway recorded another input than was sent". We ran its `submit --no-salt` against this release, with lone requests and with a job, and both exited 1.
 Nothing was lost: the same program got all the results of both with the gateways' salt key in place of `--no-salt`, in a new folder.

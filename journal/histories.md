@@ -47,7 +47,7 @@ OP4 did not show in the 40 seeds that draw from all steps. It needs an expiry be
 ## What it found in 0.2.1
 
 About 130 histories were played while the generator and the fixes were being written. None lost a result, or gave an ID two outcomes.
-They found [HS1](bugs/HS1-a-store-kept-the-state-that-was-given-up.md) and [HS3](bugs/HS3-an-old-disk-kept-retired-weights.md), and also met [UO3](bugs/UO3-fsck-after-a-retirement-ended-redundant.md).
+They found [HS1](bugs/fixed/HS1-a-store-kept-the-state-that-was-given-up.md) and [HS3](bugs/fixed/HS3-an-old-disk-kept-retired-weights.md), and also met [UO3](bugs/fixed/UO3-fsck-after-a-retirement-ended-redundant.md).
 
 ## Cost
 

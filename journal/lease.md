@@ -5,7 +5,7 @@ The design is in [docs/design/lease.md](../docs/design/lease.md). This page has 
 ## The problem
 
 Release 0.1.0 promised that a gateway and one store could serve a result (promise 44). A gateway and a store that are cut off together hold the same bytes whether the others have died, or have revoked a token or gone on.
-So they must answer in both cases or in neither, and [K4](bugs/K4-a-gateway-missed-a-go-on.md), [U14](bugs/U14-an-old-disk-revived-a-token.md) and [F2](bugs/F2-a-gateway-that-was-cut-off-took-a-revoked-token.md) followed.
+So they must answer in both cases or in neither, and [K4](bugs/fixed/K4-a-gateway-missed-a-go-on.md), [U14](bugs/U14-an-old-disk-revived-a-token.md) and [F2](bugs/fixed/F2-a-gateway-that-was-cut-off-took-a-revoked-token.md) followed.
 A dozen guards had narrowed them: gateways gossiped incarnations and revocations, `go-on` and `restore` told every gateway, four rules tied a token to a file, and PostgreSQL had a second, uncommitted path for each read.
 The requirements ask only for the loss of a minority, so we withdrew the promise.
 
@@ -59,7 +59,7 @@ A revocation can't become final while any store is down. After a go-on or a rest
 
 ## Stores that go back
 
-[F3](bugs/F3-gateways-saw-the-stores-go-back-and-carried-on.md). The prototype stopped one gateway until it restarted. Three plans fell before any code:
+[F3](bugs/fixed/F3-gateways-saw-the-stores-go-back-and-carried-on.md). The prototype stopped one gateway until it restarted. Three plans fell before any code:
 
 - *Judge the mark in the renewal.* A store that lags would have to ask its leader, so an election would end the lease. And a lease granted just before the stores regain their quorum would let an ID in twice. So the mark goes with every call that needs a quorum, and the renewal only moves it forward.
 - *A count alone.* Stores that go back and take new work pass the count again. So the mark has the head's hash too.
@@ -69,7 +69,7 @@ A gateway can't tell stores that went back to an earlier incarnation from a rest
 
 ## Rule B: the other changes
 
-[F1](bugs/F1-an-abandoned-switch-undid-later-ones.md) was the only one that could undo a later change.
+[F1](bugs/fixed/F1-an-abandoned-switch-undid-later-ones.md) was the only one that could undo a later change.
 
 | Change | Why a late copy does no harm |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.1.0 looks for IDs in the clear, and later releases store their hashes. On such data it denied every result, and gave spent IDs second outcomes ([OP3](bugs/OP3-the-first-release-served-from-migrated-data.md)).
+Release 0.1.0 looks for IDs in the clear, and later releases store their hashes. On such data it denied every result, and gave spent IDs second outcomes ([OP3](bugs/fixed/OP3-the-first-release-served-from-migrated-data.md)).
 It checks no version, and can't be changed. So the data must have something that it happens to refuse, while an upgrade from 0.2.0 still rolls.
 
 ## The options
@@ -25,6 +25,6 @@ The entry is a folder, where 0.1.0 made a file. Telling the two by a file's cont
 The rule is that storage with a keyring shuts 0.1.0 out. That covers a new cluster, a migration, a restore and an upgrade from 0.2.0, with no step by the operator. A restored backup of 0.1.0 has no keyring, so 0.1.0 can finish its open requests.
 For the same reason no first keyring is made while such a request is open.
 
-We first took any keyring to mean that something was encrypted. But 0.2.0 made one for any call about a job, and so did this release. That [stranded a request](bugs/VS1-the-fence-stranded-an-open-request.md), and let [a GET stop a cluster](bugs/VS4-a-get-shut-the-first-release-out.md).
+We first took any keyring to mean that something was encrypted. But 0.2.0 made one for any call about a job, and so did this release. That [stranded a request](bugs/fixed/VS1-the-fence-stranded-an-open-request.md), and let [a GET stop a cluster](bugs/fixed/VS4-a-get-shut-the-first-release-out.md).
 
 A migration on PostgreSQL does not wait for the keyring. It counts the open requests and shuts 0.1.0 out in one transaction, since a gateway that it can't reach may be accepting more.

@@ -4,10 +4,10 @@
 
 Two known bugs gave an ID two outcomes, and rounds of guards had only narrowed them.
 
-- [O136](bugs/O136-a-gateway-served-from-replaced-machines.md): all stores were cut off, replaced and restored. The old machines came back, and served a gateway from an old disk.
-- [X45](bugs/X45-stores-that-lack-the-seal.md): a cluster was moved to PostgreSQL without its stores' seal. The stores were started again, and served a gateway with its old configuration.
+- [O136](bugs/fixed/O136-a-gateway-served-from-replaced-machines.md): all stores were cut off, replaced and restored. The old machines came back, and served a gateway from an old disk.
+- [X45](bugs/fixed/X45-stores-that-lack-the-seal.md): a cluster was moved to PostgreSQL without its stores' seal. The stores were started again, and served a gateway with its old configuration.
 
-A third, [S95](bugs/S95-stores-mistaken-for-this-hosts.md), made `restore` and `fsck` report on stores that ran elsewhere, because they guessed from files and addresses which stores were on this host.
+A third, [S95](bugs/fixed/S95-stores-mistaken-for-this-hosts.md), made `restore` and `fsck` report on stores that ran elsewhere, because they guessed from files and addresses which stores were on this host.
 
 ## No guard can end the first two
 

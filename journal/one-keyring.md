@@ -1,7 +1,7 @@
 # One keyring for each history
 
-**The problem.** Version 0.2.0 named a keyring by its serial, and a segment by its hash. A restore makes both ambiguous. Two keyrings then have one ancestor, and the higher serial may lack a key that the lower has ([OP1](bugs/OP1-a-returning-store-brought-back-an-undone-keyring.md)).
-One hash stands for a whole segment and for one that the undone history had emptied ([OP4](bugs/OP4-a-returning-store-kept-emptied-segments.md)). In both, results were lost while every check passed.
+**The problem.** Version 0.2.0 named a keyring by its serial, and a segment by its hash. A restore makes both ambiguous. Two keyrings then have one ancestor, and the higher serial may lack a key that the lower has ([OP1](bugs/fixed/OP1-a-returning-store-brought-back-an-undone-keyring.md)).
+One hash stands for a whole segment and for one that the undone history had emptied ([OP4](bugs/fixed/OP4-a-returning-store-kept-emptied-segments.md)). In both, results were lost while every check passed.
 
 ## The keyring
 

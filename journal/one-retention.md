@@ -2,7 +2,7 @@
 
 ## The problem
 
-The retention was each node's own setting, and every scheduler deleted by its own. So the shortest won, and one old file destroyed results ([LD1](bugs/LD1-an-added-scheduler-deleted-by-the-old-retention.md)).
+The retention was each node's own setting, and every scheduler deleted by its own. So the shortest won, and one old file destroyed results ([LD1](bugs/fixed/LD1-an-added-scheduler-deleted-by-the-old-retention.md)).
 
 ## Whose word counts
 
@@ -21,7 +21,7 @@ Agreement does not help if every node gets an old file at once. The guide has th
 
 ## Which time counts
 
-Ages were timed by the machine's uptime, so they ran on while no tenant could fetch anything ([KN12](bugs/KN12-results-expired-during-an-outage.md)).
-Each gateway now adds up the time for which it has had a lease and [a quorum](bugs/VS2-a-job-aged-with-no-quorum.md), and a keeper takes one gateway's sum for its stopwatch. The marks already allowed for a change of stopwatch. Each change loses up to one pass, which is a 50th of the retention or a minute.
+Ages were timed by the machine's uptime, so they ran on while no tenant could fetch anything ([KN12](bugs/fixed/KN12-results-expired-during-an-outage.md)).
+Each gateway now adds up the time for which it has had a lease and [a quorum](bugs/fixed/VS2-a-job-aged-with-no-quorum.md), and a keeper takes one gateway's sum for its stopwatch. The marks already allowed for a change of stopwatch. Each change loses up to one pass, which is a 50th of the retention or a minute.
 
 Having the scheduler count only its own passes would have been simpler. But outcomes would then not age while the schedulers alone were down.

@@ -16,7 +16,7 @@ The other way to have one mechanism is to put every ID of every call in the tabl
 
 One cache holds a segment, a map from its requests to their outcomes, and its batch once that has been verified. The hashed index went. We had meant to verify a segment as it is loaded, but
 a search passes over up to 256 that hold nothing of the caller's, and each would cost a verification. An index used to outlast its segment, so a search of an old stretch of the log now reads it from the stores
-again, and can push out newer segments. That [made results late](overloaded-gateways.md#waits-that-fell-behind-never-caught-up) until such waits shared their reads. The newest segments [now stay](bugs/K33-old-segments-pushed-out-the-new.md).
+again, and can push out newer segments. That [made results late](overloaded-gateways.md#waits-that-fell-behind-never-caught-up) until such waits shared their reads. The newest segments [now stay](bugs/fixed/K33-old-segments-pushed-out-the-new.md).
 
 **The latest statuses stay**, in a fixed 4 MiB. They are found by request, and the cache by segment. With them a result that was released lately is served again with no
 read, even while the stores are down. Without them each submission would have to look through every cached segment to do the same.

@@ -49,6 +49,6 @@ At that rate 50 million would take 7 minutes. The gateway and the store took 1.9
 ## A period, beside the stores
 
 `audit --dir` read all of history, whatever the period. It now computes the tiles from the stores, and takes the same path. One minute of those ten million took 2.7 s, where it took 80.
-It gives up what the audit from outside does: an ID's outcomes in two periods, and a first audit's verifying of all that its head covers. So its head is now the period's last segment. The fix of [KN10](bugs/KN10-a-periods-audit-misses-an-earlier-outcome.md) later took the first back.
+It gives up what the audit from outside does: an ID's outcomes in two periods, and a first audit's verifying of all that its head covers. So its head is now the period's last segment. The fix of [KN10](bugs/fixed/KN10-a-periods-audit-misses-an-earlier-outcome.md) later took the first back.
 
 The whole audit stays, for a folder and for `--dir` with no period. It goes on past a lost segment, where a tile needs all 256 headers. It also serves while the log ends in the future, since the times then can't find a period.

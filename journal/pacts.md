@@ -40,7 +40,7 @@ A silent zone costs more because each survey waits 2 s for it. The archives were
 
 No rule can go on both when a survivor restarts and when the absent store returns in its place, since each would have to assume that the other had not. So a silent store is left in for 30 s.
 
-An older test met that price, and was changed to avoid it. That hid [KN17](bugs/KN17-a-live-majority-waits-after-a-pause.md), and the change has been undone.
+An older test met that price, and was changed to avoid it. That hid [KN17](bugs/fixed/KN17-a-live-majority-waits-after-a-pause.md), and the change has been undone.
 
 ## Promises that lapse
 

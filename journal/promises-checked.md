@@ -165,8 +165,8 @@ Several runs shared three cores with other work, so lateness is only reported. O
 | Promises | |
 |---|---|
 | Held | 1 to 10, 14 to 22, 24, 26 to 33, 39 to 41, 46, 48, 50, 51, 53 to 60, 62, 64, 70, 78, 79, 84, 86, 88 and 90. So did 87, in one light scene |
-| Broken, and since mended | 85 ([B1](bugs/B1-a-new-token-was-called-invalid.md)); 83 ([B2](bugs/B2-replaced-machines-granted-a-lease.md)); 47 and 67 ([B3](bugs/B3-a-restore-hid-a-stop.md)); 23 and 81 ([B4](bugs/B4-restored-requests-failed.md)) |
-| Broken, and narrowed | 49, after a restore that has accepted the loss ([B5](bugs/B5-a-revoked-token-worked-just-after-a-restore.md)) |
+| Broken, and since mended | 85 ([B1](bugs/fixed/B1-a-new-token-was-called-invalid.md)); 83 ([B2](bugs/fixed/B2-replaced-machines-granted-a-lease.md)); 47 and 67 ([B3](bugs/fixed/B3-a-restore-hid-a-stop.md)); 23 and 81 ([B4](bugs/fixed/B4-restored-requests-failed.md)) |
+| Broken, and narrowed | 49, after a restore that has accepted the loss ([B5](bugs/fixed/B5-a-revoked-token-worked-just-after-a-restore.md)) |
 | Not checked | 11 to 13, 25, 34 to 38, 42, 43, 45, 61, 63, 65, 66, 68, 69, 71 to 77, 80 and 89, and 82's limits of time. A prover lied in the recorder's runs, but no ban was judged (52) |
 
 These scenes found nothing. No minority caused a false stop, in them or in any random run.
@@ -203,7 +203,7 @@ Three gaps in the checkers were closed.
 
 - **`segment-skipped`** shows only if the very next segment decides a request that is followed in a party. Under load earlier batches are always on their way, so that was about one request in 900. Each run now follows one lone request after the load.
 - **The scenes `cut` and `clock`** returned the status of `load`, which ignores lateness. They now read its count. With the provers paused for 35 s, `load` exited 0 with 2,315 late results, and `cut` exited 1. Neither scene has been run without that pause since.
-- **Both judges excused a switch of unknown effect for ever**, so neither could see [F1](bugs/F1-an-abandoned-switch-undid-later-ones.md). It may now take effect only until a switch that began after its command ended has done so.
+- **Both judges excused a switch of unknown effect for ever**, so neither could see [F1](bugs/fixed/F1-an-abandoned-switch-undid-later-ones.md). It may now take effect only until a switch that began after its command ended has done so.
   Ending its span at the later switch's acknowledgement would not do, since the two could then be ordered either way. So the model's register holds when the latest switch that took effect began.
 
 ## After the last fixes to the lease
@@ -269,7 +269,7 @@ All runs shared three cores with each other and with other work, so none judged 
 - The first `zones` gave the audit an erased tenant's acceptances, which it can't match, as the guide says. The audit's words for that are "have no outcome".
 - The first `restore external` did not record a call that it had abandoned, and kept a cursor past the restore.
 
-**Set scenes found two bugs**, which are mended: [B7](bugs/B7-bulk-lines-failed-for-having-waited.md) broke 96, and [B8](bugs/B8-a-slow-upload-was-called-an-outage.md) gave the wrong status. These scenes were played on the built-in stores only, are not kept, and found nothing:
+**Set scenes found two bugs**, which are mended: [B7](bugs/fixed/B7-bulk-lines-failed-for-having-waited.md) broke 96, and [B8](bugs/fixed/B8-a-slow-upload-was-called-an-outage.md) gave the wrong status. These scenes were played on the built-in stores only, are not kept, and found nothing:
 
 - A cluster of 0.1.0 was migrated, sent jobs, given its first master key, listed and audited, and a tenant was erased.
 - Each store's pieces and keyring were damaged in turn. The open job of 20,000 lines was then restored into a new cluster with another master key, and finished.
@@ -317,7 +317,7 @@ The judge could not tell that from a loss. `expiry.py` now matches every accepte
 | The gateways down for 75 s, under a retention of 60 | 21, which the old rule calls lost | Each is in the log. Usage counted one more than the clients knew of, which we take for a submission whose answer was lost, and which was sent again after it had expired |
 | The like, with one open request deleted by hand | 47 | **5 is broken**, as it should be |
 
-Why the first run's clients had no answer for a whole minute is not known. [R1](bugs/R1-a-gateway-stayed-down-after-a-failover.md) could keep a gateway down for longer.
+Why the first run's clients had no answer for a whole minute is not known. [R1](bugs/fixed/R1-a-gateway-stayed-down-after-a-failover.md) could keep a gateway down for longer.
 The match is by tenant, version and time, so the result of a request whose every answer was lost could stand in for another's. An unread score is compared with nothing.
 
 No script checks promise 109, nor that an old master key reads nothing later.
@@ -325,7 +325,7 @@ No script checks promise 109, nor that an old master key reads nothing later.
 ## `make check`, before the release of 0.2.0
 
 An independent tester ran these parts between 0570f8ac and ce11f12c, up to twenty runs at once, on a machine whose cores were mostly under 5% idle. A run had about one core, where it asks for eight.
-So a run that broke only a limit of time counts as **not judged**. No run found a wrong score, a second outcome or a lost request. They found [R1](bugs/R1-a-gateway-stayed-down-after-a-failover.md), [R2](bugs/R2-a-lost-job-hid-its-results.md) and [R3](bugs/R3-fsck-reported-damage-that-was-none.md).
+So a run that broke only a limit of time counts as **not judged**. No run found a wrong score, a second outcome or a lost request. They found [R1](bugs/fixed/R1-a-gateway-stayed-down-after-a-failover.md), [R2](bugs/R2-a-lost-job-hid-its-results.md) and [R3](bugs/fixed/R3-fsck-reported-damage-that-was-none.md).
 
 | Run | Result |
 |---|---|

@@ -24,7 +24,7 @@ The aim was that a scheduler keeps its office only while most gateways reach it,
 - Beside slow provers, or one batch that can't be proved, none finishes work. Each election would throw away tasks that were nearly done.
 
 So schedulers are compared, and only the better one takes over. That needs standbys to know whom they could serve, hence the greetings: one small call a second from each node to each scheduler.
-Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none, [unless the elected one is halted](bugs/YC5-one-useless-prover-kept-a-cut-off-scheduler-in-office.md). "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
+Counting provers would let anyone with the enrolment token depose a scheduler, by greeting only its rival under many names. So they count as some or none, [unless the elected one is halted](bugs/fixed/YC5-one-useless-prover-kept-a-cut-off-scheduler-in-office.md). "Finishing work" is kept for what only the scheduler can be at fault for, its writes.
 
 ## Measured
 
@@ -46,7 +46,7 @@ but its tasks in flight are done again, so the aim of 1 s is not met.
 
 ## What remains
 
-- **The probes of the bucket stay**, and [a part of S86](bugs/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md).
-- A scheduler that is starved of processor time, but ticks within 10 s, kept its office, until [KN24](bugs/KN24-a-starved-scheduler-kept-its-office.md) was fixed.
+- **The probes of the bucket stay**, and [a part of S86](bugs/fixed/S86-a-scheduler-without-the-bucket-is-replaced-slowly.md).
+- A scheduler that is starved of processor time, but ticks within 10 s, kept its office, until [KN24](bugs/fixed/KN24-a-starved-scheduler-kept-its-office.md) was fixed.
 
 Zones, added nodes and a quicker handover [came later](routine-change.md).

@@ -19,11 +19,11 @@ failed requests (T1b), and so did an outage of forty deadlines (T21). Nothing te
 The stamp is the time of failure, and not of acceptance, so a shorter deadline after a restart fails nothing that was accepted under a longer one at once.
 
 A backup has the stamps and not the counter. We first meant to raise the counter to the highest stamp, but one stale grant would then age every restored request by the whole lost period.
-So a scheduler only limits each stamp to forty deadlines from its own start. A restored request therefore ends late, or not at all, if no scheduler after the restore ever lasts for forty deadlines. That was [fixed later](bugs/KN20-a-restored-request-might-never-end.md).
+So a scheduler only limits each stamp to forty deadlines from its own start. A restored request therefore ends late, or not at all, if no scheduler after the restore ever lasts for forty deadlines. That was [fixed later](bugs/fixed/KN20-a-restored-request-might-never-end.md).
 
 ## A batch that can't be proved
 
-Such a batch used to go after three minutes, and now stays for an hour. On two simulated provers it held up all 3,400 later requests for that hour ([F8](bugs/F8-one-stuck-batch-stopped-a-small-fleet.md)).
+Such a batch used to go after three minutes, and now stays for an hour. On two simulated provers it held up all 3,400 later requests for that hour ([F8](bugs/fixed/F8-one-stuck-batch-stopped-a-small-fleet.md)).
 [`stuck.go`](../internal/role/scheduler/plan/workload/stuck.go) has the rule. These were wrong on the way:
 
 - **Rest the batch, and then try it again for twice as long.** Each try takes the whole fleet, so the later tries make others late. Hence half of the room, all the time.

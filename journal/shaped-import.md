@@ -42,4 +42,4 @@ as if it were a bias; a batch of 2^53 rows was taken for 2^31; and `PRelu` of a 
 batch. The test now allows 40% of a file's outputs to differ by one code, and 5% by more. With indices as inputs there
 are so few distinct values that one rounding can move a tenth of them. In the last run, 48,003 of 200,000 files ran
 on both sides. Two failed, where a proved softmax of constants was off by less than 0.0002, so the test now ignores that much.
-Each output that differs in over 5% of its values [must now be traced to ties](bugs/K55-checks-that-excused-too-much.md).
+Each output that differs in over 5% of its values [must now be traced to ties](bugs/fixed/K55-checks-that-excused-too-much.md).

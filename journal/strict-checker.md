@@ -10,7 +10,7 @@ any failure at twice the deadline, and any number of 503s and calls with no answ
 | What happened | Is explained by |
 |---|---|
 | A request was late | The time in its life in which any node was harmed, with 20 s after each harm, and the checker's own stalls. Harms that overlap count once |
-| A request failed | The same, but no harm to a prover counts. Before forty deadlines, it must also have had two deadlines outside the times with no quorum or no prover, as [P3](bugs/P3-an-outage-failed-the-requests-that-it-held-up.md) has it |
+| A request failed | The same, but no harm to a prover counts. Before forty deadlines, it must also have had two deadlines outside the times with no quorum or no prover, as [P3](bugs/fixed/P3-an-outage-failed-the-requests-that-it-held-up.md) has it |
 | A call got a 503, or nothing | A harm to that gateway, a store or the bucket, during the call or in the 20 s before it |
 
 The 20 s are an election, a call to the stores that times out, and a client's longest pause. They were fixed before the runs below. Stores that are all slow explain a delay only in their first 20 s, since admission must allow for them.

@@ -91,4 +91,4 @@ The run took 153 core-hours, of which 96 were wasted: the machines stood idle fo
 
 ## Still to run
 
-Was the generator's queue the whole cause of those late lines? The run has been repeated only [on three cores](bugs/KN26-job-lines-seemed-late-with-a-site-cut-off.md), with nothing late. In simulation, six provers that lost a zone under three loads up to an overload, with and without an election, had none of 108 standard jobs late.
+Was the generator's queue the whole cause of those late lines? The run has been repeated only [on three cores](bugs/fixed/KN26-job-lines-seemed-late-with-a-site-cut-off.md), with nothing late. In simulation, six provers that lost a zone under three loads up to an overload, with and without an election, had none of 108 standard jobs late.

@@ -7,11 +7,11 @@ The sizes of the catalog, a file, a grant and a job were measured on made-up rec
 | What | Each takes | Its limit | In ten years | At the limit |
 |---|---|---|---|---|
 | Ended jobs' records | 0.6 KB of the ledger, and 2.9 KB of memory while a backup is updated | The operator's memory | 13 GB, and **63 GB** | 16 GB lasts for 2.5 years. [KN37](bugs/KN37-ended-jobs-stay-in-the-ledger.md) is open |
-| Open jobs | 23 µs of the scheduler's every second | Had none. Now 25,000 | Up to 2 million were allowed | Busy ([SA17](bugs/SA17-open-jobs-had-no-bound.md)) |
+| Open jobs | 23 µs of the scheduler's every second | Had none. Now 25,000 | Up to 2 million were allowed | Busy ([SA17](bugs/fixed/SA17-open-jobs-had-no-bound.md)) |
 | Open jobs' pieces, in a store's inventory | An item for up to 2 MiB | A million items | Up to 16 million were allowed | Busy at 512 GiB. Uploads that are not yet jobs have only their tenant's bound |
 | Open lone requests | 2 KiB, or their size | 480 MiB | Don't grow | Busy |
-| Versions in use, in a grant | 253 bytes | Was 1 MiB. Now 64 | 200 to 20,000 | 260,000 ([SA18](bugs/SA18-a-grant-outgrew-its-reply.md)) |
-| Names whose switches are logged | Up to 139 bytes | Was 512 KiB. Now none | 200 to 20,000 | [SA19](bugs/SA19-many-names-stopped-every-switch.md) |
+| Versions in use, in a grant | 253 bytes | Was 1 MiB. Now 64 | 200 to 20,000 | 260,000 ([SA18](bugs/fixed/SA18-a-grant-outgrew-its-reply.md)) |
+| Names whose switches are logged | Up to 139 bytes | Was 512 KiB. Now none | 200 to 20,000 | [SA19](bugs/fixed/SA19-many-names-stopped-every-switch.md) |
 | Versions, in the catalog | 110 bytes once retired | 256 MiB. A decoded map once had only 131,072 entries | 11 MB | 2.4 million. The files, below, fill first |
 | Canaries, in the catalog | 92 bytes a tenant | The same | At most 37 MB. A plain switch ends them | 1,400 names with a canary for every tenant. Nothing refuses that yet |
 | Versions' files, in a store's inventory | 102 bytes: one for a retired version, and one for every 4 MiB of others | 64 MiB | 11 MB | 650,000 files, or 2.5 TB of models that are not retired. A store could then not join. Nothing refuses that yet |

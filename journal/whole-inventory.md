@@ -1,6 +1,6 @@
 # What a store vouches for
 
-**The problem.** An operator replaces the next disk when the last store says that it is back. In 0.2.0 it said so too soon: without the models and the jobs' inputs ([ST1](bugs/ST1-a-store-voted-without-the-jobs-inputs.md)), or over files that it had not read ([KN33](bugs/KN33-redundant-came-before-old-damage-was-read.md)).
+**The problem.** An operator replaces the next disk when the last store says that it is back. In 0.2.0 it said so too soon: without the models and the jobs' inputs ([ST1](bugs/fixed/ST1-a-store-voted-without-the-jobs-inputs.md)), or over files that it had not read ([KN33](bugs/fixed/KN33-redundant-came-before-old-damage-was-read.md)).
 
 | Where to wait, in a pact | Outcome |
 |---|---|

@@ -310,6 +310,6 @@ Only promise 6 had told of the first three rows, and only of the clock. We then 
 ### The planted bugs, again
 
 All 43 were caught at the first attempt, each after a control that passed. The three on external storage ran on a shared machine of 32 cores, and the rest on six machines of 8.
-A rehearsal had found that `four-versions` no longer compiled after the planner was split. `make test` then checked only that a planted bug's text still applied. It [now compiles each](bugs/K18-planted-bugs-were-not-compiled.md).
+A rehearsal had found that `four-versions` no longer compiled after the planner was split. `make test` then checked only that a planted bug's text still applied. It [now compiles each](bugs/fixed/K18-planted-bugs-were-not-compiled.md).
 
 The control of `never-busy` passed 15 times of 15, on 14 machines. Its p99 was 13.5 to 16.4 s against the deadline of 20 s, the worst result took 17.0 s, and none was provably late.

@@ -51,13 +51,13 @@ type resultFlags struct {
 	Scores  string `placeholder:"FILE.csv" help:"Also write them as a table, which a spreadsheet opens safely."`
 	// NoReceipts saves the folder's disk, about 1.6 KB a claim besides the seals (journal/log.md). It is off because nothing is then
 	// left to audit, and a second run fetches every result again. Turn it on if only the scores are wanted. See also
-	// journal/bugs/Y2-a-refusal-passed-for-a-failure.md.
+	// journal/bugs/fixed/Y2-a-refusal-passed-for-a-failure.md.
 	NoReceipts bool `help:"Verify the receipts without keeping them."`
 
 	LogKey string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
 	// AcceptNewLog lets a folder be used again after the log has changed, which is a gain that has no figure. It is off because a
 	// rewritten log looks the same. Turn it on for one run, once the operator has explained a restore. See
-	// journal/bugs/Y1-a-false-signature-line-hid-a-fork.md.
+	// journal/bugs/fixed/Y1-a-false-signature-line-hid-a-fork.md.
 	AcceptNewLog bool `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint or acceptances."`
 }
 

@@ -68,7 +68,7 @@ type retireKeyCmd struct {
 	clusterDir
 	// Force retires a key while a node is down, which is a gain that has no figure. It is off because such a node is shut out until
 	// its keys are copied to it. Turn it on if the key was stolen, or the node is gone for good. See journal/keys.md and
-	// journal/bugs/U16-a-node-that-missed-both-steps.md.
+	// journal/bugs/fixed/U16-a-node-that-missed-both-steps.md.
 	Force bool `help:"Go on without the nodes that don't answer. Each needs its keys.json copied before it can rejoin."`
 }
 

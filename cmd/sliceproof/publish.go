@@ -28,7 +28,7 @@ type publishCmd struct {
 	// it is made active. Turn it on for a name's first version, or once they have. It has no journal entry.
 	Activate bool `help:"Also make it the active version."`
 	// Corrected is off so that publishing a file again never changes the commitment that tenants have pinned. Turn it on to replace a
-	// version that release 0.2.0 misread. See journal/bugs/ZM1-a-version-of-the-last-release-cannot-be-published-again.md.
+	// version that release 0.2.0 misread. See journal/bugs/fixed/ZM1-a-version-of-the-last-release-cannot-be-published-again.md.
 	Corrected bool `help:"Make a new version of a file that release 0.2.0 read otherwise. Without this flag, the name keeps the version that it has."`
 
 	warning string // of a version that release 0.2.0 made

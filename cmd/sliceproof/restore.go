@@ -38,7 +38,7 @@ type restoreCmd struct {
 	ForHosts  bool     `help:"Restore nothing, but note in cluster.json what the stores' hosts need for a backup from before the present master key."`
 	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
 	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
-	// and journal/bugs/S2-a-refused-restore-undid-results.md.
+	// and journal/bugs/fixed/S2-a-refused-restore-undid-results.md.
 	AcceptLoss bool `help:"Confirm that whatever the cluster did after the backup is to be undone."`
 
 	// These are taken only to say what has replaced them.

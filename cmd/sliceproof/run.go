@@ -18,7 +18,7 @@ type runCmd struct {
 	File     string `arg:"" help:"An ONNX model."`
 	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line, or a .csv, .tsv or .parquet file."`
 	// Published gains nothing that has a figure. It is off so that nobody approves such a file by its outputs. Turn it on
-	// to replay an old version. See the page of ZK1 in journal/bugs.
+	// to replay an old version. See the page of ZK1 in journal/bugs/fixed.
 	Published bool `help:"Run a version that an earlier release published, even if this one would refuse to."`
 	columnsFlag
 	tableFlags

@@ -75,7 +75,7 @@ type goOnCmd struct {
 	MasterKey string   `type:"path" placeholder:"FILE" help:"The master key of the time to which the storage has gone back, if the cluster now has another."`
 	// AcceptLoss brings back a cluster that can't regain its quorum, which is a gain that has no figure. It is off because what only
 	// the missing stores knew is lost. Turn it on once those stores are gone for good, and switched off. See journal/incarnations.md
-	// and journal/bugs/S3-go-on-left-the-longest-archive-out.md.
+	// and journal/bugs/fixed/S3-go-on-left-the-longest-archive-out.md.
 	AcceptLoss bool `help:"Confirm that whatever only the missing or emptied stores knew may be lost."`
 }
 

@@ -11,7 +11,7 @@ An independent test of access found this.
 **Test.** `TestTokensAreRefusedBeforeTheyCouldStopTheCluster`, in `internal/admin/access`.
 
 **What is left.** After about 40,000 ordinary tokens a cluster takes no more, until it is restored into a new one. So 2,000 tenants can replace theirs twice a year for ten years, but not each quarter. An issuer's tokens need no replacing.
-We tried a bound that holds 82,000, with the fix of [AS4](AS4-tokens-within-their-bound-stopped-the-cluster.md). An idle cluster was then sound. But PostgreSQL has all the tokens in one row, as release 0.2.0 needs, and each change held calls up for 5 s and gave some 503. So the bound stays.
+We tried a bound that holds 82,000, with the fix of [AS4](fixed/AS4-tokens-within-their-bound-stopped-the-cluster.md). An idle cluster was then sound. But PostgreSQL has all the tokens in one row, as release 0.2.0 needs, and each change held calls up for 5 s and gave some 503. So the bound stays.
 
 **A second attempt** raised the bound to 28 MiB, and tried to remove that stall. A whole cluster ran on three cores of a crowded machine, with 80,000 tokens in 21 MiB, of which 78,000 were revoked. A tenant made ten calls a second while two tokens were added and revoked. Each is one run.
 

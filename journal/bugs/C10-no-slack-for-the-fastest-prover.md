@@ -40,4 +40,4 @@ We think that messages hide its slowness on the short tasks that it gets. So a s
 | 32 and 1 | 157 s, 76 s | 2,116, 1,774 |
 
 `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` now passes. **World 31045 still fails**, and is the marked test. It loses half of its capacity, and half a minute later 85% of the rest.
-Its backlog of 33 s was allowed by the floor, which grows with the fixed costs of its thirty versions. Without that floor they are refused on a healthy fleet ([W1](W1-many-versions-counted-as-a-flood.md)).
+Its backlog of 33 s was allowed by the floor, which grows with the fixed costs of its thirty versions. Without that floor they are refused on a healthy fleet ([W1](fixed/W1-many-versions-counted-as-a-flood.md)).

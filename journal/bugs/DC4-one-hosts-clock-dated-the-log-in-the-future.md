@@ -8,7 +8,7 @@ Listings and usage had the wrong day, nothing expired, and an audit through a ga
 **Cause.** A node trusted its clock if most of the nodes that it had read agreed. The scheduler had read only the gateway on its own host, and did not read again for 5 s. On PostgreSQL those two also outvoted the database.
 
 **Fix.** A host has one vote, however many nodes it has, and every node counts the same voters (`wallclock/vote.go`). So a scheduler no longer counts itself. A majority must include two gateways or two stores on different hosts, since addresses don't show which pods share a machine.
-Any other majority, or a tie, needs most of the stores, or the database, or a lead of two among the schedulers and [the bucket](DC3-a-wrong-database-clock-and-a-lost-host-stopped-work.md).
+Any other majority, or a tie, needs most of the stores, or the database, or a lead of two among the schedulers and [the bucket](fixed/DC3-a-wrong-database-clock-and-a-lost-host-stopped-work.md).
 
 **Rejected.** Demanding a reading of the storage from every node would stop a gateway from judging time without a quorum, and two nodes of one host would still outvote the database.
 

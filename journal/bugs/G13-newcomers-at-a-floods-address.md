@@ -1,6 +1,6 @@
 # G13. A flood closed the new connections of honest callers at its address
 
-**Who found it.** The author of the fix for [G1](G1-one-flood-made-requests-late.md).
+**Who found it.** The author of the fix for [G1](fixed/G1-one-flood-made-requests-late.md).
 
 **How it showed.** A tenant kept 3,000 new connections in progress, with one request on each. Another at the same address, as behind a balancer that hides addresses, had 149 of its 184 closed.
 

@@ -7,7 +7,7 @@
 | Worlds | Cause | Fix |
 |---|---|---|
 | 2998 | A trial of half a deadline's work began on a full cluster. Older requests are batched only as the provers come to need them, so its long tasks took the slots between their batches | A trial gets no task while an older request is past the target and in no batch |
-| 10545, 11243 | A dozen versions' fixed costs filled the heaviest tenant's limit | That of [W1](W1-many-versions-counted-as-a-flood.md) |
+| 10545, 11243 | A dozen versions' fixed costs filled the heaviest tenant's limit | That of [W1](fixed/W1-many-versions-counted-as-a-flood.md) |
 | 3227, 10230 | The light tenant's version was idle for 15 s, and fell to the end of the list of loads. Only slow provers then held it, and its requests were priced by their speed | Idle versions are listed by when they were last asked for |
 | 2697 | The light tenant's version had a long tail, and twice that did not fit behind the flood | The extra of [P8](P8-a-short-deadline-left-no-reserve.md) |
 | 497 | One batch of one version was forecast at a third of the deadline, and a gateway counted its opening again just after it had closed. We did not find why the forecast was so high | None for the double count. The extra covers the tenants who were refused |
@@ -28,7 +28,7 @@ That is too few failures to tell the two apart. `make check-worlds` now runs 31,
 
 Of the worlds 31,000 to 31,249 with a second added to each seal, two fail. World 31218 refuses 0.4% of a light tenant's requests in a very uneven fleet, and 31240 is late after the loss of four fifths of its capacity ([C10](C10-no-slack-for-the-fastest-prover.md)).
 
-After the fixes of P17, P18, T1 and C42, 4 of about 2,000 new worlds from 42,000 up failed. In 44340 a request waits past the target beside an idle prover, and in 44852 one request of nine is late with no fault. Both did so before. The second is fixed ([C50](C50-trials-made-accepted-requests-late.md)).
+After the fixes of P17, P18, T1 and C42, 4 of about 2,000 new worlds from 42,000 up failed. In 44340 a request waits past the target beside an idle prover, and in 44852 one request of nine is late with no fault. Both did so before. The second is fixed ([C50](fixed/C50-trials-made-accepted-requests-late.md)).
 Worlds 42049 and 43569 refuse 1.3% and 0.2% of a light tenant's requests in the flood. Worlds 40821 and 40973 refuse 7% and 0.1%, before and after.
 
 **Why 42049 and 43569 pass without the fix of C42.** It is chance. That fix changes which version is tried first, and so every later draw. If it is undone only from the calm onwards, they refuse exactly as many, 37 and 5.
@@ -39,7 +39,7 @@ holds over half as much as the flooder. It then counts as a second heavy tenant,
 We left it, since it keeps accepted requests on time if that prover is lost, and busy is the lesser harm. It is not the cause in 32341, 40821 or 40973.
 
 After the fix of C50, 42049 draws other events again, and passes. Of 860 new worlds from 50,000 up, four fail, with and without that fix. None is late with no fault.
-Worlds 50221 and 50514 refuse 2% and 1.3% of a light tenant's requests in the flood, and 50747 is late long after the loss of two of its three provers. We have not traced those. World 50081 is [C52](C52-a-dying-fleet-cuts-the-queue-into-tiny-batches.md).
+Worlds 50221 and 50514 refuse 2% and 1.3% of a light tenant's requests in the flood, and 50747 is late long after the loss of two of its three provers. We have not traced those. World 50081 is [C52](fixed/C52-a-dying-fleet-cuts-the-queue-into-tiny-batches.md).
 
 After the fixes of T21 to T23 and C52, ten of 2,000 new worlds from 80,000 up fail. Eight of them fail without those fixes too; 80186 and 80983 do not. We did not run the other 1,990 on the earlier code.
 Seven refuse up to 3.6% of a light tenant's requests in the flood, and two refuse some of a light load in the calm, 21% at worst. In 80336 every request of the calm is late. None fails a request, and we have traced none.

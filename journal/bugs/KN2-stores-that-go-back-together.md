@@ -17,7 +17,7 @@ We first thought that the second form had no fix. The nodes that run hold just w
 | The same, but only if no running store has met such a node | A cluster with a node that was never started |
 | **The same, counting only nodes that have run in this incarnation** | Chosen. Only a full stop of the stores, with empty disks on all gateways and schedulers that return, and one that does not |
 
-That last choice was [narrowed later](YO8-the-wait-skipped-a-gateway-that-remembered.md). Only the schedulers wait, so results stay readable, and new work is told busy.
+That last choice was [narrowed later](fixed/YO8-the-wait-skipped-a-gateway-that-remembered.md). Only the schedulers wait, so results stay readable, and new work is told busy.
 
 **Test.** `TestAfterAFullStopNodesWithEmptyDisksWaitForOneThatRemembers`, `TestAGatewayThatIsKilledAtOnceStillKnowsThatTheStoresHaveGoneBack` and `TestANodeThatIsKilledAtOnceStillKnowsThatTheStorageHasGoneBack`.
 

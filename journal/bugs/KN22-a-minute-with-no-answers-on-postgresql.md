@@ -6,4 +6,4 @@ This was seen once, and has not been reproduced. [An independent check of the pr
 
 **Tried.** We played the seed again, and set each gateway's answers beside the faults, second by second. The seed has five faults of the database within 47 s. The longest time with no answer from any gateway was about 12 s, which the longest faults last. No request expired unread, with a judge that excuses none. Six later runs, of this seed and three others, shared three cores in pairs. Their longest such time was 23 s, under a failover that began with 12 s of cancelled commits.
 
-**Likely causes.** [R1](R1-a-gateway-stayed-down-after-a-failover.md) kept a gateway down after a failover, and under [XS2](XS2-a-busy-process-called-a-sound-database-unsafe.md) crowded cores failed sound commits. Either could have joined those five faults into one outage. Both are mended, and since [KN12](KN12-results-expired-during-an-outage.md) an outage lets no result expire.
+**Likely causes.** [R1](fixed/R1-a-gateway-stayed-down-after-a-failover.md) kept a gateway down after a failover, and under [XS2](fixed/XS2-a-busy-process-called-a-sound-database-unsafe.md) crowded cores failed sound commits. Either could have joined those five faults into one outage. Both are mended, and since [KN12](fixed/KN12-results-expired-during-an-outage.md) an outage lets no result expire.

@@ -26,4 +26,4 @@ When the job needs two thirds of the cluster, live batches grow, so that their f
 **Cost.** Bulk jobs that fill an idle cluster can have other tenants' live work slowed, and then refused, until their deadline. With three equal zones that takes a live load of about half of the cluster, over the jobs' whole time.
 The brief's load alone had nothing refused or late in three runs on 32 cores. Its p99 was 4.7, 5.2 and 4.5 s, and in the alternate runs of the earlier code 7.4, 4.6 and 4.4.
 
-The table is from before [WK3](WK3-a-tight-bulk-job-had-light-live-work-refused.md), which added a reserve for live work.
+The table is from before [WK3](fixed/WK3-a-tight-bulk-job-had-light-live-work-refused.md), which added a reserve for live work.

@@ -44,7 +44,7 @@ An inner clamp is the file's own meaning, in the standard and in ONNX Runtime, s
 
 **Cause.** A tree splits midway between two training rows, and a row of whole numbers often lies exactly there. The order of the product's terms then decides.
 
-**Fix.** ONNX Runtime and NumPy both gave the bits of one fused multiply-add for each term, in order, on x86-64. A last layer of up to 8 × 8 weights before trees is now computed so. That made a row 1.4 times dearer with 2 columns and 2.3 times with 4, but 9 times with 16 and 20 times with 32. So a larger layer gets bounds, and marks. Marks alone took 2 to 25% of the requests with two columns ([WC4](WC4-a-forest-after-pca-marked-most-claims.md)).
+**Fix.** ONNX Runtime and NumPy both gave the bits of one fused multiply-add for each term, in order, on x86-64. A last layer of up to 8 × 8 weights before trees is now computed so. That made a row 1.4 times dearer with 2 columns and 2.3 times with 4, but 9 times with 16 and 20 times with 32. So a larger layer gets bounds, and marks. Marks alone took 2 to 25% of the requests with two columns ([WC4](fixed/WC4-a-forest-after-pca-marked-most-claims.md)).
 
 **Test.** `test_counts_reach_onnx_runtimes_leaves_after_pca` and `test_a_split_on_a_component_that_is_only_rounding_is_marked`. Both failed before.
 

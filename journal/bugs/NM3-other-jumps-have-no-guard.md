@@ -1,6 +1,6 @@
 # NM3: Other jumps have no guard in a file that was not prepared
 
-**Who found it.** A search for siblings of [NM2](NM2-a-gelus-tail-was-cast-to-bool.md). **Part of it is open.**
+**Who found it.** A search for siblings of [NM2](fixed/NM2-a-gelus-tail-was-cast-to-bool.md). **Part of it is open.**
 
 **How it showed.** In a file in floats that was written by hand, the `Floor` of the `Gelu` of −7.9 is −1, and ONNX Runtime's is 0. A quantized file that casts `Exp(Log(x))` of an input to an index took row 185 for 186. The same before trees took another branch. None was marked.
 

@@ -1,6 +1,6 @@
 # P2. One tenant's flood had a light tenant refused
 
-**Who found it.** An independent review of version 0.1.0, and again an independent check of the fix for [G1](G1-one-flood-made-requests-late.md).
+**Who found it.** An independent review of version 0.1.0, and again an independent check of the fix for [G1](fixed/G1-one-flood-made-requests-late.md).
 
 **How it showed.** One tenant sent 12,000 requests a second, on up to 18,000 connections, to two gateways of one core. A light tenant had 116 of 378 requests refused by both. The flood had 1,360,000 calls reset, and 390,000 answered.
 

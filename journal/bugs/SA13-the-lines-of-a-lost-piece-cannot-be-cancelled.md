@@ -10,7 +10,7 @@ We found this by reading the scheduler. **It is still open.** If every copy of a
 | Have the scheduler mark the job as lost | Nothing tells it a lost piece from one whose stores are away. It would give up accepted work during an outage |
 | Keep the IDs in the ledger too | That is the cost which [jobs](../jobs.md) exist to avoid |
 
-So giving the job up is left to an operator, as other losses are. Meanwhile it [takes no room](SA11-a-job-that-could-not-be-read-kept-its-room.md), and [its other lines end](SA12-a-lost-piece-held-up-the-rest-of-its-job.md).
+So giving the job up is left to an operator, as other losses are. Meanwhile it [takes no room](fixed/SA11-a-job-that-could-not-be-read-kept-its-room.md), and [its other lines end](fixed/SA12-a-lost-piece-held-up-the-rest-of-its-job.md).
 
 The built-in stores used to refuse that operator's go-on, since they had a quorum. They now take it if no store has a piece, and `status` names the command.
 

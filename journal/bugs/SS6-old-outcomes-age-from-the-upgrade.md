@@ -1,6 +1,6 @@
 # SS6. Old outcomes age from the upgrade
 
-**Found by** the fix of [ST6](ST6-a-new-retention-kept-old-outcomes.md). It is still open.
+**Found by** the fix of [ST6](fixed/ST6-a-new-retention-kept-old-outcomes.md). It is still open.
 
 **How it showed.** Outcomes that 0.1.0 stored, or 0.2.0 with no retention, are kept for a whole retention after the upgrade.
 

@@ -1,6 +1,6 @@
 # SS7. A master key that 0.2.0 retired is not recognised
 
-**Found by** the fix of [OP13](OP13-a-restore-put-a-retired-master-key-back.md). It is still open.
+**Found by** the fix of [OP13](fixed/OP13-a-restore-put-a-retired-master-key-back.md). It is still open.
 
 **How it showed.** `keys replace master-key` takes such a key, which then reads later results.
 

@@ -6,7 +6,7 @@ An independent test of the fixes found it.
 
 **Cause.** The fix for EX7 refused a matched sender only if it was logical.
 
-**First fix.** It refused a known archiver too. For one of another name it counted, and refused a commit if more might confirm it than the URL had standbys. That stopped sound clusters ([YX2](YX2-one-more-standby-stops-every-commit.md)), and a URL with one address gave nothing to count.
+**First fix.** It refused a known archiver too. For one of another name it counted, and refused a commit if more might confirm it than the URL had standbys. That stopped sound clusters ([YX2](fixed/YX2-one-more-standby-stops-every-commit.md)), and a URL with one address gave nothing to count.
 
 **Fix.** A commit that a follower of an unknown name may confirm must be replayed, which `pg_receivewal` and `pg_basebackup` never report. YX2's page has the rest, and the cost. An archiver still counts if the setting names it, or if it calls itself `walreceiver`.
 

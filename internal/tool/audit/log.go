@@ -82,7 +82,7 @@ type Log struct {
 	From, Until time.Time
 	// PeriodOnly reads no earlier segments for their IDs, so that an audit's time does not grow with the log. That saves about 16 core-µs for
 	// each earlier outcome. It is off because it misses an ID that has an outcome in an earlier period too. Turn it on for frequent audits
-	// of a long log, between complete ones. See journal/bugs/KN10-a-periods-audit-misses-an-earlier-outcome.md.
+	// of a long log, between complete ones. See journal/bugs/fixed/KN10-a-periods-audit-misses-an-earlier-outcome.md.
 	PeriodOnly bool
 	// Now, unless zero, is the time by the auditor's own clock.
 	Now time.Time

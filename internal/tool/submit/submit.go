@@ -78,7 +78,7 @@ type Job struct {
 	NoReceipts bool
 	// AcceptNewLog continues even if the log is inconsistent with the folder's checkpoint or acceptances.
 	// That gain has no figure. It is off because a rewritten log looks like a restored one. Turn it on once the operator has explained
-	// a restore. See journal/bugs/Y1-a-false-signature-line-hid-a-fork.md.
+	// a restore. See journal/bugs/fixed/Y1-a-false-signature-line-hid-a-fork.md.
 	AcceptNewLog bool
 	// BusyLimit is how long the job goes on while every gateway is busy. Zero means for ever.
 	BusyLimit time.Duration
