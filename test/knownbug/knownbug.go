@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// The README lists each such bug. Only tests may import it.
+// docs/known-issues.md lists each such bug. Only tests may import it.
 package knownbug
 
 import (
@@ -58,7 +58,7 @@ func mark(t *testing.T, bug string, ifAbsent func(format string, args ...any)) {
 	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n") || strings.Contains(output, "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the known bug %s was not tried (%v):%s", bug, err, quoted)
 	case err == nil:
-		ifAbsent("the known bug %s did not show. If it is fixed, remove the mark and its line in the README", bug)
+		ifAbsent("the known bug %s did not show. If it is fixed, remove the mark and its line among the known issues", bug)
 	}
 	t.Skipf("the known bug %s shows, as expected:%s", bug, quoted)
 }
