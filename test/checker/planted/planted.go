@@ -56,17 +56,32 @@ func (b Bug) Build(ctx context.Context, root, dir string) (binary string, err er
 	if err != nil {
 		return "", err
 	}
-	goroot, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
+	goroot, err := linkGoroot(ctx, dir)
 	if err != nil {
 		return "", err
 	}
-	library, err := Bug{Name: "dials", Edits: dialEdits}.Apply(strings.TrimSpace(string(goroot)))
+	defer os.Remove(goroot)
+	library, err := Bug{Name: "dials", Edits: dialEdits}.Apply(goroot)
 	if err != nil {
 		return "", err
 	}
 	maps.Copy(files, library)
 	binary = filepath.Join(dir, "sliceproof")
-	return binary, b.compile(ctx, root, dir, files, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/sliceproof")
+	return binary, b.compile(ctx, root, dir, files, []string{"GOROOT=" + goroot, "GOTOOLCHAIN=local"}, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/sliceproof")
+}
+
+// linkGoroot returns another path to Go's own source. A fetched toolchain is in the module cache, where go refuses an overlay.
+func linkGoroot(ctx context.Context, dir string) (string, error) {
+	goroot, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", err
+	}
+	link, err := filepath.Abs(filepath.Join(dir, "goroot"))
+	if err != nil {
+		return "", err
+	}
+	os.Remove(link) // which a build that was killed has left
+	return link, os.Symlink(strings.TrimSpace(string(goroot)), link)
 }
 
 // Compile builds only the packages that the bug changes, which is enough to show that Build would succeed.
@@ -79,11 +94,11 @@ func (b Bug) Compile(ctx context.Context, root, dir string) error {
 	for path := range files {
 		packages = append(packages, filepath.Dir(path))
 	}
-	return b.compile(ctx, root, dir, files, packages...)
+	return b.compile(ctx, root, dir, files, nil, packages...)
 }
 
 // compile runs go build with the given files in place of their originals, and keeps them in dir.
-func (b Bug) compile(ctx context.Context, root, dir string, files map[string]string, args ...string) error {
+func (b Bug) compile(ctx context.Context, root, dir string, files map[string]string, env []string, args ...string) error {
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprintf("%d-%s.txt", len(replace), filepath.Base(path)))
@@ -97,7 +112,7 @@ func (b Bug) compile(ctx context.Context, root, dir string, files map[string]str
 		return err
 	}
 	build := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlayFile}, args...)...)
-	build.Dir = root
+	build.Dir, build.Env = root, append(os.Environ(), env...)
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("building with the bug %s: %w\n%s", b.Name, err, out)
 	}
