@@ -50,7 +50,7 @@ func (d *drill) events(f drillFlags) (events []load.Event) {
 }
 
 func (d *drill) kill(ctx context.Context, f rig.Fault, victims []string) (err error) {
-	d.meter.Sample(ctx) // their counters are lost when they die
+	d.meter.ExpectStop(ctx, victims...)
 	for _, name := range victims {
 		err = errors.Join(err, d.Kill(name))
 	}
@@ -63,6 +63,7 @@ func (d *drill) kill(ctx context.Context, f rig.Fault, victims []string) (err er
 }
 
 func (d *drill) freeze(ctx context.Context, f rig.Fault, victims []string) error {
+	d.meter.ExpectStop(ctx, victims...)
 	for _, name := range victims {
 		thaw, err := d.Freeze(name)
 		if err != nil {
@@ -79,7 +80,7 @@ func (d *drill) freeze(ctx context.Context, f rig.Fault, victims []string) error
 
 func (d *drill) restart(ctx context.Context, f rig.Fault, victims []string) error {
 	for _, name := range victims {
-		d.meter.Sample(ctx)
+		d.meter.ExpectStop(ctx, name)
 		if err := errors.Join(d.Stop(name), d.start(name)); err != nil {
 			return err
 		}

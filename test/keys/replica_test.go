@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -79,5 +81,43 @@ func TestReplicasEnrolWithAToken(t *testing.T) {
 	out, _ := n.Command(t.Context(), "node --config wrong/node.json --addr", freeAddr()).Output()
 	if want := fmt.Sprintf("{%q:%q}\n", "error", "the gateways do not accept this enrolment token"); string(out) != want {
 		t.Errorf("with a wrong token: %s", out)
+	}
+}
+
+// The cluster's folder lists no replica, so load has no address at which to read a replica's metrics.
+func TestLoadCountsTheCostOfReplicasThatComeAndGo(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetwork(t)
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 8")
+	n.Run(t, 0, nil, "model publish m.onnx --name m --activate --dir cluster")
+	loading := n.Command(t.Context(), "load m.onnx --name m --dir cluster --rate 10 --duration 12s --burst 1")
+	var out bytes.Buffer
+	loading.Stdout = &out
+	e2e.Check(t, loading.Start())
+	results := func() float64 {
+		return n.Metric(n.Nodes(cluster.Scheduler)[0], `outcomes_total{status="done"}`) + n.Metric(n.Nodes(cluster.Scheduler)[1], `outcomes_total{status="done"}`)
+	}
+	e2e.Eventually(t, func() bool { return results() > 0 })
+
+	replica := startReplica(t, n, "passing", "cluster/replica")
+	e2e.Eventually(t, func() bool { return n.Probe(replica, "/readyz") == 200 })
+	spent := n.Metric(replica, "process_cpu_seconds_total")
+	e2e.Check(t, n.Stop(replica.Name))
+	e2e.Check(t, n.Stop("prover-1"))
+	e2e.Check(t, loading.Wait())
+
+	var report load.Report
+	e2e.Check(t, json.Unmarshal(out.Bytes(), &report))
+	counted := report.Costs.CoreSeconds
+	for _, role := range report.Costs.Roles {
+		if role.Role != cluster.Replica {
+			counted -= role.CoreSeconds
+		}
+	}
+	if spent <= 0 || counted < spent-1e-6 {
+		t.Errorf("the replica spent at least %.2f core-seconds, and %.2f were counted", spent, counted)
+	}
+	if !strings.Contains(out.String(), `"incomplete":["prover-1 `) {
+		t.Errorf("nothing says that the end of prover-1's work is missing: %s", &out)
 	}
 }

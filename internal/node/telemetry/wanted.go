@@ -25,14 +25,15 @@ func NodesWanted(r prometheus.Registerer) *prometheus.GaugeVec {
 func WantByLoad(ctx context.Context, r prometheus.Registerer, role cluster.Role) {
 	const period = 15 * time.Second
 	wanted := NodesWanted(r).WithLabelValues(string(role))
-	for before := coreSeconds(); process.Sleep(ctx, period); {
-		now := coreSeconds()
+	for before := CoreSeconds(); process.Sleep(ctx, period); {
+		now := CoreSeconds()
 		wanted.Set(2 * (now - before) / period.Seconds() / float64(runtime.GOMAXPROCS(0)))
 		before = now
 	}
 }
 
-func coreSeconds() float64 {
+// CoreSeconds is the processor time that this process has used. It is 0 on a system without /proc.
+func CoreSeconds() float64 {
 	self, err := procfs.Self()
 	if err != nil {
 		return 0

@@ -41,12 +41,15 @@ func (n *node) follow(scheduler cluster.Peer) {
 		if last != nil && !offer.Draining && time.Since(offered) < offerEvery && reflect.DeepEqual(poll.Offer, offer) {
 			poll.Offer, poll.Brief = duty.Offer{}, true
 		} else {
-			offer, offered = poll.Offer, time.Now()
+			offer, offered, poll.Spent = poll.Offer, time.Now(), n.unreported()
 		}
 
 		orders, err := proverapi.PollCall.Call(ctx, n.credentials, scheduler, &poll)
 		cut := errors.Is(ctx.Err(), context.Canceled)
 		cancel()
+		if err == nil || cut { // a poll that is cut short has nearly always arrived, and was being held
+			n.countReported(poll.Spent)
+		}
 		switch {
 		case err != nil && cut:
 			offered = time.Time{} // it may not have arrived

@@ -51,6 +51,9 @@ type node struct {
 	// Readiness needs both, since a rollout stops a loaded prover for each new one that is ready.
 	heard, stocked atomic.Bool
 
+	// reported is the spending that schedulers have been told of.
+	reported proverapi.Spending
+
 	fitting sync.Mutex // guards keyRoom, and is taken before mu
 	keyRoom lowMark
 
@@ -139,7 +142,7 @@ func (n *node) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if to := n.currentScheduler(); to.Name != "" {
-		farewell := proverapi.Poll{Leaving: true, Offer: duty.Offer{Session: n.machine.Session}}
+		farewell := proverapi.Poll{Leaving: true, Offer: duty.Offer{Session: n.machine.Session}, Spent: n.unreported()}
 		proverapi.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, the scheduler notices the missing heartbeats
 	}
 	go func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/telemetry"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
 )
@@ -19,6 +20,7 @@ type metrics struct {
 	dropped, recomputed, refereed, joined prometheus.Counter
 	rechecked, relistings, badSeals       prometheus.Counter
 	stacks, archived                      prometheus.Counter
+	replicaCPU, replicaBytes              prometheus.Counter
 	tasks, units                          *prometheus.CounterVec
 	batchSeconds                          prometheus.Histogram
 	state                                 *prometheus.GaugeVec
@@ -69,6 +71,8 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		nodesWanted: telemetry.NodesWanted(r),
 		capacity:    gauges("capacity_per_second", "On the elected scheduler: the measured throughput that the deadline allows.", "model"),
 	}
+	m.replicaCPU = counter("replica_cpu_seconds_total", "Processor time that replicas have reported.")
+	m.replicaBytes = counter("replica_sent_bytes_total", "Bytes that replicas have reported sending to other nodes.")
 	// Prometheus sees no increase in a series that first appears as 1, so those that alerts watch start at 0.
 	m.outcomes.WithLabelValues("failed")
 	m.incidents.WithLabelValues(string(command.Cheated))
@@ -111,6 +115,12 @@ func (m *metrics) standDown() {
 func (m *metrics) checked(a *command.Attempt, took time.Duration) {
 	m.tasks.WithLabelValues(a.Kind.String()).Inc()
 	m.verifying.WithLabelValues(a.Kind.String()).Add(took.Seconds())
+}
+
+// replicaSpent takes a replica's word, but for a negative amount, at which a counter would panic.
+func (m *metrics) replicaSpent(s proverapi.Spending) {
+	m.replicaCPU.Add(max(0, s.CPU.Seconds()))
+	m.replicaBytes.Add(max(0, float64(s.BytesSent)))
 }
 
 func (m *metrics) joining(children [][]byte) {

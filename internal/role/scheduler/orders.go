@@ -25,7 +25,9 @@ var errNotWanted = errors.New("that attempt is not wanted")
 // poll takes a heartbeat, and answers with the prover's orders when they change.
 func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
 	offer := sanitize(poll.Offer, callInfoOf(ctx).ip)
-	offer.Replica = pki.IsReplica(from.Name)
+	if offer.Replica = pki.IsReplica(from.Name); offer.Replica {
+		t.metrics.replicaSpent(poll.Spent)
+	}
 	var orders command.Orders
 	var news <-chan struct{}
 	heard := true

@@ -3,8 +3,10 @@ package load
 import (
 	"errors"
 	"math"
+	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -172,6 +175,29 @@ func TestTheMeterFollowsANodeThroughARestart(t *testing.T) {
 	}
 }
 
+func TestCostsCountANewNodeWholeAndNameWhatIsMissing(t *testing.T) {
+	m := &Meter{layout: &deploy.Layout{Dir: t.TempDir()}, http: http.DefaultClient, began: time.Unix(1000, 0), mostReplicas: 2}
+	m.watch([]deploy.Node{{Name: "added", Role: cluster.Prover}, {Name: "crashed", Role: cluster.Prover}})
+	reading := func(started, cpu float64) map[string]float64 {
+		return map[string]float64{"process_start_time_seconds": started, "process_cpu_seconds_total": cpu}
+	}
+	added, crashed := m.nodes[0], m.nodes[1]
+	added.take(reading(1010, 4), nil, m.began)
+	added.stopExpected = true
+	for _, values := range []map[string]float64{reading(900, 50), reading(900, 52), reading(1020, 1)} {
+		crashed.take(values, nil, m.began)
+	}
+	c := m.Costs(t.Context(), 1) // which finds that neither answers any more
+	want := []string{
+		"the database and the bucket are not counted",
+		"crashed stopped or fell silent, so its work after its last reading is not counted",
+		"2 provers are not in the cluster's folder, and reported no cost",
+	}
+	if c.CoreSeconds != 7 || !slices.Equal(c.Incomplete, want) {
+		t.Errorf("got %+v", c)
+	}
+}
+
 func TestTheMeterReadsANodesMetrics(t *testing.T) {
 	registry := telemetry.NewRegistry()
 	state := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "state"}, []string{"of"})
@@ -181,12 +207,13 @@ func TestTheMeterReadsANodesMetrics(t *testing.T) {
 	defer server.Close()
 
 	m, node := &Meter{http: server.Client()}, deploy.Node{Metrics: server.URL}
-	if values, err := m.scrape(t.Context(), node); err != nil || values[`state{of="open requests"}`] != 7 {
+	values, err := m.scrape(t.Context(), node)
+	if err != nil || values[`state{of="open requests"}`] != 7 {
 		t.Errorf("got %v, %v", values, err)
 	}
 	// No Go program runs in under a megabyte, and this test is far from a terabyte.
-	if u, ok := m.read(t.Context(), node); runtime.GOOS == "linux" && (!ok || u.peak < 1<<20 || u.peak > 1<<40) {
-		t.Errorf("got %+v, %v", u, ok)
+	if u := usageOf(values); runtime.GOOS == "linux" && (u.started == 0 || u.peak < 1<<20 || u.peak > 1<<40) {
+		t.Errorf("got %+v", u)
 	}
 }
 

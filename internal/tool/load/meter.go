@@ -19,39 +19,33 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 )
 
-// Costs are what the nodes spent during a run.
-type Costs struct {
-	CoreSecondsPerResult float64     `json:"core_seconds_per_result"` // over all roles
-	CoreSeconds          float64     `json:"core_seconds"`
-	BytesBetweenNodes    float64     `json:"bytes_between_nodes"`
-	ArchiveBytes         float64     `json:"archive_bytes"` // in each copy
-	PaddingRows          float64     `json:"padding_rows"`
-	Roles                []RoleCosts `json:"roles"`
-	GeneratorCoreSeconds float64     `json:"generator_core_seconds"`
-	// Unmeasured names the nodes whose metrics could not be read twice.
-	Unmeasured []string `json:"unmeasured,omitempty"`
-}
+// samplePeriod bounds the work that is missed when a node dies unannounced.
+const samplePeriod = 2 * time.Second
 
-// RoleCosts are the sums over one role's nodes.
-type RoleCosts struct {
-	Role        cluster.Role `json:"role"`
-	Nodes       int          `json:"nodes"`
-	CoreSeconds float64      `json:"core_seconds"`
-	BytesSent   float64      `json:"bytes_sent"`
-	// PeakMemory is the most that any one node has had resident since it started.
-	PeakMemory int64 `json:"peak_memory_bytes"`
-}
-
-// A Meter adds up what a cluster's nodes spend. It reads their own metrics, so it
-// works wherever they run, and it follows them through restarts. It misses what
-// a node spent between the last Sample and its death.
+// A Meter adds up what a cluster's nodes spend. It reads their own metrics, so it works wherever they run. It follows
+// nodes through restarts, takes in those that are added to the cluster's folder, and has the replicas' costs from the schedulers.
 type Meter struct {
 	layout    *deploy.Layout
 	http      *http.Client
 	generator float64
+	began     time.Time
 
 	mu    sync.Mutex
-	nodes []meteredNode
+	nodes []*watchedNode
+	// mostReplicas is the most provers that a scheduler has had beyond those in the folder.
+	mostReplicas int
+}
+
+type watchedNode struct {
+	deploy.Node
+	// own follows the node's process, and replicas what replicas have reported to that process.
+	own, replicas meteredNode
+	// provers is how many the node has as the elected scheduler.
+	provers int
+	// silent says that the last attempt to read the node failed.
+	silent bool
+	// stopExpected says that the node was read just before it was stopped. lostWork says that it has restarted without that.
+	stopExpected, lostWork bool
 }
 
 type meteredNode struct {
@@ -65,17 +59,28 @@ type usage struct{ started, cpu, sent, peak, archived, padding float64 }
 // NewMeter starts counting.
 func NewMeter(ctx context.Context, layout *deploy.Layout, roots *x509.CertPool) *Meter {
 	m := &Meter{
-		layout: layout, nodes: make([]meteredNode, len(layout.Nodes)),
+		layout: layout, began: time.Now(),
 		http: &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
 	}
+	m.watch(layout.Nodes)
 	m.Sample(ctx)
 	m.generator = ownCoreSeconds()
 	return m
 }
 
+func (m *Meter) watch(nodes []deploy.Node) {
+	for _, node := range nodes {
+		if i := slices.IndexFunc(m.nodes, func(n *watchedNode) bool { return n.Name == node.Name }); i >= 0 {
+			m.nodes[i].Node = node
+		} else {
+			m.nodes = append(m.nodes, &watchedNode{Node: node})
+		}
+	}
+}
+
 // Run samples now and then until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for process.Sleep(ctx, 5*time.Second) {
+	for process.Sleep(ctx, samplePeriod) {
 		m.Sample(ctx)
 	}
 }
@@ -83,21 +88,88 @@ func (m *Meter) Run(ctx context.Context) {
 // Sample reads every node that answers.
 func (m *Meter) Sample(ctx context.Context) {
 	m.mu.Lock()
+	if now, err := deploy.Load(m.layout.Dir); err == nil {
+		m.watch(now.Nodes)
+	}
+	nodes := slices.Clone(m.nodes)
+	m.mu.Unlock()
+	m.sample(ctx, nodes)
+
+	m.mu.Lock()
 	defer m.mu.Unlock()
+	listed, working := 0, 0
+	for _, n := range m.nodes {
+		if working = max(working, n.provers); n.Role == cluster.Prover {
+			listed++
+		}
+	}
+	m.mostReplicas = max(m.mostReplicas, working-listed)
+}
+
+// ExpectStop reads some nodes that are about to be stopped or frozen, since a node's counters die with it.
+func (m *Meter) ExpectStop(ctx context.Context, names ...string) {
+	m.mu.Lock()
+	nodes := slices.DeleteFunc(slices.Clone(m.nodes), func(n *watchedNode) bool { return !slices.Contains(names, n.Name) })
+	for _, n := range nodes {
+		n.stopExpected = true
+	}
+	m.mu.Unlock()
+	m.sample(ctx, nodes)
+}
+
+// sample holds no lock while it waits, so that a silent node delays no other caller.
+func (m *Meter) sample(ctx context.Context, nodes []*watchedNode) {
 	var wg sync.WaitGroup
-	for i, node := range m.layout.Nodes {
+	for _, n := range nodes {
 		wg.Go(func() {
-			if now, ok := m.read(ctx, node); ok {
-				m.nodes[i].add(now)
+			m.mu.Lock()
+			node, readings := n.Node, n.own.readings
+			m.mu.Unlock()
+			values, err := m.scrape(ctx, node)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			// If another reading has come in meanwhile, this one may be the older, and would look like a restart.
+			if ctx.Err() == nil && n.own.readings == readings {
+				n.take(values, err, m.began)
 			}
 		})
 	}
 	wg.Wait()
 }
 
+func (n *watchedNode) take(values map[string]float64, err error, began time.Time) {
+	own := usageOf(values)
+	if n.silent = err != nil || own.started == 0; n.silent {
+		return
+	}
+	if n.own.readings == 0 && own.started > float64(began.Unix()) { // so all that it has spent belongs to the run
+		n.own.add(usage{started: own.started})
+		n.replicas.add(usage{started: own.started})
+	}
+	if n.own.readings > 0 && n.own.restarted(own) {
+		n.lostWork, n.stopExpected = n.lostWork || !n.stopExpected, false
+		n.replicas.last = usage{}
+	}
+	n.own.add(own)
+	n.replicas.add(usage{started: own.started, cpu: values["sliceproof_scheduler_replica_cpu_seconds_total"], sent: values["sliceproof_scheduler_replica_sent_bytes_total"]})
+	n.provers = int(values[`sliceproof_scheduler_state{of="provers"}`])
+}
+
+func usageOf(values map[string]float64) usage {
+	return usage{
+		started: values["process_start_time_seconds"], cpu: values["process_cpu_seconds_total"],
+		sent: values["sliceproof_node_sent_bytes_total"], peak: values["sliceproof_node_peak_resident_bytes"],
+		archived: values["sliceproof_scheduler_archived_bytes_total"], padding: values[`sliceproof_scheduler_rows_total{content="padding"}`],
+	}
+}
+
+// restarted allows for the start time's wobble, since that time is derived from the machine's uptime.
+func (n *meteredNode) restarted(now usage) bool {
+	return now.started > n.last.started+2 || now.cpu < n.last.cpu
+}
+
 func (n *meteredNode) add(now usage) {
-	// The start time is derived from the machine's uptime, and wobbles a little.
-	if now.started > n.last.started+2 || now.cpu < n.last.cpu {
+	if n.restarted(now) {
 		n.last = usage{}
 	}
 	if n.readings++; n.readings > 1 {
@@ -107,16 +179,6 @@ func (n *meteredNode) add(now usage) {
 		n.spent.padding += now.padding - n.last.padding
 	}
 	n.last, n.spent.peak = now, max(n.spent.peak, now.peak)
-}
-
-func (m *Meter) read(ctx context.Context, node deploy.Node) (u usage, ok bool) {
-	values, err := m.scrape(ctx, node)
-	u = usage{
-		started: values["process_start_time_seconds"], cpu: values["process_cpu_seconds_total"],
-		sent: values["sliceproof_node_sent_bytes_total"], peak: values["sliceproof_node_peak_resident_bytes"],
-		archived: values["sliceproof_scheduler_archived_bytes_total"], padding: values[`sliceproof_scheduler_rows_total{content="padding"}`],
-	}
-	return u, err == nil && u.started > 0
 }
 
 // scrape returns a node's metrics, by their names with their labels.
@@ -144,37 +206,6 @@ func (m *Meter) scrape(ctx context.Context, node deploy.Node) (map[string]float6
 		values[s.Metric.String()] = float64(s.Value)
 	}
 	return values, err
-}
-
-// Costs samples once more, and divides what has been spent among the results.
-func (m *Meter) Costs(ctx context.Context, results int) *Costs {
-	m.Sample(ctx)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	c := &Costs{GeneratorCoreSeconds: ownCoreSeconds() - m.generator}
-	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Scheduler, cluster.Sealer, cluster.Prover} {
-		sum := RoleCosts{Role: role}
-		for i, node := range m.layout.Nodes {
-			if node.Role != role {
-				continue
-			}
-			n := m.nodes[i]
-			if n.readings < 2 {
-				c.Unmeasured = append(c.Unmeasured, node.Name)
-			}
-			c.ArchiveBytes += n.spent.archived
-			c.PaddingRows += n.spent.padding
-			sum.Nodes++
-			sum.CoreSeconds += n.spent.cpu
-			sum.BytesSent += n.spent.sent
-			sum.PeakMemory = max(sum.PeakMemory, int64(n.spent.peak))
-		}
-		c.Roles = append(c.Roles, sum)
-		c.CoreSeconds += sum.CoreSeconds
-		c.BytesBetweenNodes += sum.BytesSent
-	}
-	c.CoreSecondsPerResult = c.CoreSeconds / float64(max(results, 1))
-	return c
 }
 
 // ownCoreSeconds reads this process as the nodes read themselves.

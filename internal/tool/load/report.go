@@ -171,11 +171,13 @@ func (r *Report) String() string {
 		}
 		line("archive", "%.0f bytes a result in each copy; %.0f%% of the rows were padding", c.ArchiveBytes*perResult, 100*c.PaddingRows/max(1, c.PaddingRows+float64(r.Verified)))
 		line("generator", "%.5f core-s a result, not counted below", c.GeneratorCoreSeconds*perResult)
-		if len(c.Unmeasured) > 0 {
-			line("missing", "no figures from %s", strings.Join(c.Unmeasured, ", "))
+		atLeast := ""
+		for _, gap := range c.Incomplete {
+			line("incomplete", "%s", gap)
+			atLeast = "at least "
 		}
-		line("all roles", "%.5f core-seconds per verified result; %.1f cores busy; %.1f KB between nodes a result",
-			c.CoreSecondsPerResult, c.CoreSeconds/r.ElapsedSeconds, c.BytesBetweenNodes*perResult/1e3)
+		line("all roles", "%s%.5f core-seconds per verified result; %.1f cores busy; %.1f KB between nodes a result",
+			atLeast, c.CoreSecondsPerResult, c.CoreSeconds/r.ElapsedSeconds, c.BytesBetweenNodes*perResult/1e3)
 	}
 	return strings.TrimSuffix(b.String(), "\n")
 }
