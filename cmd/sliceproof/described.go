@@ -1,6 +1,10 @@
 package main
 
-import "github.com/sliceproof/sliceproof/receipt"
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
 
 // A describedInput is an input as commands print it in JSON, for a client that makes requests of a table.
 type describedInput struct {
@@ -9,12 +13,18 @@ type describedInput struct {
 	Missing []*string `json:"missing,omitempty"`
 	// NaN is the same for a NaN, which can't be Python's None.
 	NaN []*string `json:"nan,omitempty"`
+	// Encoded says, for each value of an input of numbers, whether the model looks it up among categories. It is nil if none is.
+	Encoded []bool `json:"encoded,omitempty"`
 }
 
 func describeInputs(ports []receipt.Port) []describedInput {
 	card, inputs := receipt.PortsCard(ports, nil), make([]describedInput, len(ports))
+	encoded := card.Encoded()
 	for i, p := range ports {
 		inputs[i].Port = p
+		if p.Datatype != "BYTES" && slices.Contains(encoded[i], true) {
+			inputs[i].Encoded = encoded[i]
+		}
 		for k := 0; p.Datatype == "BYTES" && k < p.Width(); k++ {
 			gap := card.Gap(i, k)
 			inputs[i].Missing = append(inputs[i].Missing, filled(gap))

@@ -75,7 +75,27 @@ class TestOtherFrames(unittest.TestCase):
                 for table in tables(pa.table({"x": column})):
                     for inputs in table, {"x": table}, {"x": table["x"]}:
                         with self.subTest(inputs):
-                            np.testing.assert_equal(read([port("x", datatype)], inputs), {"x": [value, missing]})
+                            np.testing.assert_equal(read([port("x", datatype, encoded=[True])], inputs), {"x": [value, missing]})
+
+    def test_a_dictionary_of_numbers_is_refused(self) -> None:
+        zones = pa.array([7, 9]).dictionary_encode()
+        saved = pq.read_table(io.BytesIO(pd.DataFrame({"x": pd.Categorical([7, 9])}).to_parquet()))
+        table = pa.table({"x": zones})
+        frames = [table, table.to_batches()[0], table.to_pandas(types_mapper=pd.ArrowDtype), narwhals.from_native(table), saved]
+        columns = [zones, table["x"], frames[2]["x"], pa.FixedSizeListArray.from_arrays(zones, 1), pa.StructArray.from_arrays([zones], ["x"])]
+        for inputs in *frames, *({"x": values} for values in frames + columns), {"x": [table[:1], table[1:]]}:
+            with self.subTest(inputs):
+                with self.assertRaisesRegex(TypeError, "'x' is categorical"):
+                    read([port("x")], inputs)
+                self.assertEqual(read([port("x", encoded=[True])], inputs), {"x": [7, 9]})
+
+    def test_the_categories_of_polars_are_only_strings(self) -> None:
+        for datatype in polars.Enum(["7", "9"]), polars.Categorical:
+            frame = polars.DataFrame({"x": ["7", "9"]}, {"x": datatype})
+            for inputs in frame, {"x": frame}, {"x": frame["x"]}:
+                self.assertEqual(read([port("x", "BYTES")], inputs), {"x": ["7", "9"]})
+            with self.assertRaisesRegex(TypeError, "the model takes numbers"):
+                read([port("x")], frame)
 
     def test_no_time_is_taken_for_a_number(self) -> None:
         for times in pd.period_range("2027-01", periods=2, freq="M"), pd.to_timedelta([1, 2], "ns"), pd.date_range("2027-01-01", periods=2):

@@ -115,7 +115,7 @@ class TestColumns(unittest.TestCase):
             yield from (pd.Series([value, gap], dtype=object) for gap in (None, np.nan, pd.NA, pd.NaT))
             yield from (pd.Series([value, None], dtype=dtype) for dtype in dtypes)
 
-        for values in column(1, ["float32", "Float64", "Int64", "boolean", "category"]):
+        for values in column(1, ["float32", "Float64", "Int64", "boolean"]):
             for inputs in pd.DataFrame({"x": values}), {"x": values.to_frame()}:
                 with self.subTest(values=values):
                     np.testing.assert_array_equal(read([port("x")], inputs)["x"], [1, np.nan])

@@ -30,16 +30,13 @@ class SparkRow(tuple):
 class ArrowCategories:
     """As in a chunked array of pyarrow, NumPy gets the last category in place of a null."""
 
-    type = SimpleNamespace(index_type="int32", value_type="double")
+    type = "dictionary<values=double, indices=int32, ordered=0>"
 
     def __array__(self, dtype: object = None, copy: object = None) -> np.ndarray:
         return np.array([7.0, 7.0])
 
     def to_pylist(self) -> list[float | None]:
         return [7.0, None]
-
-    def cast(self, _: str) -> np.ndarray:
-        return np.array([7.0, np.nan])
 
 
 class ArrowTable:
@@ -172,7 +169,7 @@ class TestLabels(unittest.TestCase):
 
     def test_a_null_among_arrows_categories_stays_missing(self) -> None:
         for inputs in {"days": ArrowCategories()}, ArrowTable(days=ArrowCategories()), {"days": ArrowTable(days=ArrowCategories())}:
-            np.testing.assert_equal(read([port("days")], inputs), {"days": [7, np.nan]})
+            np.testing.assert_equal(read([port("days", encoded=[True])], inputs), {"days": [7, np.nan]})
 
     def test_rows_in_different_orders_are_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "different orders"):

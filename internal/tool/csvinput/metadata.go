@@ -3,6 +3,7 @@ package csvinput
 // This file reads what pandas, Arrow and Spark say of a Parquet file, where its columns alone would mislead.
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -46,6 +47,29 @@ func readRangeIndex(file *parquet.File) (index rangeIndex, _ error) {
 	return index, nil
 }
 
+// readPandasCategories names the columns that were of type category.
+func readPandasCategories(file *parquet.File) (names []string, _ error) {
+	text, _ := file.Lookup("pandas")
+	_, text, ok := strings.Cut(text, `"columns":`) // the rest may have a bare NaN, which is not JSON
+	if !ok {
+		return nil, nil
+	}
+	var columns []struct {
+		Name  any    `json:"name"`
+		Field string `json:"field_name"`
+		Type  string `json:"pandas_type"`
+	}
+	if err := json.NewDecoder(strings.NewReader(text)).Decode(&columns); err != nil {
+		return nil, fmt.Errorf("its metadata for pandas: %w", err)
+	}
+	for _, column := range columns {
+		if column.Type == "categorical" {
+			names = append(names, cmp.Or(column.Field, fmt.Sprint(column.Name)))
+		}
+	}
+	return names, nil
+}
+
 // readSparkTypes names the types that Spark stores as plain integers, by column.
 func readSparkTypes(file *parquet.File) (map[string]string, error) {
 	var schema struct {
@@ -68,23 +92,27 @@ func readSparkTypes(file *parquet.File) (map[string]string, error) {
 	return types, nil
 }
 
-// readArrowTypes names the types that Arrow stores as plain integers, by column. It panics if the schema is damaged.
-func readArrowTypes(file *parquet.File) (map[string]string, error) {
+// readArrowTypes names the types that Arrow stores as plain integers, by column, and the columns whose type is a dictionary.
+// That type has nothing to do with Parquet's dictionary encoding, which only saves room. It panics if the schema is damaged.
+func readArrowTypes(file *parquet.File) (types map[string]string, dictionaries []string, _ error) {
 	// These are the fields' numbers in Arrow's Message.fbs and Schema.fbs.
-	const messageHeader, schemaFields, fieldName, fieldType, fieldMetadata, key, value = 2, 1, 0, 2, 6, 0, 1
+	const messageHeader, schemaFields, fieldName, fieldType, fieldDictionary, fieldMetadata, key, value = 2, 1, 0, 2, 4, 6, 0, 1
 	const duration, continuation = 18, 0xffffffff
 	text, ok := file.Lookup("ARROW:schema")
 	message, err := base64.StdEncoding.DecodeString(text)
 	if !ok || err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if flatbuffers.GetUint32(message) == continuation {
 		message = message[4:]
 	}
 	message = message[4:] // its length
 	root := flatTable{flatbuffers.Table{Bytes: message}}.at(0)
-	types := map[string]string{}
+	types = map[string]string{}
 	for field := range root.at(root.Pos + root.offset(messageHeader)).each(schemaFields) {
+		if field.offset(fieldDictionary) != 0 {
+			dictionaries = append(dictionaries, field.text(fieldName))
+		}
 		if field.GetByteSlot(slot(fieldType), 0) == duration {
 			types[field.text(fieldName)] = "duration"
 		}
@@ -94,7 +122,7 @@ func readArrowTypes(file *parquet.File) (map[string]string, error) {
 			}
 		}
 	}
-	return types, nil
+	return types, dictionaries, nil
 }
 
 type flatTable struct{ flatbuffers.Table }

@@ -2,6 +2,7 @@ package csvinput
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -29,6 +31,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 	var count int64
 	var index rangeIndex
 	var hiddenTypes map[string]string
+	var categorical []string
 	if err := unlessDamaged(func() error {
 		opened, err := openParquet(file, info.Size())
 		if err != nil {
@@ -40,8 +43,12 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		if hiddenTypes, err = readSparkTypes(opened); err != nil {
 			return err
 		}
-		ofArrow, err := readArrowTypes(opened)
+		if categorical, err = readPandasCategories(opened); err != nil {
+			return err
+		}
+		ofArrow, dictionaries, err := readArrowTypes(opened)
 		if err == nil {
+			categorical = append(categorical, dictionaries...)
 			maps.Copy(hiddenTypes, ofArrow)
 			count = opened.NumRows()
 			rows, err = rowsOf(opened)
@@ -54,6 +61,9 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 	t := &table{card: card, searching: options.Search, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
+		return err
+	}
+	if err := t.checkCategories(categorical); err != nil && !t.searching {
 		return err
 	}
 	indexAt := len(rows.Schema().Fields())
@@ -76,7 +86,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 					if row.cells[l.column], t.nulls[l.column] = "", v.IsNull(); !v.IsNull() {
 						row.cells[l.column] = l.spell(v)
 					}
-					if l.column == t.id && mayBeRounded(v) {
+					if l.column == t.id && mayBeRounded(v, l.kind) {
 						return fmt.Errorf("line %d, column %.80q: it is too long for a float to keep its digits: save the IDs as strings or integers", row.line+1, t.header[t.id])
 					}
 				}
@@ -102,8 +112,34 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 	return t.doubt
 }
 
-func mayBeRounded(v parquet.Value) bool {
+// checkCategories refuses a categorical column where the model takes a number, unless the card shows that its values are meant.
+// XGBoost and LightGBM are trained on such a column's codes, so a zone 7 whose code is 6 would be scored as another zone.
+func (t *table) checkCategories(categorical []string) error {
+	if categorical == nil {
+		return nil
+	}
+	columns := t.values
+	for i, encoded := range t.card.Encoded() {
+		for k, column := range columns[:len(encoded)] {
+			if t.card.Inputs[i].Datatype != "BYTES" && !encoded[k] && slices.Contains(categorical, t.header[column]) {
+				return fmt.Errorf("the column %.80q is categorical, and the model's file doesn't say whether it takes the categories' codes or their values: "+
+					"save it as plain numbers, as the model was trained. XGBoost and LightGBM take the codes that the categories had in training", t.header[column])
+			}
+		}
+		columns = columns[len(encoded):]
+	}
+	return nil
+}
+
+func mayBeRounded(v parquet.Value, t parquet.Type) bool {
+	if _, isHalf := meaningOf(t).(*format.Float16Type); isHalf {
+		return !v.IsNull() && math.Abs(half(v)) >= 1<<11
+	}
 	return v.Kind() == parquet.Float && math.Abs(float64(v.Float())) >= 1<<24 || v.Kind() == parquet.Double && math.Abs(v.Double()) >= 1<<53
+}
+
+func half(v parquet.Value) float64 {
+	return float64(float16.Frombits(binary.LittleEndian.Uint16(v.ByteArray())).Float32())
 }
 
 var errRows = errors.New("the Parquet file is damaged: it does not have as many rows as it says")
@@ -124,6 +160,7 @@ func unlessDamaged(read func() error) (err error) {
 // A leaf is a column as Parquet counts them, which for a nested one is several times. It has no spell unless a request needs it.
 type leaf struct {
 	column int
+	kind   parquet.Type
 	spell  func(parquet.Value) string
 }
 
@@ -153,7 +190,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 		if !flat || l.MaxRepetitionLevel > 0 {
 			return nil, fmt.Errorf("the column %.80q is nested: give each value a column of its own", header[column])
 		}
-		if leaves[l.ColumnIndex] = (leaf{column, speller(l.Node.Type())}); leaves[l.ColumnIndex].spell == nil {
+		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), speller(l.Node.Type())}); leaves[l.ColumnIndex].spell == nil {
 			return nil, fmt.Errorf("the column %.80q is of type %v: convert it to numbers or strings, as for training", header[column], l.Node.Type())
 		}
 		_, isDecimal := meaningOf(l.Node.Type()).(*format.DecimalType)
@@ -180,6 +217,11 @@ func speller(t parquet.Type) func(parquet.Value) string {
 		} else if !meaning.IsSigned {
 			return func(v parquet.Value) string { return strconv.FormatUint(v.Uint64(), 10) }
 		}
+	case *format.Float16Type:
+		if kind != parquet.FixedLenByteArray || t.Length() != 2 {
+			return nil
+		}
+		return func(v parquet.Value) string { return strconv.FormatFloat(half(v), 'f', -1, 64) }
 	case *format.DecimalType:
 		if uint32(meaning.Scale) > 100 {
 			return nil

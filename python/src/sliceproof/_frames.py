@@ -12,6 +12,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._categories import resolved
+
 #: One of a model's inputs as its card lists it, with a "name", a "datatype" and a "shape".
 Port = Mapping[str, Any]
 
@@ -143,6 +145,8 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
     """Converts an input's values, or those of one of its columns, to its type. Only a float may be rounded, and only a float or a string may be missing."""
     datatype = port["datatype"]
     given = np.asarray(values, object if datatype == "BYTES" else None)
+    encoded = port.get("encoded") or [datatype == "BYTES"] * (1 + (column or 0))
+    given = resolved(given, encoded if column is None else [encoded[column]])
     if given.dtype.kind in "mM" and np.isnat(given).all():
         given = np.full(given.shape, np.nan)
     if given.dtype.kind == "O":

@@ -6,6 +6,7 @@ from uuid import UUID
 
 import numpy as np
 
+from ._categories import value_of
 from ._frames import Port, find_id
 from ._objects import as_table, by_name, indexes_of, native, read
 
@@ -33,7 +34,7 @@ def _ids_of(frame: Any, indexes: list[Any], ports: Callable[[], Sequence[Port]])
     else:
         return None
     # A list is not given to NumPy, which would make floats of the integers beside a float.
-    return [_whole(value) for value in (values if isinstance(values, list) else np.asarray(values))]
+    return [_whole(value_of(value)) for value in (values if isinstance(values, list) else np.asarray(values))]
 
 
 def _whole(value: Any) -> Any:

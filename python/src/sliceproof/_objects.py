@@ -15,6 +15,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._categories import categories
+
 #: These have no labels. A subclass of one may.
 _LISTS = list, tuple, deque, range, array.array
 #: Nor have these, by package and class.
@@ -129,9 +131,12 @@ def _arrow_table(table: Any) -> Table:
         # A type that no imported package has registered is only in the metadata.
         if unknown := (table.schema.field(at).metadata or {}).get(b"ARROW:extension:name"):
             _check_type(label, f"extension<{unknown.decode()}>")
-        return _column(label, columns[at])
+        # Parquet gives a categorical column of numbers back as a plain one, and only the metadata tells.
+        return categories(label, columns[at].to_pylist()) if label in categorical else _column(label, columns[at])
 
-    match (table.schema.pandas_metadata or {}).get("index_columns"):
+    of_pandas = table.schema.pandas_metadata or {}
+    categorical = {column["field_name"] for column in of_pandas.get("columns", []) if column["pandas_type"] == "categorical"}
+    match of_pandas.get("index_columns"):
         case [{"kind": "range", "name": name, "start": start, "stop": stop, "step": step}]:
             return Table(names, get, _Range([name], range(start, stop, step), table.num_rows))
     return Table(names, get)
@@ -144,17 +149,23 @@ def _check_type(name: Any, datatype: Any) -> None:
             raise TypeError(f"{name!r} is a {extension}: convert it to numbers or strings, as for training")
 
 
+def _is_categorical(datatype: Any) -> bool:
+    """Knows pandas' categories, and Arrow's dictionaries at any depth. The categories of Polars are all strings."""
+    return str(datatype) == "category" or "dictionary<" in str(datatype)
+
+
 def _column(name: Any, values: Any) -> Any:
     """Returns a column of pandas, Arrow or Polars, or an object with no labels, as NumPy may read it. Only plain numbers stay as they are stored."""
     if hasattr(values, "iloc") or _is(values, {("pandas", "Index"), ("pandas", "ExtensionArray")}):
         if hasattr(getattr(values, "dtype", None), "pyarrow_dtype"):
             _check_type(name, values.dtype)
-        return values
+        return categories(name, values.tolist()) if _is_categorical(getattr(values, "dtype", None)) else values
     if hasattr(values, "to_pylist") and hasattr(values, "type"):  # of Arrow
         _check_type(name, values.type)
-        stored = values.type.value_type if hasattr(values.type, "index_type") else values.type
-        if re.fullmatch(r"(half)?float|double", str(stored)) or re.fullmatch(r"bool|u?int\d+", str(stored)) and not values.null_count:
-            return np.asarray(values.cast(stored))
+        if _is_categorical(values.type):
+            return categories(name, values.to_pylist())
+        if re.fullmatch(r"(half)?float|double", str(values.type)) or re.fullmatch(r"bool|u?int\d+", str(values.type)) and not values.null_count:
+            return np.asarray(values)
         return values.to_pylist()
     if _is(values, {("polars", "Series")}):
         _check_type(name, values.dtype)

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 import onnx
 
+from .._categories import resolved
 from .._frames import _find, _fold
 from .._objects import as_table, read
 
@@ -45,6 +46,13 @@ def named_samples(samples: Any, values: Sequence[onnx.ValueInfoProto], in_file: 
             rows = rows[[labels[label] for label in wanted]]
         arrays[name] = rows
     return arrays, names
+
+
+def without_categories(samples: Mapping[str, Any], model: onnx.ModelProto) -> dict[str, Any]:
+    """Takes a categorical column's values if the model has an encoder of numbers. The card then decides for each column of a request."""
+    keys = {"cats_int64s", "keys_int64s", "keys_floats", "keys_tensor"}
+    has_encoder = any(attribute.name in keys for node in model.graph.node for attribute in node.attribute)
+    return {name: resolved(np.asarray(rows), [has_encoder]) for name, rows in samples.items()}
 
 
 def _check_places(own: Mapping[str, Sequence[str]], names: Mapping[str, Sequence[str]], inputs: Sequence[str]) -> None:
