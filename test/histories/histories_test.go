@@ -136,7 +136,7 @@ func (w *world) begin() {
 		w.take(step{name: "migrate", play: (*world).migrate})
 	} else {
 		w.meanwhile(withSecondRelease)
-		w.take(step{name: "upgrade node by node", traits: loaded, play: (*world).roll})
+		w.take(step{name: "migrate", traits: loaded, play: (*world).migrate})
 	}
 }
 

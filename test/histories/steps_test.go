@@ -20,24 +20,14 @@ import (
 
 func (w *world) migrate() {
 	e2e.Check(w.t, w.Close())
+	hadNoKeys := w.release == firstRelease
 	w.useRelease(*subject)
-	if w.toss() {
+	if hadNoKeys && w.toss() {
 		w.masterKey = w.drawKey()
 	}
 	w.persist("store migrate", w.dir(), w.masterKey.flag())
 	w.start(w.load()...)
 	w.publish()
-}
-
-func (w *world) roll() {
-	w.useRelease(*subject)
-	others := slices.DeleteFunc(slices.Clone(w.load()), func(n deploy.Node) bool { return n.Role == cluster.Store })
-	w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, node := range slices.Concat(w.stores(), others) {
-		e2e.Check(w.t, w.Stop(node.Name))
-		w.start(node)
-		w.awaitReady()
-	}
 }
 
 func (w *world) generateModel() {

@@ -91,12 +91,7 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 			return version.Commitment
 		}
 		old := map[string]string{"changed": publish("changed"), "unfit": publish("unfit")}
-		e2e.Check(t, n.Close())
-		n.Program = e2e.Binary()
-		for _, node := range n.Layout.Nodes {
-			node.Argv[0] = n.Program
-		}
-		n.StartAll(t)
+		upgrade(t, n)
 
 		for file, version := range old {
 			n.Run(t, 0, nil, "model retire fraud --dir cluster", version)

@@ -23,6 +23,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/server"
 	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
+	"github.com/sliceproof/sliceproof/internal/storage/translog"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
@@ -125,7 +126,7 @@ func (m *migration) runLocalStores(ctx context.Context) error {
 	return nil
 }
 
-// checkDrained refuses while any request is open. Each is pinned to its version, which this release may not prove.
+// checkDrained refuses while a request is open whose version this release can't prove.
 func checkDrained(ctx context.Context, m *migration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -138,6 +139,9 @@ func checkDrained(ctx context.Context, m *migration) error {
 		m.note("warning: failed %d open requests of release 0.1.0, which can't run beside what has been encrypted since", failed)
 		open, err = m.fenceIfDrained(ctx)
 	}
+	if open > 0 && err == nil {
+		open, err = m.countUnprovable(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -146,6 +150,25 @@ func checkDrained(ctx context.Context, m *migration) error {
 			"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again", open)
 	}
 	return nil
+}
+
+// countUnprovable counts the open requests whose versions are of an earlier protocol.
+func (m *migration) countUnprovable(ctx context.Context) (count int, _ error) {
+	listing, err := store.Listing(ctx, m.vault.Store)
+	if err != nil {
+		return 0, err
+	}
+	cards := translog.StoredCards(m.vault)
+	for _, r := range listing.Accepted {
+		card, err := cards(ctx, r.Header.Model)
+		if err != nil {
+			return 0, err
+		}
+		if card.Provable() != nil {
+			count++
+		}
+	}
+	return count, nil
 }
 
 // fenceIfDrained counts the open requests. If there are none, no node of release 0.1.0 can add one afterwards.

@@ -13,9 +13,9 @@ import (
 
 const (
 	// Current is this binary's release. It is also that of python/pyproject.toml, web/npm/package.json and the chart, and the first in CHANGELOG.md.
-	Current = "0.2.1"
+	Current = "0.3.0"
 	// Oldest is the first release whose nodes may run beside this one's.
-	Oldest = "0.2.0"
+	Oldest = "0.3.0"
 	// Span is what a node tells its peers of both.
 	Span = Oldest + " " + Current
 	// Silent is the only release that tells them nothing.
@@ -32,7 +32,8 @@ func Check(peer, span string) error {
 		oldest, current = Silent, Silent
 	}
 	if semver.Compare("v"+current, "v"+Oldest) < 0 || semver.Compare("v"+Current, "v"+oldest) < 0 {
-		return fmt.Errorf("%s has release %.32s, which can't run beside %s: see docs/guides/upgrading.md", peer, current, Current)
+		return fmt.Errorf("%s has release %.32s, which can't run beside %s: "+
+			"stop every node, run `sliceproof store migrate` with the later release, and start them all with that (docs/guides/upgrading.md)", peer, current, Current)
 	}
 	return nil
 }

@@ -22,8 +22,8 @@ func TestAReleaseThatCannotRunBesideThisOneIsRefusedByName(t *testing.T) {
 	own := serve(t, store)
 	certificates := []tls.Certificate{must(rpc.LoadCredentials(gateway)).Keys().Node.Certificate}
 	caller := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{Certificates: certificates, InsecureSkipVerify: true}}}
-	for span, refused := range map[string]string{release.Span: "", release.Oldest + " 9.0.0": "", "": "0.1.0", "9.0.0 10.0.0": "10.0.0"} {
-		want := "gateway-1 has release " + refused + ", which can't run beside " + release.Current
+	for span, refused := range map[string]string{release.Span: "", release.Oldest + " 9.0.0": "", "": "0.1.0", "0.2.0 0.2.1": "0.2.1", "9.0.0 10.0.0": "10.0.0"} {
+		want := "gateway-1 has release " + refused + ", which can't run beside " + release.Current + ": stop every node, run `sliceproof store migrate`"
 		request := must(http.NewRequest("POST", "https://"+store.Addr+"/other", nil))
 		request.Header.Set("Sliceproof-Release", span)
 		response := must(caller.Do(request))

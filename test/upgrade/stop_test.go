@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -119,41 +120,72 @@ func (c *tenant) checkSalted(model string) {
 	c.Run(c.t, 0, nil, "verify salted.receipt --request salted.json --salt-key gateways.key --model", model)
 }
 
-func TestAnUpgradeFromTheOldestReleaseRollsUnderLoad(t *testing.T) {
-	onBothStorages(t, func(t *testing.T, storage string) {
-		key := t.TempDir() + "/master.key"
-		write(t, key, bytes.Repeat([]byte("5a"), 32))
-		n := e2e.StartProgram(t, e2e.Release(t, release.Oldest), storage, "--retention 3650d --master-key", key)
-		old, c := publish(t, n, "fraud", 1), &tenant{Network: n, t: t}
-		stop := c.keepSending()
-		defer stop()
-		c.awaitScores()
-		write(t, n.Path("checkpoint"), []byte(c.insist(200, "GET", "checkpoint", "")))
-		n.Program = e2e.Binary()
-		for _, node := range n.Layout.Nodes { // of which the stores come first
-			e2e.Check(t, n.Stop(node.Name))
-			node.Argv[0] = n.Program
-			e2e.Check(t, n.Start(node.Name))
-			n.Run(t, 0, nil, "status --dir cluster --wait", e2e.Patience)
-			c.awaitScores()
-		}
-		models := old + "," + publish(t, n, "other", 2)
-		stop()
+// upgrade stops the nodes, migrates, and starts them with this release.
+func upgrade(t *testing.T, n *e2e.Network) (m migration) {
+	t.Helper()
+	e2e.Check(t, n.Close())
+	n.Program = e2e.Binary()
+	n.Run(t, 0, &m, migrate)
+	for _, node := range n.Layout.Nodes {
+		node.Argv[0] = n.Program
+	}
+	n.StartAll(t)
+	return m
+}
 
-		for _, gateway := range n.Nodes(cluster.Gateway) { // whose memory could hide a loss
-			e2e.Check(t, n.Kill(gateway.Name))
-			e2e.Check(t, n.Start(gateway.Name))
-		}
-		c.checkAnswers()
-		c.checkSalted(old)
-		var report audit.Report
-		if n.Run(t, 0, &report, "audit --dir cluster --checkpoint checkpoint --model", models); report.Verified != int(c.scored.Load()) {
-			t.Errorf("the tenant has %d results, and the audit says %+v", c.scored.Load(), report)
-		}
-		for _, command := range []string{"fsck --dir cluster", "backup --dir cluster --out backup", "fsck backup"} {
-			n.Run(t, 0, nil, command)
-		}
-		e2e.Check(t, n.Close())
-		checkFirstReleaseIsShutOut(t, n)
+func TestAnUpgradeWithOneStopUnderLoadLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"0.2.0", "0.2.1"} {
+		t.Run(release, func(t *testing.T) {
+			onBothStorages(t, func(t *testing.T, storage string) { upgradeUnderLoad(t, release, storage) })
+		})
+	}
+}
+
+// The tenant never pauses, so the stop finds requests and jobs open.
+func upgradeUnderLoad(t *testing.T, release, storage string) {
+	key := t.TempDir() + "/master.key"
+	write(t, key, bytes.Repeat([]byte("5a"), 32))
+	n := e2e.StartProgram(t, e2e.Release(t, release), storage, "--retention 3650d --master-key", key)
+	old, c := publish(t, n, "fraud", 1), &tenant{Network: n, t: t}
+	stop := c.keepSending()
+	defer stop()
+	c.awaitScores()
+	write(t, n.Path("checkpoint"), []byte(c.insist(200, "GET", "checkpoint", "")))
+	upgrade(t, n)
+	c.awaitScores()
+	models := old + "," + publish(t, n, "other", 2)
+	stop()
+
+	for _, gateway := range n.Nodes(cluster.Gateway) { // whose memory could hide a loss
+		e2e.Check(t, n.Kill(gateway.Name))
+		e2e.Check(t, n.Start(gateway.Name))
+	}
+	c.checkAnswers()
+	c.checkSalted(old)
+	var report audit.Report
+	if n.Run(t, 0, &report, "audit --dir cluster --checkpoint checkpoint --model", models); report.Verified != int(c.scored.Load()) {
+		t.Errorf("the tenant has %d results, and the audit says %+v", c.scored.Load(), report)
+	}
+	for _, command := range []string{"fsck --dir cluster", "backup --dir cluster --out backup", "fsck backup"} {
+		n.Run(t, 0, nil, command)
+	}
+	e2e.Check(t, n.Close())
+	checkFirstReleaseIsShutOut(t, n)
+}
+
+func TestANodeOfAnEarlierReleaseIsRefusedWithTheRemedy(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	late := n.Nodes(cluster.Gateway)[1]
+	e2e.Check(t, n.Stop(late.Name))
+	late.Argv[0] = e2e.Release(t, "0.2.1")
+	e2e.Check(t, n.Start(late.Name))
+	const refusal = "has release 0.2.1, which can't run beside " + release.Current + ": stop every node, run `sliceproof store migrate`"
+	e2e.Eventually(t, func() bool {
+		return bytes.Contains(e2e.Must(os.ReadFile(n.Nodes(cluster.Store)[0].LogPath())), []byte(refusal))
 	})
+	if code, answer := n.Call(n.Layout.Tenants["insurer-01"], "PUT", late.URL+"/v1/requests/late", claim("late", 1)); code != 0 && code != 503 {
+		t.Errorf("the old gateway answers %d %s", code, answer)
+	}
 }
