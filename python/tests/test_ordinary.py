@@ -53,9 +53,12 @@ class OrdinaryTest(test_fidelity.FidelityTest):
 
     def test_a_samples_gap_is_taken_for_no_value(self) -> None:
         categories = test_labels.ArrowCategories()
-        for samples in ({"x": categories}, test_labels.ArrowTable(x=categories), {"x": np.ma.masked_equal([7.0, -1.0], -1)}):
-            with self.subTest(samples), self.assertRaisesRegex(ValueError, r"x\[1, 0\] is NaN"):
-                self.prepare(model("(float[N] x) => (float[N] y) { y = Mul(x, x) }"), samples)
+        square = model("(float[N] x) => (float[N] y) { y = Mul(x, x) }")
+        for samples in ({"x": categories}, test_labels.ArrowTable(x=categories)):
+            with self.subTest(samples), self.assertRaisesRegex(TypeError, "is categorical"):
+                self.prepare(square, samples)
+        with self.assertRaisesRegex(ValueError, r"x\[1, 0\] is NaN"):
+            self.prepare(square, {"x": np.ma.masked_equal([7.0, -1.0], -1)})
 
     def test_no_name_of_the_file_goes_to_another_column(self) -> None:
         graph = model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=normal(2, 1))
