@@ -164,7 +164,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	case len(log.Heads)+len(log.Ends)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
 		return nil, usageError(errors.New("of the flags, only --model is for a folder of receipts: the others are for archives"))
 	}
-	return audit.Files(ctx, receipts, options)
+	return audit.Folder(ctx, c.Folder, receipts, options)
 }
 
 // externalTime bounds a question to PostgreSQL and S3, whose client would otherwise keep trying.
@@ -256,6 +256,12 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	}
 	if r.Repeats > 0 {
 		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
+	}
+	if len(r.ScoreFiles) > 0 {
+		fmt.Fprintf(&text, "\nFiles of scores that were compared with the receipts: %s.", briefList("%q", r.ScoreFiles))
+	}
+	if r.Unlisted > 0 {
+		fmt.Fprintf(&text, "\nReceipts whose scores are in none of those files, as after a run that was interrupted or wrote its scores elsewhere: %d.", r.Unlisted)
 	}
 	if r.Acceptances > 0 {
 		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/internal/tool/submit"
 )
 
@@ -66,7 +67,7 @@ func (f resultFlags) job(tenant tenantFlags, commitments []string, name string) 
 	if f.Out == "" {
 		return job, errors.New("--out can't be empty")
 	}
-	if base := filepath.Base(f.Results); slices.Contains([]string{receiptdir.ListFile, submit.JobsFile, submit.AcceptancesFile, submit.CheckpointFile}, base) {
+	if base := filepath.Base(f.Results); slices.Contains([]string{receiptdir.ListFile, scorefile.OutlinesFile, submit.JobsFile, submit.AcceptancesFile, submit.CheckpointFile}, base) {
 		return job, fmt.Errorf("--results: the name %s is for receipts", base)
 	}
 	if f.Scores != "" && (filepath.Ext(f.Scores) != ".csv" || resolve(f.Scores) == resolve(f.Results)) {

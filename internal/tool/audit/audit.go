@@ -2,7 +2,7 @@
 // outcomes in an archive. It uses all cores, and checks each batch's proof once.
 //
 // It promises that a result is counted only if its proof verified, and that whatever is not counted is a Problem.
-// It may import receiptdir, twin, translog, witness, store, receipt and logproof.
+// It may import receiptdir, scorefile, twin, translog, witness, store, receipt and logproof.
 package audit
 
 import (
@@ -38,6 +38,9 @@ type Report struct {
 	SaturatedResults []receiptdir.Key `json:"saturated_results,omitempty"`
 	// Repeats counts a folder's receipts for a result that was already counted.
 	Repeats int `json:"repeats,omitempty"`
+	// ScoreFiles are the files of scores in a folder, which were held to its receipts. Unlisted counts the receipts that none of them has a score for.
+	ScoreFiles []string `json:"score_files,omitempty"`
+	Unlisted   int      `json:"unlisted,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
 	// DeletedAcceptances counts those that can't be checked, because the log records an erasure or an expiry that covers them.

@@ -10,17 +10,29 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A file is a receipt that has yet to be read.
 type file struct {
-	name string
+	place
 	// listed is the request that a folder's list says it is for, if it is in one.
 	listed receiptdir.Key
 	read   func(context.Context) (receipt.Parts, error)
+}
+
+// A place is a file, and a line of it unless that is 0.
+type place struct {
+	path string
+	line int
+}
+
+func (p place) String() string {
+	if p.line == 0 {
+		return strconv.Quote(p.path)
+	}
+	return fmt.Sprintf("%q, line %d", p.path, p.line)
 }
 
 // A Holder is a file of one receipt, or some of those in a folder that submit wrote.
@@ -37,11 +49,9 @@ func Receipts(dir string) (holders []Holder, _ error) {
 		case filepath.Ext(path) == ".receipt":
 			holders = append(holders, single(path))
 		case !listed[parent] && (filepath.Base(path) == receiptdir.ListFile || strings.HasSuffix(path, receiptdir.PackedSuffix)):
-			folder, err := receiptdir.Read(parent)
-			if err != nil {
-				return err
-			}
-			listed[parent], holders = true, append(holders, lists(parent, folder)...)
+			more, err := lists(parent)
+			listed[parent], holders = true, append(holders, more...)
+			return err
 		}
 		return nil
 	})
@@ -50,7 +60,7 @@ func Receipts(dir string) (holders []Holder, _ error) {
 
 func single(path string) Holder {
 	return func(yield func(file) bool) {
-		yield(file{name: strconv.Quote(path), read: func(context.Context) (receipt.Parts, error) {
+		yield(file{place: place{path, 0}, read: func(context.Context) (receipt.Parts, error) {
 			whole, err := receiptdir.ReadFile(path, receipt.MaxSize)
 			if err != nil {
 				return receipt.Parts{}, err
@@ -61,22 +71,24 @@ func single(path string) Holder {
 }
 
 // lists divides a folder, so that an audit can show its progress without first unpacking it all.
-func lists(dir string, folder *receiptdir.Reader) (holders []Holder) {
-	for _, e := range folder.Entries {
-		holders = append(holders, entries(dir, folder, func(yield func(*receiptdir.Entry, error) bool) { yield(e, nil) }))
+func lists(dir string) (holders []Holder, _ error) {
+	folder := receiptdir.Look(dir)
+	pages, err := folder.Pages()
+	for _, page := range pages {
+		holders = append(holders, entries(dir, folder, page))
 	}
 	for _, name := range folder.Lists {
 		holders = append(holders, entries(dir, folder, folder.Packed(name)))
 	}
-	return holders
+	return holders, err
 }
 
 func entries(dir string, folder *receiptdir.Reader, list iter.Seq2[*receiptdir.Entry, error]) Holder {
 	return func(yield func(file) bool) {
 		for e, err := range list {
-			f := file{name: strconv.Quote(dir), read: func(context.Context) (receipt.Parts, error) { return receipt.Parts{}, err }}
+			f := file{place: place{dir, 0}, read: func(context.Context) (receipt.Parts, error) { return receipt.Parts{}, err }}
 			if err == nil {
-				f = file{fmt.Sprintf("%q, line %d", filepath.Join(dir, e.List), e.Line), e.Key, func(ctx context.Context) (receipt.Parts, error) {
+				f = file{place{filepath.Join(dir, e.List), e.Line}, e.Key, func(ctx context.Context) (receipt.Parts, error) {
 					if _, err := folder.Inclusion(ctx, e); err != nil && e.Leaf != nil {
 						return receipt.Parts{}, fmt.Errorf("its inclusion file: %w", err)
 					}
@@ -143,47 +155,6 @@ func walk(dir string, entered map[string]bool, visit func(path string) error) er
 		}
 	}
 	return nil
-}
-
-// Files verifies receipts. Nothing in them can show that another was left out: only
-// a Log can.
-func Files(ctx context.Context, holders []Holder, o Options) (*Report, error) {
-	// A model and an input determine the outputs.
-	type scored struct{ model, input receipt.Digest }
-	var verifier receipt.Verifier
-	report, seen := newReport(), map[receiptdir.Key]scored{}
-	for done, part := range windows(holders) {
-		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
-		parallel.For(len(part), func(i int) {
-			if ctx.Err() == nil {
-				results[i], errs[i] = o.verifyFile(ctx, &verifier, part[i])
-			}
-		})
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		for i, r := range results {
-			if errs[i] != nil {
-				report.problem("%s: %v", part[i].name, errs[i])
-				continue
-			}
-			key, this := receiptdir.Key{Tenant: r.Tenant, ID: r.ID}, scored{r.Model, r.InputCommitment}
-			switch first, repeated := seen[key]; {
-			case !repeated:
-				seen[key] = this
-				report.verified(r.Model, r.Tenant, 1)
-				if len(r.Saturated) > 0 {
-					report.saturated(key)
-				}
-			case first == this:
-				report.Repeats++
-			default:
-				report.problem("%s: the request %s of %q has another result too", part[i].name, r.ID, r.Tenant)
-			}
-		}
-		o.progress(done, len(holders))
-	}
-	return report, nil
 }
 
 func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f file) (*receipt.Result, error) {

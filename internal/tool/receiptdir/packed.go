@@ -3,7 +3,6 @@ package receiptdir
 // A job's receipts have a list of their own, which is written whole and compressed.
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -12,8 +11,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -85,10 +82,7 @@ func (r *Reader) Packed(name string) iter.Seq2[*Entry, error] {
 }
 
 func unpack(path string, yield func(*Entry, error) bool) error {
-	if err := checkPlain(path, math.MaxInt64); err != nil {
-		return err
-	}
-	file, err := os.Open(path)
+	file, err := openPlain(path)
 	if err != nil {
 		return err
 	}
@@ -98,17 +92,7 @@ func unpack(path string, yield func(*Entry, error) bool) error {
 		return err
 	}
 	defer text.Close()
-	lines, count := bufio.NewScanner(text), 0
-	lines.Buffer(make([]byte, pageBytes), 2*receipt.MaxSize)
-	lines.Split(func(data []byte, atEOF bool) (end int, _ []byte, _ error) {
-		if end = bytes.LastIndexByte(data, '\n') + 1; atEOF {
-			end = len(data)
-		}
-		if end == 0 {
-			return 0, nil, nil
-		}
-		return end, data[:end], nil
-	})
+	lines, count := scanPages(text), 0
 	for tails := newTails(); lines.Scan(); {
 		texts := slices.Collect(bytes.Lines(lines.Bytes()))
 		page, errs := make([]packedRecord, len(texts)), make([]error, len(texts))

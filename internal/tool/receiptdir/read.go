@@ -14,7 +14,7 @@
 //   - salted-* is an empty file for each tenant. Its name tells one salt key from another, and shows nothing of it.
 //   - begun-* is an empty file for each name under which jobs were about to be sent.
 //   - set-aside.txt has any lines of receipts.jsonl that were found damaged.
-//   - results.jsonl is a convenience, which audit does not read.
+//   - results.jsonl has the scores, and outlines.json says which rows each such file had: see package scorefile.
 //
 // The folder holds nothing but receipts, so it can be handed to a regulator. The package promises to
 // give back each receipt's bytes as they were put in, but not that they verify: whoever reads a
@@ -39,6 +39,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -99,20 +100,33 @@ func newReader(dir string) *Reader {
 
 // Read reads a folder's list. It takes no lock and writes nothing.
 func Read(dir string) (*Reader, error) {
-	r := newReader(dir)
-	for _, path := range durable.Glob(dir, "*"+PackedSuffix) {
-		r.Lists = append(r.Lists, strings.TrimSuffix(filepath.Base(path), PackedSuffix))
-	}
+	r := Look(dir)
 	list, err := ReadFile(filepath.Join(dir, ListFile), math.MaxInt64)
 	if err != nil && (r.Lists == nil || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
 	}
-	for text := range bytes.Lines(list) {
-		e := &Entry{List: ListFile, Line: len(r.Entries) + 1, text: text}
-		e.damaged = json.Unmarshal(text, &e.record) != nil || !e.named() || !bytes.HasSuffix(text, []byte("\n"))
-		r.Entries = append(r.Entries, e)
-	}
+	r.Entries = parseEntries(list, 1)
 	return r, nil
+}
+
+// Look is Read for a caller that takes ListFile a page at a time. The Reader has no Entries.
+func Look(dir string) *Reader {
+	r := newReader(dir)
+	for _, path := range durable.Glob(dir, "*"+PackedSuffix) {
+		r.Lists = append(r.Lists, strings.TrimSuffix(filepath.Base(path), PackedSuffix))
+	}
+	return r
+}
+
+func parseEntries(lines []byte, first int) (entries []*Entry) {
+	for text := range bytes.Lines(lines) {
+		entries = append(entries, &Entry{List: ListFile, Line: first + len(entries), text: text})
+	}
+	parallel.For(len(entries), func(i int) {
+		e := entries[i]
+		e.damaged = json.Unmarshal(e.text, &e.record) != nil || !e.named() || !bytes.HasSuffix(e.text, []byte("\n"))
+	})
+	return entries
 }
 
 // All yields the entries of every list, and an error for each packed one that can't be read to its end.

@@ -14,28 +14,14 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// ResultsFile is the usual name of the file of results.
-const ResultsFile = "results.jsonl"
+// A Line is how one request ended.
+type Line = scorefile.Line
 
-// A Line is how one request ended: with verified outputs, or with an error.
-type Line struct {
-	Index   int              `json:"index"` // in the input, from 0
-	ID      string           `json:"id"`
-	Tenant  string           `json:"tenant,omitempty"`
-	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
-	Outputs []receipt.Tensor `json:"outputs,omitempty"`
-	// Saturated is the receipt's own mark that the outputs may mean nothing. An input that was clamped does not set it.
-	Saturated bool `json:"saturated,omitzero"`
-	// ModelName and Fingerprint are the request's, so that a later run can tell whether it has been changed.
-	ModelName   string          `json:"model_name,omitempty"`
-	Fingerprint *receipt.Digest `json:"fingerprint,omitempty"`
-	Error       string          `json:"error,omitempty"`
-}
-
-var errOtherReceipt = errors.New("the folder holds a receipt for that ID with other values or another salt")
+var errOtherReceipt = errors.New(scorefile.OtherReceipt)
 
 // refusals are the errors that concern one request alone. Any other stops the job.
 // The results give these words and not the gateway's, which may quote the claim.
@@ -43,11 +29,11 @@ var refusals = []struct {
 	err   error
 	words string
 }{
-	{&client.Error{Status: http.StatusBadRequest}, "the request does not fit the model"},
-	{&client.Error{Status: http.StatusRequestEntityTooLarge}, "the request is too large"},
-	{client.ErrConflict, client.ErrConflict.Detail},
+	{&client.Error{Status: http.StatusBadRequest}, scorefile.Unfit},
+	{&client.Error{Status: http.StatusRequestEntityTooLarge}, scorefile.TooLarge},
+	{client.ErrConflict, scorefile.Conflict},
 	{client.ErrFailed, client.ErrFailed.Detail},
-	{client.ErrOtherVersion, "the version of the model is not one that was pinned"},
+	{client.ErrOtherVersion, scorefile.OtherVersion},
 	{errOtherReceipt, errOtherReceipt.Error()},
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 )
 
 // A score is what a file says of one request that has a result.
@@ -72,30 +73,42 @@ func (f scoreFile) each(path string, take func(score) error) error {
 	return err
 }
 
-// replace writes a file anew in one step, unless that would lose a score.
+// replace writes a file anew in one step, unless that would lose a score. The folder has no outline of the file meanwhile, so that
+// a crash can't leave the outline of other rows.
 func (r *run) replace(f scoreFile, fill func(io.Writer) error) error {
-	return durable.ReplaceIf(f.path, fill, func(draft string) error {
-		if _, err := os.Lstat(f.path); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		var keys idHashes
-		err := f.each(draft, func(s score) error {
-			bare := score{Line{Tenant: s.Tenant, ID: s.ID}, s.values} // since an old line may have no fingerprint
-			for _, key := range slices.Compact(append(bare.keys(), s.keys()...)) {
-				keys = keys.with(key)
-			}
-			return nil
-		})
-		if err != nil {
+	err := durable.ReplaceIf(f.path, fill, func(draft string) error {
+		if err := r.checkNoScoreIsLost(f, draft); err != nil {
 			return err
 		}
-		slices.Sort(keys)
-		return f.each(f.path, func(old score) error {
-			if slices.ContainsFunc(old.keys(), keys.has) {
-				return nil
-			}
-			return fmt.Errorf("%s has a score for %s that would be lost, so keep that file and name another with --%s. Now %w", f.path, old.ID, f.kind, r.fate(old.ID))
-		})
+		return scorefile.Forget(r.Out, f.path)
+	})
+	if err != nil {
+		return err
+	}
+	return scorefile.Note(r.Out, f.path, r.Config.Tenant)
+}
+
+func (r *run) checkNoScoreIsLost(f scoreFile, draft string) error {
+	if _, err := os.Lstat(f.path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var keys idHashes
+	err := f.each(draft, func(s score) error {
+		bare := score{Line{Tenant: s.Tenant, ID: s.ID}, s.values} // since an old line may have no fingerprint
+		for _, key := range slices.Compact(append(bare.keys(), s.keys()...)) {
+			keys = keys.with(key)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(keys)
+	return f.each(f.path, func(old score) error {
+		if slices.ContainsFunc(old.keys(), keys.has) {
+			return nil
+		}
+		return fmt.Errorf("%s has a score for %s that would be lost, so keep that file and name another with --%s. Now %w", f.path, old.ID, f.kind, r.fate(old.ID))
 	})
 }
 

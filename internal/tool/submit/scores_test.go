@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -16,7 +17,7 @@ func TestNoTextInTheScoresIsAFormula(t *testing.T) {
 	outputs := func(label string, p ...float64) []receipt.Tensor {
 		return []receipt.Tensor{{Name: "@label", Datatype: "BYTES", Text: []string{label}}, {Name: "p", Datatype: "FP32", Data: p}}
 	}
-	r := &run{Job: Job{Results: filepath.Join(dir, ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
+	r := &run{Job: Job{Results: filepath.Join(dir, scorefile.ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
 		{Index: 0, ID: "a", Error: "it failed"},
 		{Index: 1, ID: "b", Model: model, Outputs: outputs(" =1+1", -0.5, float64(float32(0.1)))},
 		{Index: 2, ID: "c", Model: model, Outputs: outputs("São, \"Paulo\"", 3, math.NaN())},
@@ -38,7 +39,7 @@ func TestNoTextInTheScoresIsAFormula(t *testing.T) {
 func TestFetchedScoresCallNoClaimUnsaturated(t *testing.T) {
 	dir, model := t.TempDir(), &receipt.Digest{}
 	outputs := []receipt.Tensor{{Name: "p", Datatype: "FP32", Data: []float64{1}}}
-	r := &run{Job: Job{Results: filepath.Join(dir, ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
+	r := &run{Job: Job{Results: filepath.Join(dir, scorefile.ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
 		{Index: 0, ID: "a", Model: model, Outputs: outputs},
 		{Index: 1, ID: "b", Model: model, Outputs: outputs},
 	}}
@@ -64,15 +65,6 @@ func TestScoresReplaceNoTableOfClaims(t *testing.T) {
 		}
 		if err := r.readOldScores(); (err == nil) != replaceable {
 			t.Errorf("%q: %v", table, err)
-		}
-	}
-}
-
-func TestNoTwoColumnsOfScoresShareAName(t *testing.T) {
-	for second, want := range map[string]string{"y": "x_0,x_1,y", "x_1": "x[0],x[1],x_1[0]", "error": "x[0],x[1],error[0]"} {
-		got := strings.Join(header([]receipt.Tensor{{Name: "x", Data: []float64{1, 2}}, {Name: second, Data: []float64{3}}}), ",")
-		if got != scoresStart+want+scoresEnd {
-			t.Errorf("beside %s: %s", second, got)
 		}
 	}
 }

@@ -9,7 +9,7 @@
 // A run that is resumed without its salt key spends no ID under another. A folder keeps to the key that it was begun
 // with. Into a new folder nothing is sent if some IDs are spent, and none of them on the same claim under this key.
 //
-// It may import the public client, receiptdir, jsonl, receipt and logproof.
+// It may import the public client, receiptdir, scorefile, jsonl, receipt and logproof.
 package submit
 
 import (
@@ -28,6 +28,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -68,7 +69,7 @@ type Job struct {
 	Only []receipt.Digest
 	// Out is the folder of receipts. Neither claims nor salts are written to it.
 	Out string
-	// Results is the file that gets a Line for each request. The default is ResultsFile in Out.
+	// Results is the file that gets a Line for each request. The default is results.jsonl in Out.
 	Results string
 	// Scores, if not empty, is a CSV file that gets the results too.
 	Scores string
@@ -137,7 +138,7 @@ type run struct {
 // Run returns an error if it had to stop early, and then leaves the file of results as
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
-	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
+	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, scorefile.ResultsFile))
 	r := &run{Job: j, scored: map[string]Line{}}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)

@@ -1,0 +1,159 @@
+package audit
+
+// This file audits a folder. It verifies the receipts and reads the files of scores, sorts both by ID, and then meets each ID once.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/spill"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A folder is one audit of a folder.
+type folder struct {
+	Options
+	report *Report
+	// byID has a record for each verified receipt and for each row of scores: the ID, whether it is a row, and then the rest.
+	byID spill.Sorter
+	// paths are those of the receipts, which records give by number.
+	paths []string
+	// outputs has one result's for each version, which show how they are shaped.
+	outputs map[receipt.Digest][]receipt.Tensor
+	// onlyTenant is that of all the receipts, or empty if they are of several.
+	onlyTenant string
+	files      []*scoreFile
+	// jobLines counts the verified results of each job.
+	jobLines map[receiptdir.Key]int
+}
+
+// A proved is a verified receipt, as byID has it.
+type proved struct {
+	receiptdir.Key
+	at           place
+	model, input receipt.Digest
+	marked       bool
+	values       record
+	// scoredIn lists the files that have a score for the receipt.
+	scoredIn []*scoreFile
+}
+
+// Folder verifies the receipts below dir, which holders has, and holds each file of scores there to them. Nothing in a folder can
+// show that a receipt was left out: only a Log can.
+func Folder(ctx context.Context, dir string, holders []Holder, o Options) (*Report, error) {
+	f := &folder{Options: o, report: newReport(), outputs: map[receipt.Digest][]receipt.Tensor{}, jobLines: map[receiptdir.Key]int{}}
+	defer f.byID.Close()
+	if err := f.verify(ctx, holders); err != nil {
+		return nil, err
+	}
+	if err := f.readScoreFiles(ctx, dir); err != nil {
+		return nil, err
+	}
+	if err := f.meetEachID(ctx); err != nil {
+		return nil, err
+	}
+	f.checkJobsAreWhole()
+	return f.report, nil
+}
+
+func (f *folder) verify(ctx context.Context, holders []Holder) error {
+	var verifier receipt.Verifier
+	for done, part := range windows(holders) {
+		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
+		parallel.For(len(part), func(i int) {
+			if ctx.Err() == nil {
+				results[i], errs[i] = f.verifyFile(ctx, &verifier, part[i])
+			}
+		})
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		for i, r := range results {
+			if errs[i] != nil {
+				f.report.problem("%v: %v", part[i].place, errs[i])
+			} else {
+				f.addReceipt(part[i].place, r)
+			}
+		}
+		f.progress(done, len(holders))
+	}
+	return nil
+}
+
+func (f *folder) addReceipt(at place, r *receipt.Result) {
+	if len(f.paths) == 0 {
+		f.onlyTenant = r.Tenant
+	} else if f.onlyTenant != r.Tenant {
+		f.onlyTenant = ""
+	}
+	if len(f.paths) == 0 || f.paths[len(f.paths)-1] != at.path {
+		f.paths = append(f.paths, at.path)
+	}
+	if f.outputs[r.Model] == nil {
+		f.outputs[r.Model] = r.Outputs
+		f.report.version(r.Model)
+	}
+	f.byID.Add(make(record, 0, 160).name(r.ID).flag(false).name(r.Tenant).number(len(f.paths) - 1).number(at.line).
+		digest(r.Model).digest(r.InputCommitment).flag(len(r.Saturated) > 0).values(r.Outputs))
+}
+
+func (f *folder) takeReceipt(id string, r record) *proved {
+	p := &proved{Key: receiptdir.Key{Tenant: r.takeName(), ID: id}, at: place{f.paths[r.takeNumber()], r.takeNumber()}}
+	p.model, p.input, p.marked = r.takeDigest(), r.takeDigest(), r.takeFlag()
+	p.values = r
+	return p
+}
+
+func (f *folder) meetEachID(ctx context.Context) error {
+	var id string
+	var receipts []*proved // one for each tenant that has the ID
+	for sorted, err := range f.byID.Sorted() {
+		if err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		r := record(sorted)
+		if next := r.takeName(); next != id {
+			f.countUnlisted(receipts)
+			id, receipts = next, nil
+		}
+		if isRow := r.takeFlag(); isRow {
+			f.checkRow(f.takeRow(id, r), receipts)
+		} else {
+			receipts = f.count(f.takeReceipt(id, r), receipts)
+		}
+	}
+	f.countUnlisted(receipts)
+	return nil
+}
+
+// count adds a receipt to the report and to those of its ID, unless its request already has one.
+func (f *folder) count(p *proved, receipts []*proved) []*proved {
+	if len(receipts) > 0 && receipts[len(receipts)-1].Tenant == p.Tenant {
+		// A model and an input determine the outputs.
+		if first := receipts[len(receipts)-1]; first.model == p.model && first.input == p.input {
+			f.report.Repeats++
+		} else {
+			f.report.problem("%v: the request %s of %q has another result too", p.at, p.ID, p.Tenant)
+		}
+		return receipts
+	}
+	f.report.verified(p.model, p.Tenant, 1)
+	if p.marked {
+		f.report.saturated(p.Key)
+	}
+	if job, isLine := jobOf(p.Key); isLine {
+		f.jobLines[job]++
+	}
+	return append(receipts, p)
+}
+
+func (f *folder) countUnlisted(receipts []*proved) {
+	if len(f.files) > 0 {
+		f.report.Unlisted += len(slices.DeleteFunc(receipts, func(p *proved) bool { return p.scoredIn != nil }))
+	}
+}

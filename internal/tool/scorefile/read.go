@@ -1,0 +1,151 @@
+package scorefile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Row is a line of the results, or a row of the table. A table names no tenant.
+type Row struct {
+	Line
+	// At is the line of the file on which the row begins, from 1.
+	At int
+	// Unmarked is set if the row says outright that its result is not marked. The results have not always said either.
+	Unmarked bool
+
+	names, cells []string // of a table's outputs
+}
+
+// Scores returns the row's outputs. A table does not give their shapes and types, so like must be some outputs of the same model.
+func (r Row) Scores(like []receipt.Tensor) ([]receipt.Tensor, error) {
+	if r.names == nil {
+		return r.Outputs, nil
+	}
+	return parseCells(r.names, r.cells, like)
+}
+
+var (
+	resultsStart = regexp.MustCompile(`^\s*\{\s*"index"\s*:\s*\d+\s*,\s*"id"\s*:`)
+	tableStart   = regexp.MustCompile(`^"?index"?,"?id"?,`)
+)
+
+// maxLine bounds a line, which holds no more values than a request may.
+const maxLine = receipt.MaxRequestSize
+
+// ErrOtherKind says that a file is no file of scores.
+var ErrOtherKind = errors.New("it is neither results nor a table of scores")
+
+// Read passes take each row of a file. It knows the kind by how the file begins, or by the name ResultsFile. It returns ErrOtherKind
+// for any other file, and for one that a killed run left unfinished. A row that can't be read ends the file with an error.
+func Read(path string, take func(Row)) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() || strings.HasPrefix(filepath.Base(path), durable.TempPrefix) {
+		return ErrOtherKind
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	text := bufio.NewReader(csvinput.Text(file))
+	switch start, _ := text.Peek(64); {
+	case resultsStart.Match(start) || filepath.Base(path) == ResultsFile:
+		return readResults(text, take)
+	case tableStart.Match(start):
+		return readTable(text, take)
+	}
+	return ErrOtherKind
+}
+
+// readResults parses a page of lines at a time, on all cores. It refuses a repeated name, which two programs could read differently.
+func readResults(text io.Reader, take func(Row)) error {
+	const pageBytes = 1 << 20
+	lines, at := bufio.NewScanner(text), 0
+	lines.Buffer(make([]byte, 1<<16), maxLine)
+	for more := true; more; {
+		var texts [][]byte
+		for size := 0; size < pageBytes; size += len(lines.Bytes()) + 1 {
+			if more = lines.Scan(); !more {
+				break
+			}
+			texts = append(texts, bytes.Clone(lines.Bytes()))
+		}
+		rows, errs := make([]Row, len(texts)), make([]error, len(texts))
+		parallel.For(len(texts), func(i int) { errs[i] = json.Unmarshal(texts[i], &rows[i].Line, json.RejectUnknownMembers(true)) })
+		for i, row := range rows {
+			if at++; len(bytes.TrimSpace(texts[i])) == 0 {
+				continue
+			}
+			if errs[i] != nil {
+				return fmt.Errorf("line %d is damaged: %w", at, errs[i])
+			}
+			row.At = at
+			take(row)
+		}
+	}
+	return lines.Err()
+}
+
+func readTable(text io.Reader, take func(Row)) error {
+	table := csv.NewReader(text)
+	header, err := table.Read()
+	end := strings.Split(TableEnd, ",")[1:]
+	if err != nil || len(header) < 2+len(end) || !slices.Equal(header[len(header)-len(end):], end) { // a table of claims may begin in the same way
+		return ErrOtherKind
+	}
+	for {
+		cells, err := table.Read()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		row, err := parseRow(cells)
+		if row.At, _ = table.FieldPos(0); err != nil {
+			return fmt.Errorf("line %d is damaged: %w", row.At, err)
+		}
+		row.names = valuesOf(header)
+		take(row)
+	}
+}
+
+func parseRow(cells []string) (row Row, err error) {
+	mark, model := cells[len(cells)-3], cells[len(cells)-2]
+	row.ID, row.Error, row.cells = cells[1], cells[len(cells)-1], valuesOf(cells)
+	var badMark, badModel error
+	if mark != "" {
+		row.Saturated, badMark = strconv.ParseBool(mark)
+		row.Unmarked = !row.Saturated
+	}
+	if model != "" {
+		row.Model = new(receipt.Digest)
+		*row.Model, badModel = receipt.ParseDigest(model)
+	}
+	row.Index, err = strconv.Atoi(cells[0])
+	return row, cmp.Or(err, badMark, badModel)
+}
+
+// HasScore reports whether the row gives a score, whatever error it may give too.
+func (r Row) HasScore() bool {
+	return r.Error == "" || len(r.Outputs) > 0 || slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" })
+}

@@ -1,0 +1,118 @@
+package submit
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/tool/audit"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+// An edit changes a file's rows, which are its lines after any header.
+type edit struct {
+	change func(rows []string) []string
+	// needsOutline says that the edited file is also one that a run of lone requests could have written.
+	needsOutline bool
+}
+
+var (
+	rowIndex = regexp.MustCompile(`^(\{"index":)?\d+`)
+	rowID    = regexp.MustCompile(`claim-\d+`)
+	rowScore = regexp.MustCompile(`("data":\[|claim-\d+,)[^,\]]+`)
+	// rowResult is all that follows the ID.
+	rowResult = regexp.MustCompile(`(claim-\d+"?),.*`)
+)
+
+func renumbered(rows []string) []string {
+	for i := range rows {
+		rows[i] = rowIndex.ReplaceAllString(rows[i], fmt.Sprint("${1}", i))
+	}
+	return rows
+}
+
+func failed(row, words string) string {
+	if row[0] == '{' {
+		return rowResult.ReplaceAllString(row, `$1,"error":"`+words+`"}`)
+	}
+	return rowResult.ReplaceAllString(row, "$1"+strings.Repeat(",", strings.Count(row, ",")-1)+`"`+words+`"`)
+}
+
+var edits = map[string]edit{
+	"changed":  {change: func(r []string) []string { r[2] = rowScore.ReplaceAllString(r[2], "${1}0.123"); return r }},
+	"missing":  {change: func(r []string) []string { return slices.Delete(r, 2, 3) }},
+	"added":    {change: func(r []string) []string { return renumbered(append(r, rowID.ReplaceAllString(r[0], "claim-99"))) }},
+	"repeated": {change: func(r []string) []string { return renumbered(append(r, r[0])) }},
+	"moved":    {change: func(r []string) []string { r[1], r[2] = r[2], r[1]; return r }},
+	"damaged":  {change: func(r []string) []string { r[2] = r[2][:20] + "\n"; return r }},
+	"failed":   {change: func(r []string) []string { r[2] = failed(r[2], "the request was accepted, and failed"); return r }},
+	"swapped": {change: func(r []string) []string {
+		r[1], r[2] = rowID.ReplaceAllString(r[1], "claim-2"), rowID.ReplaceAllString(r[2], "claim-1")
+		return r
+	}},
+	"cut short":              {func(r []string) []string { return r[:4] }, true},
+	"missing and renumbered": {func(r []string) []string { return renumbered(slices.Delete(r, 2, 3)) }, true},
+	"refused":                {func(r []string) []string { r[2] = failed(r[2], scorefile.Unfit); return r }, true},
+}
+
+func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	var published struct{ Commitment string }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 8 --requests six.jsonl --count 6")
+	n.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 1 --activate --dir cluster")
+	five := slices.Collect(strings.Lines(string(n.Read("six.jsonl"))))[:5]
+	write := func(name, text string) { e2e.Check(t, os.WriteFile(n.Path(name), []byte(text), 0o600)) }
+	write("five.jsonl", strings.Join(five, ""))
+	to := "--name fraud --dir cluster --tenant insurer-01 --model " + published.Commitment
+	n.Run(t, 0, nil, "submit five.jsonl --out lone --scores lone/scores.csv", to)
+	n.Run(t, 0, nil, "submit five.jsonl --out job --job night --results job/night.out --scores job/scores.csv", to)
+	audits := func(folder string, code int) (report audit.Report) {
+		t.Helper()
+		n.Run(t, code, &report, "audit", folder, "--model", published.Commitment)
+		return report
+	}
+
+	for _, hasOutlines := range []bool{true, false} { // as in the folders of earlier releases
+		for _, file := range []string{"lone/results.jsonl", "lone/scores.csv", "job/night.out", "job/scores.csv"} {
+			folder, whole := filepath.Dir(file), string(n.Read(file))
+			if !hasOutlines {
+				e2e.Check(t, os.RemoveAll(n.Path(folder+"/"+scorefile.OutlinesFile)))
+			}
+			for name, e := range edits {
+				if e.needsOutline && !hasOutlines && folder == "lone" {
+					continue
+				}
+				lines := slices.Collect(strings.Lines(whole))
+				header, rows := lines[:len(lines)-5], lines[len(lines)-5:]
+				write(file, strings.Join(header, "")+strings.Join(e.change(rows), ""))
+				if r := audits(folder, 1); r.Verified != 5 || !strings.Contains(r.Problems[0], file) {
+					t.Errorf("%s, %s: %+v", file, name, r)
+				}
+			}
+			// A spreadsheet or an editor may save it again.
+			write(file, strings.NewReplacer("\n", "\r\n", "\ufeff", "", "false", "FALSE").Replace(whole))
+			if r := audits(folder, 0); len(r.ScoreFiles) != 2 || r.Unlisted != 0 {
+				t.Errorf("%s: %+v", file, r)
+			}
+			write(file, whole)
+		}
+	}
+
+	// The folder is as after a longer run that was killed while it wrote its results.
+	n.Run(t, 0, nil, "submit five.jsonl --out lone", to)
+	n.Run(t, 0, nil, "submit six.jsonl --out lone --results elsewhere.jsonl", to)
+	write("lone/.partial-1", string(n.Read("elsewhere.jsonl")[:100]))
+	if r := audits("lone", 0); r.Verified != 6 || r.Unlisted != 1 {
+		t.Errorf("%+v", r)
+	}
+	n.Run(t, 0, nil, "submit six.jsonl --out lone", to)
+	if r := audits("lone", 0); r.Unlisted != 0 {
+		t.Errorf("%+v", r)
+	}
+}
