@@ -47,8 +47,10 @@ func (c *publishCmd) versions(ctx context.Context, con *console, admin *client.C
 	if err != nil || earlier == nil {
 		return []*proof.Manifest{latest}, err
 	}
+	// The same command made the earlier version, and tenants have pinned that. Only --corrected ever made the other.
+	bothRetired := standing(listed, earlier) == retired && standing(listed, latest) == retired
 	first, other := latest, earlier
-	if standing(listed, earlier) > standing(listed, latest) {
+	if standing(listed, earlier) > standing(listed, latest) || bothRetired {
 		first, other = earlier, latest
 		c.warning = fmt.Sprintf("this is the version that release 0.2.0 made of %s. This release reads it more exactly: --corrected publishes that, with another commitment", c.File)
 	}

@@ -108,6 +108,11 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 		if again := publish("changed", "--activate"); again != old["changed"] {
 			t.Errorf("its corrected version was retired, and %s is activated", again)
 		}
+		n.Run(t, 0, nil, "model activate fraud --dir cluster", old["unfit"])
+		n.Run(t, 0, nil, "model retire fraud --dir cluster", old["changed"])
+		if again := publish("changed", "--activate"); again != old["changed"] || warning == "" {
+			t.Errorf("both versions were retired, and %s is activated, with the warning %q", again, warning)
+		}
 		n.Run(t, 0, nil, "fsck --dir cluster")
 
 		// Only a name that has had such a version gets it.

@@ -20,6 +20,8 @@ type Front struct {
 	Close func() error
 	// Fetched counts the bytes that the bucket has sent.
 	Fetched atomic.Int64
+	// SlowDowns is how many of the next writes get S3's answer to a caller that is too fast.
+	SlowDowns atomic.Int64
 
 	mode   atomic.Int32
 	bucket httputil.ReverseProxy
@@ -65,6 +67,9 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch mode := Mode(f.mode.Load()); {
 	case mode == Refusing:
 		w.WriteHeader(http.StatusServiceUnavailable)
+	case r.Method == http.MethodPut && f.SlowDowns.Add(-1) >= 0:
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, "<Error><Code>SlowDown</Code></Error>")
 	case mode == Silent:
 		io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()

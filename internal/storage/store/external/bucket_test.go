@@ -65,7 +65,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 }
 
 func bucketOf(config *cluster.Config) *bucket.Bucket {
-	return must(bucket.Open(config.External.Blobs, config.Cluster))
+	return must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 }
 
 func TestAProxysPageIsNotTheBucketsAnswer(t *testing.T) {

@@ -190,7 +190,7 @@ func TestADatabaseOfAnOldIncarnationIsRefused(t *testing.T) {
 func TestASegmentThatLosesItsMarkerIsNeverShown(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
-	objects := must(bucket.Open(config.External.Blobs, config.Cluster))
+	objects := must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 	s := open(t, config)
 	v := storetest.Activate(t.Context(), s, "v1")
 	restore := snapshot(t, config)
@@ -200,7 +200,7 @@ func TestASegmentThatLosesItsMarkerIsNeverShown(t *testing.T) {
 	// The same database, with a bucket that has no marker yet.
 	restore()
 	config.External.Blobs = strings.Replace(config.External.Blobs, "?", "/other?", 1)
-	other := must(bucket.Open(config.External.Blobs, config.Cluster))
+	other := must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 	s = open(t, config)
 	check(s.Found(t.Context()))
 	decide(t, s, v, 2)
@@ -235,7 +235,7 @@ func TestOnlyASegmentThatAHeadLeadsToIsServed(t *testing.T) {
 func TestFsckFindsDamage(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
-	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster))
+	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 	decide(t, s, storetest.Activate(t.Context(), s, "v1"), 1, 2, 3)
 	execute(t, config, `UPDATE sliceproof.outcomes SET segment = 2 WHERE segment = 3`)
 	check(objects.Put(t.Context(), "heads/000000000002", nil))

@@ -40,7 +40,7 @@ type ledger struct {
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
 	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
-	if s.bucket, err = blobs.Open(config.External.Blobs, config.Cluster, s.rememberHead); err != nil {
+	if s.bucket, err = blobs.Open(config, s.rememberHead); err != nil {
 		return nil, err
 	}
 	trust := postgres.Trust{Trial: config.External.Trial, ReplicatedDisks: config.External.ReplicatedDisks}

@@ -49,7 +49,7 @@ func maintainUntil(t *testing.T, s *external.Store, done func() bool) {
 func TestABodyThatWasNeverCommittedIsThinnedToo(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
-	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster))
+	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 	conn := must(pgx.Connect(ctx, config.External.Database))
 	defer conn.Close(ctx)
 	rows := func(table string) (count int) {

@@ -41,7 +41,7 @@ type Copy struct {
 	From Source
 	// Last is the last sound segment that the folder has.
 	Last store.Head
-	// Tier may be nil. Otherwise the segments that are due go on to it, as long as it answers, since the disk may be too small for all.
+	// Tier may be nil. Otherwise the segments that are due go on to it, since the disk may be too small for all.
 	Tier *cold.Tier
 	// Forms are those of the segments that Extend has left in the folder.
 	Forms fsck.Forms
@@ -175,8 +175,12 @@ func (c *Copy) copyLog(ctx context.Context, want store.Head, d store.Disposal) e
 		if c.whole.Number > c.Last.Number {
 			c.Last = c.whole
 		}
-		if c.Tier != nil && folder(c.Dir).moveAll(ctx, c.Tier, d, &unmoved, c.whole.Number) != nil {
-			c.Tier = nil // the store moves the rest
+		if c.Tier == nil {
+			continue
+		}
+		if err := folder(c.Dir).moveAll(ctx, c.Tier, d, &unmoved, c.whole.Number); err != nil {
+			return fmt.Errorf("the segments from %d on could not be moved to the cold bucket. Run this again once that works, "+
+				"or take `cold` out of the store's node.json to keep all on its disk: %w", first, err)
 		}
 	}
 	if c.whole != want {

@@ -37,7 +37,7 @@ func Open(config *cluster.Config) (*Tier, error) {
 	if config.Cold == nil {
 		return nil, nil
 	}
-	objects, err := bucket.Open(config.Cold.Bucket, config.Cluster)
+	objects, err := bucket.Open(config.Cold.Bucket, config.Cluster, bucket.Persistently)
 	if err != nil {
 		return nil, err
 	}

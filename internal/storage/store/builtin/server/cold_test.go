@@ -328,6 +328,26 @@ func TestARestoreRefillsThePacksThatAnOldDiskLeadsTo(t *testing.T) {
 	}
 }
 
+func TestARestorePacksAllOrFails(t *testing.T) {
+	t.Parallel()
+	d := layOutCold(t, e2e.StartBucket(t), 1, time.Second)
+	tier := d.config("store-1").Cold
+	d.edit(0, func(c *cluster.Config) { c.Cold = nil })
+	d.begin().decideIn(1, "old")
+	backup := d.newBackup()
+	d.stop(0)
+	d.edit(0, func(c *cluster.Config) { c.Cold = tier })
+
+	d.front.Set(servers.Refusing)
+	d.refuses(d.restore(backup, true, 0), "could not be moved to the cold bucket")
+	d.front.Set(servers.Faithful)
+	d.front.SlowDowns.Store(2)
+	check(d.restore(backup, true, 0))
+	if left := durable.Glob(d.nodes[0].Data, segmentFiles); len(left) > 0 || d.front.SlowDowns.Load() >= 0 {
+		t.Errorf("these were not packed: %v", left)
+	}
+}
+
 func TestAnOldDisksStubsDoNotOutliveTheirBucket(t *testing.T) {
 	t.Parallel()
 	bucket := e2e.StartBucket(t)

@@ -1,7 +1,7 @@
 // Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so the
 // package promises that Get returns the bytes that were put, or an error, and that only the bucket's own answer
-// means that an object is missing or has been written. A call ends if it stalls, and is repeated only if it met another
-// write of the same name. It imports only packages store and process.
+// means that an object is missing or has been written. A try ends if it stalls. A call is tried again as its
+// caller has chosen, and if it met another write of the same name. It imports only packages store and process.
 package bucket
 
 import (
@@ -30,7 +30,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// ErrExists means that Create found an object of that name.
+// ErrExists means that Create found an object of that name. An earlier try of the same call may have written that object.
 var ErrExists = errors.New("the object exists")
 
 // ErrDamaged means that Get received a whole object, which does not match its checksum.
@@ -58,9 +58,20 @@ type Bucket struct {
 	writes       sync.Map // when each *Attempt that is under way began
 }
 
+// Tries says how often a call is made before it fails.
+type Tries int
+
+const (
+	// Persistently is the S3 client's own policy: after a 500, a 503, a 429 or a broken connection, up to ten tries with random,
+	// growing pauses of at most a second. The caller's deadline ends the tries.
+	Persistently Tries = 0
+	// Once is for a caller that repeats whole operations itself, and must hear of each failure to tell whether a transfer is Stuck.
+	Once Tries = 1
+)
+
 // Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION&credentials=role, of which only the
 // bucket is required. The objects go in the given folder within that. It makes no call.
-func Open(rawURL, folder string) (*Bucket, error) {
+func Open(rawURL, folder string, tries Tries) (*Bucket, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
 		return nil, errors.New("the bucket's URL is not like s3://BUCKET?endpoint=https://HOST")
@@ -85,7 +96,7 @@ func Open(rawURL, folder string) (*Bucket, error) {
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: keys, Secure: endpoint.Scheme == "https", Transport: watchedTransport{transport},
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 1,
+		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: int(tries),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's endpoint: %w", err)

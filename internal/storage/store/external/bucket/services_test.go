@@ -44,7 +44,11 @@ func serve(t *testing.T, handler http.HandlerFunc) string {
 }
 
 func openMock(t *testing.T, options string, handler http.HandlerFunc) *Bucket {
-	b, err := Open("s3://claims?region=us-east-1&endpoint="+serve(t, handler)+options, "cluster")
+	return openTrying(t, Once, options, handler)
+}
+
+func openTrying(t *testing.T, tries Tries, options string, handler http.HandlerFunc) *Bucket {
+	b, err := Open("s3://claims?region=us-east-1&endpoint="+serve(t, handler)+options, "cluster", tries)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -172,7 +176,7 @@ func TestARoleIsAskedOnlyIfWantedAndThereAreNoKeys(t *testing.T) {
 	if err := put("&credentials=role"); err != nil {
 		t.Errorf("with keys: %v", err)
 	}
-	if _, err := Open("s3://claims?credentials=rôle", ""); err == nil {
+	if _, err := Open("s3://claims?credentials=rôle", "", Once); err == nil {
 		t.Error("a misspelt option was taken")
 	}
 }

@@ -101,7 +101,7 @@ func newNode(t *testing.T, objects *sync.Map) *node {
 	n.suffer(none)
 	transport.RegisterProtocol("http", n)
 	minio.DefaultTransport = func(bool) (*http.Transport, error) { return transport, nil }
-	b, err := bucket.Open("s3://bucket?endpoint=http://bucket.invalid&region=here", "cluster")
+	b, err := bucket.Open("s3://bucket?endpoint=http://bucket.invalid&region=here", "cluster", bucket.Once)
 	if err != nil {
 		t.Fatal(err)
 	}
