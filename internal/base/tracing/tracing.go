@@ -75,13 +75,19 @@ func Parent(ctx context.Context) string {
 type Stage struct {
 	Name string
 	End  time.Time
+	// Parts, if there are any, divide the stage.
+	Parts []Stage
 }
 
 // Record adds a span for each of some stages that are over.
 func Record(traceparent string, start time.Time, stages []Stage, attributes ...attribute.KeyValue) {
-	parent := under(context.Background(), traceparent)
+	record(under(context.Background(), traceparent), start, stages, attributes)
+}
+
+func record(parent context.Context, start time.Time, stages []Stage, attributes []attribute.KeyValue) {
 	for _, stage := range stages {
-		_, span := tracer().Start(parent, stage.Name, trace.WithTimestamp(start), trace.WithAttributes(attributes...))
+		ctx, span := tracer().Start(parent, stage.Name, trace.WithTimestamp(start), trace.WithAttributes(attributes...))
+		record(ctx, start, stage.Parts, nil)
 		if stage.End.After(start) { // which was read from another clock
 			start = stage.End
 		}

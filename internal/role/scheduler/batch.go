@@ -21,6 +21,7 @@ type batch struct {
 	// boundaries are the tensors that a run must keep.
 	boundaries []model.TensorID
 	members    func() []*store.Request
+	proving    provingTimes
 
 	mu     sync.Mutex
 	filled *filledBatch

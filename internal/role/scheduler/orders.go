@@ -143,6 +143,7 @@ func (t *term) stackInput(a *command.Attempt) *proverapi.Input {
 	for i, m := range membersOf(a) {
 		in.Members = append(in.Members, proverapi.Member{Model: a.Members[i].Batch.Model, Rows: m.Rows, Slices: m.Slices, BatchRoot: m.BatchRoot, Children: len(m.Children)})
 		in.Children = append(in.Children, m.Children...)
+		contents(a.Members[i].Batch).proving.note(shape.Stack, time.Now())
 	}
 	t.metrics.joining(in.Children)
 	return in

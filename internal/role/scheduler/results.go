@@ -72,6 +72,7 @@ func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, 
 	t.step(func(p *plan.Planner, now time.Time) {
 		if checked.Answer != nil && a.Kind != shape.Stack {
 			b.version.longest = max(b.version.longest, len(checked.Answer.Data))
+			b.proving.note(a.Kind, now)
 		}
 		p.Conclude(now, a, checked)
 	})

@@ -289,6 +289,7 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 		delete(unlisted, key)
 		if t.requests[key] == nil {
 			t.requests[key] = &r
+			traceHeard(&r, now)
 			t.library.version(r.Header.Model)
 			accepted, due := planTimes(now, agreed, r.Accepted, r.Due)
 			p.Accept(now, queue.Request{
