@@ -1,7 +1,7 @@
 // Package rig runs a cluster's nodes as processes of this machine, for a benchmark or a test that
 // means to kill them. Unlike "sliceproof up", it promises to restart nothing unless asked.
 //
-// It may import the public client and packages deploy and cluster.
+// It may import the public client and packages wan, deploy and cluster.
 package rig
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/tool/rig/wan"
 )
 
 // A Rig is safe for concurrent use.
@@ -26,6 +27,10 @@ type Rig struct {
 	Layout *deploy.Layout
 	// ProverCores, if not zero, is each prover's GOMAXPROCS.
 	ProverCores int
+	// Env has more variables for every node's environment.
+	Env []string
+	// Network, if not nil, has the regions in which the nodes run. A node's host says which is its own.
+	Network *wan.Network
 
 	mu      sync.Mutex
 	running map[string]*process
@@ -42,15 +47,32 @@ func (r *Rig) Nodes(role cluster.Role) []deploy.Node {
 	return slices.DeleteFunc(slices.Clone(r.Layout.Nodes), func(n deploy.Node) bool { return n.Role != role })
 }
 
+// Node returns the named node, or the zero Node.
+func (r *Rig) Node(name string) deploy.Node {
+	if i := slices.IndexFunc(r.Layout.Nodes, func(n deploy.Node) bool { return n.Name == name }); i >= 0 {
+		return r.Layout.Nodes[i]
+	}
+	return deploy.Node{}
+}
+
+// Region is the number of the region whose address a node has, or -1.
+func Region(node deploy.Node) int {
+	for region := range wan.Regions {
+		if wan.Address(region).String() == node.Host {
+			return region
+		}
+	}
+	return -1
+}
+
 // Start starts the named node, with flags after its argv.
 func (r *Rig) Start(name string, flags ...string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := slices.IndexFunc(r.Layout.Nodes, func(n deploy.Node) bool { return n.Name == name })
-	if i < 0 || r.running[name] != nil {
+	node := r.Node(name)
+	if node.Name == "" || r.running[name] != nil {
 		return fmt.Errorf("%s is not a stopped node", name)
 	}
-	node := r.Layout.Nodes[i]
 	log, err := os.OpenFile(node.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -58,10 +80,16 @@ func (r *Rig) Start(name string, flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(node.Argv[0], slices.Concat(node.Argv[1:], flags)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
+	cmd.Env = append(os.Environ(), r.Env...)
 	if node.Role == cluster.Prover && r.ProverCores > 0 {
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.ProverCores))
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", r.ProverCores))
 	}
-	if err := cmd.Start(); err != nil {
+	if r.Network != nil {
+		err = r.Network.In(Region(node), cmd.Start)
+	} else {
+		err = cmd.Start()
+	}
+	if err != nil {
 		return err
 	}
 	p := &process{cmd: cmd, exited: make(chan struct{})}
