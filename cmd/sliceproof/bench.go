@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/prover"
 	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/internal/tool/rig"
+	"github.com/sliceproof/sliceproof/internal/tool/rig/wan"
 )
 
 func init() {
@@ -48,7 +49,10 @@ type benchCmd struct {
 	Tenants       int           `default:"40" help:"Tenants."`
 	Zones         []string      `placeholder:"A,B,C" help:"The zones to which each role's nodes are dealt."`
 	Deadline      time.Duration `default:"90s" help:"The cluster's deadline."`
-	TargetLatency time.Duration `default:"5s" help:"The cluster's target latency."`
+	TargetLatency time.Duration `default:"5s" help:"The cluster's target latency or, with --in-line, that of those names."`
+	ClusterTarget time.Duration `default:"5s" help:"With --in-line: the cluster's target latency."`
+	Program       string        `type:"existingfile" placeholder:"PATH" help:"Run the nodes of this other build, such as an earlier release, under the same load."`
+	regionFlags
 
 	// Faults shows what the network does beside provers that stall or cheat, and gains nothing in service. It is off because such a
 	// prover wastes time, and is banned. Turn it on for drills and benchmarks. See journal/untrusted-provers.md.
@@ -67,21 +71,16 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	plan := deploy.Plan{
-		Stores: c.Stores, Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
-		Zones: c.Zones, Deadline: c.Deadline, TargetLatency: c.TargetLatency,
-	}
-	if err := plan.Check(); err != nil {
+	plan, err := c.plan()
+	if err != nil {
 		return usageError(err)
 	}
-	if c.Provers < 1 || c.Slices < 1 {
-		return usageError(errors.New("--provers and --slices must be at least 1"))
-	}
-	if c.Profile && c.Dir == "" {
-		return usageError(errors.New("--profile needs --dir"))
-	}
-	if _, err := prover.ParseFaults(c.Faults); err != nil {
-		return usageError(fmt.Errorf("--faults: %w", err))
+	if len(c.RoundTrips) > 0 && !wan.Inside() {
+		code, err := wan.Reenter(ctx, con.stdout, con.stderr)
+		if err != nil {
+			return fmt.Errorf("--round-trips: %w", err)
+		}
+		os.Exit(code) // the other process has written the result, or the error
 	}
 	listings, err := c.listings()
 	if err != nil {
@@ -100,15 +99,8 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 			}
 		}()
 	}
-	// Only a benchmark's own cluster is used again, since a run publishes models and kills nodes.
-	mark := filepath.Join(c.Dir, "benchmark")
-	if _, err := os.Stat(mark); err != nil {
-		if _, err := deploy.Init(c.Dir, plan); err != nil {
-			return err
-		}
-		if err := durable.WriteFile(mark); err != nil {
-			return err
-		}
+	if err := c.layOut(ctx, plan); err != nil {
+		return err
 	}
 	o, err := clusterDir{c.Dir}.operator()
 	if err != nil {
@@ -118,12 +110,11 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	r := &rig.Rig{Layout: o.Layout}
-	c.Provers = len(r.Nodes(cluster.Prover))
-	if c.ProverCores <= 0 {
-		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
+	r, collector, err := c.rig(o.Layout)
+	if err != nil {
+		return err
 	}
-	r.ProverCores = c.ProverCores
+	defer collector.Close()
 	defer func() {
 		defer con.ifSlow(10*time.Second, "stopping the nodes", nil)()
 		err = errors.Join(err, r.Close())
@@ -134,7 +125,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 
 	began := time.Now()
 	published := con.ifSlow(time.Minute, "publishing", func() string { return load.NewMeter(ctx, o.Layout, o.roots).Holdings(ctx) })
-	shelf := &shelf{modelFile: modelFile{Slices: c.Slices, Exact: c.Exact}, con: con, admin: admin}
+	shelf := &shelf{modelFile: modelFile{Slices: c.Slices, Exact: c.Exact}, con: con, admin: admin, program: c.program(), targets: c.targets(c.TargetLatency)}
 	models, err := shelf.stock(ctx, listings, c.Rollouts)
 	if published(); err != nil {
 		return err
@@ -146,9 +137,16 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	}
 
 	meter := load.NewMeter(ctx, o.Layout, o.roots)
+	if r.Network != nil {
+		meter.Crossed = r.Network.Crossed
+	}
 	drill := &drill{Rig: r, con: con, admin: admin, meter: meter, start: func(name string) error { return c.startNode(r, name) }}
-	events := append(drill.events(c.drillFlags), shelf.rollouts(traffic.Length())...)
-	report, err := c.offer(ctx, con, o, meter, load.Config{Traffic: traffic, Models: models, Events: events})
+	leading, err := drill.leaders(ctx)
+	if err != nil {
+		return err
+	}
+	events := slices.Concat(drill.events(c.drillFlags), drill.regionEvents(c.LoseRegion), shelf.rollouts(traffic.Length()))
+	report, err := c.offer(ctx, con, o, meter, load.Config{Traffic: traffic, Models: models, Events: events, Collector: collector})
 	if err != nil {
 		return err
 	}
@@ -159,35 +157,117 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		Slices         int     `json:"slices"`
 		Cores          int     `json:"cores"`
 		PublishSeconds float64 `json:"publish_seconds"`
-	}{report, len(models), card.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds()},
-		"models     %d, published in %.1f s; the first has %d parameters in %d slices\ncluster    %d provers of %d cores, on a machine of %d\n%v",
-		len(models), publishing.Seconds(), card.Parameters, card.Slices, c.Provers, c.ProverCores, runtime.NumCPU(), report)
+		Leaders        leaders `json:"leaders"` // when the load began
+	}{report, len(models), card.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds(), leading},
+		"models     %d, published in %.1f s; the first has %d parameters in %d slices\ncluster    %d provers of %d cores, on a machine of %d\nleaders    %v\n%v",
+		len(models), publishing.Seconds(), card.Parameters, card.Slices, c.Provers, c.ProverCores, runtime.NumCPU(), leading, report)
 	return report.Err()
 }
 
-// listings are the models to publish. It refuses a file that can't be proved, before any node starts.
+// plan checks the flags that say what cluster to run.
+func (c *benchCmd) plan() (deploy.Plan, error) {
+	plan := deploy.Plan{
+		Stores: c.Stores, Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
+		Zones: c.Zones, Deadline: c.Deadline, TargetLatency: c.TargetLatency,
+	}
+	if c.InLine > 0 {
+		if plan.TargetLatency = c.ClusterTarget; c.TargetLatency < time.Second {
+			return plan, errors.New("with --in-line, --target-latency must be at least 1s")
+		}
+	}
+	if err := errors.Join(c.place(&plan), plan.Check()); err != nil {
+		return plan, err
+	}
+	if c.Provers < 1 || c.Slices < 1 {
+		return plan, errors.New("--provers and --slices must be at least 1")
+	}
+	if c.Profile && c.Dir == "" {
+		return plan, errors.New("--profile needs --dir")
+	}
+	if _, err := prover.ParseFaults(c.Faults); err != nil {
+		return plan, fmt.Errorf("--faults: %w", err)
+	}
+	return plan, nil
+}
+
+// program is nil if the nodes are this build's.
+func (c *benchCmd) program() *program {
+	if c.Program == "" {
+		return nil
+	}
+	return &program{c.Program, c.Dir}
+}
+
+// layOut makes the cluster, unless the folder has one. Only a benchmark's own cluster is used again, since a run publishes
+// models and kills nodes. The file that says so also names what a later run can't change.
+func (c *benchCmd) layOut(ctx context.Context, plan deploy.Plan) (err error) {
+	mark, fixed := filepath.Join(c.Dir, "benchmark"), c.Program+strings.Join(plan.GatewayHosts, ",")
+	if earlier, err := os.ReadFile(mark); err == nil && string(earlier) != fixed {
+		return usageError(errors.New("the cluster in --dir was made for another --program, or differs in having --round-trips"))
+	} else if err == nil {
+		return nil
+	}
+	if p := c.program(); p != nil {
+		err = p.init(ctx, plan)
+	} else {
+		_, err = deploy.Init(c.Dir, plan)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(mark, []byte(fixed))
+}
+
+// rig returns what will run the nodes, and the collector of their spans.
+func (c *benchCmd) rig(layout *deploy.Layout) (_ *rig.Rig, _ *load.Collector, err error) {
+	r, host := &rig.Rig{Layout: layout}, "127.0.0.1"
+	c.Provers = len(r.Nodes(cluster.Prover))
+	if c.ProverCores <= 0 {
+		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
+	}
+	if len(c.RoundTrips) > 0 {
+		if r.Network, err = wan.New(wan.RoundTrips(c.RoundTrips)); err != nil {
+			return nil, nil, fmt.Errorf("--round-trips: %w", err)
+		}
+		host = wan.Address(wan.Clients).String()
+	}
+	collector, err := load.NewCollector(host)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.ProverCores, r.Env = c.ProverCores, collector.Environment()
+	return r, collector, nil
+}
+
+// listings are the models to publish.
 func (c *benchCmd) listings() ([]synth.Listing, error) {
 	if c.Exchange > 0 {
 		return synth.Exchange(c.Exchange, c.Seed), nil
 	}
-	file, err := c.onnx()
-	if err != nil {
-		return nil, err
+	if c.InLine > 0 {
+		return c.inLineListings(c.Model, c.Seed)
 	}
-	if _, err := importer.Import(file); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Model, err)
-	}
-	return []synth.Listing{{Name: benchModel, Share: 1, Generate: func(uint64) []byte { return file }}}, nil
+	listing, err := loneListing(c.Model)
+	return []synth.Listing{listing}, err
 }
 
-func (c *benchCmd) onnx() ([]byte, error) {
-	switch c.Model {
+// loneListing takes the value of --model. It refuses a file that can't be proved, before any node starts.
+func loneListing(model string) (_ synth.Listing, err error) {
+	var file []byte
+	switch model {
 	case "demo":
-		return synth.Generate(synth.Demo), nil
+		file = synth.Generate(synth.Demo)
 	case "large":
-		return synth.Generate(synth.Large), nil
+		file = synth.Generate(synth.Large)
+	default:
+		if file, err = onnx.Load(model); err != nil {
+			return synth.Listing{}, err
+		}
 	}
-	return onnx.Load(c.Model)
+	if _, err := importer.Import(file); err != nil {
+		return synth.Listing{}, fmt.Errorf("%s: %w", model, err)
+	}
+	return synth.Listing{Name: benchModel, Share: 1, Generate: func(uint64) []byte { return file }}, nil
 }
 
 func (c *benchCmd) startNode(r *rig.Rig, name string) error {

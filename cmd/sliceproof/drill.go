@@ -30,7 +30,7 @@ type drill struct {
 func (d *drill) events(f drillFlags) (events []load.Event) {
 	add := func(doing string, faults []rig.Fault, do func(context.Context, rig.Fault, []string) error) {
 		for _, fault := range faults {
-			events = append(events, load.Event{At: fault.At, Do: func(ctx context.Context) error {
+			events = append(events, load.Event{At: fault.At, Fault: true, Do: func(ctx context.Context) error {
 				victims, err := d.Victims(ctx, d.admin, fault)
 				if err == nil {
 					d.con.note("%s %v at %v", doing, victims, fault.At)

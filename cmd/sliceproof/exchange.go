@@ -25,15 +25,21 @@ type shelf struct {
 	modelFile // says how they are cut
 	con       *console
 	admin     *client.Client
+	program   *program  // compiles and publishes them, unless it is nil
 	next      []edition // are to be rolled out
+	// targets has the target latency of each group of listings that has its own.
+	targets map[string]time.Duration
 }
 
 // An edition is one version of a listing.
 type edition struct {
-	name     string
-	onnx     []byte
-	model    *model.Model
-	manifest *proof.Manifest // nil until it is compiled
+	name  string
+	group string
+	onnx  []byte
+	model *model.Model
+	// These are set once it is compiled. Another program keeps its manifest to itself.
+	commitment receipt.Digest
+	manifest   *proof.Manifest
 }
 
 // stock makes each listing's first version the active one, and returns the listings as a load takes them.
@@ -51,7 +57,7 @@ func (s *shelf) stock(ctx context.Context, listings []synth.Listing, rollouts in
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + min(3, runtime.GOMAXPROCS(0)/4))
 	for i, l := range listings {
-		models[i] = load.Model{Name: l.Name, Share: l.Share, Group: l.Group, Versions: map[receipt.Digest]*model.Model{}}
+		models[i] = load.Model{Name: l.Name, Share: l.Share, Group: l.Group, Beside: l.Group == besideGroup, Versions: map[receipt.Digest]*model.Model{}}
 		group.Go(func() error {
 			err := s.first(ctx, l, published, models[i].Versions)
 			if err == nil && i < rollouts {
@@ -76,10 +82,12 @@ func (s *shelf) first(ctx context.Context, l synth.Listing, published []client.M
 	}
 	if i := slices.IndexFunc(published, func(m client.Model) bool { return m.Name == l.Name }); i >= 0 {
 		versions[published[i].Versions[0]] = e.model
-		if active := published[i].Active; active != nil && *active == published[i].Versions[0] {
+		_, hasTarget := s.targets[l.Group]
+		if active := published[i].Active; active != nil && *active == published[i].Versions[0] && !hasTarget {
 			return nil
 		}
-		return s.admin.Activate(ctx, l.Name, published[i].Versions[0])
+		e.commitment = published[i].Versions[0]
+		return s.activate(ctx, e)
 	}
 	if err := s.compile(ctx, &e, versions); err != nil {
 		return err
@@ -96,23 +104,40 @@ func (s *shelf) successor(ctx context.Context, l synth.Listing, versions map[rec
 }
 
 func generate(l synth.Listing, version uint64) (e edition, err error) {
-	e = edition{name: l.Name, onnx: l.Generate(version)}
+	e = edition{name: l.Name, group: l.Group, onnx: l.Generate(version)}
 	e.model, err = importer.Import(e.onnx)
 	return e, err
 }
 
 func (s *shelf) compile(ctx context.Context, e *edition, versions map[receipt.Digest]*model.Model) (err error) {
-	if e.manifest, err = proof.Compile(ctx, e.model, s.cuts(), nil); err == nil {
-		versions[e.manifest.Card().Commitment()] = e.model
+	if s.program != nil {
+		e.commitment, err = s.program.commit(ctx, s.modelFile, e.onnx)
+	} else if e.manifest, err = proof.Compile(ctx, e.model, s.cuts(), nil); err == nil {
+		e.commitment = e.manifest.Card().Commitment()
+	}
+	if err == nil {
+		versions[e.commitment] = e.model
 	}
 	return err
 }
 
-func (s *shelf) rollOut(ctx context.Context, e edition) error {
-	if err := upload(ctx, s.admin, e.name, e.onnx, e.manifest); err != nil {
+func (s *shelf) rollOut(ctx context.Context, e edition) (err error) {
+	if s.program != nil {
+		err = s.program.publish(ctx, s.modelFile, e.name, e.onnx)
+	} else {
+		err = upload(ctx, s.admin, e.name, e.onnx, e.manifest)
+	}
+	if err != nil {
 		return err
 	}
-	return s.admin.Activate(ctx, e.name, e.manifest.Card().Commitment())
+	return s.activate(ctx, e)
+}
+
+func (s *shelf) activate(ctx context.Context, e edition) error {
+	if target, ok := s.targets[e.group]; ok {
+		return s.admin.Activate(ctx, e.name, e.commitment, client.TargetLatency(target))
+	}
+	return s.admin.Activate(ctx, e.name, e.commitment)
 }
 
 // rollouts spreads the new versions over a load of some length.

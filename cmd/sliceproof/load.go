@@ -23,7 +23,7 @@ func init() {
 }
 
 type trafficFlags struct {
-	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent or rollouts."`
+	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent, rollouts, in-line or region-lost."`
 	Rate     []float64     `default:"400" help:"Mean requests a second. A list makes steps."`
 	Scale    float64       `default:"1" help:"Multiplies the rates."`
 	Duration time.Duration `default:"5m" help:"How long each rate lasts."`
@@ -32,7 +32,9 @@ type trafficFlags struct {
 	Skew     float64       `default:"1" help:"The k-th tenant sends in proportion to k^-skew."`
 	Seed     uint64        `default:"1" help:"Of the arrivals, and of an exchange's models. Inputs and IDs are always fresh."`
 	Exchange int           `placeholder:"N" help:"In place of one model, generate and publish N: one of 60M parameters with half of the requests, eleven busy ones, and quiet ones. A national exchange has 200."`
-	Rollouts int           `placeholder:"N" help:"During the load, publish and activate new versions of the exchange's N busiest models."`
+	Rollouts int           `placeholder:"N" help:"During the load, publish and activate new versions of the N busiest models of --exchange or --in-line."`
+	WarmUp   time.Duration `placeholder:"D" help:"First offer the live and standard requests for this long, and report those apart."`
+	inLineFlags
 
 	Standard float64 `placeholder:"SHARE" help:"The share of the requests that come alone in the standard class."`
 	InFiles  float64 `placeholder:"SHARE" help:"The share that come in standard jobs."`
@@ -58,13 +60,20 @@ func (f trafficFlags) traffic() (load.Traffic, error) {
 	if !(min(f.Standard, f.InFiles, f.Bulk) >= 0 && f.Standard+f.InFiles+f.Bulk < 1+1e-9) || f.JobLines < 1 || f.JobLines > client.MaxJobLines {
 		return load.Traffic{}, usageError(fmt.Errorf("--standard, --in-files and --bulk must be shares that add up to at most 1, and --job-lines from 1 to %d", client.MaxJobLines))
 	}
-	if f.Rollouts < 0 || f.Rollouts > f.Exchange {
-		return load.Traffic{}, usageError(errors.New("--rollouts must be from 0 to --exchange"))
+	if f.Rollouts < 0 || f.Rollouts > max(f.Exchange, f.InLine) {
+		return load.Traffic{}, usageError(errors.New("--rollouts must be from 0 to --exchange, or to --in-line"))
 	}
-	return load.Traffic{
+	if f.Exchange > 0 && f.InLine > 0 {
+		return load.Traffic{}, usageError(errors.New("give --exchange or --in-line, and not both"))
+	}
+	traffic := load.Traffic{
 		Rates: rates, Duration: f.Duration, Count: f.Count, Burst: f.Burst, Skew: f.Skew, Seed: f.Seed,
 		Standard: f.Standard, InFiles: f.InFiles, Bulk: f.Bulk, JobLines: f.JobLines,
-	}, nil
+	}
+	if err := f.addTo(&traffic); err != nil {
+		return load.Traffic{}, usageError(err)
+	}
+	return traffic, nil
 }
 
 type loadCmd struct {
@@ -72,6 +81,8 @@ type loadCmd struct {
 	Name  string   `help:"The model's name."`
 	clusterDir
 	trafficFlags
+	Model         string        `default:"large" help:"The model of --beside: \"demo\", \"large\" (60M parameters) or an ONNX file."`
+	TargetLatency time.Duration `placeholder:"D" help:"The target latency of the names of --in-line. Default: the cluster's."`
 
 	Parts int       `default:"1" help:"How many generators share the tenants. Give all the same flags, but for --part, and publish by one short run first."`
 	Part  int       `default:"1" help:"Which of them this is, from 1."`
@@ -83,8 +94,8 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	if named := c.Name != ""; named != (c.Files != nil) || named == (c.Exchange > 0) {
-		return usageError(errors.New("give a model's files and its --name, or else --exchange"))
+	if named := c.Name != ""; named != (c.Files != nil) || named == (c.Exchange+c.InLine > 0) {
+		return usageError(errors.New("give a model's files and its --name, or else --exchange or --in-line"))
 	}
 	if c.Part < 1 || c.Part > c.Parts || c.Parts > 1 && c.Rollouts > 0 {
 		return usageError(errors.New("--part must be from 1 to --parts, and only a lone generator can make --rollouts"))
@@ -120,6 +131,14 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 func (c *loadCmd) models(ctx context.Context, s *shelf) ([]load.Model, error) {
 	if c.Exchange > 0 {
 		return s.stock(ctx, synth.Exchange(c.Exchange, c.Seed), c.Rollouts)
+	}
+	if c.InLine > 0 {
+		listings, err := c.inLineListings(c.Model, c.Seed)
+		if err != nil {
+			return nil, err
+		}
+		s.targets = c.targets(c.TargetLatency)
+		return s.stock(ctx, listings, c.Rollouts)
 	}
 	versions, err := c.versions(ctx, s.con, s.admin)
 	return []load.Model{{Name: c.Name, Share: 1, Versions: versions}}, clientError(err)
@@ -180,6 +199,9 @@ func (f trafficFlags) offer(
 	if len(config.Tenants) == 0 {
 		return nil, errors.New("the cluster has no tenants")
 	}
+	if f.BesideTenants >= len(config.Tenants) {
+		return nil, usageError(errors.New("--beside-tenants must leave a tenant for the other requests"))
+	}
 	bar := con.bar("answered")
 	defer bar.Close()
 	config.Deadline, config.Progress = o.Deadline.Duration, bar.Set
@@ -188,10 +210,19 @@ func (f trafficFlags) offer(
 		con.note("%s\n%s", description, meter.Holdings(ctx))
 	}
 
+	var warmUp *load.Tally
+	if f.WarmUp > 0 {
+		warm := load.Run(ctx, config.WarmUp(f.WarmUp))
+		if err := warm.Err(); err != nil {
+			return nil, fmt.Errorf("in the warm-up: %w", err)
+		}
+		warmUp = &warm.Tally
+	}
+	meter.Reset(ctx)
 	metering, stop := context.WithCancel(ctx)
 	go meter.Run(metering)
 	report := load.Run(ctx, config)
 	stop()
-	report.Costs = meter.Costs(context.WithoutCancel(ctx), report.Verified)
+	report.WarmUp, report.Costs = warmUp, meter.Costs(context.WithoutCancel(ctx), report.Verified)
 	return report, nil
 }

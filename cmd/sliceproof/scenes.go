@@ -13,6 +13,8 @@ const (
 	national    = "exchange=200 tenants=2000 zones=a,b,c gateways=3 provers=6 target-latency=4s burst=1 faults=stall=0.005,hold=120s "
 	averageHour = national + "rate=500 standard=0.3 in-files=0.3 "
 	peak        = national + "rate=10000 standard=0.1 in-files=0.2 bulk=0.5 "
+	inLine      = "in-line=6 model=large beside-target=2s job-lines=1000 zones=a,b,c gateways=3 provers=6 rate=300 burst=1 duration=1m warm-up=10s " +
+		"target-latency=1s faults=stall=0.005,hold=120s "
 )
 
 // scenes are the defaults that --scene gives to other flags. Only bench has those that lay out a cluster and break it.
@@ -21,6 +23,8 @@ var scenes = map[scene]string{
 	"peak":         peak,
 	"zone-lost":    peak + "kill=zone-a@1m",
 	"zone-silent":  peak + "freeze=zone-a@1m",
+	"in-line":      inLine,
+	"region-lost":  inLine + "round-trips=30ms,50ms,70ms lose-region=power@20s",
 	"rollouts":     averageHour + "rollouts=12 restart=all@30s+5s",
 }
 

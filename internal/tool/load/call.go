@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -55,8 +56,12 @@ func (w way) allowed(deadline time.Duration) time.Duration {
 func (c *call) sendAlone(ctx context.Context, class string) error {
 	request := c.fresh(c.id)
 	request.ServiceClass = class
+	submitting := ctx
+	if rec := &c.records[0]; c.Collector != nil && rec.way == live && mathrand.IntN(c.traceEvery) == 0 {
+		submitting, rec.trace = c.Collector.follow(ctx)
+	}
 	c.reach(submitted)
-	submission, err := c.tenant.TrySubmit(ctx, request)
+	submission, err := c.tenant.TrySubmit(submitting, request)
 	if err != nil {
 		return err
 	}

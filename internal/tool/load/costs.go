@@ -12,6 +12,7 @@ type Costs struct {
 	CoreSecondsPerResult float64     `json:"core_seconds_per_result"` // over all roles
 	CoreSeconds          float64     `json:"core_seconds"`
 	BytesBetweenNodes    float64     `json:"bytes_between_nodes"`
+	BytesBetweenRegions  float64     `json:"bytes_between_regions,omitempty"`
 	ArchiveBytes         float64     `json:"archive_bytes"` // in each copy
 	PaddingRows          float64     `json:"padding_rows"`
 	Roles                []RoleCosts `json:"roles"`
@@ -39,6 +40,9 @@ func (m *Meter) Costs(ctx context.Context, results int) *Costs {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c := &Costs{GeneratorCoreSeconds: ownCoreSeconds() - m.generator}
+	if m.Crossed != nil {
+		c.BytesBetweenRegions = float64(m.Crossed() - m.crossedBefore)
+	}
 	replicas := RoleCosts{Role: cluster.Replica, Nodes: m.mostReplicas}
 	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Scheduler, cluster.Sealer, cluster.Prover} {
 		sum := RoleCosts{Role: role}

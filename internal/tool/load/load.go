@@ -10,6 +10,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/process"
@@ -32,6 +35,8 @@ type Model struct {
 	Share float64
 	// Group, if not empty, names the models whose requests are also tallied apart.
 	Group string
+	// Beside says that the model gets the requests of Traffic.Beside, and no others.
+	Beside bool
 	// Versions are those that may be active during the run, by commitment. They
 	// must all take the same inputs.
 	Versions map[receipt.Digest]*model.Model
@@ -57,12 +62,25 @@ type Config struct {
 	Progress func(done, total int)
 	// Overdue, if not nil, is told now and then of the requests that are past the deadline.
 	Overdue func(description string)
+	// Collector, if not nil, gets the nodes' spans. The report then says where live requests waited.
+	Collector *Collector
+}
+
+// WarmUp returns a run of some length with the first rate's lone requests, and no events.
+func (c Config) WarmUp(length time.Duration) Config {
+	c.Rates, c.Duration, c.Count, c.Seed = []float64{c.Rates[0] * max(1-c.InFiles-c.Bulk, 1e-6)}, length, 0, c.Seed+1<<48
+	c.Standard, c.InFiles, c.Bulk, c.Sudden = c.Standard/max(1-c.InFiles-c.Bulk, 1e-6), 0, 0, 0
+	c.Beside = map[string]float64{wayNames[live]: c.Beside[wayNames[live]], wayNames[standard]: c.Beside[wayNames[standard]]}
+	c.Events, c.Collector = nil, nil
+	return c
 }
 
 // An Event is done at its time, unless the run has ended. Its context ends with the run.
 type Event struct {
 	At time.Duration
 	Do func(context.Context) error
+	// Fault says that the event harms the network. The report tells of the recovery from the first such event.
+	Fault bool
 }
 
 // A fate is how one request ended.
@@ -81,6 +99,8 @@ type record struct {
 	tenant           int
 	model            *Model
 	way              way
+	sudden           bool
+	trace            trace.TraceID // zero unless the request is traced
 	fate             fate
 	version          receipt.Digest
 	err              error
@@ -93,6 +113,8 @@ type run struct {
 	stages []atomic.Uint32 // by request
 	scores chan score
 	ended  atomic.Int64
+	// Of the live requests, one in traceEvery is traced.
+	traceEvery int
 }
 
 func newRun(config Config, requests int) *run {
@@ -106,6 +128,7 @@ func Run(ctx context.Context, config Config) *Report {
 	calls := config.plan(len(config.Tenants), config.Models)
 	records := slices.Concat(calls...)
 	r := newRun(config, len(records))
+	r.traceEvery = 1 + int((slices.Max(config.Rates)+config.Beside[wayNames[live]])/tracedPerSecond)
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
 
 	var requests, background sync.WaitGroup
@@ -147,7 +170,31 @@ func Run(ctx context.Context, config Config) *Report {
 	sent, received := config.Tenants[0].Traffic()
 	report.BytesSent, report.BytesReceived = sent-sentBefore, received-receivedBefore
 	report.mishap = errors.Join(mishaps...)
+	if faults := slices.DeleteFunc(slices.Clone(config.Events), func(e Event) bool { return !e.Fault || e.At > offered }); len(faults) > 0 {
+		first := slices.MinFunc(faults, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+		report.Recovery = recovery(records[:begun], first.At, offered, config.Deadline)
+	}
+	if config.Collector != nil {
+		process.Sleep(ctx, exportWait)
+		report.Waits = r.accounts(records[:begun])
+	}
 	return report
+}
+
+// accounts has an Account for each group of live requests. Those of no group are called "live".
+func (r *run) accounts(records []record) map[string]*Account {
+	groups, accounts := map[string][]record{}, map[string]*Account{}
+	for _, rec := range records {
+		if name := cmp.Or(rec.group(), wayNames[live]); rec.trace.IsValid() {
+			groups[name] = append(groups[name], rec)
+		}
+	}
+	for name, part := range groups {
+		if a := r.Collector.account(r.start, part); a != nil {
+			accounts[name] = a
+		}
+	}
+	return accounts
 }
 
 func (r *run) id(request int) string { return fmt.Sprintf("load-%s-%d", r.prefix, request) }

@@ -93,11 +93,11 @@ func TestFailuresCountAsLateAndRefusalsApart(t *testing.T) {
 	records[0] = record{model: quiet, fate: refused}
 	records[1] = record{model: quiet, fate: failed, err: errors.New("no luck")}
 	r := summarize(records, 10*time.Second, 11*time.Second, 90*time.Second)
-	want := Tally{Offered: 100, Verified: 98, Refused: 1, Failed: 1, Late: 1, P50: 1, P99: 180, Worst: 180}
+	want := Tally{Offered: 100, Verified: 98, Refused: 1, Failed: 1, Late: 1, P50: 1, P99: 180, P999: 180, Worst: 180}
 	if r.Tally != want || r.ResultsPerSecond != 9.8 || r.Err() == nil {
 		t.Errorf("got %+v, %v", r, r.Err())
 	}
-	if b, q := r.Groups["busy"], r.Groups["quiet"]; b.Tally != (Tally{Offered: 98, Verified: 98, P50: 1, P99: 1, Worst: 1}) || q.Refused != 1 || q.Late != 1 {
+	if b, q := r.Groups["busy"], r.Groups["quiet"]; b.Tally != (Tally{Offered: 98, Verified: 98, P50: 1, P99: 1, P999: 1, Worst: 1}) || q.Refused != 1 || q.Late != 1 {
 		t.Errorf("got %+v", r.Groups)
 	}
 }

@@ -25,6 +25,10 @@ const samplePeriod = 2 * time.Second
 // A Meter adds up what a cluster's nodes spend. It reads their own metrics, so it works wherever they run. It follows
 // nodes through restarts, takes in those that are added to the cluster's folder, and has the replicas' costs from the schedulers.
 type Meter struct {
+	// Crossed, if not nil, counts the bytes that have passed between regions. Call Reset after setting it.
+	Crossed       func() int64
+	crossedBefore int64
+
 	layout    *deploy.Layout
 	http      *http.Client
 	generator float64
@@ -42,6 +46,8 @@ type watchedNode struct {
 	own, replicas meteredNode
 	// provers is how many the node has as the elected scheduler.
 	provers int
+	// leads says that the node is the stores' leader.
+	leads bool
 	// silent says that the last attempt to read the node failed.
 	silent bool
 	// stopExpected says that the node was read just before it was stopped. lostWork says that it has restarted without that.
@@ -59,13 +65,31 @@ type usage struct{ started, cpu, sent, peak, archived, padding float64 }
 // NewMeter starts counting.
 func NewMeter(ctx context.Context, layout *deploy.Layout, roots *x509.CertPool) *Meter {
 	m := &Meter{
-		layout: layout, began: time.Now(),
-		http: &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+		layout: layout,
+		http:   &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
 	}
-	m.watch(layout.Nodes)
-	m.Sample(ctx)
-	m.generator = ownCoreSeconds()
+	m.Reset(ctx)
 	return m
+}
+
+// Reset starts counting again. No other method may be running.
+func (m *Meter) Reset(ctx context.Context) {
+	m.began, m.nodes, m.mostReplicas = time.Now(), nil, 0
+	m.watch(m.layout.Nodes)
+	m.Sample(ctx)
+	if m.generator = ownCoreSeconds(); m.Crossed != nil {
+		m.crossedBefore = m.Crossed()
+	}
+}
+
+// StoresLeader names the store that led the others when they were last read, if any did.
+func (m *Meter) StoresLeader() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i := slices.IndexFunc(m.nodes, func(n *watchedNode) bool { return n.leads && !n.silent }); i >= 0 {
+		return m.nodes[i].Name
+	}
+	return ""
 }
 
 func (m *Meter) watch(nodes []deploy.Node) {
@@ -152,6 +176,7 @@ func (n *watchedNode) take(values map[string]float64, err error, began time.Time
 	}
 	n.own.add(own)
 	n.replicas.add(usage{started: own.started, cpu: values["sliceproof_scheduler_replica_cpu_seconds_total"], sent: values["sliceproof_scheduler_replica_sent_bytes_total"]})
+	n.leads = values["sliceproof_store_is_leader"] == 1
 	n.provers = int(values[`sliceproof_scheduler_state{of="provers"}`])
 }
 

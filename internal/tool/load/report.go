@@ -31,11 +31,17 @@ type Report struct {
 	Tenants  []Tally                `json:"tenants"`
 	Versions map[receipt.Digest]int `json:"versions"`
 	// Groups splits the live requests by their models' groups, and the others into "standard", "files" and "bulk".
+	// The requests of Traffic.Sudden are the group "sudden".
 	Groups map[string]Group `json:"groups,omitempty"`
 	// Errors are the first few behind Failed, Lost and Wrong.
 	Errors []string `json:"errors,omitempty"`
 
-	Costs *Costs `json:"costs,omitempty"`
+	// Waits says where the live requests of each group waited, if the nodes sent their spans.
+	Waits    map[string]*Account `json:"waits,omitempty"`
+	Recovery *Recovery           `json:"recovery,omitempty"`
+	// WarmUp is the requests that were sent before the run, and that count nowhere else.
+	WarmUp *Tally `json:"warm_up,omitempty"`
+	Costs  *Costs `json:"costs,omitempty"`
 
 	mishap error // of the events
 }
@@ -47,6 +53,9 @@ type Group struct {
 }
 
 func (r record) group() string {
+	if r.sudden {
+		return "sudden"
+	}
 	if r.way == live {
 		return r.model.Group
 	}
@@ -67,7 +76,12 @@ type Tally struct {
 
 	P50   float64 `json:"p50_seconds"`
 	P99   float64 `json:"p99_seconds"`
+	P999  float64 `json:"p999_seconds"`
 	Worst float64 `json:"worst_seconds"`
+}
+
+func (t Tally) latencies() string {
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, p99.9 %.2f s, worst %.2f s", t.P50, t.P99, t.P999, t.Worst)
 }
 
 func tally(records []record, deadline time.Duration) Tally {
@@ -92,7 +106,7 @@ func tally(records []record, deadline time.Duration) Tally {
 	if len(latencies) > 0 {
 		slices.Sort(latencies)
 		rank := func(p float64) float64 { return latencies[int(math.Ceil(p*float64(len(latencies))))-1] }
-		t.P50, t.P99, t.Worst = rank(0.5), rank(0.99), rank(1)
+		t.P50, t.P99, t.P999, t.Worst = rank(0.5), rank(0.99), rank(0.999), rank(1)
 	}
 	return t
 }
@@ -153,10 +167,19 @@ func (r *Report) String() string {
 	line("requests", "%d offered in %.0f s: %d verified, %d refused, %d failed, %d lost, %d wrong",
 		r.Offered, r.OfferedSeconds, r.Verified, r.Refused, r.Failed, r.Lost, r.Wrong)
 	line("rate", "%.1f results/s; the last came at %.1f s", r.ResultsPerSecond, r.ElapsedSeconds)
-	line("latency", "p50 %.2f s, p99 %.2f s, worst %.2f s; %d later than %.0f s", r.P50, r.P99, r.Worst, r.Late, r.DeadlineSeconds)
+	line("latency", "%s; %d later than %.0f s", r.latencies(), r.Late, r.DeadlineSeconds)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		g := r.Groups[name]
-		line(name, "%d verified, %d refused; p50 %.2f s, p99 %.2f s, worst %.2f s", g.Verified, g.Refused, g.P50, g.P99, g.Worst)
+		line(name, "%d verified, %d refused; %s", g.Verified, g.Refused, g.latencies())
+	}
+	if w := r.WarmUp; w != nil {
+		line("warm-up", "%d verified, %d refused; %s; counted nowhere else", w.Verified, w.Refused, w.latencies())
+	}
+	if r.Recovery != nil {
+		line("fault", "%v", r.Recovery)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Waits)) {
+		line("wait", "%v of %s", r.Waits[name], name)
 	}
 	var trend []string
 	for _, f := range r.Fifths {
@@ -170,6 +193,9 @@ func (r *Report) String() string {
 				role.Nodes, role.CoreSeconds*perResult, role.BytesSent*perResult/1e3, role.PeakMemory>>20)
 		}
 		line("archive", "%.0f bytes a result in each copy; %.0f%% of the rows were padding", c.ArchiveBytes*perResult, 100*c.PaddingRows/max(1, c.PaddingRows+float64(r.Verified)))
+		if c.BytesBetweenRegions > 0 {
+			line("regions", "%.1f KB between them a result, with packets' headers", c.BytesBetweenRegions*perResult/1e3)
+		}
 		line("generator", "%.5f core-s a result, not counted below", c.GeneratorCoreSeconds*perResult)
 		atLeast := ""
 		for _, gap := range c.Incomplete {

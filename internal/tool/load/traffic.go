@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -34,6 +35,12 @@ type Traffic struct {
 	JobLines                int
 	// If Parts is not zero, so many generators share the traffic, and the tenants are dealt to them in turn. This one is Part, from 0.
 	Part, Parts int
+	// Sudden is how many more live requests arrive at one instant, halfway through.
+	Sudden int
+	// Beside is the requests a second, by their Ways, that go to the models which are Beside. They come from the last
+	// BesideTenants, who then send nothing else, or if that is zero from all the tenants.
+	Beside        map[string]float64
+	BesideTenants int
 }
 
 // A way is how a request is sent.
@@ -48,13 +55,59 @@ const (
 
 var wayNames = [...]string{live: "live", standard: "standard", inFile: "files", bulk: "bulk"}
 
-// plan returns this generator's calls.
+// Ways names the ways in which a request can be sent.
+func Ways() []string { return wayNames[:] }
+
+// plan returns this generator's calls, in the order of their arrival.
 func (t Traffic) plan(tenants int, models []Model) [][]record {
-	return slices.DeleteFunc(t.draw(tenants, models), func(call []record) bool { return call[0].tenant%max(t.Parts, 1) != t.Part })
+	var main, beside []*Model
+	for i := range models {
+		if m := &models[i]; m.Beside {
+			beside = append(beside, m)
+		} else {
+			main = append(main, m)
+		}
+	}
+	senders := tenants - t.BesideTenants
+	calls := slices.Concat(t.draw(senders, main), t.drawSudden(senders, main), t.drawBeside(tenants, beside))
+	slices.SortStableFunc(calls, func(a, b []record) int { return cmp.Compare(a[0].arrival, b[0].arrival) })
+	return slices.DeleteFunc(calls, func(call []record) bool { return call[0].tenant%max(t.Parts, 1) != t.Part })
+}
+
+func (t Traffic) drawSudden(tenants int, models []*Model) [][]record {
+	if t.Sudden == 0 {
+		return nil
+	}
+	calls := Traffic{Rates: []float64{float64(t.Sudden)}, Duration: time.Hour, Count: t.Sudden, Burst: 1, Skew: t.Skew, Seed: t.Seed + 1<<32}.draw(tenants, models)
+	for _, call := range calls {
+		call[0].arrival, call[0].sudden = t.Length()/2, true
+	}
+	return calls
+}
+
+func (t Traffic) drawBeside(tenants int, models []*Model) (calls [][]record) {
+	senders := cmp.Or(t.BesideTenants, tenants)
+	for w, name := range wayNames {
+		if t.Beside[name] == 0 {
+			continue
+		}
+		var shares [len(wayNames)]float64
+		shares[w] = 1
+		calls = append(calls, Traffic{
+			Rates: []float64{t.Beside[name]}, Duration: t.Length(), Burst: 1, Skew: t.Skew, Seed: t.Seed + uint64(2+w)<<32,
+			Standard: shares[standard], InFiles: shares[inFile], Bulk: shares[bulk], JobLines: t.JobLines,
+		}.draw(senders, models)...)
+	}
+	for _, call := range calls {
+		for i := range call {
+			call[i].tenant += tenants - senders
+		}
+	}
+	return calls
 }
 
 // draw draws all of a run's requests. Each call is a lone request or a job, which arrives when its first line would have.
-func (t Traffic) draw(tenants int, models []Model) (calls [][]record) {
+func (t Traffic) draw(tenants int, models []*Model) (calls [][]record) {
 	shares := [...]float64{live: max(0, 1-t.Standard-t.InFiles-t.Bulk), standard: t.Standard, inFile: t.InFiles, bulk: t.Bulk}
 	ways := newLottery(len(shares), func(i int) float64 { return shares[i] })
 	byShare := newLottery(len(models), func(i int) float64 { return models[i].Share })
@@ -63,14 +116,14 @@ func (t Traffic) draw(tenants int, models []Model) (calls [][]record) {
 	step := random.Float64()
 	filling := map[way]int{}
 	for at, tenant := range t.arrivals(tenants) {
-		r := record{arrival: at, tenant: tenant, way: way(ways.draw(random)), model: &models[byShare.draw(random)]}
+		r := record{arrival: at, tenant: tenant, way: way(ways.draw(random)), model: models[byShare.draw(random)]}
 		if r.way >= inFile {
 			if i, ok := filling[r.way]; ok && len(calls[i]) < t.JobLines {
 				calls[i] = append(calls[i], calls[i][0])
 				continue
 			}
 			_, step = math.Modf(step + math.Phi)
-			r.model, filling[r.way] = &models[byShare.at(step)], len(calls)
+			r.model, filling[r.way] = models[byShare.at(step)], len(calls)
 		}
 		calls = append(calls, []record{r})
 	}

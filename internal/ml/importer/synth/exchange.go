@@ -8,7 +8,7 @@ import (
 // A Listing is one of an exchange's models.
 type Listing struct {
 	Name string
-	// Group is "large", "busy" or "quiet".
+	// Group is "large", "busy" or "quiet" in an exchange, and otherwise "in-line".
 	Group string
 	// Share is its part of all requests, if the exchange has all three groups.
 	Share float64
@@ -48,15 +48,23 @@ func Exchange(n int, seed uint64) []Listing {
 
 func drawModel(random *rand.Rand, place int) func(version uint64) []byte {
 	if place%3 == 1 {
-		first := Forest{Inputs: 20 + random.IntN(100), Trees: 50 + random.IntN(451), Depth: 4 + random.IntN(4), Seed: random.Uint64()}
-		return func(version uint64) []byte {
-			f := first
-			f.Seed += version << 32
-			return f.Generate()
-		}
+		return drawForest(random)
 	}
-	// From 4,000 parameters to 2M, with as many in each doubling.
-	s := Sized((4000+random.IntN(3800))<<random.IntN(9), 3+random.IntN(6))
+	return drawNetwork(random, 9)
+}
+
+func drawForest(random *rand.Rand) func(version uint64) []byte {
+	first := Forest{Inputs: 20 + random.IntN(100), Trees: 50 + random.IntN(451), Depth: 4 + random.IntN(4), Seed: random.Uint64()}
+	return func(version uint64) []byte {
+		f := first
+		f.Seed += version << 32
+		return f.Generate()
+	}
+}
+
+// drawNetwork draws the parameters from so many doublings of 4,000, with as many networks in each.
+func drawNetwork(random *rand.Rand, doublings int) func(version uint64) []byte {
+	s := Sized((4000+random.IntN(3800))<<random.IntN(doublings), 3+random.IntN(6))
 	s.Seed = random.Uint64()
 	return s.version
 }
