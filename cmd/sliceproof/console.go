@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/base/progress"
 	"github.com/sliceproof/sliceproof/internal/node/telemetry"
+	"github.com/sliceproof/sliceproof/internal/tool/verdict"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -84,19 +84,12 @@ func (c *console) note(format string, args ...any) {
 
 // noteSaturated warns of each kind of saturation at the first of some requests that has it, and counts the others.
 func (c *console) noteSaturated(ids []string, byID map[string]receipt.Saturations) {
-	for _, kind := range []struct {
-		isNot func(receipt.Saturation) bool
-		says  string
-	}{
-		{func(s receipt.Saturation) bool { return !s.Unknown }, "has a category that the model doesn't know at %v; it was scored as none of them"},
-		{func(s receipt.Saturation) bool { return s.Unknown || s == receipt.Activation }, "is outside the model's range at %v; the model saw the nearest value inside it"},
-		{func(s receipt.Saturation) bool { return s != receipt.Activation }, "is marked at %v, so its outputs may mean nothing: a value overflowed or is undefined, as after a missing input"},
-	} {
+	for _, mark := range verdict.Marks {
 		count := 0
 		for _, id := range ids {
-			if values := slices.DeleteFunc(slices.Clone(byID[id]), kind.isNot); len(values) > 0 {
+			if warning := mark.Warning(id, byID[id]); warning != "" {
 				if count++; count == 1 {
-					c.note("warning: request %s "+kind.says, id, values)
+					c.note("warning: %s", warning)
 				}
 			}
 		}

@@ -18,9 +18,6 @@ func TestARequestFileMayHaveAByteOrderMark(t *testing.T) {
 		if err := os.WriteFile(path, file, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if e, err := (&verifyCmd{Request: &path}).expect(); err != nil || e.ID != "night.0/a" || e.Request.Inputs[0].Name != "é" {
-			t.Errorf("verify reads %v as %+v: %v", saved, e, err)
-		}
 		if _, err := (&saltCmd{Request: path}).readRequest(nil); err != nil {
 			t.Errorf("salt refuses %v: %v", saved, err)
 		}

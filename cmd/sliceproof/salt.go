@@ -73,17 +73,6 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 	return nil
 }
 
-// lineID returns the whole ID of a request file that salt has written for a job's line, and otherwise none.
-func lineID(file []byte, id string) string {
-	var line struct {
-		Job string `json:"line_of_job"`
-	}
-	if json.Unmarshal(file, &line) != nil || line.Job == "" || id == "" {
-		return ""
-	}
-	return receipt.LineID(line.Job, id)
-}
-
 // ownID is the ID as a request file has it, without the name of any job.
 func (c *saltCmd) ownID() string { return path.Base(c.ID) }
 

@@ -21,6 +21,7 @@ func (u *users) npmPackage(t *testing.T) {
 	request, path := u.claim(t, 0)
 	other, _ := u.claim(t, 1)
 	u.Run(t, 0, nil, "extract receipts/v1 claim-0 --out", path, "--inclusion npm.tlog-proof")
+	text, _ := u.printed(t, path, "--model", u.v1.String())
 	u.write(t, "line.jsonl", request)
 	u.Run(t, 0, nil, "submit line.jsonl --job npm --name fraud --out npm --dir cluster --tenant insurer-03 --model", u.v2)
 	u.Run(t, 0, nil, "extract npm npm.0/claim-0 --out line.receipt")
@@ -28,7 +29,7 @@ func (u *users) npmPackage(t *testing.T) {
 	given := e2e.Must(json.Marshal(map[string]any{
 		"model": u.v1, "otherModel": u.v2, "request": string(request), "otherRequest": string(other),
 		"receipt": u.Read(path), "inclusion": string(u.Read("npm.tlog-proof")), "logKey": u.Layout.LogKey,
-		"line": u.Read("line.receipt"), "lineRequest": string(request),
+		"text": text, "line": u.Read("line.receipt"), "lineRequest": string(request),
 		"oldReceipt": old, "oldModel": e2e.Must(receipt.NamedModel(old)),
 		"result": e2e.Must(receipt.Verify(u.Read(path), receipt.Expect{Model: u.v1, Request: e2e.Must(receipt.ParseScoredRequest(request))})),
 	}))

@@ -2,7 +2,6 @@ package users
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -33,17 +32,6 @@ func (u *users) verifierPageSaysWhatIsSo(t *testing.T) {
 	page.drop(u.write(t, "page.csv", []byte("a,b\n1,2\n")))
 	page.await("#verdict", "can't be read", "sliceproof salt")
 
-	page.evaluate(`const parse = JSON.parse;
-		JSON.parse = () => (JSON.parse = parse, {kind: "verified", result: {tenant: "\\u0430  \u0430", id: "a", input_commitment: "", model_commitment: "",
-		outputs: [{name: "a\u202eb", datatype: "BYTES", data: ["Prüfen", "不正", "low, review", ""]}]}});
-		document.querySelector("#tenant").value = "";
-		document.querySelector("#remove").click()`)
-	page.await("#verdict", "Verified")
-	for _, want := range []string{`"\\u0430  \u0430"`, `"a\u202eb"`, `Prüfen, 不正, "low, review", ""`} {
-		if shown := page.text("#verdict"); !strings.Contains(shown, want) {
-			t.Errorf("%s is not in %s", want, shown)
-		}
-	}
 }
 
 func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {

@@ -47,6 +47,7 @@ func TestUsers(t *testing.T) {
 	t.Run("TransparencyLog", u.transparencyLog)
 	t.Run("VerifierPage", u.verifierPage)
 	t.Run("VerifierPageSaysWhatIsSo", u.verifierPageSaysWhatIsSo)
+	t.Run("ThePageAndTheCommandAgree", u.thePageAndTheCommandAgree)
 	t.Run("VerifierPageAndFormat1", u.verifierPageAndFormat1)
 	t.Run("NpmPackage", u.npmPackage)
 	t.Run("ColumnsByName", u.columnsByName)
@@ -94,18 +95,6 @@ func (u *users) verifierPage(t *testing.T) {
 	page.await("#verdict", "Rejected: it is for another model")
 	page.enter("#model", " "+strings.ToUpper(u.v1.String()))
 	t.Log(page.await("#verdict", "Verified", "insurer-01", proved.ID, proved.InputCommitment.String(), fmt.Sprint(float32(proved.Outputs[0].Data[0]))))
-
-	// Only a float32 may be shortened. These outputs, put in the verifier's mouth, were once shown as other numbers.
-	_, err := chromedp.Run(page.ctx, chromedp.Evaluate[bool](`const parse = JSON.parse;
-		JSON.parse = (text) => (JSON.parse = parse)(text, (key, value) => key !== "outputs" ? value :
-			[{name: "a", datatype: "INT64", data: [1073741824]}, {name: "b", datatype: "FP64", data: [0.10000000149011612]},
-			{name: "c", datatype: "FP32", data: [null, 2]}, {name: "d", datatype: "FP64", data: [null, 3]}]); true`))
-	e2e.Check(t, err)
-	page.drop(u.Path(path))
-	if shown := page.await("#verdict", "10737418"); !strings.Contains(shown, "1073741824") || !strings.Contains(shown, "0.10000000149011612") {
-		t.Errorf("the page shows %q", shown)
-	}
-	page.await("#verdict", "NaN, 2", "NaN, 3")
 
 	page.drop(u.write(t, "other.json", other))
 	page.await("#verdict", "Rejected: it is for another claim")

@@ -39,6 +39,9 @@ export interface Result {
   saturated?: { input: string; index: number; column?: string; unknown?: boolean; near?: string }[];
   /** Where the log has the receipt, if `inclusion` was given. */
   logged?: { checkpoint: { origin: string; size: number; root: string }; segment: number; time: string; retired_key?: boolean };
+  /** What `sliceproof verify` prints, and its warnings. */
+  readonly text: string;
+  readonly warnings: string[];
 }
 
 /** The receipt does not prove what was expected. */

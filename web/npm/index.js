@@ -25,9 +25,7 @@ async function load() {
   return globalThis.sliceproofVerify;
 }
 
-// These options are compared here, each with a field of the result.
-const compared = { tenant: "tenant", id: "id", inputCommitment: "input_commitment" };
-const texts = ["model", "logKey", ...Object.keys(compared)];
+const texts = ["model", "logKey", "tenant", "id", "inputCommitment"];
 const files = ["request", "inclusion"];
 
 // An option that is misspelt or undefined would switch a check off, so both are refused.
@@ -52,14 +50,9 @@ export async function verify(receipt, options) {
   for (const name of [...texts, ...files]) if (name in Object(options)) expected[name] = options[name]; // and a class's getters
   check(receipt, expected);
   const verifier = await (loading ??= load());
-  const { kind, detail, result, logged } = JSON.parse(
-    verifier(receipt, expected.model, bytes(expected.request), bytes(expected.inclusion), expected.logKey ?? "", expected.id ?? ""),
-  );
-  if (kind !== "verified") throw new Rejected(kind, detail ?? kind);
-  for (const [name, field] of Object.entries(compared)) {
-    if (name in expected && expected[name] !== result[field]) {
-      throw new Rejected("other-request", `the receipt's ${field} is ${JSON.stringify(result[field])}`);
-    }
-  }
-  return logged ? { ...result, logged } : result;
+  const question = { ...expected, request: bytes(expected.request), inclusion: bytes(expected.inclusion) };
+  const { kind, detail, result, logged, text, warnings = [] } = JSON.parse(verifier(receipt, question));
+  if (kind !== "verified") throw new Rejected(kind, detail);
+  // These two are not enumerable, so that the result's JSON is that of the command.
+  return Object.defineProperties(logged ? { ...result, logged } : result, { text: { value: text }, warnings: { value: warnings } });
 }

@@ -23,6 +23,7 @@ const refusals: [Rejected["kind"] | "TypeError", Uint8Array, Expected][] = [
   ["other-request", receipt, Object.assign(Object.create({ tenant: "insurer-02" }), { model })],
   ["other-request", receipt, new (class { model = model; get tenant() { return "insurer-02"; } })()],
   ["other-request", decode(given.line), { model: given.otherModel, request: given.lineRequest }],
+  ["other-request", decode(given.line), { model: given.otherModel, request: given.lineRequest.replace("{", '{"line_of_job":"other.0",'), id: "npm.0/claim-0" }],
   ["bad-request", receipt, { model, request: "" }],
   ["not-logged", receipt, { model, inclusion: "", logKey }],
   ["bad-log-key", receipt, { model, inclusion, logKey: "" }],
@@ -54,6 +55,7 @@ await new Promise((resolve) => setTimeout(resolve));
 const inputCommitment = given.result.input_commitment;
 const { logged, ...result } = await verify(receipt, { model, tenant: "insurer-01", id: "claim-0", inputCommitment, request, inclusion, logKey });
 equal(result, given.result);
+equal((await verify(receipt, { model })).text, given.text);
 equal(logged?.checkpoint.origin.startsWith(logKey.split("+")[0]), true);
 equal((await verify(decode(given.oldReceipt), { model: given.oldModel })).model_commitment, given.oldModel);
 await verify(decode(given.line), { model: given.otherModel, request: given.lineRequest, id: "npm.0/claim-0" });
