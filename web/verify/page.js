@@ -127,11 +127,11 @@ $("files").addEventListener("change", ({ target }) => {
   target.value = ""; // so that the same file can be chosen again
 });
 // The whole window takes a drop, since a near miss would make the browser leave the page.
-for (const type of ["dragover", "dragleave", "drop"]) {
+for (const type of ["dragenter", "dragover", "dragleave", "drop"]) {
   addEventListener(type, (event) => {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
-    $("drop").classList.toggle("over", type === "dragover");
+    $("drop").classList.toggle("over", type === "dragenter" || type === "dragover");
     if (type === "drop") choose([...event.dataTransfer.files], [...event.dataTransfer.items].some((item) => item.webkitGetAsEntry()?.isDirectory));
   });
 }
