@@ -52,30 +52,22 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	fmt.Fprintf(&text, "ready      %s\nredundant  %s\nscheduler  %s\nsealers    %d\nprovers    %d",
 		yes[s.Ready], yes[s.Redundant], cmp.Or(s.Scheduler, "none"), s.Sealers, s.Provers)
 	text.WriteString(describeNodes(s))
-	if s.Clock != "" {
-		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
-	}
-	if s.Keys != "" {
-		fmt.Fprintf(&text, "\nkeys       %s", s.Keys)
-	}
 	fmt.Fprintf(&text, "\nlatency    a target of %g s, and a deadline of %g s", s.TargetLatency, s.Deadline)
 	for _, w := range s.Waiting {
 		fmt.Fprintf(&text, "\nwaiting    %d for %s", w.Requests, w.For)
 	}
-	for _, r := range s.Refused {
-		fmt.Fprintf(&text, "\nrefused    %v: %s", r.Version, r.Why)
-	}
-	if s.Retention > 0 || s.RetentionProblem != "" {
-		fmt.Fprintf(&text, "\nretention  %s", cmp.Or(s.RetentionProblem, time.Duration(s.Retention*float64(time.Second)).String()))
+	if s.Retention > 0 {
+		fmt.Fprintf(&text, "\nretention  %v", time.Duration(s.Retention*float64(time.Second)))
 	}
 	if !s.LastBackup.IsZero() {
 		fmt.Fprintf(&text, "\nbackup     last taken at %s", s.LastBackup.Format(time.RFC3339))
 	}
 	for _, w := range s.Witnesses {
 		if w.Size != nil {
-			w.Problem = fmt.Sprintf("it has cosigned %d segments", *w.Size)
+			fmt.Fprintf(&text, "\nwitness    %s: it has cosigned %d segments", w.URL, *w.Size)
+		} else if w.Problem == "" {
+			fmt.Fprintf(&text, "\nwitness    %s: this gateway has yet to ask it", w.URL)
 		}
-		fmt.Fprintf(&text, "\nwitness    %s: %s", w.URL, cmp.Or(w.Problem, "this gateway has yet to ask it"))
 	}
 	if s.BytesPerDay > 0 {
 		fmt.Fprintf(&text, "\ngrowth     %.3g GB a day in each store, at this rate", float64(s.BytesPerDay)/1e9)
@@ -85,6 +77,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	}
 	for _, line := range describeVersions(s.Models) {
 		fmt.Fprintf(&text, "\nmodel      %s", line)
+	}
+	for _, w := range s.Warnings {
+		fmt.Fprintf(&text, "\nwarning    %s: %s", w.About, w.Text)
 	}
 	con.result(s, "%s", &text)
 	return nil
@@ -104,22 +99,17 @@ func (c *statusCmd) isAwaited(ctx context.Context, s client.Status) bool {
 	return s.Ready && (s.Sound || s.Restartable && !slices.ContainsFunc(s.Stores, missed))
 }
 
-// describeNodes names the nodes that are down, and counts those of each release.
+// describeNodes counts the nodes that are up, by their releases.
 func describeNodes(s api.Status) (text string) {
-	var down, releases []string
+	var releases []string
 	zones, counts := map[string]bool{}, map[string]int{}
 	for _, n := range s.Nodes {
 		if zones[n.Zone] = true; n.Up {
 			counts[n.Release]++
-		} else {
-			down = append(down, n.Name)
 		}
 	}
 	for _, release := range slices.Sorted(maps.Keys(counts)) {
 		releases = append(releases, fmt.Sprintf("%d up with %s", counts[release], release))
-	}
-	if len(down) > 0 {
-		releases = append(releases, "down: "+strings.Join(down, ", "))
 	}
 	if delete(zones, ""); len(zones) > 0 {
 		verdict := map[bool]string{true: "any one may be lost", false: "not redundant"}[s.ZoneRedundant]
@@ -132,12 +122,6 @@ func describeStore(s api.Store) string {
 	text := fmt.Sprintf("%s, %d segments", s.Phase, s.Segments)
 	if s.Cold > 0 {
 		text += fmt.Sprintf(", %d of them cold", s.Cold)
-	}
-	if s.Full {
-		text += ", and its disk is too full for new work"
-	}
-	if s.Detail != "" {
-		text += ": " + s.Detail
 	}
 	return text
 }

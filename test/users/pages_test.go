@@ -1,7 +1,10 @@
 package users
 
 import (
+	"cmp"
 	"encoding/json"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -66,7 +69,7 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	phone.do(chromedp.Click("#login button"))
 	phone.await("#versions", "retired")
 	phone.evaluate(`const all = document.documentElement; if (all.scrollWidth > all.clientWidth) throw new Error("the page is wider than a phone")`)
-	page.await("#summary .good", "ready")
+	page.await("#summary .warn", "ready, with warnings")
 	page.evaluate(`getSelection().selectAllChildren(document.querySelector("#summary .dot"))`)
 	killAll(cluster.Scheduler, 0)
 	page.await("#summary", "not ready")
@@ -84,6 +87,30 @@ func TestTheLivePageSaysWhatIsSoOrThatItDoesNotKnow(t *testing.T) {
 	page.do(chromedp.Click("#login button"))
 	page.await("#trouble", "The gateway says")
 	page.await("#login", "Admin token")
+}
+
+func TestTheLivePageAndStatusGiveTheSameWarnings(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1 --retention 3650d")
+	page := openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", n.Layout.AdminToken)
+	page.do(chromedp.Click("#login button"))
+	page.await("#summary .good", "ready")
+
+	var config cluster.Config
+	gateway := n.Nodes(cluster.Gateway)[1]
+	e2e.Check(t, cluster.ReadJSON(gateway.Config, &config))
+	config.Retention.Duration /= 2
+	e2e.Check(t, cmp.Or(cluster.WriteJSON(gateway.Config, &config), n.Kill(gateway.Name), n.Start(gateway.Name)))
+	page.await("#warnings", "retention: ")
+	e2e.Eventually(t, func() bool {
+		status := exec.CommandContext(t.Context(), e2e.Binary(), "status", "--dir", n.Path("cluster"))
+		_, warnings, _ := strings.Cut(string(e2e.Must(status.Output())), "\nwarning    ")
+		return strings.HasPrefix(warnings, "retention: ") && warnings == page.text("#warnings")+"\n"
+	})
+	page.await("#summary .warn", "ready, with warnings")
+	page.screenshot("warnings")
 }
 
 func TestTheLivePageCountsAJobsLines(t *testing.T) {

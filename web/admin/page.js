@@ -17,12 +17,14 @@ function table(headings, rows, ifNone) {
 // Each function here fills the element of its name from GET /v1/admin/overview.
 const panels = {
   summary: ({ status }) => [
-    status.ready ? dot("good", "ready") : dot("bad", "not ready"),
+    !status.ready ? dot("bad", "not ready") : status.warnings.length ? dot("warn", "ready, with warnings") : dot("good", "ready"),
     status.redundant ? dot("good", "redundant") : dot("warn", "not redundant"),
     status.nodes.some((n) => n.zone) && (status.zone_redundant ? dot("good", "any zone may be lost") : dot("warn", "no zone to spare")),
-    status.last_backup ? dot(hoursSince(status.last_backup) > 26 ? "warn" : "good", `backed up ${count(hoursSince(status.last_backup))} h ago`) : dot("idle", "no backup"),
+    status.last_backup ? dot(status.warnings.some((w) => w.about === "backup") ? "warn" : "good", `backed up ${count(hoursSince(status.last_backup))} h ago`) : dot("idle", "no backup"),
     html("span", { class: "quiet" }, `seen from ${status.gateway}`),
   ],
+
+  warnings: ({ status }) => status.warnings.map((w) => html("li", {}, html("strong", {}, `${w.about}: `), w.text)),
 
   figures({ status, load, scheduler, deadline_seconds: deadline }) {
     const figure = (value, label, state = "") =>

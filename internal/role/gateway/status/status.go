@@ -113,7 +113,7 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 			}
 		}
 	}
-	status.Models = catalog.List(known)
+	status.Models, status.Warnings = catalog.List(known), warnings(status, time.Now())
 	return status, nil
 }
 

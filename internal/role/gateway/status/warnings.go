@@ -1,0 +1,89 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+)
+
+// oldBackup is a day, and some slack for a nightly backup.
+const oldBackup = 26 * time.Hour
+
+// warnings lists all in a status that needs the operator. The command and the page show this list and judge nothing themselves,
+// so that one can't be green while the other warns.
+func warnings(s api.Status, now time.Time) []api.Warning {
+	list := []api.Warning{}
+	add := func(about, text string) {
+		if text != "" {
+			list = append(list, api.Warning{About: about, Text: text})
+		}
+	}
+	add(s.Gateway, s.Clock)
+	add("keys", s.Keys)
+	switch {
+	case s.Scheduler == "": // and then nothing is known of sealers and provers
+		add("scheduler", "none is elected")
+	case s.Sealers == 0:
+		add("sealers", "none is live")
+	}
+	if s.Scheduler != "" && s.Provers == 0 {
+		add("provers", "none is live")
+	}
+	for _, store := range s.Stores {
+		add(store.Name, storeTrouble(store))
+	}
+	add("nodes", downNodes(s))
+	for _, r := range s.Refused {
+		add("refused", fmt.Sprintf("%v: %s", r.Version, r.Why))
+	}
+	add("retention", s.RetentionProblem)
+	if age := now.Sub(s.LastBackup); !s.LastBackup.IsZero() && age > oldBackup {
+		add("backup", fmt.Sprintf("the last was taken %d hours ago", int(age.Hours())))
+	}
+	for _, w := range s.Witnesses {
+		if w.Problem != "" {
+			add("witness", w.URL+": "+w.Problem)
+		}
+	}
+	if len(list) == 0 && !s.Ready {
+		add(s.Gateway, "it has yet to hear from enough of the stores that it may answer")
+	}
+	return list
+}
+
+func storeTrouble(s api.Store) string {
+	var troubles []string
+	switch {
+	case s.Phase == "unreachable":
+		troubles = append(troubles, "it is unreachable")
+	case !s.Quorum:
+		troubles = append(troubles, "it has no quorum")
+	case !s.CaughtUp:
+		troubles = append(troubles, "it is not caught up")
+	}
+	if s.Full {
+		troubles = append(troubles, "its disk is too full for new work")
+	}
+	if s.Detail != "" {
+		troubles = append(troubles, s.Detail)
+	}
+	return strings.Join(troubles, "; ")
+}
+
+// downNodes leaves out the stores, which have warnings of their own, and the provers if there is no scheduler to tell of them.
+func downNodes(s api.Status) string {
+	var down []string
+	for _, n := range s.Nodes {
+		isUnknown := n.Role == string(cluster.Prover) && s.Scheduler == ""
+		if !n.Up && n.Role != string(cluster.Store) && !isUnknown {
+			down = append(down, n.Name)
+		}
+	}
+	if down == nil {
+		return ""
+	}
+	return "down: " + strings.Join(down, ", ")
+}
