@@ -16,7 +16,7 @@ import (
 type folder struct {
 	Options
 	report *Report
-	// byID has a record for each verified receipt and for each row of scores: the ID, whether it is a row, and then the rest.
+	// byID has a record for each receipt and for each row of scores: the ID, the kind of record, and then the rest.
 	byID spill.Sorter
 	// paths are those of the receipts, which records give by number.
 	paths []string
@@ -28,6 +28,13 @@ type folder struct {
 	// jobLines counts the verified results of each job.
 	jobLines map[receiptdir.Key]int
 }
+
+// These are the kinds of record in byID, in the order in which an ID's are met.
+const (
+	rejectedReceipt = iota
+	verifiedReceipt
+	rowOfScores
+)
 
 // A proved is a verified receipt, as byID has it.
 type proved struct {
@@ -72,7 +79,7 @@ func (f *folder) verify(ctx context.Context, holders []Holder) error {
 		}
 		for i, r := range results {
 			if errs[i] != nil {
-				f.report.problem("%v: %v", part[i].place, errs[i])
+				f.reject(part[i], errs[i])
 			} else {
 				f.addReceipt(part[i].place, r)
 			}
@@ -80,6 +87,14 @@ func (f *folder) verify(ctx context.Context, holders []Holder) error {
 		f.progress(done, len(holders))
 	}
 	return nil
+}
+
+// reject reports a receipt. Its rows of scores then need no problems of their own.
+func (f *folder) reject(rejected file, err error) {
+	f.report.problem("%v: %v", rejected.place, err)
+	if receipt.CheckResultID(rejected.listed.ID) == nil {
+		f.byID.Add(record{}.name(rejected.listed.ID).number(rejectedReceipt))
+	}
 }
 
 func (f *folder) addReceipt(at place, r *receipt.Result) {
@@ -95,7 +110,7 @@ func (f *folder) addReceipt(at place, r *receipt.Result) {
 		f.outputs[r.Model] = r.Outputs
 		f.report.version(r.Model)
 	}
-	f.byID.Add(make(record, 0, 160).name(r.ID).flag(false).name(r.Tenant).number(len(f.paths) - 1).number(at.line).
+	f.byID.Add(make(record, 0, 160).name(r.ID).number(verifiedReceipt).name(r.Tenant).number(len(f.paths) - 1).number(at.line).
 		digest(r.Model).digest(r.InputCommitment).flag(len(r.Saturated) > 0).values(r.Outputs))
 }
 
@@ -109,6 +124,7 @@ func (f *folder) takeReceipt(id string, r record) *proved {
 func (f *folder) meetEachID(ctx context.Context) error {
 	var id string
 	var receipts []*proved // one for each tenant that has the ID
+	var isReported bool    // says that a receipt with the ID has been rejected
 	for sorted, err := range f.byID.Sorted() {
 		if err != nil {
 			return err
@@ -119,12 +135,15 @@ func (f *folder) meetEachID(ctx context.Context) error {
 		r := record(sorted)
 		if next := r.takeName(); next != id {
 			f.countUnlisted(receipts)
-			id, receipts = next, nil
+			id, receipts, isReported = next, nil, false
 		}
-		if isRow := r.takeFlag(); isRow {
-			f.checkRow(f.takeRow(id, r), receipts)
-		} else {
+		switch r.takeNumber() {
+		case rejectedReceipt:
+			isReported = true
+		case verifiedReceipt:
 			receipts = f.count(f.takeReceipt(id, r), receipts)
+		case rowOfScores:
+			f.checkRow(f.takeRow(id, r), receipts, isReported)
 		}
 	}
 	f.countUnlisted(receipts)

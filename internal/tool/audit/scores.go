@@ -110,7 +110,7 @@ func (f *folder) addRow(row scorefile.Row, tenant string) error {
 		return fmt.Errorf("no receipt can have the ID %.80q and the tenant %.80q", row.ID, tenant)
 	}
 	model := *cmp.Or(row.Model, new(receipt.Digest))
-	r := make(record, 0, 128).name(row.ID).flag(true).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(row.Unmarked).digest(model)
+	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(row.Unmarked).digest(model)
 	if like := f.outputs[model]; like != nil && row.HasScore() { // otherwise no receipt is of that model
 		outputs, err := row.Scores(like)
 		if err != nil {
@@ -136,10 +136,10 @@ func (f *folder) takeRow(id string, r record) scoreRow {
 	return row
 }
 
-// checkRow is given the receipts that have the row's ID.
-func (f *folder) checkRow(row scoreRow, receipts []*proved) {
+// checkRow is given the receipts that have the row's ID, and whether some other has been reported as a problem.
+func (f *folder) checkRow(row scoreRow, receipts []*proved, isReported bool) {
 	p := row.receiptAmong(receipts)
-	if err := row.check(p); err != nil {
+	if err := row.check(p); err != nil && !isReported {
 		f.report.problem("%v: %s %v", place{row.file.path, row.line}, row.ID, err)
 	}
 	if p == nil || slices.Contains(p.scoredIn, row.file) {
