@@ -55,8 +55,8 @@ func (p Port) appendNumbers(numbers []float64, t *Tensor) ([]float64, error) {
 	return numbers, nil
 }
 
-// readings returns an input's readings, or the one that its datatype implies.
-func (p Port) readings() []Reading {
+// AllReadings returns an input's readings, or the one that its datatype implies.
+func (p Port) AllReadings() []Reading {
 	switch {
 	case len(p.Readings) > 0:
 		return p.Readings
@@ -71,7 +71,7 @@ func (p Port) tensor(codes []byte) Tensor {
 	t := Tensor{Name: p.Name, Shape: slices.Clone(p.Shape), Datatype: p.Datatype, Data: make([]float64, len(codes))}
 	if p.Codes == 0 && !p.Joined {
 		for i, code := range codes {
-			t.Data[i] = p.value(i, code)
+			t.Data[i] = p.Value(i, code)
 		}
 		return t
 	}
@@ -101,7 +101,8 @@ func (p Port) tensor(codes []byte) Tensor {
 	return t
 }
 
-func (p Port) value(channel int, code byte) float64 {
+// Value returns what a code stands for, in an output that has no stages.
+func (p Port) Value(channel int, code byte) float64 {
 	switch {
 	case p.Datatype != "FP32":
 		return float64(code) - p.offset()
@@ -150,7 +151,7 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 			continue
 		}
 		in.dropSigns()
-		for _, reading := range p.readings() {
+		for _, reading := range p.AllReadings() {
 			claim.Codes, err = reading.appendCodes(claim.Codes, &in, &claim.Saturated)
 			if err != nil {
 				return Claim{}, err

@@ -57,9 +57,14 @@ func (f modelFile) read() ([]byte, error) {
 	if f.Slices < 1 {
 		return nil, usageError(errors.New("--slices must be at least 1"))
 	}
-	file, err := onnx.Load(f.File)
+	return loadONNX(f.File)
+}
+
+// loadONNX is onnx.Load, with errors that name the file.
+func loadONNX(path string) ([]byte, error) {
+	file, err := onnx.Load(path)
 	if _, named := errors.AsType[*fs.PathError](err); err != nil && !named {
-		return nil, fmt.Errorf("%s: %w", f.File, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return file, err
 }

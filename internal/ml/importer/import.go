@@ -6,7 +6,7 @@
 // the same table. An operator sees ONNX's own shapes, and codes.go takes it to the model's tensors and back.
 // In a file in floats, a proved float is one more kind of leaf (floats.go).
 //
-// Of the project, the package imports onnx, trees (which takes any graph that has trees), model with its float and portable, tensor and receipt.
+// Of the project, the package imports onnx, exact, trees (which takes any graph that has trees), model with its float and portable, tensor and receipt.
 package importer
 
 import (
@@ -48,11 +48,15 @@ func importFile(file []byte, room int, earlier bool) (*model.Model, error) {
 		return nil, err
 	}
 	g.Earlier = earlier
-	m, err := importGraph(g, len(file), room)
+	return importRead(g, len(file), room)
+}
+
+func importRead(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
+	m, err := importGraph(g, fileBytes, room)
 	if err != nil && !errors.Is(err, ErrUnfit) {
 		return nil, err
 	}
-	if err := describe(m, g); err != nil {
+	if err := cmp.Or(describe(m, g), checkExact(m, g, fileBytes)); err != nil {
 		return nil, err
 	}
 	return m, cmp.Or(err, checkSecrecy(g, m.Inputs))

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact/exacttest"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -41,6 +42,7 @@ func TestPreparedModels(t *testing.T) {
 	if err != nil || len(sources) == 0 || len(paths) < 2*len(sources) {
 		t.Fatalf("%d float models gave %d files: %v\n%s", len(sources), len(paths), err, out)
 	}
+	exactForms := exacttest.New(t)
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
 		t.Run(name, func(t *testing.T) {
@@ -56,12 +58,14 @@ func TestPreparedModels(t *testing.T) {
 				t.Fatal(err)
 			}
 			importer.CheckPromises(t, m)
-			checkAnswers(t, m, read(t, filepath.Join(dir, name+".json")), provedPrepared.MatchString(name))
+			requests := checkAnswers(t, m, read(t, filepath.Join(dir, name+".json")), provedPrepared.MatchString(name))
+			exactForms.AddSource(t, read(t, path), m, requests)
 		})
 	}
 }
 
-func checkAnswers(t *testing.T, m *model.Model, file []byte, proves bool) {
+// checkAnswers returns the requests that it has checked.
+func checkAnswers(t *testing.T, m *model.Model, file []byte, proves bool) (requests []*receipt.Request) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -93,14 +97,14 @@ func checkAnswers(t *testing.T, m *model.Model, file []byte, proves bool) {
 		check(err)
 		claim, err := card.Quantize(request)
 		check(err)
-		claims, codes = append(claims, claim), append(codes, claim.Codes)
+		requests, claims, codes = append(requests, request), append(claims, claim), append(codes, claim.Codes)
 		batch.Entries = append(batch.Entries, receipt.Entry{Tenant: "acme", ID: "claim"})
 	}
 	for k, output := range m.Run(codes) {
 		expect(k, card.Dequantize(output))
 	}
 	if !proves {
-		return
+		return requests
 	}
 	manifest, err := proof.Compile(t.Context(), m, []int{2}, nil)
 	check(err)
@@ -112,4 +116,5 @@ func checkAnswers(t *testing.T, m *model.Model, file []byte, proves bool) {
 	result, err := receipt.Verify(batch.Tree(card).Receipt(0).Bytes(), receipt.Expect{Model: card.Commitment()})
 	check(err)
 	expect(0, result.Outputs)
+	return requests
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact/exacttest"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -63,6 +64,7 @@ func TestAgainstONNXRuntime(t *testing.T) {
 	if len(paths) < 250 {
 		t.Fatalf("only %d models were written", len(paths))
 	}
+	exactForms := exacttest.New(t)
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
 		t.Run(name, func(t *testing.T) {
@@ -96,6 +98,7 @@ func TestAgainstONNXRuntime(t *testing.T) {
 			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
 				t.Fatal(err)
 			}
+			exactForms.AddSource(t, read(t, path), m, requests(m, answers.Inputs))
 			got := run(t, m, answers.Inputs)
 			if share, worst := compare(t, got, answers.Reference); share > 0 {
 				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
@@ -166,6 +169,13 @@ func request(card *receipt.Card, inputs [][][]float32, k int) *receipt.Request {
 		r.Inputs = append(r.Inputs, tensor)
 	}
 	return r
+}
+
+func requests(m *model.Model, inputs [][][]float32) (all []*receipt.Request) {
+	for k := range inputs[0] {
+		all = append(all, request(&receipt.Card{Inputs: m.Inputs}, inputs, k))
+	}
+	return all
 }
 
 // prove checks that the first few requests' receipts verify, with the wanted outputs.

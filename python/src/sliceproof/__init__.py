@@ -5,7 +5,7 @@ the wheel installs. This package turns arrays into its files, and its files into
 """
 
 from ._client import Client, Job
-from ._models import Outputs, Proofs, commit, inspect, prove, publish, run
+from ._models import Outputs, Proofs, commit, exact, inspect, prove, publish, run
 from ._preparing import prepare
 from ._program import Error, Refused, Unreachable
 from ._scores import Incomplete, Scores
@@ -23,6 +23,7 @@ __all__ = [
     "Scores",
     "Unreachable",
     "commit",
+    "exact",
     "extract",
     "inspect",
     "prepare",

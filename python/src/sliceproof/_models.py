@@ -69,6 +69,14 @@ def inspect(model: File, *, slices: int = 64, columns: Sequence[str] | None = No
     return _answer(["model", "inspect", f"--slices={slices}", *_naming(columns)], model)
 
 
+def exact(model: File, out: File) -> None:
+    """Writes a model's exact form: an ONNX file that any runtime computes as ``run`` and the receipts do, in every bit.
+
+    The model is any file that sliceproof takes, such as trees or a quantized network. Both files have the same commitment.
+    """
+    _answer(["model", "exact", f"--out={os.fspath(out)}"], model)
+
+
 # progress draws a bar on standard error. It changes no result, and has no measured gain. It is off because a library
 # should be silent. Turn it on for a long call that someone watches. It has no journal entry.
 def commit(model: File, *, slices: int = 64, columns: Sequence[str] | None = None, progress: bool = False) -> str:

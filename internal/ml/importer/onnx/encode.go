@@ -19,14 +19,7 @@ func (g *Graph) Encode() []byte {
 		IrVersion:    proto.Int64(irVersion),
 		ProducerName: new("sliceproof"),
 		OpsetImport:  []*pb.OperatorSetIdProto{{Version: new(int64(g.Opset))}},
-		Graph: &pb.GraphProto{
-			Name:        new("main"),
-			Node:        mapped(g.Nodes, (*Node).encode),
-			Initializer: mapped(g.Initializers, (*Tensor).encode),
-			Input:       mapped(g.Inputs, Value.encode),
-			Output:      mapped(g.Outputs, Value.encode),
-			ValueInfo:   mapped(g.Declared, Value.encode),
-		},
+		Graph:        g.encode(),
 	}
 	for _, domain := range []string{ML, Microsoft} {
 		if slices.ContainsFunc(g.Nodes, func(n *Node) bool { return n.Domain == domain }) {
@@ -52,6 +45,17 @@ func (g *Graph) Encode() []byte {
 		panic("onnx: " + err.Error()) // no field is required, and no string is checked
 	}
 	return file
+}
+
+func (g *Graph) encode() *pb.GraphProto {
+	return &pb.GraphProto{
+		Name:        new("main"),
+		Node:        mapped(g.Nodes, (*Node).encode),
+		Initializer: mapped(g.Initializers, (*Tensor).encode),
+		Input:       mapped(g.Inputs, Value.encode),
+		Output:      mapped(g.Outputs, Value.encode),
+		ValueInfo:   mapped(g.Declared, Value.encode),
+	}
 }
 
 func (v Value) encode() *pb.ValueInfoProto {
@@ -111,6 +115,8 @@ func encodeAttribute(name string, value any) *pb.AttributeProto {
 		a.Type, a.S = pb.AttributeProto_STRING.Enum(), bytesOf(v)
 	case *Tensor:
 		a.Type, a.T = pb.AttributeProto_TENSOR.Enum(), v.encode()
+	case *Graph:
+		a.Type, a.G = pb.AttributeProto_GRAPH.Enum(), v.encode()
 	case []float32:
 		a.Type, a.Floats = pb.AttributeProto_FLOATS.Enum(), v
 	case []int64:

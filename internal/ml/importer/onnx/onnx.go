@@ -15,6 +15,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx/pb"
 )
 
 // The domains of operators, besides the default one, whose name here is always "".
@@ -48,6 +50,9 @@ type Graph struct {
 	Columns         map[string][]string // for some inputs, a name for each of their values
 	// Watched maps some values to the integers at which they mark a result. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
+
+	around        *pb.ModelProto       // the exact form of which the graph is the source, or nil
+	sourceOutputs []*pb.ValueInfoProto // the graph's Outputs as the source declares them, if there is an exact form
 }
 
 // A Value is a name with a type and a shape.
@@ -70,7 +75,7 @@ type Node struct {
 	Version int
 
 	// Attributes is for those who write graphs, and readers use Attribute. Each is a float32, int64, string or
-	// *Tensor, or a slice of one of the first three. Encode takes int and []int too.
+	// *Tensor, or a slice of one of the first three. Encode takes int, []int and *Graph too.
 	Attributes map[string]any
 
 	// Err says why no importer can take the node: its operator is unknown, or it doesn't fit the operator's

@@ -35,7 +35,7 @@ const maxNodes = 1 << 16
 
 // Read returns the graph of a model that is in one file, as Load makes any. It does not keep the file.
 func Read(file []byte) (*Graph, error) {
-	m, err := parse(file)
+	m, around, err := parseSource(file)
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +45,9 @@ func Read(file []byte) (*Graph, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if around != nil {
+		r.graph.around, r.graph.sourceOutputs = around, m.Graph.Output
 	}
 	return &r.graph, nil
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact/exacttest"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -45,13 +46,14 @@ func python(t *testing.T, args ...string) {
 // An imported file is a model, or the reason that there is none.
 type imported struct {
 	name  string
+	file  []byte
 	model *model.Model
 	card  *receipt.Card
 	err   error
 }
 
 // eachFile gives check each file of a folder, with ONNX Runtime's answers if both Import and that take it.
-// It is not asked about the others, since it never returns from a tree with a cycle.
+// ONNX Runtime must also compute each such file's exact form as the model does. It is not asked about the others, since it never returns from a tree with a cycle.
 func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, f imported, answers []answer)) {
 	paths, _ := filepath.Glob(filepath.Join(folder, "*.onnx"))
 	if len(paths) == 0 {
@@ -63,7 +65,7 @@ func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, f 
 	for _, path := range paths {
 		file, err := os.ReadFile(path)
 		must(t, err)
-		f := imported{name: strings.TrimSuffix(filepath.Base(path), ".onnx")}
+		f := imported{name: strings.TrimSuffix(filepath.Base(path), ".onnx"), file: file}
 		f.model, f.card, f.err = load(t, file)
 		if f.err == nil {
 			args = append(args, path)
@@ -71,11 +73,19 @@ func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, f 
 		all = append(all, f)
 	}
 	python(t, args...)
+	exactForms := exacttest.New(t)
 	for _, f := range all {
 		t.Run(f.name, func(t *testing.T) {
 			var answers []answer
 			if text, err := os.ReadFile(filepath.Join(dir, f.name+".json")); err == nil {
 				must(t, json.Unmarshal(text, &answers))
+			}
+			var requests []*receipt.Request
+			for _, a := range answers {
+				requests = append(requests, &receipt.Request{Inputs: a.Inputs})
+			}
+			if requests != nil && f.name != "pipeline_components" { // which is unfit, and so has no exact form
+				exactForms.AddSource(t, f.file, f.model, requests)
 			}
 			check(t, f, answers)
 		})

@@ -1,0 +1,97 @@
+"""Reads exacttest's cases from standard input, runs each file in every setting, and fails if any bit of an output differs."""
+
+import json
+import math
+import multiprocessing
+import os
+import sys
+from typing import Any
+
+import numpy as np
+import onnx
+import onnxruntime as ort
+from onnx import helper
+
+Case = dict[str, Any]
+ALL, NONE = ort.GraphOptimizationLevel.ORT_ENABLE_ALL, ort.GraphOptimizationLevel.ORT_DISABLE_ALL
+SETTINGS = {"optimized, on one thread": (ALL, 1), "unoptimized, on three threads": (NONE, 3)}
+ALONE = 24  # so many requests are also run one at a time
+
+
+def values(tensors: list[dict[str, Any]]) -> np.ndarray:
+    """Returns a row for each request."""
+    if tensors[0]["Text"]:
+        return np.array([t["Text"] for t in tensors], object)
+    return np.array([t["Bits"] for t in tensors], np.uint64).view(np.float64)
+
+
+def sizes(v: onnx.ValueInfoProto) -> list[int | None]:
+    return [d.dim_value or None for d in v.type.tensor_type.shape.dim]
+
+
+def batch_axis(v: onnx.ValueInfoProto, width: int) -> int | None:
+    dims = sizes(v)
+    if None in dims:
+        return dims.index(None)
+    return None if math.prod(dims) == width else dims.index(math.prod(dims) // width)
+
+
+def feed(v: onnx.ValueInfoProto, rows: np.ndarray) -> np.ndarray:
+    dims, axis = sizes(v), batch_axis(v, rows.shape[1])
+    x = rows.astype(helper.tensor_dtype_to_np_dtype(v.type.tensor_type.elem_type))
+    return x.reshape(dims) if axis is None else np.moveaxis(x.reshape(len(x), *dims[:axis], *dims[axis + 1 :]), 0, axis).copy()
+
+
+def rows_of(graph: onnx.GraphProto, v: onnx.ValueInfoProto, y: Any, width: int) -> np.ndarray:
+    if isinstance(y, list):  # a ZipMap's, whose keys ONNX Runtime sorts
+        (labels,) = (helper.get_attribute_value(n.attribute[0]) for n in graph.node if v.name in n.output)
+        y = np.array([[row[k.decode() if isinstance(k, bytes) else k] for k in labels] for row in y])
+    elif axis := batch_axis(v, width):
+        y = np.moveaxis(y, axis, 0)
+    return y.reshape(-1, width)
+
+
+def differ(got: np.ndarray, want: np.ndarray) -> np.ndarray:
+    if want.dtype == object:
+        return got != want
+    got = got.astype(np.float64)
+    return (got.view(np.uint64) != want.view(np.uint64)) & ~(np.isnan(got) & np.isnan(want))
+
+
+def fault(case: Case) -> str:
+    model = onnx.load(case["Path"])
+    onnx.checker.check_model(model, full_check=True)
+    graph, count = model.graph, len(case["Inputs"])
+    inputs, outputs = ([values(list(port)) for port in zip(*case[side], strict=True)] for side in ("Inputs", "Outputs"))
+    fixed = [math.prod(sizes(v)) // x.shape[1] for v, x in zip(graph.input, inputs, strict=True) if None not in sizes(v)]
+    if fixed:
+        batches = list(np.resize(np.arange(count), (-(-count // fixed[0]), fixed[0])))
+    else:
+        batches = [np.arange(count), *np.arange(min(count, ALONE))[:, None]]
+    for setting, (level, threads) in SETTINGS.items():
+        options = ort.SessionOptions()
+        options.graph_optimization_level, options.intra_op_num_threads = level, threads
+        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+        session = ort.InferenceSession(case["Path"], options, providers=["CPUExecutionProvider"], enable_fallback=False)
+        for batch in batches:
+            results = session.run(None, {v.name: feed(v, x[batch]) for v, x in zip(graph.input, inputs, strict=True)})
+            for v, y, want in zip(graph.output, results, outputs, strict=True):
+                got = rows_of(graph, v, y, want.shape[1])
+                for row, column in np.argwhere(differ(got, want[batch])):
+                    request = batch[row]
+                    return f"{setting}, {v.name}[{column}] of {[x[request] for x in inputs]} is {got[row, column]!r}, not {want[request, column]!r}"
+    return ""
+
+
+def judge(case: Case) -> str:
+    try:
+        return fault(case)
+    except Exception as error:  # noqa: BLE001 ONNX Runtime's errors have no other class in common.
+        return repr(error)
+
+
+cases = [case for case in json.load(sys.stdin) if case["Inputs"]]
+with multiprocessing.get_context("fork").Pool(min(4, os.cpu_count() or 1)) as pool:
+    faults = [f"{case['Name']}: {text[:800]}" for case, text in zip(cases, pool.map(judge, cases, 1), strict=True) if text]
+print(*faults, f"{len(faults)} of {len(cases)} files differ, on {sum(len(case['Inputs']) for case in cases)} requests", sep="\n")
+sys.exit(bool(faults) or not cases)
