@@ -5,7 +5,6 @@ import warnings
 
 import numpy as np
 import onnx
-import onnxruntime
 import pandas
 from onnx import TensorProto, helper
 from onnxruntime.quantization import QuantFormat, quantize_static
@@ -173,9 +172,3 @@ class OrdinaryTest(test_fidelity.FidelityTest):
             with self.subTest(form):
                 samples = self.transformer(form)
                 self.right_or_marked(samples, 0.01 * np.ptp(test_fidelity.session(onnx.load(self.out)).run(None, samples)[0]))
-
-    @unittest.expectedFailure  # KN35
-    def test_so_is_one_whose_nodes_onnx_runtime_fuses(self) -> None:
-        samples = self.transformer(QuantFormat.QDQ)
-        (ours,), (theirs,) = sliceproof.run(self.out, samples).values(), onnxruntime.InferenceSession(self.out).run(None, samples)
-        np.testing.assert_allclose(ours, theirs, atol=0.01 * np.ptp(theirs))

@@ -134,20 +134,25 @@ class Preparation:
         return {value.name: compare(x, y.reshape(x.shape), labels) for value, x, y in zip(self.outputs, expected, outputs, strict=True)}
 
     def proved(self, path: Path, rows: Array) -> Proved:
-        with tempfile.TemporaryDirectory() as folder:
-            requests = Path(folder, "requests.jsonl")
-            with requests.open("w") as file:
-                for row in rows:
-                    request = {"id": f"sample-{row}", "inputs": _tensors.to_tensors(self.feeds(row))}
-                    print(json.dumps(request), file=file)
-            answer = _program.run(["model", "run", str(path), "--requests", str(requests)], {})
-        if "error" in answer:
-            reason = answer["error"].removeprefix(f"{path}: ").removeprefix(f"{folder}{os.sep}")
-            raise Rejected(f"sliceproof refuses the prepared file: {reason}")
-        results = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
-        outputs = [np.stack([result[value.name] for result in results]) for value in self.outputs]
-        marked = [any(not value.get("unknown") for value in result.get("saturated", [])) for result in answer["results"]]
-        return Proved(outputs, np.array(marked), answer["row_core_seconds"])
+        return run_file(path, {f"sample-{row}": self.feeds(row) for row in rows}, [value.name for value in self.outputs])
+
+
+def run_file(path: Path, requests: Mapping[str, dict[str, Array]], names: Sequence[str]) -> Proved:
+    """Returns the outputs of some names, for requests that are given by their IDs."""
+    with tempfile.TemporaryDirectory() as folder:
+        lines = Path(folder, "requests.jsonl")
+        with lines.open("w") as file:
+            for name, feeds in requests.items():
+                request = {"id": name, "inputs": _tensors.to_tensors(feeds)}
+                print(json.dumps(request), file=file)
+        answer = _program.run(["model", "run", str(path), "--requests", str(lines)], {})
+    if "error" in answer:
+        reason = answer["error"].removeprefix(f"{path}: ").removeprefix(f"{folder}{os.sep}")
+        raise Rejected(f"sliceproof refuses the prepared file: {reason}")
+    results = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
+    outputs = [np.stack([result[name] for result in results]) for name in names]
+    marked = [any(not value.get("unknown") for value in result.get("saturated", [])) for result in answer["results"]]
+    return Proved(outputs, np.array(marked), answer["row_core_seconds"])
 
 
 class Rejected(Unsupported):
