@@ -12,7 +12,7 @@
 // A stored exact form is checked by writing it again (onnx/exact.go). So what this package writes for a model must never
 // change within one version of the format, which TestStoredExactFormsStillOpen enforces.
 //
-// Of the project, the package imports onnx, model, tensor and receipt.
+// Of the project, the package imports onnx, model, tensor, parallel and receipt.
 package exact
 
 import (

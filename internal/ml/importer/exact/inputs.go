@@ -88,7 +88,7 @@ func (w *writer) countRows(x vector) value {
 func (w *writer) numbers(p receipt.Port, input onnx.Value) vector {
 	x := input.Name
 	if axis := batchAxis(p, input); axis > 0 {
-		x = w.transpose(x, append([]int{axis}, slices.Delete(tensor.Count(0, len(p.Shape)), axis, axis+1)...))
+		x = w.moveFirst(x, axis, len(p.Shape))
 	}
 	x = w.reshape(x, p.Width())
 	if input.Type == onnx.String {

@@ -14,20 +14,24 @@ import (
 // A program writes the proved part of a model.
 type program struct {
 	*writer
-	model   *model.Model
-	values  map[model.TensorID]value // a constant's may be of any integer type
-	weights *weights
+	model  *model.Model
+	values map[model.TensorID]value // a constant's may be of any integer type
+	stored map[model.TensorID]storedWeights
 }
 
-func newProgram(w *writer, m *model.Model, stored []*onnx.Tensor) *program {
-	return &program{w, m, map[model.TensorID]value{}, newWeights(m, stored)}
+func newProgram(w *writer, m *model.Model, source []*onnx.Tensor) *program {
+	return &program{w, m, map[model.TensorID]value{}, findWeights(m, source)}
 }
 
 // run returns the output's codes, given the input's.
 func (p *program) run(codes value) value {
 	p.values[p.model.Input] = codes
 	for _, op := range p.model.Ops {
-		p.values[op.Out] = p.op(op.Func, p.shape(op.Out))
+		y := p.op(op.Func, p.shape(op.Out))
+		if _, known := p.layouts[y]; !known {
+			p.layouts[y] = layout{y, p.shape(op.Out)}
+		}
+		p.values[op.Out] = y
 	}
 	return p.values[p.model.Output]
 }
@@ -38,7 +42,7 @@ func (p *program) isConstant(t model.TensorID) bool { return p.model.Tensors[t].
 
 func (p *program) value(t model.TensorID) value {
 	if p.values[t] == "" {
-		p.values[t] = p.weights.write(p.writer, p.model.Tensors[t].Constant)
+		p.values[t] = p.weights(t)
 	}
 	return p.values[t]
 }
@@ -85,8 +89,9 @@ func (w *writer) inLists(lists [][]int32, rows value, shape tensor.Shape) value 
 
 // requantize is tensor.Rescale. It is the only arithmetic in float32: one product, which IEEE 754 defines.
 func (p *program) requantize(f *model.Requantize, shape tensor.Shape) value {
-	multipliers := onnx.NewTensor(onnx.Float, []int{len(f.Multipliers)}, func(c int) float64 { return float64(f.Multipliers[c]) })
-	scaled := p.do("Mul", p.cast(p.value(f.In), onnx.Float), p.byChannel(p.constant(multipliers), shape))
+	dims := append([]int{len(f.Multipliers)}, slices.Repeat([]int{1}, len(shape)-1)...)
+	multipliers := onnx.NewTensor(onnx.Float, dims, func(c int) float64 { return float64(f.Multipliers[c]) })
+	scaled := p.do("Mul", p.cast(p.value(f.In), onnx.Float), p.constant(multipliers))
 	clamped := p.do("Clip", scaled, p.number(onnx.Float, float64(f.Lo)), p.number(onnx.Float, float64(f.Hi)))
 	codes := p.cast(p.do("Round", clamped), onnx.Int64)
 	if f.After == nil {

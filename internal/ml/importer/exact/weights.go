@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
@@ -27,18 +28,27 @@ func (o origin) channels() int { return o.Dims[o.axis] }
 // read fills row with one channel's integers.
 func (o origin) read(row []int32, channel int) {
 	inner := onnx.Count(o.Dims[o.axis+1:])
-	for outer := range len(row) / inner {
+	for at, first := 0, channel*inner; at < len(row); at, first = at+inner, first+o.channels()*inner {
 		for i := range inner {
-			row[outer*inner+i] = int32(o.Int((outer*o.channels()+channel)*inner + i))
+			switch o.Type {
+			case onnx.Int8:
+				row[at+i] = int32(int8(o.Data[first+i]))
+			case onnx.Uint8:
+				row[at+i] = int32(o.Data[first+i])
+			default:
+				row[at+i] = int32(int16(binary.LittleEndian.Uint16(o.Data[2*(first+i):])))
+			}
 		}
 	}
 }
 
-// A fingerprint is the same for two matrices if each row of one is that of the other, plus some number.
-type fingerprint [sha256.Size]byte
+// A fingerprint describes a matrix of integers.
+type fingerprint struct {
+	digest [sha256.Size]byte // the same for two matrices if each row of one is that of the other, plus some number
+	firsts []int32           // the first element of each row
+}
 
-// fingerprintOf also returns the first element of each row.
-func fingerprintOf(size, rows int, read func(row []int32, index int)) (_ fingerprint, firsts []int32) {
+func fingerprintOf(size, rows int, read func(row []int32, index int)) (f fingerprint) {
 	hash, row := sha256.New(), make([]int32, size/rows)
 	bytes := binary.AppendUvarint(nil, uint64(rows))
 	for index := range rows {
@@ -47,56 +57,72 @@ func fingerprintOf(size, rows int, read func(row []int32, index int)) (_ fingerp
 			bytes = binary.LittleEndian.AppendUint32(bytes, uint32(v-row[0]))
 		}
 		hash.Write(bytes)
-		bytes, firsts = bytes[:0], append(firsts, row[0])
+		bytes, f.firsts = bytes[:0], append(f.firsts, row[0])
 	}
-	return fingerprint(hash.Sum(nil)), firsts
+	hash.Sum(f.digest[:0])
+	return f
 }
 
-type weights struct {
-	origins map[fingerprint]origin
-	firsts  map[fingerprint][]int32 // the first element of each of an origin's channels
-	listed  map[*onnx.Tensor]bool   // among the graph's constants
+// storedWeights say how one of the model's constants is made of one of the source's.
+type storedWeights struct {
+	origin
+	zeros []int32 // what is taken off each channel
 }
 
-func newWeights(m *model.Model, stored []*onnx.Tensor) *weights {
+// findWeights returns those of a model's constants that the source has too.
+func findWeights(m *model.Model, source []*onnx.Tensor) map[model.TensorID]storedWeights {
 	type size struct{ elements, channels int }
+	var constants []model.TensorID
 	wanted := map[size]bool{}
-	for _, t := range m.Tensors {
+	for id, t := range m.Tensors {
 		if t.Constant != nil && t.Shape.Len() > fewWeights {
-			wanted[size{t.Shape.Len(), t.Shape[0]}] = true
+			constants, wanted[size{t.Shape.Len(), t.Shape[0]}] = append(constants, model.TensorID(id)), true
 		}
 	}
-	s := &weights{map[fingerprint]origin{}, map[fingerprint][]int32{}, map[*onnx.Tensor]bool{}}
-	for _, t := range stored {
+	var origins []origin
+	for _, t := range source {
 		for axis, channels := range t.Dims {
 			if slices.Contains([]onnx.Type{onnx.Int8, onnx.Uint8, onnx.Int16}, t.Type) && wanted[size{t.Len(), channels}] {
-				key, firsts := fingerprintOf(t.Len(), channels, origin{t, axis}.read)
-				s.origins[key], s.firsts[key] = origin{t, axis}, firsts
+				origins = append(origins, origin{t, axis})
 			}
 		}
 	}
-	return s
+	theirs, ours := make([]fingerprint, len(origins)), make([]fingerprint, len(constants))
+	parallel.For(len(origins), func(i int) { theirs[i] = fingerprintOf(origins[i].Len(), origins[i].channels(), origins[i].read) })
+	parallel.For(len(constants), func(i int) {
+		a := m.Tensors[constants[i]].Constant
+		ours[i] = fingerprintOf(a.Len(), a.Shape[0], func(row []int32, c int) { a.Read(row, c*len(row)) })
+	})
+
+	places := map[[sha256.Size]byte]int{}
+	for at, f := range theirs {
+		places[f.digest] = at
+	}
+	found := map[model.TensorID]storedWeights{}
+	for i, f := range ours {
+		if at, ok := places[f.digest]; ok {
+			zeros := each(tensor.Count(0, len(f.firsts)), func(c int) int32 { return theirs[at].firsts[c] - f.firsts[c] })
+			found[constants[i]] = storedWeights{origins[at], zeros}
+		}
+	}
+	return found
 }
 
-// write returns a constant of the model, in some integer type.
-func (s *weights) write(w *writer, a *tensor.Array) value {
-	key, zeros := fingerprintOf(a.Len(), a.Shape[0], func(row []int32, c int) { a.Read(row, c*len(row)) })
-	o, isStored := s.origins[key]
+// weights returns a constant of the model, in some integer type.
+func (p *program) weights(t model.TensorID) value {
+	shape := p.shape(t)
+	s, isStored := p.stored[t]
 	if !isStored {
-		values := make([]int32, a.Len())
-		a.Read(values, 0)
-		return w.narrow(values, slices.Concat([]int{1}, a.Shape)...)
+		values := make([]int32, shape.Len())
+		p.model.Tensors[t].Constant.Read(values, 0)
+		return p.narrow(values, slices.Concat([]int{1}, shape)...)
 	}
-	if !s.listed[o.Tensor] {
-		s.listed[o.Tensor], w.constants = true, append(w.constants, o.Tensor)
+	if !slices.Contains(p.constants, s.Tensor) {
+		p.constants = append(p.constants, s.Tensor)
 	}
-	others := slices.Delete(tensor.Count(0, len(o.Dims)), o.axis, o.axis+1)
-	y := w.reshape(w.transpose(o.Name, append([]int{o.axis}, others...)), a.Shape...)
-	for c, first := range s.firsts[key] {
-		zeros[c] = first - zeros[c]
-	}
-	if tensor.RangeOf(zeros) == (tensor.Range{}) {
+	y := p.reshape(p.moveFirst(s.Name, s.axis, len(s.Dims)), shape...)
+	if tensor.RangeOf(s.zeros) == (tensor.Range{}) {
 		return y
 	}
-	return w.do("Sub", w.cast(y, onnx.Int32), w.byChannel(w.cast(w.narrow(zeros, len(zeros)), onnx.Int32), a.Shape))
+	return p.do("Sub", p.cast(y, onnx.Int32), p.byChannel(p.cast(p.narrow(s.zeros, len(s.zeros)), onnx.Int32), shape))
 }

@@ -17,7 +17,7 @@ import (
 const (
 	opset = 18
 	// maxNodes keeps a file within the parts that package onnx reads.
-	maxNodes = 1 << 18
+	maxNodes = 1 << 19
 )
 
 // A value is the name of a tensor in the graph.
@@ -30,8 +30,15 @@ type writer struct {
 	nodes     []*onnx.Node
 	constants []*onnx.Tensor
 	made      map[[sha256.Size]byte]value // so that nothing is written twice
+	layouts   map[value]layout            // of the values whose shapes are known
 	room      int                         // the bytes that further constants may take
 	requests  value                       // a list of one integer: how many requests there are
+}
+
+// A layout says that a value has the elements of another, or of itself, and some shape for each request.
+type layout struct {
+	of   value
+	dims []int
 }
 
 func newWriter(source *onnx.Graph, room int) *writer {
@@ -47,7 +54,7 @@ func newWriter(source *onnx.Graph, room int) *writer {
 	for i := 0; taken[folder]; i++ {
 		folder = "exact" + strconv.Itoa(i)
 	}
-	return &writer{prefix: folder + "/", made: map[[sha256.Size]byte]value{}, room: room}
+	return &writer{prefix: folder + "/", made: map[[sha256.Size]byte]value{}, layouts: map[value]layout{}, room: room}
 }
 
 // name returns the name of the value that some bytes describe, and whether that value has yet to be written.
@@ -133,9 +140,17 @@ func (w *writer) cast(x value, to onnx.Type) value {
 	return w.doWith("Cast", attributes{"to": int(to)}, x)
 }
 
-// reshape gives each request's part of x a shape.
+// reshape gives each request's part of x a shape. It writes no node that changes nothing, since those would be a third of a graph.
 func (w *writer) reshape(x value, dims ...int) value {
-	return w.do("Reshape", x, w.list(slices.Concat([]int{-1}, dims)...))
+	if known, ok := w.layouts[x]; ok {
+		x = known.of
+	}
+	if known, ok := w.layouts[x]; ok && slices.Equal(known.dims, dims) {
+		return x
+	}
+	y := w.do("Reshape", x, w.list(slices.Concat([]int{-1}, dims)...))
+	w.layouts[y] = layout{x, dims}
+	return y
 }
 
 // transpose reorders all of x's axes, the first included.
@@ -144,6 +159,11 @@ func (w *writer) transpose(x value, order []int) value {
 		return x
 	}
 	return w.doWith("Transpose", attributes{"perm": order}, x)
+}
+
+// moveFirst makes one of so many axes the first.
+func (w *writer) moveFirst(x value, axis, rank int) value {
+	return w.transpose(x, append([]int{axis}, slices.Delete(tensor.Count(0, rank), axis, axis+1)...))
 }
 
 // expand broadcasts x to a shape for each request.

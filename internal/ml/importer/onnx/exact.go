@@ -13,6 +13,7 @@ package onnx
 // the file unless that is the graph which the file has.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -121,7 +122,8 @@ func WriteExact(file []byte, exact *Graph) ([]byte, error) {
 	if proto.Size(m) > maxFile {
 		return nil, errTooLarge
 	}
-	return proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	file, err = proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	return file, cmp.Or(err, new(scanner).message(file, m.ProtoReflect().Descriptor(), 0)) // Read must take it.
 }
 
 // exactForm returns the parts of an exact form that a runtime reads.
