@@ -6,6 +6,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 )
 
 func init() {
@@ -17,6 +18,13 @@ func init() {
 type exactCmd struct {
 	File string `arg:"" help:"An ONNX model: trees, or a prepared or quantized network."`
 	Out  string `required:"" placeholder:"FILE" help:"The ONNX file to write. It has the same commitment."`
+}
+
+// noteExactForm tells a publisher which file to approve, if runtimes have several answers for the one that is published.
+func noteExactForm(con *console, path string, file []byte) {
+	if onnx.NeedsExactForm(file) {
+		con.note("ONNX Runtime's results for %s depend on its settings; model exact writes a file whose results are the receipts'", path)
+	}
 }
 
 func (c *exactCmd) Run(_ context.Context, con *console) error {

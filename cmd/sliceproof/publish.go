@@ -60,6 +60,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if c.warning != "" {
 		con.note("warning: %s", c.warning)
 	}
+	noteExactForm(con, c.File, onnx)
 	con.note("uploading, and proving a trial batch")
 	var options []client.PublishOption
 	if c.Tenants != nil {

@@ -1,6 +1,6 @@
 # FM3. Bins after a `PowerTransformer` mark almost every count
 
-**Found by** an independent test of the first fix of [NM3](NM3-other-jumps-have-no-guard.md). **Part of it is open.**
+**Found by** an independent test of the first fix of [NM3](fixed/NM3-other-jumps-have-no-guard.md). **Part of it is open.**
 
 **How it showed.** Before a forest, 497 of 500 claims were marked, and all had been right. `prepare` marks as many.
 

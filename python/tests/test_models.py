@@ -126,6 +126,13 @@ class TestModels(unittest.TestCase):
         client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="from-python", commitments=[published])
         np.testing.assert_array_equal(client.score({"claim": x})["score"], expected)
 
+    def test_a_file_and_its_exact_form_are_one_version(self):
+        sliceproof.exact(onnx, exact := self.folder / "exact.onnx")
+        published = sliceproof.publish(exact, "exact", cluster, slices=2, activate=True)
+        self.assertEqual(sliceproof.publish(onnx, "exact", cluster, slices=2), published)
+        client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="exact", commitments=[published])
+        np.testing.assert_array_equal(client.score({"claim": x})["score"], *onnxruntime.InferenceSession(exact).run(None, {"claim": x}))
+
 
 if __name__ == "__main__":
     unittest.main(argv=sys.argv[:1])

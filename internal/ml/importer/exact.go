@@ -33,7 +33,8 @@ func checkExact(m *model.Model, g *onnx.Graph, fileBytes int) error {
 	if !g.IsExact() {
 		return nil
 	}
-	graph, err := exact.Graph(m, g, fileBytes)
+	// A small hostile file must not take much memory. The margin is for what is written, and then left out because no output needs it.
+	graph, err := exact.Graph(m, g, 2*fileBytes+1<<20)
 	if errors.Is(err, exact.ErrTooLarge) { // The file can't hold that graph.
 		return onnx.ErrChanged
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact/exacttest"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -38,12 +39,14 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			dir := t.TempDir()
 			python(t, nil, "testdata/hostile.py", dir, fmt.Sprint(first), fmt.Sprint(group))
 			var trials []trial
+			exactForms := exacttest.New(t)
 			for seed := first; seed < first+group; seed++ {
 				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
 				m, err := importer.Import(read(t, path))
 				if err == nil {
 					importer.CheckPromises(t, m)
 					trials = append(trials, newTrial(t, path, m)...)
+					exactForms.AddSource(t, read(t, path), m, requests(m, randomInputs(m, 8)))
 				}
 			}
 			if len(trials) < group/8 {
@@ -84,9 +87,8 @@ type trial struct {
 	Seed            int     // if not 0, picks half of the values for the nudge
 }
 
-// newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
-func newTrial(t *testing.T, path string, m *model.Model) []trial {
-	const requests = 96
+// randomInputs is by port, request and element.
+func randomInputs(m *model.Model, requests int) [][][]float32 {
 	r := rand.New(rand.NewPCG(1, 2))
 	inputs := make([][][]float32, len(m.Inputs))
 	for i, port := range m.Inputs {
@@ -101,7 +103,13 @@ func newTrial(t *testing.T, path string, m *model.Model) []trial {
 			inputs[i] = append(inputs[i], values)
 		}
 	}
-	card := &receipt.Card{Inputs: m.Inputs}
+	return inputs
+}
+
+// newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
+func newTrial(t *testing.T, path string, m *model.Model) []trial {
+	const requests = 96
+	card, inputs := &receipt.Card{Inputs: m.Inputs}, randomInputs(m, requests)
 	for k := range requests {
 		_, err := card.Quantize(request(card, inputs, k))
 		if err != nil {

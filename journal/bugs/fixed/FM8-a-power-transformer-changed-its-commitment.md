@@ -1,6 +1,6 @@
 # FM8. A plain `PowerTransformer` changed its commitment
 
-**Found by** an independent test of the first fix of [NM3](../NM3-other-jumps-have-no-guard.md).
+**Found by** an independent test of the first fix of [NM3](NM3-other-jumps-have-no-guard.md).
 
 **How it showed.** It got a new commitment and twice the card.
 

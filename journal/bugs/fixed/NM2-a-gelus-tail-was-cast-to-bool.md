@@ -11,4 +11,4 @@ We weighed a proved mark. It would change the commitments of files that are froz
 
 **Test.** `TestAFileInFloatsMayNotCastAnInexactResult` and `TestATableMayNotCastWhatLastBitsDecide`. The check of random files still compares the unfit ones. Beyond those of `make test`, it lets one differ if it is refused.
 
-**Cost.** Such a file in floats is refused even if its values never come near a jump. No commitment changes. `prepare`'s files are known by their producer's name, which a hostile author can copy. [NM3](../NM3-other-jumps-have-no-guard.md) is what is left.
+**Cost.** Such a file in floats is refused even if its values never come near a jump. No commitment changes. `prepare`'s files are known by their producer's name, which a hostile author can copy. [NM3](NM3-other-jumps-have-no-guard.md) is what is left.

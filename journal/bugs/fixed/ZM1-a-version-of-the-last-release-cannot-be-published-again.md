@@ -4,7 +4,7 @@
 
 **How it showed.** 0.2.0 published a QDQ file with a `LayerNormalization` of bytes. After the upgrade it still proved. Once it was retired, the same file got another commitment, and the old one could not be brought back. A lost file of such a version could not be mended either, nor one of a file that is now unfit, or whose `--columns` are now refused.
 
-**Cause.** [KN35's fix](../KN35-a-quantized-file-differs-from-onnx-runtime.md) and others changed what such a file means, and a sealer imported only by today's rules.
+**Cause.** [KN35's fix](KN35-a-quantized-file-differs-from-onnx-runtime.md) and others changed what such a file means, and a sealer imported only by today's rules.
 
 **Fix.** `importer.ImportEarlier` reads a file as 0.2.0 did. A sealer uses it only if the gateway says that the name has had that very commitment, so no new version gets the old rules.
 `model publish` compiles both readings of such a file. It publishes whichever the name has: the active one first, then a live one, then a retired one. It warns if that is the old one, in Python too, and `--corrected` makes the new one. If both are live, both are mended.

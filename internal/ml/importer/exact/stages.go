@@ -3,6 +3,7 @@ package exact
 // This file is receipt.Stage.Apply, one operation after another in the same order.
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -197,9 +198,9 @@ func (w *writer) addInOrder(sum, x value, n int, inFloat32 bool) value {
 		}
 		return sum
 	}
-	step := &writer{prefix: w.prefix + "step/", made: map[[32]byte]value{}, room: math.MaxInt32}
+	step := &writer{prefix: w.prefix + "step/", made: map[[sha256.Size]byte]value{}, room: math.MaxInt32}
 	declare := func(name value) onnx.Value { return onnx.Value{Name: name, Type: onnx.Double} }
 	in := []value{step.prefix + "sum", step.prefix + "term"}
 	body := step.graph(each(in, declare), []onnx.Value{declare(add(step, in[0], in[1]))})
-	return w.doWith("Scan", attributes{"body": body, "num_scan_inputs": 1, "scan_input_axes": []int{1}}, sum, w.reshape(x, n, 1))
+	return w.doWith("Scan", attributes{"body": body, "num_scan_inputs": 1}, sum, w.moveFirst(w.reshape(x, n, 1), 1, 3))
 }

@@ -18,6 +18,8 @@ const (
 	opset = 18
 	// maxNodes keeps a file within the parts that package onnx reads.
 	maxNodes = 1 << 19
+	// leastBytes is less than any node or constant takes in a file.
+	leastBytes = 16
 )
 
 // A value is the name of a tensor in the graph.
@@ -31,7 +33,7 @@ type writer struct {
 	constants []*onnx.Tensor
 	made      map[[sha256.Size]byte]value // so that nothing is written twice
 	layouts   map[value]layout            // of the values whose shapes are known
-	room      int                         // the bytes that further constants may take
+	room      int                         // the bytes that further nodes and constants may take
 	requests  value                       // a list of one integer: how many requests there are
 }
 
@@ -63,7 +65,7 @@ func (w *writer) name(description []byte) (_ value, isNew bool) {
 	if name, ok := w.made[key]; ok {
 		return name, false
 	}
-	if len(w.made) >= maxNodes {
+	if w.room -= leastBytes; w.room < 0 || len(w.made) >= maxNodes {
 		panic(ErrTooLarge)
 	}
 	w.made[key] = w.prefix + strconv.Itoa(len(w.made))
@@ -76,11 +78,11 @@ func (w *writer) doWith(op string, a attributes, in ...value) value {
 	return w.node(&onnx.Node{Op: op, In: in, Attributes: a})
 }
 
-// node gives a node its output.
+// node gives a node its output, and a name. ONNX Runtime 1.19 can't load a file whose nodes have none.
 func (w *writer) node(n *onnx.Node) value {
 	name, isNew := w.name(fmt.Appendf(nil, "%s %q %#v", n.Op, n.In, n.Attributes))
 	if isNew {
-		n.Out, w.nodes = []string{name}, append(w.nodes, n)
+		n.Name, n.Out, w.nodes = name, []string{name}, append(w.nodes, n)
 	}
 	return name
 }
@@ -90,9 +92,6 @@ func (w *writer) constant(t *onnx.Tensor) value {
 	if isNew {
 		t.Name, w.constants = name, append(w.constants, t)
 		w.room -= len(t.Data)
-	}
-	if w.room < 0 {
-		panic(ErrTooLarge)
 	}
 	return name
 }

@@ -76,6 +76,13 @@ func initializersOf(g *pb.GraphProto) map[string]*pb.TensorProto {
 	return byName
 }
 
+// NeedsExactForm reports whether a file is trees or a quantized model as it was exported, for which runtimes have several answers.
+func NeedsExactForm(file []byte) bool {
+	m, err := parse(file)
+	isPrepared := func(entry *pb.StringStringEntryProto) bool { return isExactKey(entry) || entry.GetKey() == FloatsKey }
+	return err == nil && !slices.ContainsFunc(m.MetadataProps, isPrepared)
+}
+
 // IsExact reports whether the graph is the source of an exact form. Such a graph must pass CheckExact.
 func (g *Graph) IsExact() bool { return g.around != nil }
 

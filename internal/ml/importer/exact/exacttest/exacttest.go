@@ -1,4 +1,5 @@
-// Package exacttest holds ONNX Runtime's runs of exact forms to their models' results, in every bit. It is only for tests.
+// Package exacttest runs exact forms in ONNX Runtime, for tests. It promises that a test fails if any bit of an output differs from
+// the model's result. Of the project, it imports importer, model and receipt.
 package exacttest
 
 import (

@@ -25,14 +25,15 @@ def values(tensors: list[dict[str, Any]]) -> np.ndarray:
     return np.array([t["Bits"] for t in tensors], np.uint64).view(np.float64)
 
 
-def sizes(v: onnx.ValueInfoProto) -> list[int | None]:
-    return [d.dim_value or None for d in v.type.tensor_type.shape.dim]
+def sizes(v: onnx.ValueInfoProto) -> list[int]:
+    """Has 0 for an open dimension."""
+    return [d.dim_value for d in v.type.tensor_type.shape.dim]
 
 
 def batch_axis(v: onnx.ValueInfoProto, width: int) -> int | None:
     dims = sizes(v)
-    if None in dims:
-        return dims.index(None)
+    if 0 in dims:
+        return dims.index(0)
     return None if math.prod(dims) == width else dims.index(math.prod(dims) // width)
 
 
@@ -48,14 +49,14 @@ def rows_of(graph: onnx.GraphProto, v: onnx.ValueInfoProto, y: Any, width: int) 
         y = np.array([[row[k.decode() if isinstance(k, bytes) else k] for k in labels] for row in y])
     elif axis := batch_axis(v, width):
         y = np.moveaxis(y, axis, 0)
-    return y.reshape(-1, width)
+    return np.asarray(y).reshape(-1, width)
 
 
 def differ(got: np.ndarray, want: np.ndarray) -> np.ndarray:
     if want.dtype == object:
-        return got != want
+        return np.asarray(got != want)
     got = got.astype(np.float64)
-    return (got.view(np.uint64) != want.view(np.uint64)) & ~(np.isnan(got) & np.isnan(want))
+    return np.asarray((got.view(np.uint64) != want.view(np.uint64)) & ~(np.isnan(got) & np.isnan(want)))
 
 
 def fault(case: Case) -> str:
@@ -63,7 +64,7 @@ def fault(case: Case) -> str:
     onnx.checker.check_model(model, full_check=True)
     graph, count = model.graph, len(case["Inputs"])
     inputs, outputs = ([values(list(port)) for port in zip(*case[side], strict=True)] for side in ("Inputs", "Outputs"))
-    fixed = [math.prod(sizes(v)) // x.shape[1] for v, x in zip(graph.input, inputs, strict=True) if None not in sizes(v)]
+    fixed = [math.prod(sizes(v)) // x.shape[1] for v, x in zip(graph.input, inputs, strict=True) if all(sizes(v))]
     if fixed:
         batches = list(np.resize(np.arange(count), (-(-count // fixed[0]), fixed[0])))
     else:

@@ -1,6 +1,6 @@
 # NM3: Other jumps have no guard in a file that was not prepared
 
-**Who found it.** A search for siblings of [NM2](fixed/NM2-a-gelus-tail-was-cast-to-bool.md). **Part of it is open.**
+**Who found it.** A search for siblings of [NM2](NM2-a-gelus-tail-was-cast-to-bool.md).
 
 **How it showed.** In a file in floats that was written by hand, the `Floor` of the `Gelu` of −7.9 is −1, and ONNX Runtime's is 0. A quantized file that casts `Exp(Log(x))` of an input to an index took row 185 for 186. The same before trees took another branch. None was marked.
 
@@ -12,8 +12,10 @@
 But an independent test showed that ordinary data lies exactly on such jumps. `PowerTransformer` before bins marked 497 of 500 counts, the floor of a logarithm to base 2 marked 434, and to base 10 it marked 209. All had been right. It also changed the commitment of a plain `PowerTransformer`. So we took it out.
 Only ONNX Runtime's own bits could tell those rows from the wrong ones, and a card's `Log` is frozen.
 
-**What is left.** Any jump in a quantized file, or before trees alone. A refusal would hit `Sigmoid(x) > 0.5`, and the same ordinary files.
+**What 0.2.1 left.** Any jump in a quantized file, or before trees alone. A refusal would hit `Sigmoid(x) > 0.5`, and the same ordinary files.
 
-**Test.** `test_a_floor_of_a_gelu_in_floats_must_be_prepared`. It used to ask for an answer from that file, and now asks for the refusal, and for a right answer once the file is prepared. Two more in `test_last_bits.py` are expected to fail.
+**Test.** `test_a_floor_of_a_gelu_in_floats_must_be_prepared`. It used to ask for an answer from that file, and now asks for the refusal, and for a right answer once the file is prepared.
+
+**Cure.** The judge is now the file's [exact form](../../one-judge.md), which has the same commitment and only one answer in any runtime. Nothing is marked or refused for it. `test_exact.py` has the index, the floor and the trees.
 
 **Cost.** Such a file in floats is refused even if its values never come near a jump.
