@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three open bugs were one: [KN35](bugs/KN35-a-quantized-file-differs-from-onnx-runtime.md), [NM3](bugs/NM3-other-jumps-have-no-guard.md) and [FM9](bugs/FM9-an-inputs-jump-after-a-sigmoid.md). Each said that a receipt differs from ONNX Runtime's run of the published file.
+Three open bugs were one: [KN35](bugs/fixed/KN35-a-quantized-file-differs-from-onnx-runtime.md), [NM3](bugs/fixed/NM3-other-jumps-have-no-guard.md) and [FM9](bugs/fixed/FM9-an-inputs-jump-after-a-sigmoid.md). Each said that a receipt differs from ONNX Runtime's run of the published file.
 But ONNX Runtime has several answers for such a file. Fusion changes a quantized softmax, a batch changes `Log`, and threads change the order of a forest's leaves. On KN35's transformer its fused and unfused runs differ by over 1% of the range in 542 of 2,000 requests. No arithmetic equals both, so an approver had nothing to hold a receipt to.
 
 ## The options
@@ -62,7 +62,7 @@ Those are single runs on a busy machine, and the nodes of the middle two were co
 
 ## What a runtime does to plain arithmetic
 
-These were designed around. TRAPS
+These were designed around. Of the 120 random lists of stages in `TestEveryStageIsExact`, 52 differ without the first, and 4 without the second. With the runtime's own `Exp` of doubles, 26 do.
 
 - ONNX Runtime's `Where` turns −0 into 0, which a later division shows. A stage's choice is a `GatherElements`.
 - Its optimizer drops a sum with the constant 0, and makes one quotient of `1/x` and a product. So a stage's constants are repeated for a number of requests that only the data gives.
