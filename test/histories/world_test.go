@@ -65,7 +65,6 @@ func startStorage(t *testing.T) *e2e.Storage {
 	ports := [2]int{e2e.Must(deploy.FreePort()), e2e.Must(deploy.FreePort())}
 	s.Pair = e2e.Must(servers.StartPair(t.Context(), t.TempDir(), "127.0.0.1", ports, "max_connections=1000"))
 	t.Cleanup(s.Stop)
-	e2e.Check(t, s.Primary.Query(t.Context(), "GRANT pg_read_all_stats TO sliceproof"))
 	return s
 }
 

@@ -118,9 +118,9 @@ class Storage(Bucket):
         run(*self.tool("initdb"), "-D", data := self.folder / self.primary, "-U", "postgres", "--no-locale", "--no-sync")
         (data / "pg_hba.conf").write_text("host all,replication all all trust\n")
         with open(data / "postgresql.conf", "a") as conf:
-            conf.write("listen_addresses = '*'\nport = 5432\nunix_socket_directories = ''\nsynchronous_standby_names = '*'\nwal_keep_size = 256MB\nwal_retrieve_retry_interval = 500ms\ndynamic_shared_memory_type = mmap\n")
+            conf.write("listen_addresses = '*'\nport = 5432\nunix_socket_directories = ''\nsynchronous_standby_names = 'walreceiver'\nwal_keep_size = 256MB\nwal_retrieve_retry_interval = 500ms\ndynamic_shared_memory_type = mmap\n")
         run("sync", "-f", self.folder), self.start(self.primary), self.clone()
-        self.sql(self.primary, "CREATE ROLE sliceproof LOGIN"), self.sql(self.primary, "CREATE DATABASE claims OWNER sliceproof")
+        self.sql(self.primary, "CREATE ROLE sliceproof LOGIN IN ROLE pg_read_all_stats"), self.sql(self.primary, "CREATE DATABASE claims OWNER sliceproof")
         self.flags = ["--database", f"postgres://sliceproof@{','.join(cluster.address[n] for n in self.NAMES[:2])}/claims?sslmode=disable", "--blobs", self.url]
 
     def tool(self, name):

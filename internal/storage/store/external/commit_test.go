@@ -190,7 +190,7 @@ func TestAReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
 	s := open(t, config)
-	must(s.Head(t.Context())) // a process's first transaction is made twice
+	must(s.Head(t.Context())) // so that it has a connection
 	holder := must(pgx.Connect(t.Context(), config.External.Database))
 	defer holder.Close(t.Context())
 	must(holder.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
@@ -247,7 +247,7 @@ func TestAPausedGatewayIsEvictedUnderAnySettings(t *testing.T) {
 	for name, setting := range map[string]string{
 		"statement_timeout": `ALTER DATABASE NAME SET statement_timeout = '1900ms'`,
 		"track_activities":  `ALTER DATABASE NAME SET track_activities = off`,
-		"a login that takes the owner's role": `CREATE ROLE owner_NAME; GRANT owner_NAME TO sliceproof;
+		"a login that takes the owner's role": `CREATE ROLE owner_NAME IN ROLE pg_read_all_stats; GRANT owner_NAME TO sliceproof;
 			GRANT ALL ON DATABASE NAME TO owner_NAME; ALTER ROLE sliceproof IN DATABASE NAME SET role = owner_NAME`,
 	} {
 		t.Run(name, func(t *testing.T) {

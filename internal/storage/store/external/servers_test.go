@@ -9,12 +9,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -65,7 +62,7 @@ func TestAnArchiverOfAnyNameIsNoStandby(t *testing.T) {
 				return func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
 			}
 			put, awhile := putter(), func(context.Context) { time.Sleep(2 * time.Second) }
-			check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
+			check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (walreceiver)"))
 			archiveLogAs(t, pair.Primary, "vault")
 			check(put(timeLimit(t, hang)))
 
@@ -91,6 +88,7 @@ func TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp(t *testing.T) {
 	config, ctx := found(t, pair.Primary), t.Context()
 	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
 	far, s := addStandby(t, pair.Primary), open(t, config)
+	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (walreceiver, far)"))
 	put := func() { check(s.PutCached(timeLimit(t, hang), store.Digest{}, "name", nil)) }
 	put()
 	pair.StopStandby()
@@ -103,52 +101,6 @@ func TestAnUnlistedStandbyConfirmsAloneThoughItsReplayIsHeldUp(t *testing.T) {
 	put()
 	s = open(t, config) // as after a restart
 	put()
-}
-
-func TestAnArchiverInTheSynchronousPlaceStopsNoCommit(t *testing.T) {
-	pair := ownPair(t)
-	config, ctx := found(t, pair.Primary), t.Context()
-	archiveLogAs(t, pair.Primary, "vault")
-	check(pair.Standby.Await(ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = '`+config.Cluster+`')`))
-	pair.StopStandby()
-	check(pair.Primary.Await(ctx, `SELECT count(*) = 1 FROM pg_stat_replication`))
-	archiveLogAs(t, pair.Primary, "early") // which takes the standby's place, before the other's
-	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
-	check(pair.Primary.Await(ctx, `SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = 'walreceiver' AND sync_state = 'potential'`))
-	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
-	check(open(t, config).PutCached(timeLimit(t, hang), store.Digest{}, "name", nil))
-}
-
-// A standby confirms a commit, and is gone before the process hears of that.
-func TestAnArchiverGetsNoCreditForAStandbyThatCameAndWent(t *testing.T) {
-	pair := ownPair(t)
-	config, ctx := found(t, pair.Primary), t.Context()
-	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
-	archiveLogAs(t, pair.Primary, "vault")
-	alone := func() {
-		pair.StopStandby()
-		check(pair.Primary.Await(ctx, `SELECT array_agg(application_name) = '{vault}' FROM pg_stat_replication`))
-	}
-	alone()
-	var held sync.RWMutex
-	db := must(postgres.Open(servers.URL(config.Cluster, heldUp(t, pair.Primary, &held))+"&connect_timeout=60", postgres.Trust{}))
-	defer db.Close()
-	commit := func(ctx context.Context) error {
-		return db.Commit(ctx, func(*pgx.Batch) {}, func(*postgres.Txn) error { return nil })
-	}
-	const stuck = `SELECT count(*) %s 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '%s'`
-	done := make(chan error)
-	go func() { done <- commit(timeLimit(t, hang)) }()
-	check(pair.Primary.Await(ctx, fmt.Sprintf(stuck, ">", "1s")+` AND EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= pg_current_wal_flush_lsn())`))
-	held.Lock()
-	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
-	check(pair.Primary.Await(ctx, fmt.Sprintf(stuck, "=", "0s")))
-	alone()
-	held.Unlock()
-	check(<-done)
-	if commit(timeLimit(t, 2*time.Second)) == nil {
-		t.Fatal("the archiver confirmed a commit")
-	}
 }
 
 // claimReplay follows the log as an archiver does that reports one position for all three.
@@ -170,46 +122,55 @@ func claimReplay(t *testing.T, primary servers.Database) {
 	}()
 }
 
+// With *, PostgreSQL takes the archiver's word. Without *, a checkpointer that is late has no commit wait.
 func TestAnArchiverThatClaimsToReplayIsNoStandby(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "VA3")
-	pair := startPair(t.TempDir())
-	t.Cleanup(pair.Stop)
-	config := found(t, pair.Primary)
+	pair := ownPair(t)
+	config, ctx := found(t, pair.Primary), t.Context()
 	claimReplay(t, pair.Primary)
-	pair.StopStandby()
-	for ctx := timeLimit(t, hang); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if commitOnce(ctx, config.Cluster, pair.Primary, pair.Standby) == nil {
-			t.Fatal("the archiver confirmed a commit")
-		}
+	check(commitOnce(ctx, config.Cluster, pair.Primary))
+	confirmsNothing(t, pair, "walreceiver", func() { freeze(t, pair.Standby, "walreceiver") })
+
+	check(pair.Primary.Set(ctx, "synchronous_standby_names", "ANY 1 (*)"))
+	if commitOnce(timeLimit(t, 3*time.Second), config.Cluster, pair.Primary, pair.Standby) == nil {
+		t.Error("the archiver confirmed a commit")
 	}
 }
 
-// heldUp returns a way to a server, whose answers wait while the lock is held.
-func heldUp(t *testing.T, server servers.Database, held *sync.RWMutex) servers.Database {
-	l, target := must(net.Listen("tcp", server.Host+":0")), net.JoinHostPort(server.Host, fmt.Sprint(server.Port))
-	t.Cleanup(func() { l.Close() })
-	go func() {
-		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
-			go func(client net.Conn) {
-				defer client.Close()
-				onward, err := net.Dial("tcp", target)
-				if err != nil {
-					return
-				}
-				go func() { io.Copy(onward, client); onward.Close() }()
-				for buffer := make([]byte, 1<<16); err == nil; {
-					var n int
-					n, err = onward.Read(buffer)
-					held.RLock()
-					client.Write(buffer[:n])
-					held.RUnlock()
-				}
-			}(client)
+// Under each of these settings a commit can't be seen to reach a standby. A running node and init both say what to change.
+func TestSettingsThatHideWhoConfirmedACommitAreRefused(t *testing.T) {
+	t.Parallel()
+	pair, ctx := startPair(t.TempDir(), "wal_level=logical"), timeLimit(t, 3*hang)
+	t.Cleanup(pair.Stop)
+	config := found(t, pair.Primary)
+	subscribe(t, pair.Primary)
+	check(pair.Primary.Await(ctx, `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`))
+	refused := func(remedy string) {
+		t.Helper()
+		for _, err := range []error{commitOnce(ctx, config.Cluster, pair.Primary), open(t, config).Found(ctx)} {
+			if !errors.Is(err, postgres.ErrUnsafe) || !strings.Contains(err.Error(), remedy) || strings.Contains(err.Error(), "--replicated-disks") {
+				t.Errorf("the refusal is %v, and should say to %s", err, remedy)
+			}
 		}
-	}()
-	server.Port = l.Addr().(*net.TCPAddr).Port
-	return server
+	}
+	for names, remedy := range map[string]string{
+		`*`: "name the standbys", `ANY 1 (walreceiver, *)`: "name the standbys", `FIRST 1 ("*")`: "name the standbys",
+		`invoices, walreceiver`: "name only standbys", `ANY 1 (walreceiver, Invoices)`: "name only standbys",
+	} {
+		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
+		refused(remedy)
+	}
+	check(pair.Primary.Set(ctx, "synchronous_standby_names", `FIRST 1 ("WalReceiver")`))
+	check(pair.Primary.Query(ctx, `REVOKE pg_read_all_stats FROM sliceproof`))
+	refused("grant it pg_read_all_stats")
+	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
+	check(commitOnce(ctx, config.Cluster, pair.Primary))
+}
+
+// The potential standby has the commit, but a failover would promote the synchronous one.
+func TestAStandbyThatIsNextInLineConfirmsNothing(t *testing.T) {
+	pair := ownPair(t)
+	addStandby(t, pair.Primary)
+	confirmsNothing(t, pair, "FIRST 1 (walreceiver, far)", func() { freeze(t, pair.Standby, "walreceiver") })
 }
 
 // The listed standby is then far ahead of the old primary, by its position and by its counter.
@@ -272,49 +233,20 @@ func TestAListedStandbyThatIsAsynchronousIsRefused(t *testing.T) {
 	config, ctx := newConfig(t, pair.Primary), t.Context()
 	far := addStandby(t, pair.Primary)
 	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby, far, pair.Standby) + "&connect_timeout=60"
-	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "FIRST 1 (walreceiver, far)": nil, "*": nil} {
+	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "FIRST 1 (walreceiver, far)": nil} {
 		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
 		if err := open(t, config).Found(ctx); !errors.Is(err, want) {
 			t.Errorf("with %s, the refusal is %v", names, err)
 		}
 	}
-	check(pair.Primary.Query(ctx, `GRANT pg_read_all_stats TO sliceproof`))
-	check(far.Await(ctx, `SELECT pg_has_role('sliceproof', 'pg_read_all_stats', 'USAGE')`))
 	config.External.Database = servers.URL(config.Cluster, pair.Primary, far) + "&connect_timeout=60"
-	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "far": nil, "*": nil} {
+	for names, want := range map[string]error{"walreceiver": postgres.ErrUnsafe, "far": nil} {
 		check(pair.Primary.Set(ctx, "synchronous_standby_names", names))
 		db := must(postgres.Open(config.External.Database, postgres.Trust{}))
 		if err := db.CheckListed(ctx); !errors.Is(err, want) {
 			t.Errorf("with %s, and only the far standby listed, the refusal is %v", names, err)
 		}
 		db.Close()
-	}
-}
-
-func TestOnlyAServerThatCanTakeOverCountsAsAStandby(t *testing.T) {
-	t.Parallel()
-	for name, follow := range map[string]func(*testing.T, servers.Database){"a subscriber": subscribe, "an archiver": archiveLog} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			pair, ctx := startPair(t.TempDir(), "wal_level=logical"), timeLimit(t, 3*hang)
-			t.Cleanup(pair.Stop)
-			s := open(t, found(t, pair.Primary))
-			put := func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) }
-			follow(t, pair.Primary)
-			pair.StopStandby()
-			check(pair.Primary.Await(ctx, `SELECT array_agg(sync_state) = '{sync}' AND min(application_name) <> 'walreceiver' FROM pg_stat_replication`))
-			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
-			check(pair.Primary.Query(ctx, `SET synchronous_commit = local; GRANT pg_read_all_stats TO sliceproof`))
-			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) })
-
-			pair.StopStandby = must(servers.Start(pair.Standby.Argv("wal_level=logical"), pair.Standby.Dir+".log"))
-			check(pair.Primary.Set(ctx, "synchronous_standby_names", "invoices, *"))
-			check(put(ctx))
-			check(pair.Primary.Query(ctx, `SET synchronous_commit = local; REVOKE pg_read_all_stats FROM sliceproof`))
-			unanswered(t, put, func(context.Context) { time.Sleep(2 * time.Second) }) // since either may have confirmed it
-			check(pair.Primary.Set(ctx, "synchronous_standby_names", `FIRST 1 ("WalReceiver")`))
-			check(put(ctx))
-		})
 	}
 }
 
@@ -328,7 +260,7 @@ func TestAListedServerThatCouldLoseACommitIsRefused(t *testing.T) {
 		replicatedDisk bool
 	}{
 		"fsync is off on":     {pair.Standby, "fsync", "off", "on", false},
-		"no commit waits for": {pair.Primary, "synchronous_standby_names", "", "*", true},
+		"no commit waits for": {pair.Primary, "synchronous_standby_names", "", "walreceiver", true},
 	} {
 		config := newConfig(t, pair.Primary)
 		config.External.Database, config.External.ReplicatedDisks = servers.URL(config.Cluster, pair.Primary, pair.Standby), harm.replicatedDisk
@@ -383,7 +315,7 @@ func promote(t *testing.T, pair *servers.Pair) servers.Database {
 	third := servers.Database{Dir: pair.Standby.Dir + "-2", Host: pair.Standby.Host, Port: must(deploy.FreePort())}
 	check(third.Clone(pair.Standby))
 	t.Cleanup(must(servers.Start(third.Argv(), third.Dir+".log")))
-	check(pair.Standby.Set(t.Context(), "synchronous_standby_names", "*"))
+	check(pair.Standby.Set(t.Context(), "synchronous_standby_names", "walreceiver"))
 	check(pair.Standby.Query(t.Context(), `CHECKPOINT`)) // so the checkpointer has read that
 	return third
 }

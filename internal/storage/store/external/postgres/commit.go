@@ -10,7 +10,7 @@ package postgres
 //  4. Naming none releases the commits that are waiting, with no warning. So the settings are read again
 //     afterwards, and must not have been reloaded meanwhile.
 //  5. Commits begin to wait for a newly named standby only once the checkpointer has read the setting, which a
-//     checkpoint can put off. So a standby must be seen to have the commit, or a later one to wait: see standby.go.
+//     checkpoint can put off. So a standby must be seen to have the commit: see standby.go.
 //
 // On replicated disks the flush itself replicates, and a deposed primary can't flush. So the last three don't apply.
 //
@@ -32,18 +32,17 @@ import (
 
 var (
 	ErrUnsafe  = errors.New("the database could lose a commit")
-	ErrLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer, or when none replays it for a role without pg_read_all_stats")
+	ErrLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
 	ErrBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
+
+	// errUnreplicated is ErrUnsafe for a database that is set up to have no standby, which replicated disks would make right.
+	errUnreplicated = fmt.Errorf("%w", ErrUnsafe)
 )
 
 // flush is the second transaction's statement. It overrides the settings that a role or a URL could have changed to the
 // same ill effect.
-const flush = `SELECT set_config('synchronous_commit', 'on', true), ` + overrides
-
-// flushReplayed is flush for a commit that waits until it has been replayed.
-const flushReplayed = `SELECT set_config('synchronous_commit', 'remote_apply', true), ` + overrides
-
-const overrides = `set_config('client_min_messages', 'warning', true), set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1)`
+const flush = `SELECT set_config('synchronous_commit', 'on', true),
+	set_config('client_min_messages', 'warning', true), set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1)`
 
 // withPosition adds to flush a position in the write-ahead log that is past the first transaction. Aurora refuses to give one.
 const withPosition = `, pg_current_wal_insert_lsn()::text`
@@ -73,14 +72,15 @@ type Settings struct {
 	standbys     string
 	senders      int
 	loaded       time.Time
+	role         string
 	seesStandbys bool // whether the role may see their positions
 }
 
 const settingsColumns = `current_setting('fsync')::boolean, current_setting('synchronous_standby_names'),
-	current_setting('max_wal_senders')::integer, pg_conf_load_time(), pg_has_role('pg_read_all_stats', 'USAGE')`
+	current_setting('max_wal_senders')::integer, pg_conf_load_time(), current_user, pg_has_role('pg_read_all_stats', 'USAGE')`
 
 func (s *Settings) fields() []any {
-	return []any{&s.fsync, &s.standbys, &s.senders, &s.loaded, &s.seesStandbys}
+	return []any{&s.fsync, &s.standbys, &s.senders, &s.loaded, &s.role, &s.seesStandbys}
 }
 
 // Check returns ErrUnsafe if a commit could be lost under these settings.
@@ -90,9 +90,14 @@ func (db *DB) Check(s Settings) error {
 		return fmt.Errorf("%w, since fsync is off", ErrUnsafe)
 	case db.trust.ReplicatedDisks:
 	case strings.TrimSpace(s.standbys) == "":
-		return fmt.Errorf("%w, since synchronous_standby_names is empty", ErrUnsafe)
+		return fmt.Errorf("%w, since synchronous_standby_names is empty", errUnreplicated)
 	case s.senders == 0:
-		return fmt.Errorf("%w, since max_wal_senders is 0", ErrUnsafe)
+		return fmt.Errorf("%w, since max_wal_senders is 0", errUnreplicated)
+	case s.names("*"):
+		return fmt.Errorf("%w, since * in synchronous_standby_names lets any reader of its log confirm one: "+
+			"name the standbys, or wait for Patroni to do so once one has joined", ErrUnsafe)
+	case !s.seesStandbys:
+		return fmt.Errorf("%w, since the role %q can't see the standbys: grant it pg_read_all_stats", ErrUnsafe, s.role)
 	}
 	return nil
 }
@@ -102,13 +107,12 @@ type Txn struct {
 	Counter  int64     // of transactions, with this one
 	Started  time.Time // when the server did
 	Settings Settings
-	// Record is the JSON in the state's row. The caller must keep Started there as Server, in microseconds.
+	// Record is the JSON in the state's row.
 	Record []byte
 	// Tentative, if the caller sets it, has Commit return before the transaction is durable. It is once a later one is.
 	Tentative bool
 
-	standby string // the session of a stranger that has been shown to be one
-	writes  pgx.Batch
+	writes pgx.Batch
 }
 
 // Queue adds a statement to those that are sent together with the commit.
@@ -146,10 +150,10 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 
 	t := new(Txn)
 	var first pgx.Batch
-	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, coalesce(record->>'Standby', ''),
+	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record,
 		pg_postmaster_start_time(), ` + settingsColumns).
 		QueryRow(func(row pgx.Row) error {
-			return row.Scan(append([]any{&t.Counter, &t.Record, &t.standby, &t.Started}, t.Settings.fields()...)...)
+			return row.Scan(append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...)...)
 		})
 	reads(&first)
 	err := conn.SendBatch(ctx, &first).Close()
@@ -163,20 +167,10 @@ func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) err
 		return err
 	case !db.trust.Trial && db.Check(t.Settings) != nil:
 		return db.Check(t.Settings)
-	case db.mustSeeWait(t.Settings):
-		rollBack(ctx, conn)
-		if err := db.seeWait(ctx, conn); err != nil {
-			return err
-		}
-		db.waited.Add(t.Settings.loaded.UnixMicro(), struct{}{})
-		return db.commitOn(ctx, conn, f, reads)
 	}
 
 	if err := f(t); err != nil {
 		return err
-	}
-	if session := db.loner.standby(); session != "" && session != t.standby {
-		t.Queue(`UPDATE state SET record = record || jsonb_build_object('Standby', $1::text) WHERE one`, session)
 	}
 	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
 	switch {

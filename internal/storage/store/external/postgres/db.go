@@ -1,5 +1,5 @@
 // Package postgres makes transactions on PostgreSQL that are durable, and in one order. It knows one table, whose one row
-// every transaction takes, and of its record only the fields Server and Standby.
+// every transaction takes.
 //
 // It promises that Commit returns nil only once the synchronous standbys, or the replicated disks, have the commit.
 // Of the project it imports only package process.
@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -28,16 +27,11 @@ type DB struct {
 	// Pool is for hints, on which no answer rests.
 	Pool *pgxpool.Pool
 
-	trust  Trust
-	hosts  int                         // how many the URL has
-	turn   atomic.Uint32               // of those, the one to try first
-	waited *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
+	trust Trust
+	hosts int           // how many the URL has
+	turn  atomic.Uint32 // of those, the one to try first
 
-	listed       []*pgxpool.Pool // one for each host
-	loner        loner
-	doubted      atomic.Bool // whether the last commit had to be replayed, and the next most likely must
-	reign        reign
-	paddedInVain atomic.Pointer[time.Time] // when seeWait last did
+	reign reign
 }
 
 // Trust is what the operator has said of a database. With none, each commit must be seen to reach a standby.
@@ -51,22 +45,14 @@ func (t Trust) needsStandby() bool { return t == Trust{} }
 // Open makes no call.
 func Open(url string, trust Trust) (_ *DB, err error) {
 	db := &DB{trust: trust}
-	db.paddedInVain.Store(new(time.Time))
-	db.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	if db.Pool, err = newPool(url, &db.turn); err == nil {
-		db.listed, err = openListed(db.Pool)
-		db.hosts = len(db.listed)
+		db.hosts = len(hostsOf(&db.Pool.Config().ConnConfig.Config))
 	}
 	return db, err
 }
 
 // Close waits for the calls in progress, and closes the connections.
-func (db *DB) Close() {
-	db.Pool.Close()
-	for _, host := range db.listed {
-		host.Close()
-	}
-}
+func (db *DB) Close() { db.Pool.Close() }
 
 // connect is Connect to the first host that can write, from the one whose turn it is.
 func (db *DB) connect(ctx context.Context) (*pgx.Conn, error) {
@@ -93,7 +79,7 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	switch err := db.Check(now); {
-	case err != nil && now.fsync:
+	case errors.Is(err, errUnreplicated):
 		return fmt.Errorf("%w; if its storage replicates each write, as Aurora's does, add --replicated-disks; for a trial, add --trial", err)
 	case err != nil:
 		return fmt.Errorf("%w; for a trial, add --trial", err)
@@ -104,10 +90,7 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, `SELECT `+sendersColumn, "0/0").Scan(&senders); err != nil {
 		return err
 	}
-	if err := now.checkSenders(senders); db.hosts == 1 || err == errAlone {
-		return err
-	}
-	return nil // a listed standby may show each commit
+	return now.checkSenders(senders)
 }
 
 // endIfAbandoned has the server end a session within about half a minute of its gateway's disappearing. It would otherwise
@@ -139,10 +122,9 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, LastPatience)
 		defer cancel()
-		results, err := conn.PgConn().Exec(ctx, `SELECT pg_backend_pid(), extract(epoch FROM pg_postmaster_start_time()); `+endIfAbandoned).ReadAll()
+		results, err := conn.PgConn().Exec(ctx, `SELECT extract(epoch FROM pg_postmaster_start_time()); `+endIfAbandoned).ReadAll()
 		if err == nil {
-			conn.PgConn().CustomData()[processKey] = string(results[0].Rows[0][0])
-			conn.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][1])
+			conn.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][0])
 		}
 		return err
 	}

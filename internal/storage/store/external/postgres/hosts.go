@@ -116,7 +116,7 @@ func (db *DB) confirming(ctx context.Context) ([]sender, error) {
 	var now Settings
 	var senders []sender
 	err := db.Pool.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, "0/0").Scan(append([]any{&senders}, now.fields()...)...)
-	return slices.DeleteFunc(senders, func(w sender) bool { return !now.isStandby(w) || !now.mayConfirm(w) }), err
+	return slices.DeleteFunc(senders, func(w sender) bool { return !now.isStandby(w) }), err
 }
 
 // leftOut returns how many of the listed standbys can't be among the senders.
@@ -173,6 +173,9 @@ func (db *DB) listedStandbys(ctx context.Context) map[int64]listedStandby {
 }
 
 var errDeposed = errors.New("a commit was given up, since another server has made one meanwhile")
+
+// serverKey is where a connection keeps the time at which its server started, which tells servers apart even behind one address.
+const serverKey = "server"
 
 // A reign lasts until another server confirms a commit. What still waits on the earlier one would only time out.
 type reign struct {
