@@ -15,3 +15,5 @@ An independent reading of the documents collected these admissions.
 **Test.** `TestAListedServerThatCouldLoseACommitIsRefused` and `TestGoOnTakesNoRivalOnTheWordOfAnUncommittedChild`. `TestAStandbyThatTheURLLeavesOutNeedsFsyncToo` is expected to fail.
 
 **Cost.** Each gateway logs in to each listed host every 10 s, while its health is asked for.
+
+**In 0.3.0** what is left is stated as [a limit](../limits.md).

@@ -26,3 +26,5 @@ That last choice was [narrowed later](fixed/YO8-the-wait-skipped-a-gateway-that-
 **What is left.** If no disk has the later mark, nothing in the cluster differs from one that lost nothing, so no fix exists. `TestAGatewayWithAnEmptyDiskIsNotAnsweredByStoresThatHaveGoneBack` is expected to fail.
 One node with an old disk ends the wait too, and a lost ID gets 404 until a node with the mark is back. On PostgreSQL there is no wait, since the bucket must have gone back as well.
 The mark has no fsync until 0.6 s later, since a gateway's slow disk must not hold up its answers. So a power cut can hide a snapshot that lacks only those last 0.6 s.
+
+**In 0.3.0** what is left is stated as [a limit](../limits.md).

@@ -22,3 +22,5 @@ Only storing more would help. These were weighed, and none was built:
 | Let a scheduler copy all open work every few seconds | Most requests end sooner. A job would come back without its cancellation |
 
 The second copy of open work is the synchronous standby, and a go-on is for when that is lost too. `TestAnOpenRequestOutlastsItsDatabase` is expected to fail.
+
+**In 0.3.0** what is left is stated as [a limit](../limits.md).

@@ -1,7 +1,7 @@
 # Bugs
 
 Independent reviews of version 0.1.0, at 09d26a3, found these bugs. Each page says how one showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-The pages in this folder are of the bugs that are still open, the [known issues](../../docs/known-issues.md). The others are in [fixed](fixed).
+The pages in this folder are of the bugs that are still open, the [known issues](../../docs/known-issues.md), and of [those that are limits](../limits.md). The others are in [fixed](fixed).
 
 An ID's letter names the review that found the bug.
 

@@ -1,5 +1,6 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// docs/known-issues.md lists each such bug. Only tests may import it.
+// docs/known-issues.md lists each such bug. A few tests show a limit that no design can remove, which the manual states.
+// Only tests may import it.
 package knownbug
 
 import (

@@ -4,7 +4,7 @@
 
 **How it showed.** With `ANY 1 (*)`, two hosts in the URL and no `pg_read_all_stats`, the operator added a standby that has a name. Every call got 503, and `status` named the remedy. 0.2.0 went on.
 
-**Cause.** [VA3's fix](../VA3-an-archiver-confirmed-commits-beside-a-standby.md) took a follower that the URL can't account for as a possible archiver, and refused to commit. To such a role the two look alike.
+**Cause.** [VA3's fix](VA3-an-archiver-confirmed-commits-beside-a-standby.md) took a follower that the URL can't account for as a possible archiver, and refused to commit. To such a role the two look alike.
 
 **Fix.** An archiver replays nothing, and most say so. So a commit that a follower of an unknown name may confirm waits with `synchronous_commit = remote_apply`, and nobody is counted. A follower that has confirmed such commits alone is a standby, and is not asked again. [FA1 to FA3](FA1-an-archiver-was-taken-for-a-standby.md) were faults of this fix.
 
