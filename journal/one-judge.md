@@ -77,4 +77,5 @@ Two more were found only by trying. Version 1.19 could not load nodes without na
 - **The importer and this package are frozen together.** A change to either would refuse stored exact forms, so it needs a new version of the format. `TestStoredExactFormsStillOpen` fails first.
 - **Each function of 16 bits brings its table,** some 30 KB, so a long unrolled network's file grows tenfold. At 512 steps it had 105 MB.
 - **`Gelu` stays 0 below about −8.5,** where its true value is under 10^-16. `erfc` would change the floor of 6 of NM3's 121 values from 0, which ONNX Runtime gives too, to −1. It would also change the commitment of a file that ends in a `Gelu`, and give `publish` a third reading of one file.
+- **`prepare` still takes float32 trees through floats,** since that hides their sums. A row of XGBoost's five classes costs an estimated 2.5 core-ms there, and 0.44 as exported. `prepare` writes the exported model's exact form only where floats refuse, so no file that it took has changed its route.
 - A runtime that is told to flush subnormal numbers, or to compute in fewer bits, no longer follows the standard.

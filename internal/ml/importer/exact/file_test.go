@@ -81,7 +81,11 @@ func TestAnExactFormNeedsItsMetadata(t *testing.T) {
 }
 
 func TestAnExactFormIsItsOwn(t *testing.T) {
-	file := exactForm(t, synth.Generate(synth.Demo))
+	source := synth.Generate(synth.Demo)
+	file := exactForm(t, source)
+	if !onnx.NeedsExactForm(source) || onnx.NeedsExactForm(file) {
+		t.Error("publish would advise an exact form for the wrong one of the two files")
+	}
 	if !bytes.Equal(exactForm(t, file), file) {
 		t.Error("the exact form of an exact form is another file")
 	}
