@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
-	"text/tabwriter"
+	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -37,6 +37,10 @@ type auditCmd struct {
 	Folder string           `arg:"" optional:"" help:"A folder of receipts, or a store's data folder or a copy of it."`
 	Dir    string           `placeholder:"D" help:"A running cluster's folder: audit its archive, or hold <folder> to what it has committed."`
 	Model  []receipt.Digest `required:"" placeholder:"COMMITMENT" help:"The approved versions, from your own records. A result of any other is a problem."`
+	Rows   string           `placeholder:"OUT.parquet" help:"Write each verified result as a row, for questions in SQL."`
+
+	Claims  []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
+	SaltKey string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
 
 	MasterKey string       `group:"Archives" type:"path" placeholder:"FILE" help:"The master key that the archive is under. The default is that of --dir."`
 	From      moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
@@ -47,7 +51,7 @@ type auditCmd struct {
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
-	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The log's key, and after commas any retired keys that signed those. The default is that of --dir."`
+	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The log's key, and after commas any retired keys that signed those. The default is that of --dir. For a folder of receipts, it dates the --rows."`
 
 	Gateway []string      `group:"From outside" placeholder:"URL" help:"Audit the period through a gateway, with --log-key, and an auditor's token in SLICEPROOF_TOKEN."`
 	CA      string        `group:"From outside" name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of its certificate, if not a public one."`
@@ -76,11 +80,18 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 		return usageError(errors.New("name a folder of receipts or a store's data folder, or with --dir or --gateway a running cluster"))
 	case !c.To.end.IsZero() && !c.From.start.Before(c.To.end):
 		return usageError(errors.New("--from must come before --to"))
-	case c.Gateway == nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0:
-		return usageError(errors.New("--log-key would check nothing: it is for --checkpoint and --acceptances, and verify checks an inclusion file"))
+	case c.Gateway == nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0 && (c.Rows == "" || c.Folder == ""):
+		return errIdleLogKey
+	case c.Claims != nil && (c.Folder == "" || c.Gateway != nil):
+		return errClaimsNeedReceipts
+	}
+	options, err := c.options()
+	if err != nil {
+		return err
 	}
 	bar := con.bar("audited")
-	report, err := c.audit(ctx, audit.Options{Models: c.Model, Progress: bar.Set})
+	options.Progress = bar.Set
+	report, err := c.audit(ctx, options)
 	bar.Close()
 	if errors.Is(err, audit.ErrUnreachable) {
 		return unreachableError(err)
@@ -92,6 +103,37 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("the audit failed; problems found: %d", report.ProblemCount)
 	}
 	return nil
+}
+
+var (
+	errIdleLogKey         = usageError(errors.New("--log-key would check nothing: it is for --checkpoint, --acceptances and the --rows of a folder of receipts"))
+	errClaimsNeedReceipts = usageError(errors.New("--claims is for a folder of receipts"))
+)
+
+func (c *auditCmd) options() (audit.Options, error) {
+	options := audit.Options{Models: c.Model, Rows: c.Rows}
+	isClaims := func(path string) bool { return resolve(path) == resolve(c.Rows) }
+	switch {
+	case c.Rows != "" && (filepath.Ext(c.Rows) != ".parquet" || slices.ContainsFunc(c.Claims, isClaims)):
+		return options, usageError(errors.New("--rows must name a .parquet file, and another than --claims"))
+	case c.SaltKey != "" && c.Claims == nil:
+		return options, usageError(errors.New("--salt-key needs --claims"))
+	case c.Claims == nil:
+		return options, nil
+	}
+	for _, path := range c.Claims { // before the receipts, which may take minutes
+		if _, err := os.Stat(path); err != nil {
+			return options, err
+		}
+	}
+	if options.Claims = (&audit.Claims{Tables: c.Claims}); c.SaltKey == "" {
+		return options, nil
+	}
+	key, err := client.ReadSaltKey(c.SaltKey)
+	if err == nil {
+		options.Claims.Salt = key.Salt
+	}
+	return options, err
 }
 
 func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Report, error) {
@@ -154,6 +196,10 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	case files != nil && len(receipts) > 0:
 		// If the audit chose one, an attacker could add it to the folder to keep the other from being checked.
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
+	case files != nil && c.Claims != nil:
+		return nil, errClaimsNeedReceipts
+	case files != nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0:
+		return nil, errIdleLogKey
 	case files != nil:
 		files.Tier = cmp.Or(admin.TierOf(c.Folder), admin.TierOf(filepath.Dir(c.Folder)), tier)
 		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))
@@ -162,7 +208,11 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)
 	case len(log.Heads)+len(log.Ends)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
-		return nil, usageError(errors.New("of the flags, only --model is for a folder of receipts: the others are for archives"))
+		return nil, usageError(errors.New("--dir, a period, --head, --checkpoint and --acceptances are for archives, and not for a folder of receipts"))
+	case c.LogKey != "":
+		if options.LogKey, err = logproof.ParseKey(c.LogKey); err != nil {
+			return nil, usageError(fmt.Errorf("--log-key: %w", err))
+		}
 	}
 	return audit.Folder(ctx, c.Folder, receipts, options)
 }
@@ -231,76 +281,4 @@ func (c *auditCmd) readEvidence(log *audit.Log) error {
 		}
 	}
 	return nil
-}
-
-func (c *auditCmd) describe(r *audit.Report) string {
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	for _, v := range r.Versions {
-		fmt.Fprintf(table, "model %v\n  verified\t%d\n  tenants\t%d\n", v.Commitment, v.Verified, len(v.Tenants))
-		if !v.First.IsZero() {
-			fmt.Fprintf(table, "  failed\t%d\n  period\t%s to %s\n", v.Failed, v.First.Format(time.RFC3339), v.Last.Format(time.RFC3339))
-		}
-	}
-	table.Flush()
-	for _, p := range r.Problems {
-		fmt.Fprintf(&text, "PROBLEM %s\n", p)
-	}
-	if more := r.ProblemCount - len(r.Problems); more > 0 {
-		fmt.Fprintf(&text, "and %d more\n", more)
-	}
-	fmt.Fprintf(&text, "Results verified: %d. Problems: %d.", r.Verified, r.ProblemCount)
-	if r.Saturated > 0 {
-		first := r.SaturatedResults[0]
-		fmt.Fprintf(&text, "\nResults that are marked, and whose outputs may mean nothing: %d, such as %s of %q.", r.Saturated, first.ID, first.Tenant)
-	}
-	if r.Repeats > 0 {
-		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
-	}
-	if len(r.ScoreFiles) > 0 {
-		fmt.Fprintf(&text, "\nFiles of scores that were compared with the receipts: %s.", briefList("%q", r.ScoreFiles))
-	}
-	if r.Unlisted > 0 {
-		fmt.Fprintf(&text, "\nReceipts whose scores are in none of those files, as after a run that was interrupted or wrote its scores elsewhere: %d.", r.Unlisted)
-	}
-	if r.Acceptances > 0 {
-		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
-	}
-	if r.DeletedAcceptances > 0 {
-		fmt.Fprintf(&text, "\nAcceptances that can't be checked, since the log records a later erasure or expiry: %d.", r.DeletedAcceptances)
-	}
-	for _, s := range r.Switches {
-		fmt.Fprintf(&text, "\nAt %s, %s was switched to %v for %s.", s.Time.Format(time.RFC3339), s.Name, s.Commitment, cmp.Or(strings.Join(s.Tenants, ", "), "all"))
-	}
-	if r.Expired > 0 {
-		fmt.Fprintf(&text, "\nOutcomes that have expired, under a retention of at least %v: %d.", time.Duration(r.Retention*float64(time.Second)), r.Expired)
-	}
-	if r.Erased > r.Expired {
-		fmt.Fprintf(&text, "\nOutcomes of erased tenants, which can't be verified: %d. They are of %q.", r.Erased-r.Expired, r.ErasedTenants)
-	}
-	if r.Unowned > 0 {
-		fmt.Fprintf(&text, "\nOf those, release 0.1.0 logged %d with no owner, so only the operator says whose they were.", r.Unowned)
-	}
-	if r.Earlier > 0 {
-		fmt.Fprintf(&text, "\nOutcomes that no earlier audit saw, and that are dated before the period: %d.", r.Earlier)
-	}
-	if r.Misdated > 0 {
-		fmt.Fprintf(&text, "\nOutcomes whose dates are in doubt, because the clocks went back, and that another period may count too: %d.", r.Misdated)
-	}
-	for _, number := range r.Restores {
-		fmt.Fprintf(&text, "\nThe cluster was restored before segment %d, and may have lost outcomes then.", number)
-	}
-	if r.Segments.Last > 0 {
-		fmt.Fprintf(&text, "\nSegments read: %d to %d.", r.Segments.First, r.Segments.Last)
-	}
-	if c.PeriodOnly && r.Segments.First > 1 {
-		text.WriteString(" Whether one of their IDs also has an earlier outcome was not checked: for that, leave out --period-only.")
-	}
-	if r.Checkpoint != "" {
-		fmt.Fprintf(&text, "\nKeep the lines below in a file, for the next audit's --checkpoint.\n%s", strings.TrimSuffix(r.Checkpoint, "\n"))
-	}
-	if r.Head != nil {
-		fmt.Fprintf(&text, "\nKeep this for the next audit: --head %v", r.Head)
-	}
-	return text.String()
 }

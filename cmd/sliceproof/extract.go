@@ -18,7 +18,7 @@ func init() {
 
 type extractCmd struct {
 	Folder string `arg:"" help:"A folder of receipts, or one job's list in it."`
-	ID     string `arg:"" help:"The request's ID."`
+	ID     string `arg:"" help:"The request's ID. That of a job's line needs the job's name, as JOB/ID, only if several jobs have it."`
 	Tenant string `help:"Its tenant, if the folder has that ID for several."`
 	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
 
@@ -27,7 +27,7 @@ type extractCmd struct {
 
 func (c *extractCmd) Run(ctx context.Context, con *console) error {
 	folder, found, err := submit.FindReceipt(c.Folder, c.Tenant, c.ID)
-	if errors.Is(err, submit.ErrWhichTenant) {
+	if errors.Is(err, submit.ErrWhichTenant) || errors.Is(err, submit.ErrWhichJob) {
 		return usageError(err)
 	} else if err != nil {
 		return err
@@ -39,7 +39,7 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 	// This finds damage. Whether the version is an approved one is for verify to say.
 	version, err := receipt.NamedModel(file)
 	if err == nil {
-		_, err = receipt.Verify(file, receipt.Expect{Model: version, Tenant: found.Tenant, ID: c.ID})
+		_, err = receipt.Verify(file, receipt.Expect{Model: version, Tenant: found.Tenant, ID: found.ID})
 	}
 	if err != nil {
 		return fmt.Errorf("the receipt for %s is damaged: %w", c.ID, err)
@@ -56,6 +56,6 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 	if err := durable.Overwrite(c.Out, file, 0o600); err != nil {
 		return err
 	}
-	con.result(map[string]string{"file": c.Out}, "wrote %s", c.Out)
+	con.result(map[string]string{"file": c.Out, "id": found.ID}, "wrote %s, the receipt for %s", c.Out, found.ID)
 	return nil
 }

@@ -197,5 +197,5 @@ func (w *world) move() {
 
 func (w *world) runCheckers() {
 	w.must("fsck", w.dir())
-	w.must("audit", w.dir(), "--model", strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ","))
+	w.must("audit", w.dir(), "--rows rows.parquet --model", strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ","))
 }

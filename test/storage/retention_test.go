@@ -56,7 +56,7 @@ func TestRetention(t *testing.T) {
 			}
 			for _, archive := range []string{"--dir cluster", e.FromOutside(), "backup --master-key first.key --log-key " + e.Layout.LogKey} {
 				var r audit.Report
-				if e.Run(t, 0, &r, "audit", archive, "--checkpoint checkpoint --model", e.model); r.Expired < 4 || r.Retention != retention.Seconds() || len(r.Switches) == 0 {
+				if e.Run(t, 0, &r, "audit", archive, "--checkpoint checkpoint --rows rows.parquet --model", e.model); len(e.rows(t)) != r.Verified || r.Expired < 4 || r.Retention != retention.Seconds() || len(r.Switches) == 0 {
 					t.Errorf("audit %s says %+v", archive, r)
 				}
 			}
@@ -84,7 +84,7 @@ func (e encrypted) restoreWithExpiredIDs(t *testing.T) {
 	e.StartAll(t)
 	e.answer(t, "insurer-01", 404, "GET", "requests/claim-0", "")
 	e.answer(t, "insurer-01", 200, "PUT", "requests/claim-0?wait=60", e.body(0))
-	e.Run(t, 0, nil, "audit --dir new --model", e.model)
+	e.hasRows(t, "--dir new", 0, "insurer-01 claim-0") // whose expired results are no repeats
 }
 
 // until repeats one of the first tenant's calls until it has either of some codes. No ID may conflict.

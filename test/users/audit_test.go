@@ -66,8 +66,8 @@ func (u *users) auditFolder(t *testing.T) {
 	_, path := u.claim(t, 0)
 	good := u.Read(path)
 	u.write(t, "receipts/z.receipt", good)
-	if r := u.passes(t, 20, 20, "receipts"); r.Repeats != 1 {
-		t.Errorf("%d repeats", r.Repeats)
+	if r := u.passes(t, 20, 20, "receipts"); r.Copies != 1 || r.Repeats != 0 {
+		t.Errorf("%d copies, and %d repeats", r.Copies, r.Repeats)
 	}
 	// Anyone with the model can prove another claim under the same ID.
 	other, _ := u.claim(t, 1)

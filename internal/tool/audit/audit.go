@@ -2,7 +2,7 @@
 // outcomes in an archive. It uses all cores, and checks each batch's proof once.
 //
 // It promises that a result is counted only if its proof verified, and that whatever is not counted is a Problem.
-// It may import receiptdir, scorefile, twin, translog, witness, store, receipt and logproof.
+// It may import receiptdir, scorefile, csvinput, jsonl, twin, translog, witness, store, receipt and logproof.
 package audit
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // Options apply to either kind of audit.
@@ -22,6 +23,12 @@ type Options struct {
 	Models []receipt.Digest
 	// Progress may be nil.
 	Progress func(done, total int)
+	// Rows, if not empty, is the Parquet file that gets a row for each verified result.
+	Rows string
+
+	// The rest is only for a folder of receipts, and may be nil. LogKey verifies the inclusion files, which date the rows.
+	LogKey *logproof.Key
+	Claims *Claims
 }
 
 // A Report is what an audit found.
@@ -36,8 +43,15 @@ type Report struct {
 	// Saturated counts the verified results whose receipts are marked, so that their outputs may mean nothing. SaturatedResults lists the first hundred.
 	Saturated        int              `json:"saturated,omitempty"`
 	SaturatedResults []receiptdir.Key `json:"saturated_results,omitempty"`
-	// Repeats counts a folder's receipts for a result that was already counted.
-	Repeats int `json:"repeats,omitempty"`
+	// Repeats counts the IDs, less their jobs' names, that a tenant had scored more than once. RepeatedIDs lists the first hundred.
+	Repeats     int              `json:"repeats"`
+	RepeatedIDs []receiptdir.Key `json:"repeated_ids,omitempty"`
+	// Copies counts a folder's receipts for a result that was already counted.
+	Copies int `json:"copies,omitempty"`
+	// Rows is the file of rows, once it has been written.
+	Rows string `json:"rows,omitempty"`
+	// Claims is nil unless the claims were given.
+	Claims *ClaimsReport `json:"claims,omitempty"`
 	// ScoreFiles are the files of scores in a folder, which were held to its receipts. Unlisted counts the receipts that none of them has a score for.
 	ScoreFiles []string `json:"score_files,omitempty"`
 	Unlisted   int      `json:"unlisted,omitempty"`
@@ -114,6 +128,12 @@ func (r *Report) problem(format string, args ...any) {
 func (r *Report) saturated(key receiptdir.Key) {
 	if r.Saturated++; r.Saturated <= maxProblems {
 		r.SaturatedResults = append(r.SaturatedResults, key)
+	}
+}
+
+func (r *Report) repeated(key receiptdir.Key) {
+	if r.Repeats++; r.Repeats <= maxProblems {
+		r.RepeatedIDs = append(r.RepeatedIDs, key)
 	}
 }
 

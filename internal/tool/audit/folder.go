@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // A file is a receipt that has yet to be read.
@@ -20,6 +22,8 @@ type file struct {
 	// listed is the request that a folder's list says it is for, if it is in one.
 	listed receiptdir.Key
 	read   func(context.Context) (receipt.Parts, error)
+	// logged verifies the receipt's inclusion file. It is nil if none was kept.
+	logged func(context.Context, *logproof.Key, receipt.Parts) (*logproof.Logged, error)
 }
 
 // A place is a file, and a line of it unless that is 0.
@@ -88,12 +92,17 @@ func entries(dir string, folder *receiptdir.Reader, list iter.Seq2[*receiptdir.E
 		for e, err := range list {
 			f := file{place: place{dir, 0}, read: func(context.Context) (receipt.Parts, error) { return receipt.Parts{}, err }}
 			if err == nil {
-				f = file{place{filepath.Join(dir, e.List), e.Line}, e.Key, func(ctx context.Context) (receipt.Parts, error) {
+				f = file{place: place{filepath.Join(dir, e.List), e.Line}, listed: e.Key, read: func(ctx context.Context) (receipt.Parts, error) {
 					if _, err := folder.Inclusion(ctx, e); err != nil && e.Leaf != nil {
 						return receipt.Parts{}, fmt.Errorf("its inclusion file: %w", err)
 					}
 					return folder.Parts(ctx, e)
 				}}
+			}
+			if err == nil && e.Leaf != nil {
+				f.logged = func(ctx context.Context, key *logproof.Key, parts receipt.Parts) (*logproof.Logged, error) {
+					return folder.Logged(ctx, key, e, parts)
+				}
 			}
 			if !yield(f) {
 				return
@@ -157,7 +166,14 @@ func walk(dir string, entered map[string]bool, visit func(path string) error) er
 	return nil
 }
 
-func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f file) (*receipt.Result, error) {
+// A checked is a receipt that has been verified.
+type checked struct {
+	*receipt.Result
+	parts receipt.Parts
+	time  time.Time // is zero unless its inclusion file has been verified too
+}
+
+func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f file) (*checked, error) {
 	parts, err := f.read(ctx)
 	if err == nil {
 		err = o.approve(parts.NamedModel())
@@ -165,5 +181,13 @@ func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f f
 	if err != nil {
 		return nil, err
 	}
-	return verifier.VerifyParts(parts, receipt.Expect{Model: parts.NamedModel(), Tenant: f.listed.Tenant, ID: f.listed.ID})
+	result, err := verifier.VerifyParts(parts, receipt.Expect{Model: parts.NamedModel(), Tenant: f.listed.Tenant, ID: f.listed.ID})
+	if err != nil || o.LogKey == nil || f.logged == nil {
+		return &checked{Result: result, parts: parts}, err
+	}
+	logged, err := f.logged(ctx, o.LogKey, parts)
+	if err != nil {
+		return nil, fmt.Errorf("its inclusion file: %w", err)
+	}
+	return &checked{result, parts, logged.Time}, nil
 }

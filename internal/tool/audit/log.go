@@ -100,6 +100,7 @@ func (l Log) covered(number uint64) bool {
 // checks that the chain of hashes holds, that no time goes back, and that no request has two outcomes. Without Running, that is the whole log.
 func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	r := newReader(l, o, l.Source)
+	defer r.tally.close()
 	if l.Masters == nil {
 		l.Masters = vault.NoMaster
 	}
@@ -150,6 +151,9 @@ func (r reader) conclude(ctx context.Context, report *Report, c *chain, err erro
 	case err != nil:
 		report.problem("%v", err)
 	}
+	if err := r.tally.finish(ctx, report); err != nil {
+		return nil, err
+	}
 	return report, nil
 }
 
@@ -164,7 +168,7 @@ func (r reader) auditWhole(ctx context.Context, report *Report, c *chain) error 
 		if f.entry != nil && uint64(entries.Size()) == number-1 {
 			entries.Append(*f.entry)
 		}
-		report.count(f)
+		report.count(f, r.tally)
 		dates.extend(report, number, f)
 		r.progress(int(number), int(unread.Last))
 		return c.extend(report, number, f)
@@ -198,7 +202,7 @@ func (r reader) auditWhole(ctx context.Context, report *Report, c *chain) error 
 		if f.err != nil {
 			report.problem("segment %d: %v", number, f.err)
 		}
-		report.count(f)
+		report.count(f, r.tally)
 	}
 	return nil
 }

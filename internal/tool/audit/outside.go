@@ -37,6 +37,7 @@ func (out Outside) Audit(ctx context.Context, l Log, options Options) (*Report, 
 	l.AdmitsLoss, l.Reach = true, func(context.Context) error { return nil } // Fetch has patience of its own
 	r, report, c := newReader(l, options, out), newReport(), newChain(l)
 	defer c.repeats.Close()
+	defer r.tally.close()
 	r.fetch = out.segment
 	tree := signedTree{out, report, l.Now}
 	if !l.Until.IsZero() && l.Until.Before(l.Now) {

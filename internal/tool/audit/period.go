@@ -61,7 +61,7 @@ func (r reader) auditPeriod(ctx context.Context, report *Report, c *chain, sourc
 		if err := p.tie(number, &f); err != nil {
 			return err
 		}
-		if report.count(f); !f.inPeriod && f.time.Before(p.From) {
+		if report.count(f, p.tally); !f.inPeriod && f.time.Before(p.From) {
 			report.Earlier += f.unseen
 		}
 		p.progress(int(number-before), int(last-before))

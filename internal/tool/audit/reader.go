@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -34,6 +35,8 @@ type findings struct {
 	outcomes    []store.Outcome // those for which an acceptance was given
 	verified    map[usage]int
 	saturated   []receiptdir.Key
+	results     []record                         // those verified in the period, for the tally
+	cards       map[receipt.Digest]*receipt.Card // of those results
 	erased      int
 	keyless     []string // the tenants whose outcomes can't be read
 	expired     bool     // whether none can, for its age
@@ -55,8 +58,12 @@ type usage struct {
 	tenant string
 }
 
-// count adds a segment's outcomes to the report.
-func (r *Report) count(f findings) {
+// count adds a segment's outcomes to the report and the tally.
+func (r *Report) count(f findings, t *tally) {
+	maps.Copy(t.cards, f.cards)
+	for _, result := range f.results {
+		t.byOwnID.Add(result)
+	}
 	r.Misdated += f.misdated
 	if r.Erased += f.erased; f.expired {
 		r.Expired += f.erased
@@ -86,6 +93,7 @@ func (r *Report) count(f findings) {
 type reader struct {
 	Log
 	Options
+	tally    *tally
 	fetch    func(ctx context.Context, number uint64) (*fetched, error)
 	keys     *vault.Keys // nil from outside
 	card     translog.Cards
@@ -102,9 +110,9 @@ type fetched struct {
 	erasedRow body.ErasedRow // as in a body.Disclosure
 }
 
-// newReader leaves fetch and keys to the caller.
+// newReader leaves fetch and keys to the caller, who must close its tally.
 func newReader(l Log, o Options, cards translog.Files) reader {
-	r := reader{Log: l, Options: o, card: translog.StoredCards(cards), accepted: map[store.Key]bool{}}
+	r := reader{Log: l, Options: o, tally: newTally(o), card: translog.StoredCards(cards), accepted: map[store.Key]bool{}}
 	for _, a := range l.Jobs {
 		r.accepted[jobKeyOf(a)] = true
 	}
@@ -230,6 +238,7 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 		}
 	}
 	if f.inPeriod {
+		f.cards = map[receipt.Digest]*receipt.Card{}
 		f.verified, f.failed, f.erased = map[usage]int{}, map[receipt.Digest]int{}, len(s.Outcomes)-len(rows)
 		for _, row := range rows {
 			if row.Failure != "" {
@@ -248,15 +257,27 @@ func (r reader) check(ctx context.Context, s *fetched, underCheckpoint bool, f *
 	for _, results := range byBatch(rows) {
 		card, err := r.checkBatch(ctx, b, results, seals)
 		if problems = append(problems, err); err == nil && f.inPeriod {
-			for _, row := range results {
-				f.verified[usage{row.Header.Model, row.Header.Key.Tenant}]++
-				if card.Saturated(row.Output) != nil {
-					f.saturated = append(f.saturated, receiptdir.Key{Tenant: row.Header.Key.Tenant, ID: row.Header.Key.ID})
-				}
-			}
+			r.noteVerified(f, card, results)
 		}
 	}
 	return errors.Join(slices.Compact(problems)...)
+}
+
+// noteVerified adds one batch's results to the findings.
+func (r reader) noteVerified(f *findings, card *receipt.Card, results []*body.Row) {
+	f.cards[results[0].Header.Model] = card
+	for _, row := range results {
+		key, found := row.Header.Key, newScored(row.Header.Key.Tenant, row.Header.Key.ID)
+		f.verified[usage{row.Header.Model, key.Tenant}]++
+		found.model, found.input, found.time = row.Header.Model, row.Header.InputCommitment, f.time
+		if found.marked = card.Saturated(row.Output) != nil; found.marked {
+			f.saturated = append(f.saturated, receiptdir.Key{Tenant: key.Tenant, ID: key.ID})
+		}
+		if r.needsDetails() {
+			found.values = record{}.values(card.Dequantize(row.Output))
+		}
+		f.results = append(f.results, r.encode(found))
+	}
 }
 
 // unseen reports whether a segment may be new to the auditor: no head was kept, or it came after some head or checkpoint.

@@ -3,8 +3,9 @@ package audit
 // This file audits a folder. It verifies the receipts and reads the files of scores, sorts both by ID, and then meets each ID once.
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/spill"
@@ -14,7 +15,7 @@ import (
 
 // A folder is one audit of a folder.
 type folder struct {
-	Options
+	*tally
 	report *Report
 	// byID has a record for each receipt and for each row of scores: the ID, the kind of record, and then the rest.
 	byID spill.Sorter
@@ -42,6 +43,7 @@ type proved struct {
 	at           place
 	model, input receipt.Digest
 	marked       bool
+	time         time.Time
 	values       record
 	// scoredIn lists the files that have a score for the receipt.
 	scoredIn []*scoreFile
@@ -50,8 +52,9 @@ type proved struct {
 // Folder verifies the receipts below dir, which holders has, and holds each file of scores there to them. Nothing in a folder can
 // show that a receipt was left out: only a Log can.
 func Folder(ctx context.Context, dir string, holders []Holder, o Options) (*Report, error) {
-	f := &folder{Options: o, report: newReport(), outputs: map[receipt.Digest][]receipt.Tensor{}, jobLines: map[receiptdir.Key]int{}}
+	f := &folder{tally: newTally(o), report: newReport(), outputs: map[receipt.Digest][]receipt.Tensor{}, jobLines: map[receiptdir.Key]int{}}
 	defer f.byID.Close()
+	defer f.tally.close()
 	if err := f.verify(ctx, holders); err != nil {
 		return nil, err
 	}
@@ -62,13 +65,14 @@ func Folder(ctx context.Context, dir string, holders []Holder, o Options) (*Repo
 		return nil, err
 	}
 	f.checkJobsAreWhole()
-	return f.report, nil
+	f.byID.Close()
+	return f.report, f.finish(ctx, f.report)
 }
 
 func (f *folder) verify(ctx context.Context, holders []Holder) error {
 	var verifier receipt.Verifier
 	for done, part := range windows(holders) {
-		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
+		results, errs := make([]*checked, len(part)), make([]error, len(part))
 		parallel.For(len(part), func(i int) {
 			if ctx.Err() == nil {
 				results[i], errs[i] = f.verifyFile(ctx, &verifier, part[i])
@@ -97,7 +101,7 @@ func (f *folder) reject(rejected file, err error) {
 	}
 }
 
-func (f *folder) addReceipt(at place, r *receipt.Result) {
+func (f *folder) addReceipt(at place, r *checked) {
 	if len(f.paths) == 0 {
 		f.onlyTenant = r.Tenant
 	} else if f.onlyTenant != r.Tenant {
@@ -107,16 +111,17 @@ func (f *folder) addReceipt(at place, r *receipt.Result) {
 		f.paths = append(f.paths, at.path)
 	}
 	if f.outputs[r.Model] == nil {
-		f.outputs[r.Model] = r.Outputs
+		parsed, _ := receipt.ParseUnverified(r.parts.Bytes()) // it has been verified
+		f.outputs[r.Model], f.cards[r.Model] = r.Outputs, parsed.Card
 		f.report.version(r.Model)
 	}
 	f.byID.Add(make(record, 0, 160).name(r.ID).number(verifiedReceipt).name(r.Tenant).number(len(f.paths) - 1).number(at.line).
-		digest(r.Model).digest(r.InputCommitment).flag(len(r.Saturated) > 0).values(r.Outputs))
+		digest(r.Model).digest(r.InputCommitment).flag(len(r.Saturated) > 0).time(r.time).values(r.Outputs))
 }
 
 func (f *folder) takeReceipt(id string, r record) *proved {
 	p := &proved{Key: receiptdir.Key{Tenant: r.takeName(), ID: id}, at: place{f.paths[r.takeNumber()], r.takeNumber()}}
-	p.model, p.input, p.marked = r.takeDigest(), r.takeDigest(), r.takeFlag()
+	p.model, p.input, p.marked, p.time = r.takeDigest(), r.takeDigest(), r.takeFlag(), r.takeTime()
 	p.values = r
 	return p
 }
@@ -134,7 +139,7 @@ func (f *folder) meetEachID(ctx context.Context) error {
 		}
 		r := record(sorted)
 		if next := r.takeName(); next != id {
-			f.countUnlisted(receipts)
+			f.finishID(receipts)
 			id, receipts, isReported = next, nil, false
 		}
 		switch r.takeNumber() {
@@ -146,7 +151,7 @@ func (f *folder) meetEachID(ctx context.Context) error {
 			f.checkRow(f.takeRow(id, r), receipts, isReported)
 		}
 	}
-	f.countUnlisted(receipts)
+	f.finishID(receipts)
 	return nil
 }
 
@@ -155,7 +160,8 @@ func (f *folder) count(p *proved, receipts []*proved) []*proved {
 	if len(receipts) > 0 && receipts[len(receipts)-1].Tenant == p.Tenant {
 		// A model and an input determine the outputs.
 		if first := receipts[len(receipts)-1]; first.model == p.model && first.input == p.input {
-			f.report.Repeats++
+			f.report.Copies++
+			first.time = cmp.Or(first.time, p.time)
 		} else {
 			f.report.problem("%v: the request %s of %q has another result too", p.at, p.ID, p.Tenant)
 		}
@@ -171,8 +177,14 @@ func (f *folder) count(p *proved, receipts []*proved) []*proved {
 	return append(receipts, p)
 }
 
-func (f *folder) countUnlisted(receipts []*proved) {
-	if len(f.files) > 0 {
-		f.report.Unlisted += len(slices.DeleteFunc(receipts, func(p *proved) bool { return p.scoredIn != nil }))
+// finishID passes the receipts of one ID to the tally.
+func (f *folder) finishID(receipts []*proved) {
+	for _, p := range receipts {
+		if len(f.files) > 0 && p.scoredIn == nil {
+			f.report.Unlisted++
+		}
+		r := newScored(p.Tenant, p.ID)
+		r.model, r.input, r.time, r.marked, r.values = p.model, p.input, p.time, p.marked, p.values
+		f.byOwnID.Add(f.encode(r))
 	}
 }

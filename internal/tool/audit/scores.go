@@ -38,6 +38,7 @@ type scoreRow struct {
 	unmarked       bool
 	model          receipt.Digest
 	values         record
+	like           []receipt.Tensor // are shaped as its model's outputs
 }
 
 func jobOf(key receiptdir.Key) (job receiptdir.Key, isLine bool) {
@@ -132,7 +133,7 @@ func sameShape(a, b receipt.Tensor) bool {
 func (f *folder) takeRow(id string, r record) scoreRow {
 	row := scoreRow{Key: receiptdir.Key{Tenant: r.takeName(), ID: id}, file: f.files[r.takeNumber()], line: r.takeNumber()}
 	row.hasScore, row.unmarked, row.model = r.takeFlag(), r.takeFlag(), r.takeDigest()
-	row.values = r
+	row.values, row.like = r, f.outputs[row.model]
 	return row
 }
 
@@ -154,7 +155,7 @@ func (f *folder) checkRow(row scoreRow, receipts []*proved, isReported bool) {
 // receiptAmong returns the receipt of the row's tenant, or nil. A row of no known tenant may be any one's.
 func (row scoreRow) receiptAmong(receipts []*proved) (found *proved) {
 	for _, p := range receipts {
-		if p.Tenant == row.Tenant || row.Tenant == "" && row.hasScore && (found == nil || row.agrees(p) && !row.agrees(found)) {
+		if p.Tenant == row.Tenant || row.Tenant == "" && row.hasScore && (found == nil || row.agrees(p)) {
 			found = p
 		}
 	}
@@ -162,7 +163,8 @@ func (row scoreRow) receiptAmong(receipts []*proved) (found *proved) {
 }
 
 func (row scoreRow) agrees(p *proved) bool {
-	return row.model == p.model && bytes.Equal(row.values, p.values)
+	meant := func(values record) record { return record{}.values(normalized(values.takeValues(row.like))) }
+	return row.model == p.model && (bytes.Equal(row.values, p.values) || bytes.Equal(meant(row.values), meant(p.values)))
 }
 
 func (row scoreRow) check(p *proved) error {

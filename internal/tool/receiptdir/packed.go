@@ -40,7 +40,7 @@ func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Ite
 	empty := errEmpty
 	err := durable.Replace(filepath.Join(w.reader.dir, name+PackedSuffix), func(file io.Writer) error {
 		packer, _ := zstd.NewWriter(file, zstd.WithWindowSize(window), zstd.WithEncoderLevel(zstd.SpeedFastest)) // the options are valid
-		tails := newTails()
+		tails, ids := newTails(), index{}
 		err := fill(func(items []Item) error {
 			if len(items) > 0 {
 				empty = nil
@@ -51,14 +51,18 @@ func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Ite
 				return err
 			}
 			for i := range records {
-				records[i] = tails.pack(records[i].record)
+				records[i], ids = tails.pack(records[i].record), ids.with(items[i].ID)
 			}
 			lines := make([][]byte, len(items)+1)
 			parallel.For(len(items), func(i int) { lines[i], errs[i] = json.Marshal(&records[i]) })
 			_, err := packer.Write(bytes.Join(lines, []byte("\n")))
 			return cmp.Or(cmp.Or(errs...), err)
 		})
-		return cmp.Or(err, packer.Close(), empty)
+		if err := cmp.Or(err, packer.Close(), empty); err != nil {
+			return err
+		}
+		_, err = file.Write(ids.frame())
+		return err
 	})
 	if errors.Is(err, errEmpty) {
 		return nil
@@ -72,16 +76,19 @@ var errEmpty = errors.New("it is empty")
 func (w *Writer) Reader() *Reader { return w.reader }
 
 // Packed yields the entries of the named list. An error ends them.
-func (r *Reader) Packed(name string) iter.Seq2[*Entry, error] {
+func (r *Reader) Packed(name string) iter.Seq2[*Entry, error] { return r.packedAfter(name, 0) }
+
+// packedAfter passes over so many lines. The next must have no tail from those.
+func (r *Reader) packedAfter(name string, passed int) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
 		path := filepath.Join(r.dir, name+PackedSuffix)
-		if err := unpack(path, yield); err != nil {
+		if err := decompress(path, func(text io.Reader) error { return unpack(text, filepath.Base(path), passed, yield) }); err != nil {
 			yield(nil, fmt.Errorf("%q can't be read: %w", path, err))
 		}
 	}
 }
 
-func unpack(path string, yield func(*Entry, error) bool) error {
+func decompress(path string, read func(text io.Reader) error) error {
 	file, err := openPlain(path)
 	if err != nil {
 		return err
@@ -92,9 +99,15 @@ func unpack(path string, yield func(*Entry, error) bool) error {
 		return err
 	}
 	defer text.Close()
+	return read(text)
+}
+
+func unpack(text io.Reader, list string, passed int, yield func(*Entry, error) bool) error {
 	lines, count := scanPages(text), 0
 	for tails := newTails(); lines.Scan(); {
 		texts := slices.Collect(bytes.Lines(lines.Bytes()))
+		skipped := min(len(texts), max(0, passed-count))
+		texts, count = texts[skipped:], count+skipped
 		page, errs := make([]packedRecord, len(texts)), make([]error, len(texts))
 		parallel.For(len(page), func(i int) { errs[i] = json.Unmarshal(texts[i], &page[i]) })
 		for i, packed := range page {
@@ -103,7 +116,7 @@ func unpack(path string, yield func(*Entry, error) bool) error {
 			if !ok || errs[i] != nil || !r.named() {
 				return fmt.Errorf("line %d is damaged", count)
 			}
-			if !yield(&Entry{record: r, List: filepath.Base(path), Line: count}, nil) {
+			if !yield(&Entry{record: r, List: list, Line: count}, nil) {
 				return nil
 			}
 		}

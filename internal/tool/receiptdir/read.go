@@ -5,7 +5,7 @@
 //     shared/<start>, then the bytes that own gives in base64, then the file shared/<proof>. If the log was
 //     checked, a line also has log and leaf, which make its inclusion file.
 //   - *.receipts.jsonl.zst is the same for one job, compressed with Zstandard. A line leaves out the ends of own
-//     and leaf that an earlier line had: see tails.go.
+//     and leaf that an earlier line had: see tails.go. It ends with an index: see index.go.
 //   - shared/ has each version's card, and each batch's proof and checkpoint. Each file is named by its SHA-256.
 //   - jobs.jsonl has each job's signed acceptance, with the digest of its lines. acceptances.jsonl has that of each
 //     request with no result yet, and is saved twice a second. audit --acceptances reads either.
@@ -92,10 +92,14 @@ type Reader struct {
 
 	dir    string
 	shared *cache.Cache[receipt.Digest, *receipt.Shared]
+	// segments has an opened inclusion file for each shared part of one.
+	segments *cache.Cache[receipt.Digest, *logproof.Proved]
 }
 
 func newReader(dir string) *Reader {
-	return &Reader{dir: dir, shared: cache.New[receipt.Digest, *receipt.Shared](64<<20, time.Hour)}
+	return &Reader{
+		dir: dir, shared: cache.New[receipt.Digest, *receipt.Shared](64<<20, time.Hour), segments: cache.New[receipt.Digest, *logproof.Proved](1<<20, time.Hour),
+	}
 }
 
 // Read reads a folder's list. It takes no lock and writes nothing.
@@ -183,6 +187,25 @@ func (r *Reader) Inclusion(ctx context.Context, e *Entry) ([]byte, error) {
 	}
 	in.Leaf, err = logproof.ParseLeaf(e.Leaf)
 	return in.Bytes(), err
+}
+
+// Logged verifies that the log with the key holds an entry's receipt, and says where. A Reader must be given only one key.
+func (r *Reader) Logged(ctx context.Context, key *logproof.Key, e *Entry, parts receipt.Parts) (*logproof.Logged, error) {
+	segment, err := r.segments.Get(ctx, e.Log, func(ctx context.Context) (*logproof.Proved, int, error) {
+		inclusion, err := r.Inclusion(ctx, e)
+		if err != nil {
+			return nil, 0, err
+		}
+		proved, err := key.Open(inclusion)
+		return proved, len(inclusion), err
+	})
+	if err == nil {
+		segment, err = segment.Sibling(e.Leaf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return segment.Logged(), segment.Receipt(parts, nil)
 }
 
 func (r *Reader) part(ctx context.Context, name receipt.Digest) (*receipt.Shared, error) {

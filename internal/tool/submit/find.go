@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
@@ -13,7 +14,20 @@ import (
 // ErrWhichTenant means that a folder has an ID for several tenants.
 var ErrWhichTenant = errors.New("choose with --tenant")
 
-// FindReceipt returns the entry for an ID in a folder, or in one job's list there. The tenant may be empty.
+// ErrWhichJob means that a claim's own ID is that of a line in several jobs.
+var ErrWhichJob = errors.New("give one of those IDs")
+
+func wholeIDs(entries []*receiptdir.Entry) string {
+	var ids []string
+	for _, e := range entries {
+		ids = append(ids, e.ID)
+	}
+	slices.Sort(ids)
+	return strings.Join(slices.Compact(ids), ", ")
+}
+
+// FindReceipt returns the entry for an ID in a folder, or in one job's list there. The tenant may be empty. If no lone
+// request has the ID, a job's line may, without the job's name.
 // Of a folder it gives none that belongs to an earlier job of the same name.
 func FindReceipt(path, tenant, id string) (*receiptdir.Reader, *receiptdir.Entry, error) {
 	dir := path
@@ -21,29 +35,28 @@ func FindReceipt(path, tenant, id string) (*receiptdir.Reader, *receiptdir.Entry
 	if oneList {
 		dir = filepath.Dir(path)
 	}
-	folder, err := receiptdir.Read(dir)
-	if err != nil {
-		return nil, nil, err
+	if !oneList {
+		list = ""
 	}
-	entries := folder.All()
-	if oneList {
-		entries = folder.Packed(list)
+	folder := receiptdir.Look(dir)
+	entries, unread := folder.Find(list, id)
+	entries = slices.DeleteFunc(entries, func(e *receiptdir.Entry) bool { return e.Tenant != cmp.Or(tenant, e.Tenant) })
+	if slices.ContainsFunc(entries, func(e *receiptdir.Entry) bool { return e.ID == id }) {
+		entries = slices.DeleteFunc(entries, func(e *receiptdir.Entry) bool { return e.ID != id })
 	}
-	byList := map[string]*receiptdir.Entry{}
-	var found *receiptdir.Entry
-	var unread error
-	for e, err := range entries {
-		if unread = cmp.Or(unread, err); err != nil || e.ID != id || e.Tenant != cmp.Or(tenant, e.Tenant) {
-			continue
-		}
-		if found != nil && found.Tenant != e.Tenant {
-			return nil, nil, fmt.Errorf("both %q and %q have that ID: %w", found.Tenant, e.Tenant, ErrWhichTenant)
-		}
-		found, byList[e.List] = e, e
-	}
-	if found == nil {
+	if len(entries) == 0 {
 		return nil, nil, errors.Join(fmt.Errorf("%s holds no receipt for %q", path, id), unread)
 	}
+	found, byList := entries[len(entries)-1], map[string]*receiptdir.Entry{}
+	for _, e := range entries {
+		if e.Tenant != found.Tenant {
+			return nil, nil, fmt.Errorf("both %q and %q have that ID: %w", e.Tenant, found.Tenant, ErrWhichTenant)
+		}
+		if byList[e.List] = e; e.ID != found.ID {
+			return nil, nil, fmt.Errorf("the claim was scored in several jobs, as %s: %w", wholeIDs(entries), ErrWhichJob)
+		}
+	}
+	id = found.ID
 	job, _, isLine := strings.Cut(id, "/")
 	if oneList || !isLine {
 		return folder, found, nil
