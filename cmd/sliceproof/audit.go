@@ -39,8 +39,9 @@ type auditCmd struct {
 	Model  []receipt.Digest `required:"" placeholder:"COMMITMENT" help:"The approved versions, from your own records. A result of any other is a problem."`
 	Rows   string           `placeholder:"OUT.parquet" help:"Write each verified result as a row, for questions in SQL."`
 
-	Claims  []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
-	SaltKey string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
+	Claims     []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
+	SaltKey    string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
+	tableFlags `group:"Folders of receipts"`
 
 	MasterKey string       `group:"Archives" type:"path" placeholder:"FILE" help:"The master key that the archive is under. The default is that of --dir."`
 	From      moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
@@ -126,7 +127,7 @@ func (c *auditCmd) options() (audit.Options, error) {
 			return options, err
 		}
 	}
-	if options.Claims = (&audit.Claims{Tables: c.Claims}); c.SaltKey == "" {
+	if options.Claims = (&audit.Claims{Tables: c.Claims, Decimal: c.tableFlags.options().Decimal}); c.SaltKey == "" {
 		return options, nil
 	}
 	key, err := client.ReadSaltKey(c.SaltKey)

@@ -61,7 +61,8 @@ func TestAnExaminerTiesAFolderToItsClaims(t *testing.T) {
 		header + "x,1,1\ny,1,0\nz,0.51,0\n": "is of other values",
 		header + "x,1,0\ny,1,1\nz,0.5,0\n":  "is of other values",
 		"id,b,a\n" + claims:                 "is of other values",
-		header + "x,1,1\nz,0.5,0\n":         "no row that can be read has the ID y",
+		header + "x,1,1\nz,0.5,0\n":         "no row has the ID y",
+		header + "x,1,1\ny,$1,0\nz,0.5,0\n": `line 3, column \"a\": \"$1\" is not`,
 		header + claims + "x,0,0\n":         "the ID x has other values in line 2",
 		"id,a\nx,1\n":                       "no column is named",
 	} {

@@ -24,6 +24,8 @@ import (
 type Claims struct {
 	// Tables are files as submit takes them. A row with no ID has its number from 0, as in a job.
 	Tables []string
+	// Decimal is as in csvinput.Options.
+	Decimal byte
 	// Salt derives a request's salt from the tenant's key. It is nil if there is no key.
 	Salt func(tenant, id string) []byte
 }
@@ -61,7 +63,7 @@ const anyLayout = 0
 type claimCheck struct {
 	*tally
 	report *Report
-	// layouts numbers the cards from 1, alike if they read a table alike. unread says why a layout could not read some table.
+	// layouts numbers the cards from 1, alike if they read a table alike. unread has the first table or row that each could not read.
 	layouts map[receipt.Digest]int
 	unread  map[int]error
 	// secret keys the claims' digests, so that the rows confirm no guess of a claim.
@@ -90,7 +92,8 @@ func (c *claimCheck) readTables(ctx context.Context) error {
 		var refusals []error
 		for i, card := range readers {
 			if err := c.readTable(ctx, table, i+1, card); err != nil {
-				c.unread[i+1], refusals = err, append(refusals, err)
+				c.noteUnread(i+1, err)
+				refusals = append(refusals, err)
 			}
 		}
 		if len(refusals) > 0 && len(refusals) == len(readers) {
@@ -98,6 +101,10 @@ func (c *claimCheck) readTables(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (c *claimCheck) noteUnread(layout int, reason error) {
+	c.unread[layout] = cmp.Or(c.unread[layout], reason)
 }
 
 // numberLayouts returns one card of each layout.
@@ -143,7 +150,8 @@ func (c *claimCheck) readTable(ctx context.Context, table, layout int, card *rec
 	if card == nil {
 		err = jsonl.Read(csvinput.Text(file), receipt.ParseScoredRequest, add)
 	} else { // the input commitments show whether the columns were in order
-		err = csvinput.Read(file, card, csvinput.Options{InOrder: true, Search: true}, add)
+		skipped := func(reason error) { c.noteUnread(layout, fmt.Errorf("%s: %w", path, reason)) }
+		err = csvinput.Read(file, card, csvinput.Options{InOrder: true, Search: true, Skipped: skipped, Decimal: c.Claims.Decimal}, add)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -209,9 +217,9 @@ func (c *claimCheck) count(r *scored) {
 	case i >= 0:
 		c.report.problem("%v: %s is of other values, or was salted with another key", c.placeOf(r.candidates[i]), name)
 	case c.unread[c.layouts[r.model]] != nil:
-		c.report.problem("%s has no claim, and its version can't read %v", name, c.unread[c.layouts[r.model]])
+		c.report.problem("%s has no claim: no row that can be read has the ID %s. The first that can't be is %v", name, r.ID, c.unread[c.layouts[r.model]])
 	default:
-		c.report.problem("%s has no claim: no row that can be read has the ID %s", name, r.ID)
+		c.report.problem("%s has no claim: no row has the ID %s, in a column named id", name, r.ID)
 	}
 }
 

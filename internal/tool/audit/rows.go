@@ -79,7 +79,7 @@ func (c *columns) Fields() []parquet.Field {
 }
 
 type rowWriter struct {
-	file      *parquet.Writer
+	file      *parquet.GenericWriter[any]
 	hasClaims bool
 	outputs   []outputColumn
 	// like has some outputs of each version, which show how they are shaped.
@@ -113,7 +113,7 @@ func newRowWriter(file io.Writer, versions []*Version, cards map[receipt.Digest]
 		}
 		w.like[v.Commitment], widest = like, max(widest, width)
 	}
-	w.file = parquet.NewWriter(file, parquet.NewSchema("results", schema), parquet.Compression(&parquet.Zstd), parquet.DefaultEncoding(&parquet.Plain),
+	w.file = parquet.NewGenericWriter[any](file, parquet.NewSchema("results", schema), parquet.Compression(&parquet.Zstd), parquet.DefaultEncoding(&parquet.Plain),
 		parquet.MaxRowsPerRowGroup(int64(1+groupValues/(len(schema.order)+widest))))
 	return w
 }

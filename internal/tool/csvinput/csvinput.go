@@ -35,6 +35,8 @@ type Options struct {
 	// Search is for a caller that knows its claim when it sees it. Whatever would be refused is passed over, and
 	// a row that has missing strings comes once for each way in which a release has filled them.
 	Search bool
+	// Skipped, if not nil, is told why a search passes over a row.
+	Skipped func(reason error)
 }
 
 // Read yields each row's request, with the line on which it begins, until yield or the table has an error.
@@ -55,7 +57,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, searching: options.Search, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, searching: options.Search, skipped: options.Skipped, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -79,6 +81,7 @@ type table struct {
 	*layout
 	card      *receipt.Card
 	searching bool
+	skipped   func(error) // may be nil
 	reader    reader
 	numbers   numbers
 	sums      sums
@@ -98,6 +101,9 @@ func (t *table) pass(row record, request *receipt.Request, refusal error, yield 
 	switch {
 	case refusal != nil && !t.searching:
 		return refusal
+	case request == nil && t.skipped != nil:
+		t.skipped(refusal)
+		return nil
 	case request == nil:
 		return nil
 	}

@@ -58,7 +58,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, searching: options.Search, numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, searching: options.Search, skipped: options.Skipped, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
 		return err
