@@ -111,7 +111,8 @@ func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
 	if r := audits("lone", 0); r.Verified != 6 || r.Unlisted != 1 {
 		t.Errorf("%+v", r)
 	}
-	n.Run(t, 0, nil, "submit six.jsonl --out lone", to)
+	e2e.Check(t, os.Symlink("lone", n.Path("link")))
+	n.Run(t, 0, nil, "submit six.jsonl --out link --results lone/results.jsonl", to)
 	if r := audits("lone", 0); r.Unlisted != 0 {
 		t.Errorf("%+v", r)
 	}

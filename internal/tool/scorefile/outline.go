@@ -88,9 +88,9 @@ func Forget(dir, path string) error {
 }
 
 func edit(dir, path string, change func(outlines map[string]Outline, name string) error) error {
-	from, badDir := filepath.Abs(dir)
-	to, badPath := filepath.Abs(path)
-	name, err := filepath.Rel(from, to)
+	from, badDir := realPath(dir)
+	to, badPath := realPath(filepath.Dir(path))
+	name, err := filepath.Rel(from, filepath.Join(to, filepath.Base(path)))
 	if err != nil || !filepath.IsLocal(name) {
 		return errors.Join(badDir, badPath)
 	}
@@ -109,4 +109,13 @@ func edit(dir, path string, change func(outlines map[string]Outline, name string
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, OutlinesFile), text, []byte("\n"))
+}
+
+// realPath gives a folder one name. Otherwise a run that reached a file through a link would leave the outline of its old rows.
+func realPath(dir string) (string, error) {
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
 }
