@@ -204,7 +204,6 @@ type Error struct {
 	// These are an api.Problem's.
 	expiredUntil time.Time
 	expiredLines int
-	revision     string
 }
 
 func (e *Error) Error() string {

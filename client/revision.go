@@ -17,16 +17,10 @@ func makeChange[T any](ctx context.Context, c *Client, kind, name string, change
 	read := call{method: http.MethodGet, path: "/v1/admin/revisions/" + kind + "?name=" + url.QueryEscape(name)}
 	for rivals := 0; ; rivals++ {
 		last, err := callJSON(ctx, c, read, func(api.Revision) bool { return true })
-		if err != nil && !errors.Is(err, ErrNotFound) { // as release 0.2.0 answers
+		if err != nil {
 			return reply, err
 		}
 		reply, err = callJSON(ctx, c, following(change, last.Revision), isIt)
-		if refusal, ok := errors.AsType[*Error](err); ok && refusal.revision != "" { // as when only a gateway of that release was asked for one
-			reply, err = callJSON(ctx, c, following(change, refusal.revision), isIt)
-		}
-		if refusal, ok := errors.AsType[*Error](err); ok && strings.HasPrefix(refusal.Detail, "revision: is no parameter") {
-			return callJSON(ctx, c, change, isIt) // during an upgrade, one gateway may give a revision that another doesn't know
-		}
 		if rivals == mostRivals || !errors.Is(err, &Error{Status: http.StatusPreconditionFailed}) {
 			return reply, err
 		}

@@ -1,6 +1,6 @@
 # Salts for requests that have none
 
-A receipt of a request with no salt confirmed a guess of its claim ([KN16](bugs/KN16-a-receipt-confirmed-a-guess-by-default.md)). That was the default for `curl` and for every client of the Open Inference Protocol.
+A receipt of a request with no salt confirmed a guess of its claim ([KN16](bugs/fixed/KN16-a-receipt-confirmed-a-guess-by-default.md)). That was the default for `curl` and for every client of the Open Inference Protocol.
 A fix had to keep four things: a request that is sent again gets the same bytes, its sender can check that the receipt is for its input, old receipts verify, and upgrades roll.
 
 | Option | Why not |

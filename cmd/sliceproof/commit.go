@@ -124,11 +124,18 @@ func summarize(card *receipt.Card) cardSummary {
 type commitCmd struct {
 	modelFile
 	Card string `placeholder:"FILE" help:"Also write the model card, whose SHA-256 the commitment is."`
+	// Uncorrected recomputes a migrated version of one of the few files that 0.2.0 read otherwise, which is a gain that has no figure.
+	// It is off because that reading is less exact. Turn it on if the commitment differs without it. See journal/one-stop.md.
+	Uncorrected bool `help:"Read the file as release 0.2.0 did, for a version that it published."`
 }
 
 func (c *commitCmd) Run(ctx context.Context, con *console) error {
 	c.mayBePublished = true
-	_, m, err := c.load(con)
+	file, m, err := c.load(con)
+	if c.Uncorrected && file != nil {
+		m, err = importer.ImportEarlier(file, importer.MostKept(len(file)))
+		err = c.check(con, m, err)
+	}
 	if err != nil {
 		return err
 	}

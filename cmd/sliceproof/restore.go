@@ -146,6 +146,9 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
 			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)
 	}
+	if result["needs_migration"] = held.Format < store.CurrentFormat; held.Format < store.CurrentFormat {
+		next = "The backup is of an earlier release. Once all the storage is restored, run `sliceproof store migrate`, and then start the nodes."
+	}
 	con.result(result, "Restored %d segments. %s", m.Inventory.Head.Number, next)
 	return nil
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/node/deploy"
-	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/tool/rig"
 )
 
@@ -38,9 +35,7 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if c.Wait > 0 {
 		ctx, cancel := context.WithTimeout(ctx, c.Wait)
 		defer cancel()
-		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return c.isAwaited(ctx, s) }); err != nil && c.Dir == "" && c.mustAskStores(s) {
-			return unreachableError(errors.New("a gateway of release 0.2.0 can't tell whether a store may restart while another is away: use --dir"))
-		} else if err != nil {
+		if s, err = rig.Await(ctx, admin, c.isAwaited); err != nil {
 			return unreachableError(fmt.Errorf("the cluster was not ready, with every store caught up, within %v", c.Wait))
 		}
 	} else if s, err = admin.Status(ctx); err != nil {
@@ -85,16 +80,7 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-// mustAskStores is true if the status is from a gateway that does not say whether they are restartable.
-func (c *statusCmd) mustAskStores(s client.Status) bool {
-	return c.Without != nil && slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.Name == s.Gateway && n.Release == "0.2.0" })
-}
-
-func (c *statusCmd) isAwaited(ctx context.Context, s client.Status) bool {
-	if c.Dir != "" && c.mustAskStores(s) {
-		operator, err := deploy.LoadAdmin(c.Dir)
-		s.Restartable = err == nil && operator.External == nil && admin.Health(ctx, operator).Restartable
-	}
+func (c *statusCmd) isAwaited(s client.Status) bool {
 	missed := func(st api.Store) bool { return !st.CaughtUp && !slices.Contains(c.Without, st.Name) }
 	return s.Ready && (s.Sound || s.Restartable && !slices.ContainsFunc(s.Stores, missed))
 }

@@ -17,6 +17,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 )
 
 func init() {
@@ -89,6 +92,11 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 		con.note("warning: this run could not be counted, so an earlier copy of the folder would not be known to be old: %v", err)
 	}
 	defer deploy.CountRun(nodes)
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	if slices.ContainsFunc(nodes, func(n deploy.Node) bool { return n.Role == cluster.Gateway }) {
+		go stopIfUnmigrated(ctx, c.Init.Dir, refuse)
+	}
 	deploy.Launcher{
 		Log: slog.New(slog.NewTextHandler(con.neverBlock(), nil)),
 		Prepare: func(n deploy.Node, cmd *exec.Cmd) {
@@ -100,8 +108,34 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 			}
 		},
 	}.Up(ctx, nodes)
+	if err := context.Cause(ctx); errors.Is(err, store.ErrFormat) {
+		return err
+	}
 	con.result(map[string]int{"stopped": len(nodes)}, "Stopped.")
 	return nil
+}
+
+// stopIfUnmigrated saves the operator from finding that out in the nodes' logs. It needs the operator's own folder.
+func stopIfUnmigrated(ctx context.Context, dir string, stop context.CancelCauseFunc) {
+	operator, err := deploy.LoadAdmin(dir)
+	if err != nil {
+		return
+	}
+	credentials, err := rpc.LoadOperator(operator)
+	if err != nil {
+		return
+	}
+	defer credentials.Close()
+	stores, closeStores, err := connect.Store(operator, credentials)
+	if err != nil {
+		return
+	}
+	defer closeStores()
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	if format, err := stores.(store.Formatted).RaiseFormat(ctx, store.Unnumbered); err == nil && format.Check() != nil {
+		stop(format.Check())
+	}
 }
 
 // checkPorts turns a node that would fail again and again into one clear error.

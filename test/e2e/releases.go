@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 var (
@@ -29,3 +34,23 @@ func Release(t *testing.T, release string) string {
 	}))
 	return build.(func() string)()
 }
+
+// LastReleasedProtocol is the receipt.Protocol of release 0.2.1.
+const LastReleasedProtocol = 8
+
+// NextProtocol builds this release, once, with a protocol that no earlier release has. So every published version must be compiled again.
+// Once this release has such a protocol of its own, that is Binary.
+var NextProtocol = sync.OnceValue(func() string {
+	if receipt.Protocol > LastReleasedProtocol {
+		return Binary()
+	}
+	dependOnSource()
+	source, changed := Must(filepath.Abs("../../receipt/card.go")), filepath.Join(binaryDir, "card.go")
+	overlay, path := filepath.Join(binaryDir, "overlay.json"), filepath.Join(binaryDir, "sliceproof-next")
+	text := strings.Replace(string(Must(os.ReadFile(source))), fmt.Sprint("const Protocol = ", LastReleasedProtocol), fmt.Sprint("const Protocol = ", LastReleasedProtocol+1), 1)
+	err := errors.Join(os.WriteFile(changed, []byte(text), 0o600), os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, changed), 0o600))
+	if out, failure := exec.Command("go", "build", "-overlay", overlay, "-o", path, "../../cmd/sliceproof").CombinedOutput(); err != nil || failure != nil {
+		panic(fmt.Sprintf("%v %v\n%s", err, failure, out))
+	}
+	return path
+})

@@ -19,13 +19,14 @@ import (
 )
 
 var (
-	firstSeed = flag.Int("seed", 1, "the first seed. Any six in a row begin with each release, on each kind of storage")
-	seeds     = flag.Int("seeds", 6, "how many to play")
-	length    = flag.Int("steps", 5, "how many steps each has after its upgrade")
-	subject   = flag.String("release", "", "an earlier release to test in this one's place, which shows that the histories find its bugs")
-	without   = flag.String("without", "^$", "a pattern for the steps to leave out")
-	patience  = flag.Duration("patience", e2e.Patience, "the bound on each wait")
-	wrecks    = flag.String("keep", "", "a folder in which to keep the files of each history that fails")
+	firstSeed   = flag.Int("seed", 1, "the first seed. Any twelve in a row begin with each release, on each kind of storage")
+	seeds       = flag.Int("seeds", 6, "how many to play")
+	length      = flag.Int("steps", 5, "how many steps each has after its upgrade")
+	subject     = flag.String("release", "", "an earlier release to test in this one's place, which shows that the histories find its bugs")
+	newProtocol = flag.Bool("new-protocol", false, "give this release a protocol that no earlier one has, so that an upgrade changes every commitment")
+	without     = flag.String("without", "^$", "a pattern for the steps to leave out")
+	patience    = flag.Duration("patience", e2e.Patience, "the bound on each wait")
+	wrecks      = flag.String("keep", "", "a folder in which to keep the files of each history that fails")
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
@@ -98,7 +99,7 @@ var (
 )
 
 func TestAnOperatorsHistoryLosesNothing(t *testing.T) {
-	for _, release := range []string{*subject, firstRelease, secondRelease} {
+	for _, release := range []string{*subject, firstRelease, secondRelease, thirdRelease} {
 		programOf(t, release)
 	}
 	t.Setenv("GOMAXPROCS", "2") // for the nodes, whose idle threads would otherwise take much of the time
@@ -124,6 +125,9 @@ func TestAnOperatorsHistoryLosesNothing(t *testing.T) {
 // begin starts a cluster with any release, and brings it up to the last.
 func (w *world) begin() {
 	first := []string{*subject, firstRelease, secondRelease}[w.seed%3]
+	if first == secondRelease && (w.seed/3+w.seed/6)%2 == 1 {
+		first = thirdRelease
+	}
 	w.t.Log("begin with", cmp.Or(first, "this release"))
 	w.found(first, w.seed%2 == 0)
 	if first == *subject {

@@ -95,12 +95,12 @@ func (w *world) resumeFrom(s snapshot) {
 	}
 }
 
-// startRestored migrates a backup of release 0.1.0 first.
-func (w *world) startRestored(b snapshot) {
-	if b.release == firstRelease {
+// startRestored first migrates what an earlier release has left.
+func (w *world) startRestored(s snapshot) {
+	if s.release != w.release && s.step > 0 {
 		workers := slices.Concat(w.Nodes(cluster.Prover), w.Nodes(cluster.Sealer))
 		w.kill(workers...)
-		w.persist("store migrate", w.dir())
+		w.persist("store migrate", mayFailOpenWork(), w.dir())
 		w.start(workers...)
 	}
 	w.restart()
@@ -129,7 +129,7 @@ func (w *world) mayRestoreApart(b snapshot) bool {
 
 func (w *world) restoreWithoutOne() {
 	b, absent := w.pickBackup(), pick(w, w.stores())
-	if b.release == firstRelease || !w.mayRestoreApart(b) { // a migration waits for every store
+	if b.release != w.release || !w.mayRestoreApart(b) { // a migration waits for every store
 		w.restoreAll(b)
 		return
 	}
@@ -200,6 +200,10 @@ func (w *world) goOnFromOldDisks() {
 		}
 		return err
 	})
+	if old.release != w.release {
+		w.crash()
+		w.startRestored(old)
+	}
 	w.goBackTo(old)
 }
 
@@ -274,8 +278,8 @@ func (w *world) runOldNode() {
 	w.note("%s of step %d", node.Name, old.step)
 	w.copyDisk(filepath.Join(old.folder, node.Name), w.Path("old-node"))
 	argv := slices.Clone(node.Argv)
-	if node.Argv[len(argv)-1] = w.Path("old-node/node.json"); old.release == firstRelease {
-		node.Argv[0] = programOf(w.t, firstRelease)
+	if node.Argv[len(argv)-1] = w.Path("old-node/node.json"); old.release != w.release {
+		node.Argv[0] = programOf(w.t, old.release)
 	}
 	w.kill(node)
 	w.start(node)
@@ -339,6 +343,6 @@ func (w *world) goOnFromDump() {
 	old := w.pickCopy()
 	w.putDatabase(old)
 	w.persist("store go-on --accept-loss", w.dir())
-	w.restart()
+	w.startRestored(old)
 	w.resumeFrom(old)
 }

@@ -99,12 +99,17 @@ func (c caller) read(r request, wait int) (int, string) {
 	if code != 200 {
 		return code, answer
 	}
-	code, receipt := c.call("GET", "/v1/requests/"+r.id+"/receipt", "")
-	return code, fmt.Sprintf("%s %x", answer, sha256.Sum256([]byte(receipt)))
+	if strings.Contains(answer, `"status":"failed"`) {
+		return code, answer
+	}
+	code, file := c.call("GET", "/v1/requests/"+r.id+"/receipt", "")
+	return code, fmt.Sprintf("%s %x", answer, sha256.Sum256([]byte(file)))
 }
 
+// isDone also takes the failure of a request whose version an upgrade has left behind.
 func isDone(code int, result string) bool {
-	return code == 200 && strings.Contains(result, `"status":"done"`)
+	leftBehind := hasNewProtocol() && strings.Contains(result, "the cluster was upgraded")
+	return code == 200 && (leftBehind || strings.Contains(result, `"status":"done"`))
 }
 
 // score sends a request until it has a result, as a client does, since a database may lose both open work and the active version.
@@ -133,7 +138,7 @@ func (w *world) draw(tenant string) request {
 		}
 	}
 	// Release 0.1.0 had no jobs, and 0.2.0 left too little of one in the bucket for a go-on.
-	isJob = isJob && (w.release == "" || w.release == secondRelease && w.database == "")
+	isJob = isJob && (w.release == "" || w.release == thirdRelease || w.release == secondRelease && w.database == "")
 	r := request{tenant, fmt.Sprint(idPrefix, len(w.sent)), isJob}
 	w.sent = append(w.sent, r)
 	return r

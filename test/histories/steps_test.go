@@ -15,17 +15,37 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
+func hasNewProtocol() bool {
+	return *subject == "" && (*newProtocol || receipt.Protocol > e2e.LastReleasedProtocol)
+}
+
+// mayFailOpenWork is the flag that a migration needs if the tenants have not paused.
+func mayFailOpenWork() string {
+	if hasNewProtocol() {
+		return "--accept-loss"
+	}
+	return ""
+}
+
+// migrate may prepare first, and may stop the old cluster as a crash would.
 func (w *world) migrate() {
-	e2e.Check(w.t, w.Close())
 	hadNoKeys := w.release == firstRelease
 	w.useRelease(*subject)
+	if *subject == "" && w.toss() {
+		w.persist("store migrate --prepare", w.dir())
+	}
+	if w.toss() {
+		w.kill(w.Layout.Nodes...)
+	}
+	e2e.Check(w.t, w.Close())
 	if hadNoKeys && w.toss() {
 		w.masterKey = w.drawKey()
 	}
-	w.persist("store migrate", w.dir(), w.masterKey.flag())
+	w.persist("store migrate", mayFailOpenWork(), w.dir(), w.masterKey.flag())
 	w.start(w.load()...)
 	w.publish()
 }

@@ -29,7 +29,7 @@ import (
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-const firstRelease, secondRelease = "0.1.0", "0.2.0"
+const firstRelease, secondRelease, thirdRelease = "0.1.0", "0.2.0", "0.2.1"
 
 // A world is a cluster, all that its operator has kept of its past, and what its tenants may expect.
 type world struct {
@@ -145,7 +145,9 @@ func (w *world) found(release string, external bool) {
 
 // programOf takes "" for this release.
 func programOf(t *testing.T, release string) string {
-	if release == "" {
+	if release == "" && *newProtocol {
+		return e2e.NextProtocol()
+	} else if release == "" {
 		return e2e.Binary()
 	}
 	return e2e.Release(t, release)

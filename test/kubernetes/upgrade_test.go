@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// oldestCommit is release 0.2.0, from which an upgrade must roll.
+// oldestCommit is release 0.2.0, the first whose chart has all the roles.
 const oldestCommit = "72850567"
 
 // The earlier release is installed with its own program, image, chart and guide.
@@ -24,11 +24,12 @@ func TestAnUpgradeFromTheOldestChartLosesNothing(t *testing.T) {
 	t.Setenv("PATH", path)
 
 	const pods = "kubectl get pods --output jsonpath='{.items[*].metadata.uid}'"
-	old, before, finish := strings.Fields(run(t, pods)), must(readSecrets()), offer(t, "--rate 20 --duration 2m")
-	run(t, "rm deploy; mv new-deploy deploy; helm upgrade sliceproof deploy/chart --reuse-values --wait --timeout 10m")
+	old, before := strings.Fields(run(t, pods)), must(readSecrets())
+	offer(t, "--rate 20 --duration 10s")()
+	run(t, "rm deploy; mv new-deploy deploy\n%s", fromTheGuide("Upgrade"))
 	await(t, "! %s | grep -E '%s'", pods, strings.Join(old, "|"))
-	finish()
 	r.awaitProvers(t, 2)
+	offer(t, "--rate 20 --duration 10s")()
 	r.ownKeys(t)
 
 	run(t, "deploy/secrets.sh cluster sliceproof %s", namespace)

@@ -20,35 +20,37 @@ import (
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-// checkFirstReleaseIsShutOut takes a stopped cluster. No store may run with 0.1.0, and none of its commands may use a database.
-func checkFirstReleaseIsShutOut(t *testing.T, n *e2e.Network) {
+// checkEarlierReleasesAreShutOut takes a stopped cluster. No store may run with one of them, and none of their commands may use a database.
+func checkEarlierReleasesAreShutOut(t *testing.T, n *e2e.Network) {
 	t.Helper()
-	old := &e2e.Network{Dir: n.Dir, Program: e2e.Release(t, "0.1.0")}
-	if e2e.Must(deploy.LoadAdmin(n.Path("cluster"))).External != nil {
-		old.Refused(t, "Switched", migrate)
-	}
-	for _, node := range e2e.Must(deploy.Load(n.Path("cluster"))).Nodes {
-		if node.Role != cluster.Store {
-			continue
+	for release, refusal := range map[string]string{"0.1.0": "must not run", "0.2.0": "has moved", "0.2.1": "has moved"} {
+		old := &e2e.Network{Dir: n.Dir, Program: e2e.Release(t, release)}
+		if e2e.Must(deploy.LoadAdmin(n.Path("cluster"))).External != nil {
+			old.Refused(t, "run release 0.3.0 or later", migrate)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		if out, _ := exec.CommandContext(ctx, old.Program, node.Argv[1:]...).CombinedOutput(); !strings.Contains(string(out), "must not run") {
-			t.Fatalf("%s runs with 0.1.0: %s", node.Name, out)
+		for _, node := range e2e.Must(deploy.Load(n.Path("cluster"))).Nodes {
+			if node.Role != cluster.Store {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if out, _ := exec.CommandContext(ctx, old.Program, node.Argv[1:]...).CombinedOutput(); !strings.Contains(string(out), refusal) {
+				t.Fatalf("%s runs with %s: %s", node.Name, release, out)
+			}
 		}
 	}
 }
 
-func TestTheFirstReleaseIsShutOutOfANewClusterAndOfItsRestoredBackup(t *testing.T) {
+func TestEarlierReleasesAreShutOutOfANewClusterAndOfItsRestoredBackup(t *testing.T) {
 	onBothStorages(t, func(t *testing.T, storage string) {
 		n := e2e.StartNetworkOn(t, storage)
 		publish(t, n, "fraud", 1)
 		n.Run(t, 0, nil, "backup --dir cluster --out backup")
 		n.AwaitProvers(t, 3)
 		e2e.Check(t, n.Close())
-		checkFirstReleaseIsShutOut(t, n)
+		checkEarlierReleasesAreShutOut(t, n)
 		n.Run(t, 0, nil, "restore backup --dir cluster")
-		checkFirstReleaseIsShutOut(t, n)
+		checkEarlierReleasesAreShutOut(t, n)
 	})
 }
 
@@ -71,19 +73,24 @@ func TestAGatewayThatTheMigrationCannotReachStopsAnswering(t *testing.T) {
 	}
 }
 
-// Release 0.2.0 made a keyring for any call about a job.
+// makeKeyring has release 0.2.0 make one, as that did for any call about a job. It leaves this release running.
+func (n *network) makeKeyring(t *testing.T) {
+	n.Program = e2e.Release(t, "0.2.0")
+	n.startWith(t, n.Program)
+	n.call(t, "GET", "/v1/jobs/none", "")
+	n.stop(t)
+	n.Program = ""
+	n.startRefused(t)
+}
+
 func TestAKeyringStrandsNoRequestOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	for kind := range exits {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "open")
-			for _, program := range []string{e2e.Release(t, "0.2.0"), e2e.Binary()} {
-				n.Program = program
-				n.startWith(t, program)
-				n.call(t, "GET", "/v1/jobs/none", "")
-				n.stop(t)
-			}
+			n.makeKeyring(t)
+			n.stop(t)
 			if n.Program = e2e.Release(t, "0.1.0"); kind == "external" {
 				n.Run(t, 0, nil, migrate)
 			} else if _, err := os.Stat(n.Path("cluster/store-1/data/moved-to-external-storage")); err == nil {
@@ -93,20 +100,16 @@ func TestAKeyringStrandsNoRequestOfTheFirstRelease(t *testing.T) {
 	}
 }
 
-func TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration(t *testing.T) {
+// Release 0.1.0 can't run beside what a later one has encrypted, so nothing could finish either request.
+func TestTheMigrationFailsWhatTheFirstReleaseCanNoLongerFinish(t *testing.T) {
 	t.Parallel()
 	for kind := range exits {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "open")
-			for _, program := range []string{e2e.Release(t, "0.2.0"), e2e.Binary()} {
-				n.stop(t)
-				n.Program = program
-				n.startWith(t, program)
-				n.call(t, "GET", "/v1/jobs/none", "")
-			}
-			gateway := e2e.Must(cluster.LoadConfig(n.Path("cluster/gateway-1/node.json")))
-			stores, closeStores, err := connect.Store(gateway, e2e.Must(rpc.LoadCredentials(gateway)))
+			n.makeKeyring(t)
+			operator := e2e.Must(deploy.LoadAdmin(n.Path("cluster")))
+			stores, closeStores, err := connect.Store(operator, e2e.Must(rpc.LoadOperator(operator)))
 			e2e.Check(t, err)
 			defer closeStores()
 			r := e2e.Must(store.Listing(t.Context(), stores)).Accepted[0]
@@ -116,12 +119,14 @@ func TestAnEncryptedRequestShutsTheFirstReleaseOutBeforeTheMigration(t *testing.
 			storetest.AcceptPatiently(t.Context(), vault.New(stores, vault.NoMaster), r, version)
 			e2e.Eventually(t, func() bool { return stores.Health(t.Context()).Sound }) // until then a store may hold nothing encrypted
 			n.stop(t)
-			checkFirstReleaseIsShutOut(t, n.Network)
-			n.Refused(t, "requests are open (1)", migrate) // of the two, since no release can finish the older
-			n.startWith(t, e2e.Binary())
+			var m migration
+			if n.Run(t, exits[kind], &m, migrate); m.Failed != 2 {
+				t.Errorf("%d requests have failed", m.Failed)
+			}
+			n.start(t)
 			var stranded struct{ ID string }
 			e2e.Check(t, json.Unmarshal([]byte(n.Open), &stranded))
-			if outcome := n.outcome(t, stranded.ID); !bytes.Contains(outcome, []byte("only release 0.1.0 could prove it")) {
+			if outcome := n.outcome(t, stranded.ID); !bytes.Contains(outcome, []byte("can no longer prove this request's version")) {
 				t.Errorf("its outcome is %s", outcome)
 			}
 		})

@@ -1,9 +1,8 @@
-// Package upgrade tests this release on what earlier ones have stored, and beside their programs.
+// Package upgrade tests this release on what earlier ones have stored, and that it shuts their programs out.
 package upgrade
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -47,8 +47,11 @@ func newNetwork(t *testing.T, dir string) *network {
 	return n
 }
 
-// unpack lays out one of the recorded clusters on free ports, beside the ONNX files and all else of its kind.
-func unpack(t *testing.T, kind, state string) *network {
+// unpack lays out one of the recorded clusters of release 0.1.0.
+func unpack(t *testing.T, kind, state string) *network { return unpackFrom(t, archive, kind, state) }
+
+// unpackFrom lays out a recorded cluster on free ports, beside the ONNX files and all else of its kind.
+func unpackFrom(t *testing.T, archive, kind, state string) *network {
 	n := newNetwork(t, t.TempDir())
 	unpacker := e2e.Must(zstd.NewReader(bytes.NewReader(e2e.Must(os.ReadFile(archive)))))
 	defer unpacker.Close()
@@ -62,19 +65,25 @@ func unpack(t *testing.T, kind, state string) *network {
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+`)
 	port := func(text string) int { return e2e.Must(strconv.Atoi(text[strings.LastIndex(text, ":")+1:])) }
 	shift := e2e.Must(deploy.FreeBlock()) - port(e2e.Must(deploy.Load(n.Path("cluster"))).Gateways[0])
-	var storage *e2e.Storage
+	urls := map[string]string{} // by their schemes
+	var bucket servers.Bucket
 	if kind == "external" {
-		storage = e2e.StartStorage(t)
-		n.storage = storage
-		e2e.Check(t, storage.Primary.Create(t.Context(), "claims"))
-		e2e.Check(t, storage.Primary.Load("claims", n.Path("old/"+state+"/database.sql")))
-		e2e.Check(t, storage.Bucket.Upload(t.Context(), n.Path("old/"+state+"/bucket")))
+		n.storage = e2e.StartStorage(t)
+		e2e.Check(t, n.storage.Primary.Create(t.Context(), "claims"))
+		e2e.Check(t, n.storage.Primary.Load("claims", n.Path("old/"+state+"/database.sql")))
+		bucket, urls["postgres"] = n.storage.Bucket, servers.URL("claims", n.storage.Primary)
+	}
+	if _, err := os.Stat(n.Path("old/" + state + "/bucket")); err == nil {
+		if n.storage == nil {
+			bucket = e2e.StartBucket(t)
+		}
+		e2e.Check(t, bucket.Upload(t.Context(), n.Path("old/"+state+"/bucket")))
+		urls["s3"] = bucket.URL()
 	}
 	for _, path := range append(e2e.Must(filepath.Glob(n.Path("cluster/*/node.json"))), n.Path("cluster/cluster.json")) {
 		text := address.ReplaceAllStringFunc(string(e2e.Must(os.ReadFile(path))), func(old string) string { return fmt.Sprint("127.0.0.1:", port(old)+shift) })
-		if storage != nil {
-			text = regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteralString(text, servers.URL("claims", storage.Primary))
-			text = regexp.MustCompile(`s3://[^"]*`).ReplaceAllLiteralString(text, storage.Bucket.URL())
+		for scheme, url := range urls {
+			text = regexp.MustCompile(scheme+`://[^"]*`).ReplaceAllLiteralString(text, url)
 		}
 		write(t, path, []byte(text))
 	}
@@ -106,12 +115,31 @@ func (n *network) launch(t *testing.T, layout *deploy.Layout) {
 	e2e.Eventually(t, func() bool {
 		var status client.Status
 		_, body := n.Call(layout.AdminToken, "GET", layout.Gateways[0]+"/v1/admin/status", "")
-		return json.Unmarshal(body, &status) == nil && status.Sound && (status.Provers == 2 || layout.Nodes[0].Argv[0] == cmp.Or(n.Program, e2e.Binary()))
+		return json.Unmarshal(body, &status) == nil && status.Sound && (status.Provers == 2 || layout.Nodes[0].Argv[0] == n.Program)
 	})
 }
 
 func (n *network) start(t *testing.T) {
 	n.launch(t, e2e.Must(deploy.Load(n.Path("cluster"))))
+}
+
+// startRefused starts this release on storage that is not migrated, and requires each gateway to say what must be run.
+func (n *network) startRefused(t *testing.T) {
+	n.Rig = &rig.Rig{Layout: e2e.Must(deploy.Load(n.Path("cluster"))), ProverCores: 2}
+	for _, node := range slices.Concat(n.Nodes(cluster.Store), n.Nodes(cluster.Gateway), n.Nodes(cluster.Scheduler)) {
+		node.Argv[0] = e2e.Binary()
+		os.Remove(node.LogPath())
+		e2e.Check(t, n.Start(node.Name))
+	}
+	const advice = "stop the nodes, and run `sliceproof store migrate`"
+	gateway := n.Nodes(cluster.Gateway)[0]
+	e2e.Eventually(t, func() bool {
+		_, status := n.Call(n.Layout.AdminToken, "GET", gateway.URL+"/v1/admin/status", "")
+		return bytes.Contains(status, []byte(advice)) && bytes.Contains(e2e.Must(os.ReadFile(gateway.LogPath())), []byte(advice))
+	})
+	if code, answer := n.Call(n.Layout.Tenants["insurer-01"], "PUT", gateway.URL+"/v1/requests/early", n.newRequest("early")); code != 503 {
+		t.Errorf("a new request gets %d %s", code, answer)
+	}
 }
 
 func (n *network) stop(t *testing.T) {
@@ -125,7 +153,7 @@ func (n *network) stop(t *testing.T) {
 func (n *network) call(t *testing.T, method, path, body string) (code int, answer []byte) {
 	e2e.Eventually(t, func() bool {
 		code, answer = n.Call(n.Layout.Tenants["insurer-01"], method, n.Layout.Gateways[0]+path, body)
-		return code != 0 && code != 429 && (code != 503 || bytes.Contains(answer, []byte("migrate")))
+		return code != 0 && code != 429 && code != 503
 	})
 	return code, answer
 }

@@ -2,7 +2,7 @@ package upgrade
 
 // This file makes testdata/0.1.0.tar.zst, with that release's binary:
 //
-//	go test ./test/upgrade -run Record -old /path/to/sliceproof
+//	go test ./test/upgrade -run 'Record$' -old /path/to/sliceproof
 //
 // The archive has the ONNX files, and a folder for each kind of storage. In that, "drained" is a stopped cluster with
 // no open request, and "open" is the same with one. All keys and tokens in it were made for the test.
@@ -68,6 +68,10 @@ func TestRecord(t *testing.T) {
 
 	record(t, root, "builtin", nil)
 	record(t, root, "external", e2e.StartStorage(t))
+	pack(t, root, archive)
+}
+
+func pack(t *testing.T, root, archive string) {
 	tar := e2e.Must(exec.Command("tar", "-c", "--sort=name", "--exclude=node.log", "--exclude=ballast", "-C", root, ".").Output())
 	packer := e2e.Must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20)))
 	write(t, archive, packer.EncodeAll(tar, nil))

@@ -91,7 +91,7 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 			return version.Commitment
 		}
 		old := map[string]string{"changed": publish("changed"), "unfit": publish("unfit")}
-		upgrade(t, n)
+		upgrade(t, n, e2e.Binary())
 
 		for file, version := range old {
 			n.Run(t, 0, nil, "model retire fraud --dir cluster", version)

@@ -120,11 +120,11 @@ func (c *tenant) checkSalted(model string) {
 	c.Run(c.t, 0, nil, "verify salted.receipt --request salted.json --salt-key gateways.key --model", model)
 }
 
-// upgrade stops the nodes, migrates, and starts them with this release.
-func upgrade(t *testing.T, n *e2e.Network) (m migration) {
+// upgrade stops the nodes, migrates, and starts them with another program.
+func upgrade(t *testing.T, n *e2e.Network, program string) (m migration) {
 	t.Helper()
 	e2e.Check(t, n.Close())
-	n.Program = e2e.Binary()
+	n.Program = program
 	n.Run(t, 0, &m, migrate)
 	for _, node := range n.Layout.Nodes {
 		node.Argv[0] = n.Program
@@ -152,7 +152,7 @@ func upgradeUnderLoad(t *testing.T, release, storage string) {
 	defer stop()
 	c.awaitScores()
 	write(t, n.Path("checkpoint"), []byte(c.insist(200, "GET", "checkpoint", "")))
-	upgrade(t, n)
+	upgrade(t, n, e2e.Binary())
 	c.awaitScores()
 	models := old + "," + publish(t, n, "other", 2)
 	stop()
@@ -171,7 +171,7 @@ func upgradeUnderLoad(t *testing.T, release, storage string) {
 		n.Run(t, 0, nil, command)
 	}
 	e2e.Check(t, n.Close())
-	checkFirstReleaseIsShutOut(t, n)
+	checkEarlierReleasesAreShutOut(t, n)
 }
 
 func TestANodeOfAnEarlierReleaseIsRefusedWithTheRemedy(t *testing.T) {

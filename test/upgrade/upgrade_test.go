@@ -33,6 +33,7 @@ var exits = map[string]int{"builtin": 0, "external": 1}
 type migration struct {
 	Commitments map[string]string
 	Versions    []migrated
+	Failed      int
 }
 
 type migrated struct{ Name, Old, New, Flags, Error string }
@@ -43,9 +44,7 @@ func TestAClusterOfTheFirstReleaseIsMigrated(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "drained")
-			n.startWith(t, e2e.Binary())
-			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
-			n.checkOldAnswers(t)
+			n.startRefused(t)
 			var old audit.Report
 			n.Run(t, 0, &old, "audit --dir cluster --model", strings.Join(slices.Collect(maps.Values(n.Commitments)), ","))
 			n.Refused(t, "these nodes are running: gateway-1", migrate)
@@ -59,7 +58,7 @@ func TestAClusterOfTheFirstReleaseIsMigrated(t *testing.T) {
 			var first, second migration
 			n.Run(t, exit, &first, migrate)
 			n.checkEncrypted(t)
-			t.Run("0.1.0", func(t *testing.T) { checkFirstReleaseIsShutOut(t, n.Network) })
+			t.Run("earlier releases", func(t *testing.T) { checkEarlierReleasesAreShutOut(t, n.Network) })
 			n.start(t)
 			before := n.AwaitProvers(t, 2).Models
 			n.Run(t, 0, nil, "keys replace master-key --dir cluster") // its first
@@ -101,6 +100,27 @@ func TestABackupOfTheFirstReleaseIsRestoredAndMigrated(t *testing.T) {
 	n.checkEncrypted(t, n.Path("new"), n.Path("old/backup"))
 }
 
+func TestAClusterOfTheFirstReleaseIsPreparedWhileItServes(t *testing.T) {
+	t.Parallel()
+	for kind, exit := range exits {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := unpack(t, kind, "drained")
+			n.startWith(t, e2e.Release(t, "0.1.0"))
+			var prepared, m migration
+			n.Run(t, exit, &prepared, migrate, "--prepare")
+			if outcome := n.submit(t, "later?wait=600", n.newRequest("later"), 200); !bytes.Contains(outcome, []byte(`"done"`)) {
+				t.Errorf("%s", outcome)
+			}
+			n.stop(t)
+			if n.Run(t, exit, &m, migrate); len(m.Commitments) != 3 || !maps.Equal(m.Commitments, prepared.Commitments) {
+				t.Errorf("it prepared %v, and made %v", prepared.Commitments, m.Commitments)
+			}
+			n.checkEncrypted(t)
+		})
+	}
+}
+
 func TestOpenRequestsStopTheMigration(t *testing.T) {
 	t.Parallel()
 	for kind, exit := range exits {
@@ -108,11 +128,9 @@ func TestOpenRequestsStopTheMigration(t *testing.T) {
 			t.Parallel()
 			n := unpack(t, kind, "open")
 			n.Refused(t, "requests are open (1), and no version was changed. Start the nodes with the release that accepted them", migrate)
-			n.startWith(t, e2e.Binary())
+			n.startRefused(t)
 			var open struct{ ID string }
 			e2e.Check(t, json.Unmarshal([]byte(n.Open), &open))
-			n.submit(t, open.ID, n.Open, 202)
-			n.checkRefusesNewRequests(t, n.Commitments["first.onnx"])
 			// The refusal's advice works: the old release still runs on that data.
 			n.stop(t)
 			n.startWith(t, e2e.Release(t, "0.1.0"))
@@ -137,8 +155,8 @@ func TestStoresWithHostsOfTheirOwnAreLeftToTheOperator(t *testing.T) {
 		}
 		return nil
 	}))
-	n.startWith(t, e2e.Binary())
-	for _, node := range slices.Concat(n.Nodes(cluster.Gateway), n.Nodes(cluster.Prover), n.Nodes(cluster.Store)[2:]) {
+	n.startRefused(t)
+	for _, node := range slices.Concat(n.Nodes(cluster.Gateway), n.Nodes(cluster.Store)[2:]) {
 		e2e.Check(t, n.Stop(node.Name))
 	}
 	var m migration
@@ -165,8 +183,8 @@ func (n *network) startWith(t *testing.T, binary string) {
 }
 
 // killMigration kills the command once it has announced a step so many times. Package migrate's test stops its compiling at every write.
-func (n *network) killMigration(t *testing.T, step string, times int) {
-	cmd := n.Command(t.Context(), migrate)
+func (n *network) killMigration(t *testing.T, step string, times int, flags ...string) {
+	cmd := n.Command(t.Context(), migrate, strings.Join(flags, " "))
 	// This pipe holds one write, so the command can't get far ahead of a test that is starved.
 	var ends [2]int
 	e2e.Check(t, unix.Pipe2(ends[:], unix.O_DIRECT|unix.O_CLOEXEC))
@@ -194,27 +212,6 @@ func (n *network) killMigration(t *testing.T, step string, times int) {
 func (n *network) newRequest(id string) string {
 	old := slices.Min(slices.Collect(maps.Keys(n.Requests)))
 	return strings.Replace(n.Requests[old], old, id, 1)
-}
-
-func (n *network) checkRefusesNewRequests(t *testing.T, version string) {
-	const advice = "sliceproof store migrate"
-	if answer := n.submit(t, "early", n.newRequest("early"), 503); !bytes.Contains(answer, []byte(advice)) {
-		t.Errorf("the refusal is %s", answer)
-	}
-	for path, want := range map[string]int{"/v1/requests/early": 404, "/v2/models/fraud/ready": 503} {
-		if code, answer := n.call(t, "GET", path, ""); code != want {
-			t.Errorf("%s: %d %s", path, code, answer)
-		}
-	}
-	var status struct {
-		Refused []struct{ Version, Why string }
-	}
-	n.Run(t, 0, &status, "status --dir cluster")
-	if !slices.ContainsFunc(status.Refused, func(r struct{ Version, Why string }) bool {
-		return r.Version == version && strings.Contains(r.Why, advice)
-	}) {
-		t.Errorf("the status says %+v", status)
-	}
 }
 
 var (
@@ -300,6 +297,9 @@ func (n *network) checkMigrated(t *testing.T, m migration) {
 		}
 	}
 	n.Refused(t, "sliceproof store migrate", "model activate fraud", n.Commitments["second.onnx"], "--dir cluster")
+	if code, answer := n.call(t, "GET", "/v1/requests/early", ""); code != 404 {
+		t.Errorf("a request that was refused is %d %s", code, answer)
+	}
 	n.checkNewRequest(t, m)
 	n.checkOldAnswers(t)
 

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
@@ -49,39 +50,100 @@ func giveMasterKey(ctx context.Context, m *migration) error {
 	return err
 }
 
-// needsEncrypting is also true if release 0.1.0 has written a segment since the migration, as 0.2.0 allowed. It then has the keyring say
-// again that some IDs are in the clear, so that gateways find them meanwhile.
-func (m *migration) needsEncrypting(ctx context.Context) (bool, error) {
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	err := m.vault.CheckEncrypted(asking)
-	if errors.Is(err, vault.ErrPlain) {
-		return true, nil
+// encryptFirstRelease reads all of the log and the weights, so it is left out where release 0.1.0 never wrote, and where an earlier
+// release has completed this step. Running the migration a second time makes up for whatever that release left.
+func encryptFirstRelease(ctx context.Context, m *migration) error {
+	needed, err := m.needsEncrypting(ctx)
+	if needed && err == nil {
+		err = encryptSegments(ctx, m)
 	}
-	ring, noRing := m.vault.WritingRing(asking)
-	last, noHead := m.vault.Head(asking)
-	if err := cmp.Or(err, noRing, noHead); err != nil {
+	if err != nil || !needed && m.hasSchedulers() && m.found == store.Unnumbered {
+		return err
+	}
+	if wrote, err := m.firstReleaseWrote(ctx); !wrote || err != nil {
+		return err
+	}
+	if err := encryptModels(ctx, m); err != nil {
+		return err
+	}
+	return purge(ctx, m)
+}
+
+func (m *migration) firstReleaseWrote(ctx context.Context) (bool, error) {
+	ring, noRing := patiently(ctx, m.vault.WritingRing)
+	catalog, err := patiently(ctx, m.stores.Catalog)
+	if err := cmp.Or(noRing, err); err != nil {
 		return false, err
 	}
-	for first := ring.Record().Disposal.Converted + 1; first <= last; first += store.MaxHeadings {
-		if found, err := m.reopenAt(ctx, first, min(last+1-first, store.MaxHeadings)); found || err != nil {
-			return found, err
+	if ring.Record().Disposal.Converted > 0 || !m.hasSchedulers() {
+		return true, nil
+	}
+	for _, versions := range catalog.Published { // each in the order of publication
+		if card, err := m.readCard(ctx, versions[0]); err == nil && card.Format == 1 {
+			return true, nil
 		}
 	}
 	return false, nil
 }
 
-// reopenAt does that for the first segment of 0.1.0 among some. An interrupted run may have made its twin.
-func (m *migration) reopenAt(ctx context.Context, first, count uint64) (found bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// needsEncrypting is also true if release 0.1.0 has written a segment since the migration, as 0.2.0 allowed. It then has the keyring say
+// again that some IDs are in the clear, so that gateways find them meanwhile.
+func (m *migration) needsEncrypting(ctx context.Context) (bool, error) {
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	headings, err := m.vault.Headings(ctx, first, int(count))
-	i := slices.IndexFunc(headings, func(h store.Heading) bool { return h.Format1 || h.Twin() })
-	if err != nil || i < 0 {
+	if err := m.vault.CheckEncrypted(asking); errors.Is(err, vault.ErrPlain) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	first, err := m.searchForPlain(ctx)
+	if first == 0 || err != nil {
 		return false, err
 	}
 	m.note("warning: release 0.1.0 has written to the storage since it was encrypted. An audit will fail if that gave any ID a second outcome.")
-	return true, m.vault.Converted(ctx, headings[i].Number-1, true)
+	ctx, cancel = context.WithTimeout(ctx, patience)
+	defer cancel()
+	return true, m.vault.Converted(ctx, first-1, true)
+}
+
+// searchForPlainAhead leaves the stop only the newest segments to search.
+func searchForPlainAhead(ctx context.Context, m *migration) (err error) {
+	if m.hasSchedulers() {
+		_, err = m.searchForPlain(ctx)
+	}
+	return err
+}
+
+// searched names the cached number of the last segment that searchForPlain has passed.
+const searched = "searched-for-plain"
+
+// searchForPlain returns the first segment that release 0.1.0 wrote after a migration, or 0. An interrupted run may have made its twin.
+func (m *migration) searchForPlain(ctx context.Context) (uint64, error) {
+	ring, err := patiently(ctx, m.vault.Ring)
+	if err != nil || ring == nil || ring.Record().Disposal.Converted == 0 {
+		return 0, err
+	}
+	last, noHead := patiently(ctx, m.vault.Head)
+	saved, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return m.vault.Cached(ctx, store.Digest{}, searched) })
+	if noHead != nil || err != nil && !errors.Is(err, store.ErrNotFound) {
+		return 0, cmp.Or(noHead, err)
+	}
+	var passed uint64
+	codec.Unmarshal(saved, &passed) // at worst it searches all
+	for first := max(passed, ring.Record().Disposal.Converted) + 1; first <= last; first += store.MaxHeadings {
+		headings, err := patiently(ctx, func(ctx context.Context) ([]store.Heading, error) {
+			return m.vault.Headings(ctx, first, int(min(last+1-first, store.MaxHeadings)))
+		})
+		if err != nil {
+			return 0, err
+		}
+		if i := slices.IndexFunc(headings, func(h store.Heading) bool { return h.Format1 || h.Twin() }); i >= 0 {
+			return headings[i].Number, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return 0, m.vault.PutCached(ctx, store.Digest{}, searched, codec.Marshal(last))
 }
 
 // encryptAtOnce is how many segments are encrypted side by side.
@@ -89,9 +151,6 @@ const encryptAtOnce = 8
 
 // encryptSegments replaces each of format 1 by its twin, and then says so in the keyring.
 func encryptSegments(ctx context.Context, m *migration) error {
-	if needed, err := m.needsEncrypting(ctx); !needed || err != nil {
-		return err
-	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	ring, noRing := m.vault.WritingRing(asking)
@@ -134,7 +193,7 @@ func (m *migration) encryptSegment(ctx context.Context, number uint64, ring *key
 	}
 	if s.Twin() { // which an earlier run may have left on too few stores
 		data, _ := s.Encode()
-		return m.converter.PutTwin(ctx, data)
+		return m.storage.PutTwin(ctx, data)
 	}
 	b, err := m.vault.Open(ctx, s)
 	if err != nil {
@@ -176,7 +235,7 @@ func (m *migration) encryptModel(ctx context.Context, catalog *store.Catalog, ve
 	}
 	life := catalog.Lives[version]
 	if life.Floor == 0 && catalog.NamesOf(version) != nil {
-		onnx, err := m.readONNX(ctx, version)
+		onnx, _, err := m.readWeights(ctx, version)
 		if life.Serial = max(life.Serial, 1); err == nil { // which gives the new pieces other names
 			err = m.vault.ChangeLife(ctx, version, life)
 		}
@@ -206,7 +265,7 @@ func purge(ctx context.Context, m *migration) error {
 	if ring, err := m.vault.WritingRing(ctx); err != nil || ring.Record().Disposal.Converted == 0 {
 		return err
 	}
-	absent, err := m.converter.Purge(ctx)
+	absent, err := m.storage.Purge(ctx)
 	if err == nil && len(absent) > 0 {
 		m.note("warning: %s missed the migration, and has requests in the clear until it has caught up and been restarted.", strings.Join(absent, " and "))
 	}

@@ -23,19 +23,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/server"
 	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
-	"github.com/sliceproof/sliceproof/internal/storage/translog"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
-const (
-	// patience bounds a small call to the stores, and the wait for their quorum.
-	patience = time.Minute
-	dialTime = 3 * time.Second
-)
+const dialTime = 3 * time.Second
 
 func hasOwnHost(n deploy.Node) bool { return n.Role == cluster.Store && !n.OnLoopback() }
 
-// checkStopped refuses if a node's port answers. Stores with hosts of their own may run: see reachStores.
+// checkStopped refuses if a node's port answers. Stores with hosts of their own may run: see runStores.
 func checkStopped(ctx context.Context, m *migration) error {
 	running := make([]string, len(m.layout.Nodes))
 	var dials sync.WaitGroup
@@ -53,34 +48,43 @@ func checkStopped(ctx context.Context, m *migration) error {
 	}
 	dials.Wait()
 	if running = slices.DeleteFunc(running, func(name string) bool { return name == "" }); len(running) > 0 {
-		return fmt.Errorf("these nodes are running: %s. Let the open requests finish, stop the nodes, and run this again", strings.Join(running, ", "))
+		return fmt.Errorf("these nodes are running: %s. Stop them, and run this again", strings.Join(running, ", "))
 	}
 	return nil
 }
 
-// reachStores waits until the stores can be written to. A migration is made of their ordinary calls, so it needs a
-// quorum as any write does, and a store that misses it catches up later. Stores on loopback are run in this process.
-// Those with hosts of their own are the operator's to run.
-func reachStores(ctx context.Context, m *migration) error {
+// connectToStorage changes nothing that the earlier release uses.
+func connectToStorage(ctx context.Context, m *migration) error {
 	credentials, err := rpc.LoadOperator(m.admin)
 	if err != nil {
 		return err
+	}
+	if m.Prepare {
+		credentials.CallEarlierReleases()
 	}
 	stores, closeStores, err := connect.Store(m.admin, credentials)
 	if err != nil {
 		return err
 	}
 	m.vault, m.cleanups = vault.New(stores, vault.MastersOf(credentials)), append(m.cleanups, closeStores, credentials.Close)
-	m.stores, m.converter = m.vault, stores.(store.Converter)
+	m.stores, m.storage = m.vault, stores.(storage)
 	if database, ok := stores.(*external.Store); ok {
 		m.ledger = external.NewReader(database)
-		m.report.Tables, err = database.Migrate(ctx)
+		_, err = database.Migrate(ctx)
 	} else {
 		m.ledger = admin.NewRunning(m.admin, credentials)
-		err = m.runLocalStores(ctx)
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// runStores waits until the stores can be written to. A migration is made of their ordinary calls, so it needs a
+// quorum as any write does, and a store that misses it catches up later. Stores on loopback are run in this process.
+// Those with hosts of their own are the operator's to run.
+func runStores(ctx context.Context, m *migration) (err error) {
+	if m.admin.External == nil {
+		if err := m.runLocalStores(ctx); err != nil {
+			return err
+		}
 	}
 	var advice string
 	if slices.ContainsFunc(m.layout.Nodes, hasOwnHost) {
@@ -88,9 +92,10 @@ func reachStores(ctx context.Context, m *migration) error {
 		m.note("%sWaiting for their quorum.", advice)
 	}
 	for start := time.Now(); ; {
-		health := stores.Health(ctx)
+		health := m.storage.Health(ctx)
 		if health.Ready {
-			return nil
+			m.found, err = patiently(ctx, func(ctx context.Context) (store.Format, error) { return m.storage.RaiseFormat(ctx, store.Unnumbered) })
+			return err
 		}
 		if time.Since(start) > patience || !process.Sleep(ctx, 100*time.Millisecond) {
 			for _, s := range health.Stores {
@@ -114,6 +119,7 @@ func (m *migration) runLocalStores(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		m.localData = append(m.localData, config.Data)
 		running.Go(func() {
 			if err := server.Run(ctx, config, slog.New(slog.DiscardHandler)); err != nil {
 				m.fail(fmt.Errorf("%s: %w", n.Name, err))
@@ -126,61 +132,9 @@ func (m *migration) runLocalStores(ctx context.Context) error {
 	return nil
 }
 
-// checkDrained refuses while a request is open whose version this release can't prove.
-func checkDrained(ctx context.Context, m *migration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	open, err := m.fenceIfDrained(ctx)
-	var failed int
-	if open > 0 && err == nil {
-		failed, err = m.vault.FailStranded(ctx)
-	}
-	if failed > 0 {
-		m.note("warning: failed %d open requests of release 0.1.0, which can't run beside what has been encrypted since", failed)
-		open, err = m.fenceIfDrained(ctx)
-	}
-	if open > 0 && err == nil {
-		open, err = m.countUnprovable(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if open > 0 {
-		return fmt.Errorf("requests are open (%d), and no version was changed. Start the nodes with the release that accepted them, "+
-			"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again", open)
-	}
-	return nil
-}
-
-// countUnprovable counts the open requests whose versions are of an earlier protocol.
-func (m *migration) countUnprovable(ctx context.Context) (count int, _ error) {
-	listing, err := store.Listing(ctx, m.vault.Store)
-	if err != nil {
-		return 0, err
-	}
-	cards := translog.StoredCards(m.vault)
-	for _, r := range listing.Accepted {
-		card, err := cards(ctx, r.Header.Model)
-		if err != nil {
-			return 0, err
-		}
-		if card.Provable() != nil {
-			count++
-		}
-	}
-	return count, nil
-}
-
-// fenceIfDrained counts the open requests. If there are none, no node of release 0.1.0 can add one afterwards.
-func (m *migration) fenceIfDrained(ctx context.Context) (open int, _ error) {
-	if database, ok := m.converter.(*external.Store); ok {
-		return database.FenceIfDrained(ctx)
-	}
-	listing, err := store.Listing(ctx, m.stores) // the built-in stores run this release, and refuse that one's calls
-	if err != nil {
-		return 0, err
-	}
-	return len(listing.Accepted), nil
+// hasSchedulers is false of a cluster of release 0.1.0, until a migration has encrypted all that it had.
+func (m *migration) hasSchedulers() bool {
+	return slices.ContainsFunc(m.layout.Nodes, func(n deploy.Node) bool { return n.Role == cluster.Scheduler })
 }
 
 // addRoles lays out the schedulers and the sealers, if the cluster has none.

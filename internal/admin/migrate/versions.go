@@ -1,16 +1,20 @@
 package migrate
 
-// This file gives each version of an earlier protocol a successor: the same ONNX file, compiled by this release.
+// This file gives each version of an earlier protocol a successor: the same model, compiled for this release's protocol.
+// A successor is stored unpublished, so that may be done while the earlier release serves.
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
@@ -23,6 +27,9 @@ const successorFile = "successor"
 // A Report says what has become of the versions that this release can't prove, in this run or an earlier one.
 type Report struct {
 	Versions []Version
+	Format   store.Format
+	// Failed counts the open requests and lines that this run has failed.
+	Failed int
 	// Tables is the version of an external database's tables.
 	Tables int64
 }
@@ -33,109 +40,117 @@ type Version struct {
 	Old       receipt.Digest
 	Successor *receipt.Card
 	Err       error
-	// Stranded says that it is still the active version, so the name takes no requests.
+	// Stranded says that it has no successor, and is active for some tenant, whose requests are then refused.
 	Stranded bool
 }
 
-// compileVersions publishes the successors under the same names and in the same order, and activates those of the active versions.
-func compileVersions(ctx context.Context, m *migration) error {
-	listing, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	catalog, err := m.stores.Catalog(listing)
+// namesAtOnce is how many names are worked on side by side, so that round trips between regions don't add up.
+const namesAtOnce = 16
+
+// findSuccessors fills in the report's versions, in the order of their names and then of their publication.
+func findSuccessors(ctx context.Context, m *migration) error {
+	catalog, err := patiently(ctx, m.stores.Catalog)
 	if err != nil {
 		return err
 	}
+	var all []Version
 	for _, name := range slices.Sorted(maps.Keys(catalog.Published)) {
 		for _, old := range catalog.Published[name] {
-			if catalog.Lives[old].IsRetired(name) {
-				continue
-			}
-			card, err := m.successor(ctx, name, old)
-			if err == nil && card.Commitment() == old {
-				continue
-			}
-			active := catalog.Active[name].Model == old
-			m.report.Versions = append(m.report.Versions, Version{name, old, card, err, err != nil && active})
-			if err == nil {
-				if err := m.list(ctx, name, card.Commitment(), catalog, active); err != nil {
-					return err
-				}
+			if !catalog.Lives[old].IsRetired(name) {
+				all = append(all, Version{Name: name, Old: old})
 			}
 		}
 	}
+	var finding errgroup.Group
+	finding.SetLimit(namesAtOnce)
+	for i := range all {
+		finding.Go(func() error {
+			v := &all[i]
+			v.Successor, v.Err = m.successor(ctx, catalog, v.Name, v.Old)
+			v.Stranded = v.Err != nil && slices.Contains(catalog.Active.Names(v.Old), v.Name)
+			return nil
+		})
+	}
+	finding.Wait()
+	m.report.Versions = slices.DeleteFunc(all, func(v Version) bool { return v.Err == nil && v.Successor.Commitment() == v.Old })
 	return nil
-}
-
-func (m *migration) list(ctx context.Context, name string, version store.Digest, catalog *store.Catalog, activate bool) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if !slices.Contains(catalog.Published[name], version) {
-		if err := m.stores.PutFile(ctx, version, store.NameFile(name), []byte(name)); err != nil {
-			return err
-		}
-		if err := m.stores.Publish(ctx, name, version); err != nil {
-			return err
-		}
-	}
-	if !activate {
-		return nil
-	}
-	return m.stores.Activate(ctx, store.Switch{Name: name, Model: version, After: catalog.Active.Last(name), Nonce: rand.Text()})
 }
 
 // successor returns the card of the version that stands for one in this release. That may be the version itself, or
 // the last of a line of successors.
-func (m *migration) successor(ctx context.Context, name string, version receipt.Digest) (*receipt.Card, error) {
-	reading, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	data, err := m.stores.File(reading, version, store.CardFile)
+func (m *migration) successor(ctx context.Context, catalog *store.Catalog, name string, version receipt.Digest) (*receipt.Card, error) {
+	card, err := m.readCard(ctx, version)
+	if err != nil {
+		return nil, err
+	} else if card.Protocol >= receipt.Protocol {
+		return card, card.Provable()
+	}
+	next, found, err := m.storedSuccessor(ctx, catalog, version)
+	if !found && err == nil {
+		m.compiling.Lock()
+		if next, found, err = m.storedSuccessor(ctx, catalog, version); !found && err == nil { // another name may have the version too
+			defer m.compiling.Unlock()
+			m.note("compiling %s %v", name, version)
+			return m.compile(ctx, card)
+		}
+		m.compiling.Unlock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.successor(ctx, catalog, name, next)
+}
+
+func (m *migration) readFile(ctx context.Context, version store.Digest, name string) ([]byte, error) {
+	return patiently(ctx, func(ctx context.Context) ([]byte, error) { return m.stores.File(ctx, version, name) })
+}
+
+func (m *migration) readCard(ctx context.Context, version receipt.Digest) (*receipt.Card, error) {
+	data, err := m.readFile(ctx, version, store.CardFile)
 	if err != nil {
 		return nil, fmt.Errorf("its card: %w", err)
 	}
 	card, err := receipt.ParseCard(data)
-	switch {
-	case err != nil:
-		return nil, err
-	case card.Commitment() != version:
+	if err == nil && card.Commitment() != version {
 		return nil, errors.New("its stored card has another hash")
-	case card.Protocol >= receipt.Protocol:
-		return card, card.Provable()
 	}
-	next, err := m.stores.File(reading, version, successorFile)
-	switch {
-	case err == nil && len(next) == len(version):
-		return m.successor(ctx, name, receipt.Digest(next))
-	case err != nil && !errors.Is(err, store.ErrNotFound):
-		return nil, err
+	return card, err
+}
+
+// storedSuccessor passes over a successor that was prepared, and has since lost a file.
+func (m *migration) storedSuccessor(ctx context.Context, catalog *store.Catalog, version store.Digest) (next store.Digest, found bool, _ error) {
+	data, err := m.readFile(ctx, version, successorFile)
+	if errors.Is(err, store.ErrNotFound) || err == nil && len(data) != len(next) {
+		return next, false, nil
+	} else if err != nil {
+		return next, false, err
 	}
-	m.note("compiling %s %v", name, version)
-	return m.compile(ctx, card)
+	if next = store.Digest(data); catalog.NamesOf(next) != nil {
+		return next, true, nil
+	}
+	found, err = patiently(ctx, func(ctx context.Context) (bool, error) { return m.stores.HasFiles(ctx, next, catalog.Lives[next]) })
+	return next, found, err
 }
 
 // compile makes and stores a version's successor. As in publishing, a trial batch must be proved first.
 func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Card, error) {
-	onnx, err := m.readONNX(ctx, old.Commitment())
+	onnx, compiled, err := m.readWeights(ctx, old.Commitment())
 	if err != nil {
-		return nil, fmt.Errorf("its ONNX file: %w", err)
+		return nil, fmt.Errorf("its weights: %w", err)
 	}
-	imported, err := importer.Import(onnx)
-	if errors.Is(err, importer.ErrUnfit) { // The old version is no better, and its name must go on serving.
-		m.note("warning: replace the version %v, since %v", old.Commitment(), err)
-	} else if err != nil {
-		return nil, err
-	}
-	if err := receipt.NameColumns(imported.Inputs, receipt.ColumnNames(old.Inputs)); err != nil {
+	same, err := m.modelOf(old, onnx, compiled)
+	if err != nil {
 		return nil, err
 	}
 	cuts := proof.Cuts(old.Slices)
 	if Exact(old) {
 		cuts = []int{old.Slices}
 	}
-	manifest, err := proof.Compile(ctx, imported, cuts, nil)
+	manifest, err := m.Compile(ctx, same, cuts)
 	if err != nil {
 		return nil, err
 	}
-	prover, err := proof.NewProver(manifest, imported)
+	prover, err := proof.NewProver(manifest, same)
 	if err != nil {
 		return nil, err
 	}
@@ -144,9 +159,12 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 	if err := prover.ProveBatch(ctx, trial, []receipt.Claim{{Codes: make([]byte, receipt.Width(card.Inputs))}}, nil); err != nil {
 		return nil, fmt.Errorf("its trial batch: %w", err)
 	}
+	if m.Prepare && old.Format == 1 { // Release 0.1.0 has no keys for the weights, so only Compile keeps this work.
+		return card, nil
+	}
 
 	commitment := card.Commitment()
-	if err := modelfile.Put(ctx, m.stores, commitment, onnx, imported.Encode); err != nil {
+	if err := modelfile.Put(ctx, m.stores, commitment, onnx, same.Encode); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -160,15 +178,64 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 	return card, m.stores.PutFile(ctx, old.Commitment(), successorFile, commitment[:])
 }
 
-func (m *migration) readONNX(ctx context.Context, version receipt.Digest) ([]byte, error) {
-	files := modelfile.NewReader(m.stores) // which bounds the time for each piece
-	listing, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	list, err := files.Open(listing, version)
-	if err != nil {
+// modelOf returns the model that the provers of a version ran, so its successor gives the same scores however this release would
+// read the ONNX file. Only release 0.1.0 stored no compiled model.
+func (m *migration) modelOf(old *receipt.Card, onnx, compiled []byte) (*model.Model, error) {
+	if old.Format > 1 {
+		if sha256.Sum256(compiled) != old.Graph {
+			return nil, errors.New("its stored model is not the one that its card names")
+		}
+		same, err := model.Decode(compiled)
+		if err == nil {
+			same.Inputs, same.Outputs, same.Importer, same.Parameters = old.Inputs, old.Outputs, old.Importer, old.Parameters
+		}
+		return same, err
+	}
+	imported, err := importer.Import(onnx)
+	if errors.Is(err, importer.ErrUnfit) { // The old version is no better, and its name must go on serving.
+		m.note("warning: replace the version %v, since %v", old.Commitment(), err)
+	} else if err != nil {
 		return nil, err
 	}
-	return files.All(ctx, &list.File)
+	return imported, receipt.NameColumns(imported.Inputs, receipt.ColumnNames(old.Inputs))
+}
+
+func (m *migration) readWeights(ctx context.Context, version receipt.Digest) (onnx, compiled []byte, _ error) {
+	files := modelfile.NewReader(m.stores) // which bounds the time for each piece
+	list, err := patiently(ctx, func(ctx context.Context) (*modelfile.List, error) { return files.Open(ctx, version) })
+	if err == nil {
+		onnx, err = files.All(ctx, &list.File)
+	}
+	if err == nil {
+		compiled, err = files.All(ctx, &list.Compiled)
+	}
+	return onnx, compiled, err
+}
+
+// dropUnneededSuccessors deletes the weights that were prepared for a version which has been retired since.
+func dropUnneededSuccessors(ctx context.Context, m *migration) error {
+	catalog, err := patiently(ctx, m.stores.Catalog)
+	if err != nil {
+		return err
+	}
+	dropping, ctx := errgroup.WithContext(ctx)
+	dropping.SetLimit(namesAtOnce)
+	for version, life := range catalog.Lives {
+		if life.Gone() {
+			dropping.Go(func() error { return m.dropSuccessor(ctx, catalog, version) })
+		}
+	}
+	return dropping.Wait()
+}
+
+func (m *migration) dropSuccessor(ctx context.Context, catalog *store.Catalog, version store.Digest) error {
+	next, found, err := m.storedSuccessor(ctx, catalog, version)
+	if life := catalog.Lives[next]; found && catalog.NamesOf(next) == nil && !life.Gone() {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return m.stores.ChangeLife(ctx, next, catalog.NextLife(next, "", true))
+	}
+	return err
 }
 
 // Exact reports whether a version has only its finest cut, as the flag --exact makes it.

@@ -20,6 +20,8 @@ const (
 	Span = Oldest + " " + Current
 	// Silent is the only release that tells them nothing.
 	Silent = "0.1.0"
+	// WidestSpan is what `store migrate --prepare` tells the old cluster.
+	WidestSpan = Silent + " " + Current
 )
 
 // Check returns an error unless this release works with a peer that has sent the given Span.

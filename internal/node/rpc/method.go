@@ -52,9 +52,6 @@ var (
 	ErrMalformed = &Error{"malformed", "malformed or oversized message"}
 )
 
-// ErrNoSuchCall means that the peer has no handler for a call, as when it is of an earlier release.
-var ErrNoSuchCall = errors.New("404 Not Found")
-
 // BytesSent and BytesReceived count this process's messages, as caller and as handler.
 var BytesSent, BytesReceived atomic.Int64
 
@@ -175,7 +172,7 @@ func post(ctx context.Context, c Dialer, to cluster.Peer, path string, body io.R
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNotFound {
-		return response, fmt.Errorf("%s: %s: %w", to.Name, path, ErrNoSuchCall)
+		return response, fmt.Errorf("%s: %s: %s", to.Name, path, response.Status)
 	}
 	var refusal Error
 	if receive(response.Body, response.ContentLength, 0, &refusal) != nil {

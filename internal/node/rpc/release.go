@@ -27,6 +27,10 @@ func (c *Credentials) checkRelease(peer string, header http.Header) error {
 	return &Error{ErrRelease.Code, err.Error()}
 }
 
+// CallEarlierReleases lets an operator's calls reach the nodes of any release. It must come before the first call, and is only for
+// preparing a migration, whose few calls have never changed.
+func (c *Credentials) CallEarlierReleases() { c.callsEarlier = true }
+
 // A released transport tells one peer of this node's release, and checks the peer's.
 type released struct {
 	next  http.RoundTripper
@@ -36,6 +40,10 @@ type released struct {
 
 func (t released) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
+	if t.owner.callsEarlier {
+		r.Header.Set(releaseHeader, release.WidestSpan)
+		return t.next.RoundTrip(r)
+	}
 	r.Header.Set(releaseHeader, release.Span)
 	response, err := t.next.RoundTrip(r)
 	if err != nil || isCommon(r) {

@@ -32,8 +32,9 @@ type Credentials struct {
 	// Turns shares the node's cores among the strangers at its own port, and the callers at any other that it has.
 	Turns turns.Queue
 
-	config cluster.Config
-	log    *slog.Logger
+	config       cluster.Config
+	log          *slog.Logger
+	callsEarlier bool // see CallEarlierReleases
 	// These pace the warnings that a replica was refused, and a node of another release.
 	crowded, mismatched rate.Sometimes
 	roster              atomic.Pointer[cluster.Roster] // replaced while mu is held, and never changed in place

@@ -6,9 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
-	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -60,44 +58,6 @@ func TestASwitchMustSayWhichItFollows(t *testing.T) {
 	g.call(alice, "GET /v2/models/fraud", "").is(200, second.String())
 	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", fmt.Sprintf(`{"commitment": "%v", "after": %d}`, first, refusal.After)).is(200)
 	g.call(alice, "GET /v2/models/fraud", "").is(200, first.String())
-}
-
-// A gateway of release 0.2.0 gives the stores a call's nonce as it is.
-func TestASwitchIsMadeOnceByGatewaysOfTwoReleases(t *testing.T) {
-	h := newHarness(t)
-	g, bad, good := h.start(), h.activate(1).Commitment(), h.activate(2).Commitment()
-	const route = "PUT /v1/admin/models/fraud/active"
-	next := func() store.Switch {
-		catalog, err := h.stores.Catalog(t.Context())
-		h.must(err)
-		return store.Switch{Name: "fraud", Model: bad, After: catalog.Active.Last("fraud"), Nonce: "once"}
-	}
-	retry := h.switchTo(bad, `, "nonce": "once"`)
-	h.must(h.stores.Activate(t.Context(), next()))
-	g.call(tokens.Admin, route, h.switchTo(good, "")).is(200)
-	g.call(tokens.Admin, route, retry).is(200)
-	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+good.String())
-
-	atOld := next()
-	atOld.Nonce = api.Version{Commitment: bad, After: &atOld.After, Nonce: "drawn"}.BoundNonce()
-	g.call(tokens.Admin, route, h.switchTo(bad, fmt.Sprintf(`, "nonce": %q`, atOld.Nonce))).is(200)
-	g.call(tokens.Admin, route, h.switchTo(good, "")).is(200)
-	h.must(h.stores.Activate(t.Context(), atOld))
-	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+good.String())
-}
-
-func TestASwitchIsNoRepeatOfAnotherThatRelease020MadeWithItsNonce(t *testing.T) {
-	h := newHarness(t)
-	g, next, old := h.start(), h.activate(1).Commitment(), h.activate(2).Commitment()
-	const route, nonce, canary = "PUT /v1/admin/models/fraud/active", `, "nonce": "release-42"`, `, "tenants": ["insurer-01"]`
-	catalog, err := h.stores.Catalog(t.Context())
-	h.must(err)
-	repeat, promotion, slower := h.switchTo(next, nonce+canary), h.switchTo(next, nonce), h.switchTo(next, nonce+canary+`, "target_latency_seconds": 2`)
-	h.must(h.stores.Activate(t.Context(), store.Switch{Name: "fraud", Model: next, Tenants: []string{alice}, After: catalog.Active.Last("fraud"), Nonce: "release-42"}))
-	g.call(tokens.Admin, route, promotion).is(409)
-	g.call(tokens.Admin, route, slower).is(409)
-	g.call(tokens.Admin, route, repeat).is(200)
-	g.call(bob, "GET /v1/models", "").is(200, `"active":"`+old.String())
 }
 
 func TestSwitchesThatShareANonceAreEachMade(t *testing.T) {

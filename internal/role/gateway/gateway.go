@@ -44,7 +44,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/rates"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/requests"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
-	"github.com/sliceproof/sliceproof/internal/role/gateway/salts"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/status"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/transparency"
@@ -130,7 +129,7 @@ func newGateway(
 	signed := translog.New(stores, stores.Bodies, versions.Card, func() []note.Signer { return credentials.Keys().LogSigners() })
 	counts := metrics.New(registry, g.resources, g.results, log)
 	g.intake = &intake.Intake{
-		Stores: stores, Catalog: versions, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits, Salter: salts.New(stores),
+		Stores: stores, Catalog: versions, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits, SaltKeys: stores,
 		Admit: network.Admit, Target: config.TargetLatency.Duration, Deadline: g.deadline, Released: g.results.Released, Observe: counts.ObserveSubmission, CountClass: counts.CountClass,
 		Slack: reached.Slack, Flooded: func() bool { return g.refused.Flooded(time.Now()) },
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -9,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/base/service"
-	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -113,26 +110,4 @@ func TestNoOtherHeaderKeepsASaltFromARequest(t *testing.T) {
 			t.Errorf("the %s request got none", id)
 		}
 	}
-}
-
-func TestAJobThatIsUploadedAsAnUpgradeEndsMayBeSentAgain(t *testing.T) {
-	h := newHarness(t)
-	g, _ := h.start(), h.activate(2)
-	hear := func(release string) {
-		ctx, stop := context.WithCancel(t.Context())
-		g.intake.Salter.Watch(ctx, func() []cluster.Peer { return []cluster.Peer{{}} }, func(context.Context, cluster.Peer) string { return release }, stop)
-	}
-	hear("0.2.0")
-	_, err := g.intake.SubmitJob(t.Context(), &intake.Job{
-		Key: store.Key{Tenant: alice, ID: "night"}, ModelName: "fraud", Class: service.Standard, Body: strings.NewReader(jobFile(3)),
-		Charge: new(g.resources.Budget.Charge(alice)), Parsing: g.resources.ParseBytes, CheckToken: func() error { return nil },
-		Parse: func(line []byte) (*receipt.Request, error) {
-			if !strings.HasPrefix(jobFile(3), string(line)) {
-				hear("0.2.1")
-			}
-			return receipt.ParseRequest(line)
-		},
-	})
-	h.must(err)
-	g.call(alice, putNight, jobFile(3)).is(202)
 }

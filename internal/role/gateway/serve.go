@@ -5,15 +5,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
-	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
-	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/edge"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/storage/retention"
@@ -31,10 +28,7 @@ func (g *gateway) serve(stopping, life context.Context, l net.Listener, secure *
 	defer background.Wait()
 	defer cancel()
 	background.Go(func() { g.lease.Run(ctx) })
-	asking, asked := context.WithCancel(stopping)
-	background.Go(func() { g.intake.Salter.Watch(ctx, g.otherGateways, g.releaseOf, asked) })
 	g.lease.Check(stopping) // so that the first calls are not refused, if the stores answer
-	<-asking.Done()
 	keepAddresses := edge.Remember(l, g.addressesFile, g.tokens.Has)
 	background.Go(func() { g.keepAddresses(ctx, keepAddresses) })
 	background.Go(func() { g.stores.Watch(ctx) })
@@ -51,18 +45,6 @@ func (g *gateway) serve(stopping, life context.Context, l net.Listener, secure *
 	case <-stopping.Done():
 		return nil
 	}
-}
-
-func (g *gateway) otherGateways() []cluster.Peer {
-	return slices.DeleteFunc(slices.Clone(g.credentials.Gateways()), func(p cluster.Peer) bool { return p.Name == g.lease.Node.Name })
-}
-
-// releaseOf returns "" if the node does not answer.
-func (g *gateway) releaseOf(ctx context.Context, peer cluster.Peer) string {
-	if d, err := rpc.DescribeCall.Call(ctx, g.credentials, peer, &struct{}{}); err == nil {
-		return d.Release
-	}
-	return ""
 }
 
 func (g *gateway) drain(life context.Context, server *http.Server) {

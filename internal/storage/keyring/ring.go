@@ -61,8 +61,8 @@ func New(plainIDs bool) *Ring {
 // NoMaster is the master key of a cluster that has none. Whoever has its record can open its ring.
 var NoMaster Key
 
-// wrapping binds a master key to the fields that a record of release 0.2.0 has in the clear. It must never take another. During an
-// upgrade the older nodes drop any field that they don't know, so they could not open the ring, and would store one that nobody can.
+// wrapping binds a master key to the fields that a record of release 0.2.0 has in the clear. It must never take another,
+// or the stored rings would not open.
 func wrapping(master Key, record store.Keyring) Key {
 	d := record.Disposal
 	disposal := struct {

@@ -54,6 +54,7 @@ var ErrMayLack = fmt.Errorf("%w. The backup may lack what they have lost: add --
 // Contents are what a ledger held at one instant. They leave out the leader and the recorded batches, which a new scheduler can do without.
 type Contents struct {
 	Cluster string
+	Format  Format
 	// Incarnation has the ledger's own counter and random value.
 	Incarnation Incarnation
 	// Term and Index order the instants of one incarnation, and Promises counts the changes that had been confirmed by this one.

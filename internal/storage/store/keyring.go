@@ -42,12 +42,6 @@ func (k Keyring) Replaces(current Keyring) bool {
 // change that was made before the call, or fails.
 var LatestKeyring = Keyring{ID: 1}
 
-// Fences reports whether this record, beside so many open requests, is by itself a reason to shut release 0.1.0 out. It is not while that
-// release may have a request to finish before the migration. Any encrypted request or segment is a reason too.
-func (k Keyring) Fences(open int) bool {
-	return k.Serial > 0 && (open == 0 || !k.PlainIDs || k.Disposal.Converted > 0)
-}
-
 // A KeyringKeeper has a cluster's keyring. The ledger decides what that is. The blobs have a copy, so that a ledger which is lost
 // takes no result with it.
 type KeyringKeeper interface {

@@ -39,6 +39,9 @@ var (
 
 // Unavailable returns an ErrUnavailable that names its cause.
 func Unavailable(cause error) error {
+	if errors.Is(cause, ErrFormat) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	}
 	err := fmt.Errorf("%w: %v", ErrUnavailable, cause)
 	if IsLoss(cause) {
 		return loss{err}

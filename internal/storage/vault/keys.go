@@ -165,8 +165,7 @@ func (k *Keys) Watch(ctx context.Context) error {
 	return nil
 }
 
-// WritingRing is Ring for a caller that has something to encrypt. It makes the cluster's first if need be. That shuts release 0.1.0
-// out of the storage, so it is refused while a request is open that only that release can finish.
+// WritingRing is Ring for a caller that has something to encrypt. It makes the cluster's first if need be.
 func (v *Vault) WritingRing(ctx context.Context) (*keyring.Ring, error) {
 	if ring, err := v.Ring(ctx); ring != nil || err != nil {
 		return ring, err
@@ -178,13 +177,10 @@ func (v *Vault) WritingRing(ctx context.Context) (*keyring.Ring, error) {
 	if held.encrypted { // by a process that made the ring just now, or under one that is lost
 		return v.needRing(ctx)
 	}
-	if held.open {
-		return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, ErrPlain)
-	}
 	return v.offer(ctx, keyring.New(held.open || held.decided).Wrap(v.masters()[0]))
 }
 
-// readingRing is Ring for a caller that would take none to mean that nothing is stored. It makes none, which would shut release 0.1.0 out.
+// readingRing is Ring for a caller that would take none to mean that nothing is stored. It makes none.
 func (v *Vault) readingRing(ctx context.Context) (*keyring.Ring, error) {
 	if ring, err := v.Ring(ctx); ring != nil || err != nil {
 		return ring, err
@@ -193,6 +189,12 @@ func (v *Vault) readingRing(ctx context.Context) (*keyring.Ring, error) {
 		return nil, err
 	}
 	return v.needRing(ctx)
+}
+
+// HasEncrypted reports whether the storage has any request or segment that release 0.1.0 could not read.
+func (v *Vault) HasEncrypted(ctx context.Context) (bool, error) {
+	held, err := v.survey(ctx)
+	return held.encrypted, err
 }
 
 // A survey says whether the storage has any open request, any decided one, and any that is encrypted.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -129,7 +128,7 @@ func (v *Vault) lastNotice(ctx context.Context, subject string) (uint64, error) 
 	if subject == store.OfExpiry {
 		return v.lastExpiry(ctx)
 	}
-	return v.searchNotices(ctx, math.MaxUint64, func(record []byte) bool { return announces(record, subject) })
+	return v.searchNotices(ctx, func(record []byte) bool { return announces(record, subject) })
 }
 
 // lastExpiry needs no body, and passes over a heading that is lost, so that no loss keeps a key from being destroyed.
@@ -159,10 +158,10 @@ func announces(record []byte, tenant string) bool {
 	return isErasure && erasure.Tenant == tenant
 }
 
-// searchNotices returns the last segment with some notice, or 0 if that is not among about so many at the log's end.
-func (v *Vault) searchNotices(ctx context.Context, most uint64, isIt func(record []byte) bool) (uint64, error) {
+// searchNotices returns the last segment with some notice, or 0 if there is none.
+func (v *Vault) searchNotices(ctx context.Context, isIt func(record []byte) bool) (uint64, error) {
 	head, err := v.Head(ctx)
-	for left := head; left > 0 && head-left < most && err == nil; {
+	for left := head; left > 0 && err == nil; {
 		count := min(left, store.MaxHeadings)
 		left -= count
 		var headings []store.Heading

@@ -20,32 +20,22 @@ import (
 
 // Activate returns nil only once the log has the switch.
 func (v *Vault) Activate(ctx context.Context, s store.Switch) error {
-	logAll := func() error {
-		catalog, err := v.Catalog(ctx)
-		if err != nil {
-			return err
-		}
-		return v.logSwitches(ctx, catalog.Active)
-	}
-	if err := logAll(); err != nil {
+	if err := v.LogSwitches(ctx); err != nil {
 		return err
 	}
 	if err := v.Store.Activate(ctx, s); err != nil {
 		return err
 	}
-	return logAll()
+	return v.LogSwitches(ctx)
 }
 
-// SwitchAfter returns the first of a name's recent switches that came after another. Its Since is 0 if there is none.
-func (v *Vault) SwitchAfter(ctx context.Context, name string, after int64) (first logproof.Switch, _ error) {
-	const recentSegments = 1 << 14
-	_, err := v.searchNotices(ctx, recentSegments, func(record []byte) bool {
-		if s, ok := logproof.ParseNotice(record).(logproof.Switch); ok && s.Name == name && s.Since > after && (first.Since == 0 || s.Since <= first.Since) {
-			first = s
-		}
-		return false // since a notice that is repeated may be out of order
-	})
-	return first, err
+// LogSwitches returns nil once the log has the switches that made the active versions.
+func (v *Vault) LogSwitches(ctx context.Context) error {
+	catalog, err := v.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	return v.logSwitches(ctx, catalog.Active)
 }
 
 // KeepSwitchesLogged stands in for a gateway that was killed between a switch and its notice, until ctx ends.

@@ -93,12 +93,11 @@ func TestTheIDsOfTheFirstReleaseStaySpent(t *testing.T) {
 	}
 }
 
-func TestNothingIsEncryptedWhileTheFirstReleaseHasARequestToFinish(t *testing.T) {
+func TestTheFirstRingKnowsOfPlainOpenRequests(t *testing.T) {
 	ctx, below, version := start(t)
 	must(below.Accept(ctx, storetest.Request(0, version), version))
-	_, err := New(below, NoMaster).Accept(ctx, storetest.Request(1, version), version)
-	if ring := must(below.Keyring(ctx, store.Keyring{})); !errors.Is(err, ErrPlain) || ring.Serial > 0 {
-		t.Errorf("a new request gets %v, and the keyring has the serial %d", err, ring.Serial)
+	if err := New(below, NoMaster).CheckEncrypted(ctx); !errors.Is(err, ErrPlain) {
+		t.Errorf("their IDs would be free: %v", err)
 	}
 }
 

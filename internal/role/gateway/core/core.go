@@ -66,7 +66,7 @@ func (co *Core) SaltKey(c *caller.Caller) (key [32]byte, _ error) {
 	if err := admit(c); err != nil {
 		return key, err
 	}
-	key, err := co.intake.Salter.Key(c.Context(), c.Tenant)
+	key, err := co.intake.SaltKey(c.Context(), c.Tenant)
 	if err == nil && key == [32]byte{} {
 		err = problem.New(problem.Unavailable, "there is no salt key until a model has been published")
 	}

@@ -2,7 +2,7 @@
 // the values, asks the scheduler for room, and has the stores record it.
 //
 // It promises that a request is accepted only once it is durable, and that a resubmission is recognised
-// before it can be refused. It may import catalog, rates and salts.
+// before it can be refused. It may import catalog, rates and vault.
 package intake
 
 import (
@@ -20,9 +20,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/rates"
-	"github.com/sliceproof/sliceproof/internal/role/gateway/salts"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -40,8 +40,9 @@ type Intake struct {
 	Catalog *catalog.Catalog
 	Clock   *wallclock.Clock
 	Rates   *rates.Limiter
-	Salter  *salts.Salter
-	Limits  func(tenant string) tokens.Limits
+	// SaltKeys give the salt of a request that comes with none, so that its receipt confirms no guess of its claim.
+	SaltKeys *vault.Vault
+	Limits   func(tenant string) tokens.Limits
 	// Admit returns no permit if the requests could not be proved in time.
 	Admit func(context.Context, service.Ask) (service.Permit, service.Busy)
 	// A live request is due in Target, and a standard one in Deadline.

@@ -2,9 +2,9 @@ package intake
 
 import (
 	"context"
-	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -16,28 +16,22 @@ type salting struct {
 	add    bool         // whether a new request gets the salt
 }
 
-// adding returns a function that decides, once for all the lines of a job, whether what is new gets a salt.
-func (in *Intake) adding(ctx context.Context, ownSalts bool) func() (bool, error) {
-	return sync.OnceValues(func() (bool, error) {
-		if ownSalts {
-			return false, nil
-		}
-		return in.Salter.Adds(ctx)
-	})
+// SaltKey returns the key from which every gateway derives the same salt for a tenant's ID, for as long as the tenant exists.
+func (in *Intake) SaltKey(ctx context.Context, tenant string) ([32]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	return in.SaltKeys.SaltKey(ctx, tenant)
 }
 
-func (in *Intake) saltingOf(ctx context.Context, id store.Key, r *receipt.Request, adding func() (bool, error)) (s salting, _ error) {
+func (in *Intake) saltingOf(ctx context.Context, id store.Key, r *receipt.Request, ownSalts bool) (s salting, _ error) {
 	if len(r.Salt) > 0 {
 		return s, nil
 	}
-	key, err := in.Salter.Key(ctx, id.Tenant)
+	key, err := in.SaltKey(ctx, id.Tenant)
 	if err != nil || key == [32]byte{} {
 		return s, err
 	}
-	if s.add, err = adding(); err != nil {
-		return s, err
-	}
-	s.salt = api.Salt(key, id.Tenant, id.ID)
+	s.salt, s.add = api.Salt(key, id.Tenant, id.ID), !ownSalts
 	salted := *r
 	salted.Salt = s.salt
 	s.salted = salted.Fingerprint()
@@ -47,7 +41,7 @@ func (in *Intake) saltingOf(ctx context.Context, id store.Key, r *receipt.Reques
 // salt gives s its salting, unless it has it. That must come before s is compared with a known request.
 func (in *Intake) salt(ctx context.Context, s *Submission) (err error) {
 	if s.salting.salt == nil && s.request != nil && len(s.request.Salt) == 0 {
-		s.salting, err = in.saltingOf(ctx, s.header.Key, s.request, in.adding(ctx, s.OwnSalts))
+		s.salting, err = in.saltingOf(ctx, s.header.Key, s.request, s.OwnSalts)
 	}
 	return err
 }

@@ -94,9 +94,8 @@ func (u *upload) close(ctx context.Context) {
 // read returns once every line has been checked, and every piece is durable.
 func (u *upload) read(ctx context.Context) error {
 	u.ids, u.fingerprint, u.other = map[string]int{}, sha256.New(), sha256.New()
-	adding := u.in.adding(ctx, u.OwnSalts)
 	file := jobfile.Reader[parsedLine]{
-		Parse:    func(text []byte) (parsedLine, error) { return u.parse(ctx, text, adding) },
+		Parse:    func(text []byte) (parsedLine, error) { return u.parse(ctx, text) },
 		Complete: u.commit, LineBytes: lineBytes, Charge: u.Charge, Parsing: u.Parsing,
 		Take: func(line jobfile.Line, r *parsedLine) error { return u.take(ctx, line, r) },
 	}
@@ -120,7 +119,7 @@ func (u *upload) read(ctx context.Context) error {
 }
 
 // parse is called on several cores at once.
-func (u *upload) parse(ctx context.Context, text []byte, adding func() (bool, error)) (line parsedLine, _ error) {
+func (u *upload) parse(ctx context.Context, text []byte) (line parsedLine, _ error) {
 	r, err := u.Parse(text)
 	if err != nil {
 		return line, err
@@ -128,7 +127,7 @@ func (u *upload) parse(ctx context.Context, text []byte, adding func() (bool, er
 	if err := u.checkLine(r); err != nil {
 		return line, err
 	}
-	salting, err := u.in.saltingOf(ctx, store.Key{Tenant: u.Key.Tenant, ID: receipt.LineID(u.Key.ID, r.ID)}, r, adding)
+	salting, err := u.in.saltingOf(ctx, store.Key{Tenant: u.Key.Tenant, ID: receipt.LineID(u.Key.ID, r.ID)}, r, u.OwnSalts)
 	if err != nil {
 		return line, err
 	}

@@ -8,7 +8,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math"
@@ -194,7 +197,7 @@ func (h *Handler) Activate(c *call.Call) error {
 	if to.Target, err = h.target(ctx, name, v); err != nil {
 		return err
 	}
-	switch err := h.activate(ctx, to, v.Nonce); {
+	switch err := h.Stores.Activate(ctx, to); {
 	case errors.Is(err, store.ErrNotFound):
 		return problem.New(problem.NotFound, "%v is not a published version of %q, or has been retired", v.Commitment, name)
 	case errors.Is(err, store.ErrSwitched):
@@ -204,33 +207,6 @@ func (h *Handler) Activate(c *call.Call) error {
 	}
 	h.Log.Info("activated", "model", name, "commitment", v.Commitment)
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
-}
-
-// activate makes a switch, unless a gateway of release 0.2.0 has. That would have given the stores the call's nonce as it came.
-func (h *Handler) activate(ctx context.Context, to store.Switch, nonce string) error {
-	err := h.Stores.Activate(ctx, to)
-	if !errors.Is(err, store.ErrSwitched) || nonce == "" || nonce == to.Nonce {
-		return err
-	}
-	repeat := to
-	repeat.Nonce, repeat.After = nonce, -1 // which follows no switch, so it can succeed only as a repeat
-	if err := h.Stores.Activate(ctx, repeat); err != nil {
-		return err
-	}
-	// That release took any switch with the nonce and the version for the same. The log says what it made.
-	made, err := h.Stores.SwitchAfter(ctx, to.Name, to.After)
-	if err != nil {
-		return err
-	}
-	fresh, err := h.Catalog.Fresh(ctx)
-	if err != nil {
-		return err
-	}
-	hasOtherTarget := func(v store.Version) bool { return v.Since == made.Since && v.Target != to.Target }
-	if made.Model != to.Model || !slices.Equal(made.Tenants, to.Tenants) || slices.ContainsFunc(slices.Collect(maps.Values(fresh.Active)), hasOtherTarget) {
-		return store.ErrSwitched
-	}
-	return nil
 }
 
 // switchFor returns the switch that a body asks for, but for its target. Only the caller knows which switch it has seen last:
@@ -257,8 +233,10 @@ func (h *Handler) switchFor(c *call.Call, name string, v api.Version) (to store.
 		return to, refusal
 	}
 	// A call is a repeat only if it asks for all the same, so two switches that share a nonce are both made.
-	v.Nonce = cmp.Or(v.Nonce, rand.Text())
-	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: v.BoundNonce()}, nil
+	nonce := cmp.Or(v.Nonce, rand.Text())
+	v.Name, v.Nonce = "", ""
+	asked, err := json.Marshal(v)
+	return store.Switch{Name: name, Model: v.Commitment, Tenants: v.Tenants, After: *v.After, Nonce: fmt.Sprintf("%s %x", nonce, sha256.Sum256(asked))}, err
 }
 
 // checkRoom refuses a switch after which the provers could not load and hold all the active versions.

@@ -96,6 +96,8 @@ func Explain(err error) *Problem {
 		return New(NotFound, "%v", store.ErrExpired).WithCode(NoRequest)
 	case errors.Is(err, keyring.ErrErased): // as in a new cluster that has given the name a token, and then taken a backup
 		return New(NoToken, "this token's tenant has been erased")
+	case errors.Is(err, store.ErrFormat):
+		return New(Unavailable, "the cluster is being upgraded, and its operator has yet to finish `sliceproof store migrate`; send it again later")
 	case errors.Is(err, store.ErrFull):
 		return New(Unavailable, "the stores have no room for new work; send it again later").WithCode("storage_full")
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):

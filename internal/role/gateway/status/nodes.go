@@ -3,7 +3,6 @@ package status
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
 )
@@ -55,8 +53,6 @@ func (h *Handler) ask(ctx context.Context, m cluster.Member, n *api.Node) {
 	}
 	if d, err := rpc.DescribeCall.Call(ctx, h.Credentials, peer, &struct{}{}); err == nil {
 		n.Zone, n.Release, n.Up = d.Zone, d.Release, true
-	} else if errors.Is(err, rpc.ErrNoSuchCall) {
-		n.Release, n.Up = release.Silent, true
 	}
 }
 

@@ -53,7 +53,7 @@ func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, err
 	return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
 }
 
-// RemainsCall is for a segment whose pack is lost. Release 0.2.0 does not know it.
+// RemainsCall is for a segment whose pack is lost.
 var RemainsCall = call[uint64, store.Remains]("remains", 16, store.MaxSegment)
 
 func (c *Client) Remains(ctx context.Context, number uint64) (store.Remains, error) {

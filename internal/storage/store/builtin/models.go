@@ -57,7 +57,7 @@ func (c *Client) HasFiles(ctx context.Context, model store.Digest, life store.Li
 	return complete, cmp.Or(unanswered, err)
 }
 
-// LostBlobsCall returns those that no store has. Release 0.2.0 does not know it.
+// LostBlobsCall returns those that no store has.
 var LostBlobsCall = call[[]store.Digest, []store.Digest]("lost-blobs", 1<<20, 1<<20)
 
 // HasLost reports whether every store says that it lacks one of some blobs or pieces. It is false if that can't be found out soon.

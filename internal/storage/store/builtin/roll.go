@@ -2,9 +2,6 @@ package builtin
 
 import (
 	"context"
-	"errors"
-
-	"github.com/sliceproof/sliceproof/internal/node/rpc"
 )
 
 // RollCall says whether its caller is a witness, as package lease defines that.
@@ -25,8 +22,7 @@ func (c *Client) CallRoll(ctx context.Context, witness bool) (all Roll) {
 	rolls := make(chan Roll, len(stores))
 	for _, peer := range stores {
 		go func() {
-			roll, err := value(RollCall.Call(ctx, c.fence, peer, &witness))
-			roll.Witnessed = roll.Witnessed || errors.Is(err, rpc.ErrNoSuchCall) // release 0.2.0 keeps no roll
+			roll, _ := value(RollCall.Call(ctx, c.fence, peer, &witness)) // a store that does not answer adds nothing
 			rolls <- roll
 		}()
 	}

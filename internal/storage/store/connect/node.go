@@ -55,6 +55,7 @@ func runIncarnation(ctx context.Context, d *daemon.Node, log *slog.Logger, run f
 	}
 	n.Go(n.Clock.Run)
 	n.Go(n.followReplacements)
+	n.Go(func(life context.Context) { n.reportFormat(life, log) })
 	stopping, stop := context.WithCancel(n.Life)
 	defer stop()
 	defer context.AfterFunc(ctx, stop)()
@@ -72,5 +73,18 @@ func (n Node) followReplacements(ctx context.Context) {
 		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
 		n.Credentials.AskOfReplacements(soon, nodes[turn%len(nodes)])
 		cancel()
+	}
+}
+
+// reportFormat logs what the operator must run, for as long as the storage refuses this node for its format.
+func (n Node) reportFormat(ctx context.Context, log *slog.Logger) {
+	for more := true; more; more = process.Sleep(ctx, 5*time.Second) {
+		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+		_, err := n.Stores.Catalog(soon)
+		if cancel(); err == nil {
+			return
+		} else if errors.Is(err, store.ErrFormat) {
+			log.Error("this node can't use the storage", "error", err)
+		}
 	}
 }

@@ -143,7 +143,7 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 		return nil, errors.New("the database has failed over or gone on meanwhile")
 	}
 	c.Incarnation, c.Promises, c.Head, c.Time = seen.Incarnation, uint64(seen.Changes), seen.Head, seen.Time
-	c.Expired, c.Keyring = seen.Expired, only(rings)
+	c.Format, c.Expired, c.Keyring = seen.Format, seen.Expired, only(rings)
 	for _, record := range tokens {
 		c.Tokens.Merge(record)
 	}

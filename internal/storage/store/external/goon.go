@@ -57,8 +57,12 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 			return errors.New(loading)
 		}
 		t.Had, r.origin = max(t.Had, t.Head.Number), t.Incarnation.Counter
+		t.setFormat(t.Format.Restored())
 		return nil
 	})
+	if err == nil {
+		_, err = s.Migrate(ctx) // further, if the database was an earlier release's
+	}
 	if err != nil {
 		return done, err
 	}

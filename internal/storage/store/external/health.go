@@ -37,7 +37,7 @@ func (s *health) Health(ctx context.Context) store.Health {
 		if err == nil || failure == nil || ctx.Err() == nil { // the last attempt may only have run out of time
 			failure = err
 		}
-		if errors.Is(err, errOld) || errors.Is(err, postgres.ErrUnsafe) {
+		if errors.Is(err, errOld) || errors.Is(err, store.ErrFormat) || errors.Is(err, postgres.ErrUnsafe) {
 			return nil // no short wait will change that
 		}
 		return err
@@ -145,7 +145,7 @@ func describe(name string, err error) store.StoreHealth {
 	switch {
 	case err == nil:
 		return store.StoreHealth{Name: name, Phase: store.Serving, Quorum: true, CaughtUp: true, Sound: true}
-	case errors.Is(err, errOld), errors.Is(err, postgres.ErrUnsafe):
+	case errors.Is(err, errOld), errors.Is(err, store.ErrFormat), errors.Is(err, postgres.ErrUnsafe):
 		return store.StoreHealth{Name: name, Phase: store.Waiting, Detail: err.Error()}
 	}
 	return store.StoreHealth{Name: name, Phase: store.Unreachable, Detail: postgres.Explain(err).Error()}

@@ -133,6 +133,8 @@ func (s *ledger) attempt(ctx context.Context, f func(*txn) error, reads ...read)
 		switch {
 		case t.Old != "" || s.seen.refuses(t.Incarnation):
 			return nil
+		case s.checkFormat(t.Format) != nil:
+			return s.checkFormat(t.Format)
 		case !t.Started.Equal(known.vetted):
 			return errStarted // the bucket may be slow, so let go of the row first
 		}

@@ -284,14 +284,3 @@ func TestALossIsNoticedThoughOthersHaveCommittedSince(t *testing.T) {
 	}
 	refuses(t, other, "a gateway had seen")
 }
-
-func TestAnEarlierReleaseDropsNoFieldOfTheState(t *testing.T) {
-	t.Parallel()
-	config, _ := withLog(t)
-	execute(t, config, `UPDATE sliceproof.state SET record = record - 'Changes'`) // as one that does not know of it
-	s, h := open(t, config), store.Health{}
-	eventually(t, "it has looked", func() bool { h = s.Health(t.Context()); return h.Ready || h.Stores[0].Phase == store.Waiting })
-	if !h.Ready {
-		t.Errorf("the health is %+v", h)
-	}
-}

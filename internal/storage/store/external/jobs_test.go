@@ -100,7 +100,7 @@ func TestTheSegmentsOfTheFirstReleaseEnterTheTallies(t *testing.T) {
 	t.Parallel()
 	config, v := withLog(t)
 	execute(t, config, `DELETE FROM sliceproof.tallies WHERE segment > 2; UPDATE sliceproof.usage SET done = 2;
-		UPDATE sliceproof.state SET record = '{"Counted": 2}'`)
+		UPDATE sliceproof.state SET record = record || '{"Counted": 2}'`)
 	s := open(t, config)
 	decide(t, s, v, 5)
 	if _, err := s.Usage(timeLimit(t, time.Second), store.UsageQuery{}); err == nil {

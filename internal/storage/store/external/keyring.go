@@ -38,7 +38,6 @@ func (s *ledger) Keyring(ctx context.Context, next store.Keyring) (store.Keyring
 	var saved []store.Keyring
 	var seen state
 	err := s.look(ctx, func(t *txn) {
-		t.fenceFor(only(saved)) // which release 0.2.0 may have stored
 		current, seen = datedKeyring{only(saved), t.Rekeyed}, t.state
 	}, readKeyring(&saved))
 	differs := func() bool { return current.Serial != copied.Serial || !bytes.Equal(current.Wrapped, copied.Wrapped) }
@@ -62,9 +61,6 @@ func (s *ledger) Keyring(ctx context.Context, next store.Keyring) (store.Keyring
 	}
 	if err == nil && differs() {
 		err = s.mendCopy(ctx, seen, current, copied)
-	}
-	if err == nil && current.Serial > 0 && !seen.fenced() {
-		err = s.fenceIfEncrypted(ctx, seen.Head)
 	}
 	if err == nil && current.Serial > 1 && seen.Rewritten != current.Serial {
 		s.rewriteKeyring(ctx)
@@ -150,7 +146,6 @@ func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring, unite f
 
 func (t *txn) setKeyring(k datedKeyring) datedKeyring {
 	t.Queue(`INSERT INTO keyring (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(k.Keyring))
-	t.fenceFor(k.Keyring)
 	t.Rekeyed, t.Rewritten = k.MadeIn, 0
 	t.Changes++
 	return k

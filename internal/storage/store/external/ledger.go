@@ -23,23 +23,24 @@ import (
 // A ledger is one process's transactions on the database. It confirms only what the bucket does not contradict (history.go),
 // and lets calls share transactions (turns.go). Every part of a Store is built on it.
 type ledger struct {
-	cluster string
-	data    string // the node's data folder
-	db      *postgres.DB
-	bucket  *blobs.Bucket
-	seen    witness
-	noted   notedMark
-	queue   queue
-	pace    pace
-	tokens  *cache.Cache[string, store.Tokens] // by their version, if they are many
-	moves   *rate.Limiter                      // from a server that fails at once, since each takes new logins
+	cluster  string
+	data     string // the node's data folder
+	operator bool   // whether the process is a command, and no node
+	db       *postgres.DB
+	bucket   *blobs.Bucket
+	seen     witness
+	noted    notedMark
+	queue    queue
+	pace     pace
+	tokens   *cache.Cache[string, store.Tokens] // by their version, if they are many
+	moves    *rate.Limiter                      // from a server that fails at once, since each takes new logins
 
 	commits, objects *monitor
 	commitTime       prometheus.Histogram
 }
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
-	s := &ledger{cluster: config.Cluster, data: config.Data, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
+	s := &ledger{cluster: config.Cluster, data: config.Data, operator: config.Role == cluster.Admin, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
 	if s.bucket, err = blobs.Open(config, s.rememberHead); err != nil {
 		return nil, err
 	}
@@ -95,6 +96,9 @@ func (s *ledger) commit(ctx context.Context, f func(*txn) error, reads ...read) 
 		if found = true; t.Cluster != s.cluster {
 			return errTaken
 		}
+		if t.Format > store.CurrentFormat { // whose state this release would not write back whole
+			return t.Format.Check()
+		}
 		before := t.state
 		if server := t.Started.UnixMicro(); t.Server != server {
 			t.Server, t.Since = server, t.Counter
@@ -127,6 +131,8 @@ func (s *ledger) snapshot(ctx context.Context, reads ...read) (now state, _ erro
 		return now, errTaken
 	case now.Old != "":
 		return now, fmt.Errorf("%w: %s", errOld, now.Old)
+	case s.checkFormat(now.Format) != nil:
+		return now, s.checkFormat(now.Format)
 	}
 	// That binds the process to this incarnation, as any other answer does.
 	return now, s.seen.committed(&txn{now, &postgres.Txn{}})

@@ -47,6 +47,9 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 	if err := r.beginLoad(ctx, c, from, acceptLoss, l.Presumed); err != nil {
 		return err
 	}
+	if _, err := r.Migrate(ctx); err != nil { // further, if the database was an earlier release's
+		return err
+	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
@@ -149,6 +152,7 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
 		t.Leader.Served = 0                           // by which the backup's requests were not stamped
+		t.setFormat(c.Format.Restored())
 		if !resumes {
 			t.forgetLog()
 			t.Loading = backup

@@ -171,7 +171,7 @@ func TestASecondRestoreUndoesNoSwitch(t *testing.T) {
 	t.Parallel()
 	s, ctx := open(t, found(t, shared.Primary)), t.Context()
 	old, later := store.Digest{1}, store.Digest{2}
-	var backup store.Contents
+	backup := store.Contents{Format: store.CurrentFormat}
 	backup.Catalog.Published = map[string][]store.Digest{"fraud": {old, later}}
 	backup.Catalog.Active = map[string]store.Version{"fraud": {Model: old, Since: 1}}
 	restore := func() error { return load(ctx, s, &backup, nil) }
@@ -191,7 +191,7 @@ func TestARestoreHidesNoLossOfTheDatabases(t *testing.T) {
 	restore := func() error {
 		s := open(t, config)
 		check(s.Found(ctx))
-		return load(ctx, s, &store.Contents{}, nil)
+		return load(ctx, s, &store.Contents{Format: store.CurrentFormat}, nil)
 	}
 	check(restore())
 	s := open(t, config)
@@ -210,7 +210,7 @@ func TestGoOnMendsADatabaseFromTheMidstOfARestore(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	var goBack func()
-	check(load(ctx, open(t, config), &store.Contents{}, func(int, int) {
+	check(load(ctx, open(t, config), &store.Contents{Format: store.CurrentFormat}, func(int, int) {
 		if goBack = snapshot(t, config); goOn(t, config) == nil {
 			t.Error("go-on cut the restore short")
 		}
@@ -232,10 +232,10 @@ func TestARestoreThatAnotherHasOvertakenOpensNothing(t *testing.T) {
 	config, ctx := found(t, shared.Primary), t.Context()
 	begun, overtaken, first := make(chan struct{}), make(chan struct{}), make(chan error)
 	go func() {
-		first <- load(ctx, open(t, config), &store.Contents{}, func(int, int) { close(begun); <-overtaken })
+		first <- load(ctx, open(t, config), &store.Contents{Format: store.CurrentFormat}, func(int, int) { close(begun); <-overtaken })
 	}()
 	<-begun
-	check(load(ctx, open(t, config), &store.Contents{}, func(int, int) {
+	check(load(ctx, open(t, config), &store.Contents{Format: store.CurrentFormat}, func(int, int) {
 		if close(overtaken); <-first == nil {
 			t.Fatal("the database serves in the midst of a restore")
 		}
@@ -247,7 +247,7 @@ func TestADatabaseThatWasGivenUpStaysSo(t *testing.T) {
 	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	s := open(t, config)
-	restore := func() error { return load(ctx, s, &store.Contents{}, nil) }
+	restore := func() error { return load(ctx, s, &store.Contents{Format: store.CurrentFormat}, nil) }
 	check(restore())
 	execute(t, config, `UPDATE sliceproof.state SET record = record || '{"Old": "it was given up, and the cluster has moved to other storage: `+
 		`start the gateways from the folders that that move wrote"}'`)

@@ -134,9 +134,6 @@ func (t *txn) indexAgain(segment uint64, keys []store.Key) {
 
 // append makes a segment the head, and records its outcomes. After a restore, the database may not know their keys.
 func (t *txn) append(segment *store.Segment, head store.Head, leaf []byte, jobs *lineJobs) {
-	if !segment.Format1 {
-		t.fence()
-	}
 	t.decideLines(segment, jobs)
 	t.countNext(segment)
 	keys := store.Keys(segment.Outcomes)

@@ -466,15 +466,13 @@ func TestTheBucketGetsTheRestrictionsThatItLacks(t *testing.T) {
 	eventually(t, "the bucket has them", func() bool { return objectsWith(t, config, "restrictions/", "a token") != nil })
 }
 
-// A dump has its indexes and triggers last.
+// A dump has its indexes last.
 func TestGoOnRefusesADumpThatWasCutOffAfterItsRows(t *testing.T) {
 	t.Parallel()
-	for _, lacking := range []string{`INDEX sliceproof.positions`, `TRIGGER keep_fields ON sliceproof.state`} {
-		config := found(t, shared.Primary)
-		execute(t, config, `DROP `+lacking)
-		if err := goOn(t, config); err == nil || !strings.Contains(err.Error(), "partly restored") {
-			t.Errorf("without the %s, go-on returned %v", lacking, err)
-		}
+	config := found(t, shared.Primary)
+	execute(t, config, `DROP INDEX sliceproof.positions`)
+	if err := goOn(t, config); err == nil || !strings.Contains(err.Error(), "partly restored") {
+		t.Errorf("go-on returned %v", err)
 	}
 }
 

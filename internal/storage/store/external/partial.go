@@ -35,7 +35,7 @@ func readFilled(into *[]string) read {
 
 const (
 	expiredSegment = `(SELECT coalesce((record->'Expired'->>'Segment')::bigint, 0) FROM state)`
-	// These two hold only of a log that isCounted. The tables can't be in Filled, where release 0.2.0 would take them for empty.
+	// These two hold only of a log that isCounted.
 	lacksTallies = `NOT EXISTS (SELECT FROM tallies) AND (EXISTS (SELECT FROM outcomes WHERE tenant <> '' AND segment > ` + expiredSegment + `)
 		OR EXISTS (SELECT FROM jobs WHERE ended > ` + expiredSegment + `))`
 	lacksUsage = `NOT EXISTS (SELECT FROM usage) AND (EXISTS (SELECT FROM tallies) OR ` + expiredSegment + ` > 0)`
@@ -47,10 +47,9 @@ const indexes = 24
 // checkSchema refuses a database that lacks what a dump has last. Its transactions would fail, or take very long.
 func checkSchema(ctx context.Context, conn *pgx.Conn) error {
 	var whole bool
-	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1
-		AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'keep_fields')`, indexes).Scan(&whole)
+	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1`, indexes).Scan(&whole)
 	if err == nil && !whole {
-		err = errors.New("the database lacks an index or a trigger, as when it was only partly restored: restore it again, or use an empty one")
+		err = errors.New("the database lacks an index, as when it was only partly restored: restore it again, or use an empty one")
 	}
 	return err
 }

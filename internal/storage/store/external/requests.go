@@ -186,9 +186,6 @@ func (t *txn) open(fresh []submission) {
 	for _, in := range fresh {
 		t.Sequence++
 		t.Open++
-		if in.request.Ciphertext != nil {
-			t.fence()
-		}
 		sequences, times = append(sequences, t.Sequence), append(times, in.request.Accepted.UnixNano())
 		keys, headers = append(keys, in.request.Header.Key), append(headers, store.AppendGeneration(withoutKey(in.request.Header), in.request.Period.Generation))
 		records = append(records, in.record)

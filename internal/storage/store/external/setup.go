@@ -19,7 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
 )
 
-// A migration must leave tables that the release before it can still use, so that upgrades can roll.
+// A change of the tables that follows lastUnnumbered is made with the nodes stopped, and need not suit any earlier release.
 //
 //go:embed migrations/*.sql
 var migrations embed.FS
@@ -66,8 +66,8 @@ func (s *ledger) found(ctx context.Context, old string) error {
 	return s.commitAsOperator(ctx, func(*txn) error { return nil })
 }
 
-// Migrate brings the tables up to date, and returns their version. An empty database gets tables too, and
-// then waits for GoOn.
+// Migrate brings the tables as far as the state's format allows, and returns their version. An empty database gets tables
+// too, and then waits for GoOn.
 func (s *ledger) Migrate(ctx context.Context) (version int64, _ error) {
 	conn, err := s.connectForSetup(ctx)
 	if err != nil {
@@ -77,14 +77,16 @@ func (s *ledger) Migrate(ctx context.Context) (version int64, _ error) {
 	return s.migrate(ctx, conn, state{Old: emptied})
 }
 
-// updateTables migrates tables that an earlier release has left, and reports whether it did. That release can still use them, so
-// any process may do this. It leaves alone a database that is empty, or whose dump has not yet brought its version.
+// updateTables has an operator's command bring the tables of release 0.1.0 up to lastUnnumbered, and reports whether it did. That release
+// can still use them. It leaves alone a database that is empty, or whose dump has not yet brought its version.
 func (s *ledger) updateTables(ctx context.Context) (bool, error) {
-	files, _ := migrations.ReadDir("migrations")
 	var version int
 	err := s.db.Pool.QueryRow(ctx, `SELECT coalesce(max(version_id), 0) FROM sliceproof.migrations`).Scan(&version)
-	if err != nil || version == 0 || version >= len(files) {
+	if err != nil || version == 0 || version >= lastUnnumbered {
 		return false, nil // the caller's own query says what is wrong
+	}
+	if !s.operator {
+		return false, store.Unnumbered.Check()
 	}
 	if _, err := s.Migrate(ctx); err != nil {
 		return false, fmt.Errorf("the tables are of an earlier release, so run sliceproof store migrate: %w", err)
@@ -121,6 +123,8 @@ func (s *ledger) checkOwner(ctx context.Context, conn *pgx.Conn) error {
 		return fmt.Errorf("the database: %w", err)
 	case found.Cluster != s.cluster:
 		return errTaken
+	case found.Format > store.CurrentFormat:
+		return found.Format.Check()
 	}
 	return nil
 }
@@ -150,13 +154,21 @@ func (s *ledger) migrate(ctx context.Context, conn *pgx.Conn, first state) (vers
 	if err != nil {
 		return 0, err
 	}
-	if _, err := migrator.Up(ctx); err != nil {
+	var found state
+	switch err = conn.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&found); {
+	case err == nil && found.Format == store.Unnumbered:
+		_, err = migrator.UpTo(ctx, lastUnnumbered)
+	case err == nil || isEmpty(err):
+		_, err = migrator.Up(ctx)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("migrating the database: %w", err)
 	}
 	if err := checkSchema(ctx, conn); err != nil {
 		return 0, err
 	}
 	first.Cluster = s.cluster
+	first.setFormat(store.CurrentFormat) // since this release will write all of the ledger
 	_, err = conn.Exec(ctx, `INSERT INTO sliceproof.state (counter, record) VALUES (0, $1) ON CONFLICT DO NOTHING`, first)
 	if err != nil {
 		return 0, err

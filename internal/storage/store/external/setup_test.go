@@ -36,7 +36,7 @@ func TestSettingUpOutlastsASlowLogin(t *testing.T) {
 	if err := s.Found(t.Context()); err != nil {
 		t.Error(err)
 	}
-	if err := load(t.Context(), s, &store.Contents{}, func(int, int) { s.DropConnections() }); err != nil {
+	if err := load(t.Context(), s, &store.Contents{Format: store.CurrentFormat}, func(int, int) { s.DropConnections() }); err != nil {
 		t.Error("a restore:", err)
 	}
 }

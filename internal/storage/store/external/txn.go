@@ -2,7 +2,6 @@ package external
 
 import (
 	"cmp"
-	"encoding/json"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -12,8 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
 )
 
-// state is the record in the state's row. The database keeps any of its own fields that a write leaves out, as an earlier
-// release's would. So none may be omitted when empty, and a new one belongs here, and not in a struct within it.
+// state is the record in the state's row.
 type state struct {
 	Cluster     string
 	Incarnation store.Incarnation
@@ -52,7 +50,8 @@ type state struct {
 	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.
 	Unnamed int64
 
-	Fence json.RawMessage `json:"Switched"` // see fence.go
+	Format store.Format
+	Fence  string `json:"time,omitempty"` // see format.go
 
 	election.Office
 }

@@ -49,7 +49,8 @@ type Manifest struct {
 }
 
 const (
-	version      = 1
+	// version is 2 since the state has a store.Format, which earlier releases would pass over. Version 1 is read alike.
+	version      = 2
 	manifestName = "manifest"
 )
 
@@ -67,8 +68,8 @@ func Open(dir string) (*Manifest, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if m.Version != version {
-		return nil, fmt.Errorf("%s is a backup of version %d, and this program reads version %d", dir, m.Version, version)
+	if m.Version < 1 || m.Version > version {
+		return nil, fmt.Errorf("%s is a backup of version %d, and this program reads none after %d", dir, m.Version, version)
 	}
 	return &m, nil
 }

@@ -96,7 +96,7 @@ func (s Search) Recover(ctx context.Context, file store.ModelKey) (store.FileBlo
 			return list, ErrLost
 		}
 		var err error
-		if list.Blobs, err = callPeer(ctx, s.Syncer, ListedCall, others[0], file); err != nil && !errors.Is(err, rpc.ErrNoSuchCall) { // as in release 0.2.0
+		if list.Blobs, err = callPeer(ctx, s.Syncer, ListedCall, others[0], file); err != nil {
 			return list, err
 		}
 	}

@@ -2,7 +2,6 @@ package copies
 
 import (
 	"context"
-	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -25,7 +24,7 @@ func (s Search) LatestSurvivors(ctx context.Context, head store.Head) (latest st
 	all := []store.Survivors{s.archive.Survivors()}
 	for _, peer := range s.answering() {
 		theirs, err := callPeer(ctx, s.Syncer, SurvivorsCall, peer, builtin.None{})
-		if err != nil && !errors.Is(err, rpc.ErrNoSuchCall) { // as in release 0.2.0
+		if err != nil {
 			return latest, err
 		}
 		all = append(all, theirs)

@@ -140,7 +140,6 @@ func (m *Member) turnOn(how string, term uint64, floor floor) error {
 	if err != nil {
 		return err
 	}
-	v.AllApply = m.Peers.AllApply
 	m.floor = floor
 	m.started.Store(new(time.Now()))
 	m.unused.Store(false)
@@ -237,7 +236,7 @@ func (m *Member) report() recovery.Report {
 		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
 		Voting: running != nil, Leaderless: running != nil && !running.Status().Led,
 		Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
-		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(), Process: m.process, Commands: state.LastVersion,
+		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(), Process: m.process,
 		Spares: m.Pact().Spares(), Unused: m.unused.Load(), Failing: m.Disk.Fault() != nil || m.unreadable.Load() != nil,
 	}
 }

@@ -30,8 +30,6 @@ var (
 // A PromiseRequest has the arguments of recovery.Pact.Promise.
 type PromiseRequest struct {
 	To, Out recovery.Set
-	// Renews says that the promise may lapse. Release 0.2.0 leaves it false.
-	Renews bool
 }
 
 var (
@@ -132,7 +130,7 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 	first := map[string]recovery.Nonce{}
 	for pass := range 2 {
 		for _, peer := range m.others(^out) {
-			nonce, err := PromiseCall.Call(ctx, m.Peers, peer, &PromiseRequest{To: 1 << m.Peers.Self, Out: out, Renews: true})
+			nonce, err := PromiseCall.Call(ctx, m.Peers, peer, &PromiseRequest{To: 1 << m.Peers.Self, Out: out})
 			if err != nil {
 				return err
 			}
@@ -159,11 +157,8 @@ func (m *Member) Promise(ctx context.Context, r PromiseRequest) (nonce recovery.
 		}
 	}
 	m.pact.do(func(p *recovery.Pact) {
-		var asked time.Time
-		if nonce = p.Promise(r.To, r.Out, freshNonce()); r.Renews {
-			asked = time.Now()
-		}
-		m.pact.noteAsked(r.To, asked)
+		nonce = p.Promise(r.To, r.Out, freshNonce())
+		m.pact.noteAsked(r.To, time.Now())
 	})
 	if nonce == 0 {
 		return 0, errNoPromise

@@ -33,9 +33,7 @@ func (m *Member) getRenewals(ctx context.Context, out recovery.Set) (failures er
 		asked := time.Now()
 		soon, cancel := context.WithTimeout(ctx, pactTime/2)
 		renewal, err := RenewCall.Call(soon, m.Peers, peer, new(recovery.Set(1<<m.Peers.Self)))
-		if cancel(); errors.Is(err, rpc.ErrNoSuchCall) { // no promise of release 0.2.0 lapses
-			renewal, err = &recovery.Renewal{ForGood: true}, nil
-		}
+		cancel()
 		m.pact.do(func(p *recovery.Pact) {
 			if err == nil && m.pact.renewals.Add(i, *renewal, asked, time.Now(), PromiseTerm) {
 				p.Release()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
@@ -42,9 +41,9 @@ type RoundRequest struct {
 	// Record is the best log's, as it was pledged.
 	Record incarnation.Record
 	// Keyring is the latest of the archives that count. The best log may be behind it, and no other way leads a keyring into a
-	// new incarnation. A convener of release 0.2.0 leaves it nil.
-	Keyring *store.Keyring
-	// Named is the best log's, as it was pledged. It is zero if that store or the convener is of release 0.2.0.
+	// new incarnation.
+	Keyring store.Keyring
+	// Named is the best log's, as it was pledged.
 	Named archive.Inventory `cbor:",omitzero"`
 }
 
@@ -62,8 +61,8 @@ type RoundReply struct {
 	Beyond store.Head
 	// Unread is the error of a file that may be, or may hide, a later segment. No incarnation begins then, since that would give it up.
 	Unread string
-	// Keyring is the archive's copy. Release 0.2.0 leaves it nil.
-	Keyring *store.Keyring `cbor:",omitzero"`
+	// Keyring is the archive's copy.
+	Keyring store.Keyring `cbor:",omitzero"`
 	// Named is all that the log names, applied or not. It is only for a round that may start an empty store and undo nothing.
 	Named archive.Inventory `cbor:",omitzero"`
 }
@@ -100,10 +99,10 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 		}
 		longest, best := frozen[call.Longest], frozen[call.Best]
 		request := &RoundRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: best.Pledge.Nonce, Record: best.Record}
-		request.Keyring, request.Named = cmp.Or(longest.Keyring, new(store.Keyring)), best.Named
+		request.Keyring, request.Named = longest.Keyring, best.Named
 		for i, r := range frozen {
 			request.TookPart[i] = r.Pledge.Nonce != 0
-			if round.Counts(i) && r.Keyring != nil && r.Keyring.Replaces(*request.Keyring) {
+			if round.Counts(i) && r.Keyring.Replaces(request.Keyring) {
 				request.Keyring = r.Keyring
 			}
 			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
@@ -121,9 +120,6 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
 		}
 		if call.Verb == recovery.Freeze {
-			if operator != nil && reply.Keyring == nil {
-				return fmt.Errorf("%s runs an earlier release, with which a go-on could lose a key: start it with release %s", stores[call.Store].Name, release.Current)
-			}
 			frozen[call.Store] = *reply
 		}
 		if err := round.Succeeded(reply.Pledge); errors.Is(err, recovery.ErrHiddenLog) {
@@ -140,10 +136,6 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	if _, err := m.Syncer.Head(ctx); err != nil {
 		return none, err
 	}
-	if r.ByOperator && r.Keyring == nil {
-		return none, fmt.Errorf("a go-on by an earlier release could lose a key: run it with release %s", release.Current)
-	}
-	r.Keyring = cmp.Or(r.Keyring, new(store.Keyring))
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
 	if r.ByOperator {
@@ -177,7 +169,7 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RoundRep
 	if reply.Archive, err = m.Syncer.Last(); err != nil {
 		reply.Unread = err.Error()
 	}
-	reply.Beyond, reply.Record, reply.Keyring = m.Syncer.LastCommitted(), m.Peers.Incarnation(), new(m.Syncer.Wanted().Keyring)
+	reply.Beyond, reply.Record, reply.Keyring = m.Syncer.LastCommitted(), m.Peers.Incarnation(), m.Syncer.Wanted().Keyring
 	reply.Pledge = recovery.Pledge{
 		Nonce: m.claim(call.Without), Incarnation: reply.Record.Incarnation, Segments: reply.Archive.Number,
 		Full: m.Full() || m.Disk.Retry() != nil, // so that others are chosen, if they can be
@@ -232,7 +224,7 @@ func (m *Member) begin(ctx context.Context, r RoundRequest) error {
 			return err
 		}
 	}
-	if err := m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Floor, Keyring: *r.Keyring}); err != nil {
+	if err := m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Floor, Keyring: r.Keyring}); err != nil {
 		return err
 	}
 	history := archive.History{Shared: r.Floor.Number, Keyring: m.Syncer.Wanted().Keyring}
@@ -255,7 +247,7 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 			return err
 		}
 	}
-	m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Keyring: *r.Keyring})
+	m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Keyring: r.Keyring})
 	if err := m.copyBest(ctx, r); err != nil {
 		return err
 	}
@@ -275,7 +267,7 @@ func (m *Member) followBest(ctx context.Context, r RoundRequest) error {
 	if r.undoesNothing() {
 		holder, chain = r.Call.Longest, r.Whole
 	}
-	history, err := m.Syncer.Compare(ctx, m.Peers.Stores()[holder], chain, *r.Keyring)
+	history, err := m.Syncer.Compare(ctx, m.Peers.Stores()[holder], chain, r.Keyring)
 	if err != nil {
 		return err
 	}

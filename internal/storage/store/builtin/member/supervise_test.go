@@ -2,13 +2,11 @@ package member
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +22,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
@@ -123,23 +120,4 @@ func TestAStoreThatCannotReachItselfHoldsNobodyUp(t *testing.T) {
 			t.Fatal("no round has started any store")
 		}
 	}
-}
-
-func TestAVersionOfTheCommandsIsUsableOnlyOnceEveryStoreHasReportedIt(t *testing.T) {
-	t.Parallel()
-	configs := layOutThree(t)
-	m := serveRounds(t, configs[0], nil)
-	serveRounds(t, configs[1], nil)
-	awaitVerdict := func(version byte, want string) {
-		t.Helper()
-		for began := time.Now(); !strings.Contains(fmt.Sprint(m.Peers.AllApply(version)), want); m.Peers.Survey(t.Context(), m.report) {
-			if time.Since(began) > time.Minute {
-				t.Fatalf("version %d gets %v, and not %q", version, m.Peers.AllApply(version), want)
-			}
-		}
-	}
-	awaitVerdict(state.LastVersion, "store-3 has not reported it")
-	serveRounds(t, configs[2], nil)
-	awaitVerdict(state.LastVersion, "<nil>")
-	awaitVerdict(state.LastVersion+1, "store-1 has not reported it")
 }

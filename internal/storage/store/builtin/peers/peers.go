@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
@@ -54,10 +53,9 @@ type Set struct {
 	data        string
 	saving      sync.Mutex // held to write the record
 
-	mu       sync.Mutex
-	record   incarnation.Record
-	reports  []*recovery.Report       // of the last survey; replaced, never changed in place
-	commands [recovery.MaxStores]byte // as each last reported, though it may be silent now
+	mu      sync.Mutex
+	record  incarnation.Record
+	reports []*recovery.Report // of the last survey; replaced, never changed in place
 	// newest is the highest counter that any store has reported since this one entered its incarnation.
 	newest uint64
 	// confirmed says that this process has entered the incarnation, or seen a majority in it.
@@ -243,25 +241,7 @@ func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recover
 	defer s.mu.Unlock()
 	s.reports, s.newest = reports, max(s.newest, recovery.CensusOf(reports).Newest.Counter)
 	s.confirmed = s.confirmed || recovery.Confirms(reports, s.record.Incarnation)
-	for i, r := range reports {
-		if r != nil {
-			s.commands[i] = r.Commands
-		}
-	}
 	return reports
-}
-
-// AllApply returns nil if every store has reported that it can apply a version of the commands. One that can't would stop at it.
-func (s *Set) AllApply(version byte) error {
-	stores := s.Stores()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, store := range stores {
-		if s.commands[i] < version {
-			return fmt.Errorf("that needs release %s on every store, and %s has not reported it", release.Current, store.Name)
-		}
-	}
-	return nil
 }
 
 // Reports returns the last survey, or nil before the first.

@@ -84,7 +84,6 @@ type Report struct {
 	Incarnation Incarnation
 	Generations Generations
 	Process     uint64 // drawn at each start
-	Commands    byte   // the last version of them that it can apply
 
 	Voting     bool // its voter is on
 	Leaderless bool // and knows of no leader

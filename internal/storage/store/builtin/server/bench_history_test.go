@@ -49,7 +49,7 @@ type synthetic struct {
 func newSynthetic(cluster string) *synthetic {
 	count := *historyResults / segmentRows
 	h := &synthetic{cold: uint64(count - *hotResults/segmentRows), roots: make([]store.Digest, count+1), hashes: make([]store.Digest, count+1)}
-	h.contents = store.Contents{Cluster: cluster, Incarnation: store.Incarnation{Counter: 1, ID: 1}, Time: time.Now().UTC()}
+	h.contents = store.Contents{Cluster: cluster, Format: store.CurrentFormat, Incarnation: store.Incarnation{Counter: 1, ID: 1}, Time: time.Now().UTC()}
 	bodies := make([]store.Digest, count+1)
 	parallel.For(count, func(i int) {
 		s := h.segment(uint64(i + 1))

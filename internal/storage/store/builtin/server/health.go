@@ -79,6 +79,9 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 	} else if h.Quorum && h.Unchecked {
 		h.Detail = cmp.Or(h.Detail, "since it started, it has yet to read all of its older files")
 	}
+	if unmigrated := s.meta().Format.Check(); h.Quorum && unmigrated != nil {
+		h.Detail = unmigrated.Error()
+	}
 	if stopped := s.stopped(); stopped != nil {
 		h.Phase, h.Quorum, h.Detail = store.Waiting, false, stopped.Error()
 	}

@@ -2,9 +2,7 @@ package server
 
 import (
 	"context"
-	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 )
@@ -21,17 +19,4 @@ func (s *server) keyring(ctx context.Context, next store.Keyring) (store.Keyring
 		return copied, nil
 	}
 	return current, err
-}
-
-// fenceArchive shuts release 0.1.0 out once the archive has an encrypted segment, which the state does not show.
-func (s *server) fenceArchive(ctx context.Context) {
-	for ok := true; ok; ok = process.Sleep(ctx, 100*time.Millisecond) {
-		head, _ := s.archive.Head()
-		if head.Number == 0 {
-			continue
-		}
-		if last, err := s.archive.Headings(head.Number, 1); err == nil && !last[0].Format1 && s.member.Disk.Fence() == nil {
-			return
-		}
-	}
 }

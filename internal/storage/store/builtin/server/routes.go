@@ -42,11 +42,12 @@ func (s *server) routes() http.Handler {
 	route(latest, s, builtin.JobCall, s.job)
 	route(latest, s, builtin.CancelJobCall, s.cancelJob)
 	route(latest, s, builtin.ListJobsCall, s.listJobs)
+	route(latest, s, builtin.FormatCall, s.raiseFormat)
 	route(latest, s, builtin.PutTwinCall, s.putTwin)
 	route(latest, s, builtin.PurgeCall, s.purge)
 
 	guarded := http.NewServeMux()
-	guarded.Handle("/", s.unlessBehind(latest))
+	guarded.Handle("/", s.unlessBehind(s.unlessUnmigrated(latest)))
 	route(guarded, s, builtin.ConfirmCall, s.confirm)
 	route(guarded, s, builtin.ArchivedCall, s.archived)
 	route(guarded, s, builtin.SegmentCall, s.segment)

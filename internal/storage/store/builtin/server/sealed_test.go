@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -80,6 +81,22 @@ func TestAStoreWhoseStateIsSealedConfirmsNothing(t *testing.T) {
 	d.expectNoRestore(dir)
 }
 
+func TestDamageToTheFenceSealsNoStoreAndIsMended(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	sealed, moved := filepath.Join(d.nodes[0].Data, "sealed"), filepath.Join(d.nodes[0].Data, "moved-to-external-storage")
+	for i, damage := range []func() error{
+		func() error { return os.Truncate(sealed, 0) }, func() error { return os.Remove(sealed) }, func() error { return os.RemoveAll(moved) },
+	} {
+		d.stop(0)
+		check(damage())
+		d.start(0)
+		if d.decide(fmt.Sprint(i), "after the damage"); len(must(os.ReadFile(sealed))) == 0 || !must(os.Stat(moved)).IsDir() {
+			t.Errorf("after damage %d an earlier release could run", i)
+		}
+	}
+}
+
 // The state is from before the seal, as on an old disk.
 func TestAStoreWithASealsFileNeverStarts(t *testing.T) {
 	t.Parallel()
@@ -87,6 +104,9 @@ func TestAStoreWithASealsFileNeverStarts(t *testing.T) {
 		d := layOut(t, 1).begin()
 		dir, file := d.newBackup(), filepath.Join(d.nodes[0].Data, name)
 		d.stop(0)
+		for _, fence := range []string{"sealed", "moved-to-external-storage"} { // which no sealed store has had
+			check(os.RemoveAll(filepath.Join(d.nodes[0].Data, fence)))
+		}
 		check(os.WriteFile(file, nil, 0o600))
 		d.start(0)
 		eventually(t, "it says why it ends", func() bool {

@@ -111,7 +111,6 @@ func run(ctx context.Context, n *daemon.Node, log *slog.Logger) error {
 	n.Go(func(context.Context) { s.returnRestrictions(ctx, n.Config.Data) })
 	n.Go(func(life context.Context) { s.followRoster(life, n.Credentials) })
 	n.Go(func(context.Context) { s.syncer.Run() })
-	n.Go(func(context.Context) { s.fenceArchive(ctx) })
 	n.Go(func(context.Context) { s.dropDeadBatches(ctx) })
 	n.Go(func(context.Context) { s.sweepPieces(ctx) })
 	n.Go(func(context.Context) { s.sweepWeights(ctx) })

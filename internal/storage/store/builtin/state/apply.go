@@ -53,6 +53,8 @@ func (t *txn) apply(c Command) Result {
 		t.changeTokens(c.Tokens)
 	case c.Keyring != nil:
 		t.offerKeyring(c.Keyring)
+	case c.Format != nil:
+		t.meta.Format = max(t.meta.Format, *c.Format)
 	case c.Elect != nil:
 		return t.elect(c.Elect)
 	case c.Barrier != nil:

@@ -34,6 +34,8 @@ type Command struct {
 	CancelJob *store.Key `cbor:"16,keyasint,omitempty"`
 
 	Life *builtin.LifeChange `cbor:"20,keyasint,omitempty"`
+	// Format raises Meta.Format. No earlier release can apply it.
+	Format *store.Format `cbor:"21,keyasint,omitempty"`
 }
 
 // A Result is what Apply tells a command's proposer.
@@ -180,29 +182,12 @@ type Stop struct {
 	Reason      string
 }
 
-// Encode returns the command's bytes, which begin with their version.
-func (c Command) Encode() []byte { return append([]byte{c.Version()}, codec.Marshal(c)...) }
+// Encode returns the command's bytes, which begin with their version. Versions 1 and 2 are read alike, since Meta.Format now keeps
+// earlier releases out. With 1, the release that wrote a log can still apply what a store adds to it before the migration.
+func (c Command) Encode() []byte { return append([]byte{1}, codec.Marshal(c)...) }
 
 // LastVersion is the highest version of a command that this release can apply.
 const LastVersion = 2
-
-// SharedVersion is the LastVersion of release.Oldest, which is this one so far. A later command is proposed only once every store has reported it.
-const SharedVersion = LastVersion
-
-// Version is the first that has all of the command's fields. A store that would pass over one of them stops instead.
-func (c Command) Version() byte {
-	if c.Catalog != nil && c.Catalog.After != nil || c.Stop != nil || c.Keyring != nil || c.Commit != nil && len(c.Commit.Batches) > 0 {
-		return 2
-	}
-	if c.Life != nil || c.Link != nil && c.Link.NoteReplaced || c.Upload != nil || c.AcceptJob != nil || c.CancelJob != nil ||
-		c.Commit != nil && c.Commit.Lines != nil || c.Begin != nil && c.Begin.LostPieces != nil {
-		return 2
-	}
-	if c.Accept != nil && c.Accept.Expired != 0 || c.Commit != nil && c.Commit.Expiry.Segment != 0 {
-		return 2
-	}
-	return 1
-}
 
 // ParseCommand undoes Encode.
 func ParseCommand(data []byte) (c Command, _ error) {
@@ -212,12 +197,12 @@ func ParseCommand(data []byte) (c Command, _ error) {
 	return c, codec.Unmarshal(data[1:], &c)
 }
 
-// leasePrefixes begin the commands that a lease must know of: the version, a map of one field, and that field's key.
-var leasePrefixes = [][]byte{Command{Tokens: &store.Tokens{}}.Encode()[:3], Command{Stop: &Stop{}}.Encode()[:3]}
+// leasePrefixes come after the version in the commands that a lease must know of: a map of one field, and that field's key.
+var leasePrefixes = [][]byte{Command{Tokens: &store.Tokens{}}.Encode()[1:3], Command{Stop: &Stop{}}.Encode()[1:3]}
 
 // ParseForLease returns a change of tokens or a Stop, or else false. It does not parse other commands, which may be large.
 func ParseForLease(data []byte) (Command, bool) {
-	if !slices.ContainsFunc(leasePrefixes, func(prefix []byte) bool { return bytes.HasPrefix(data, prefix) }) {
+	if !slices.ContainsFunc(leasePrefixes, func(prefix []byte) bool { return len(data) > 0 && bytes.HasPrefix(data[1:], prefix) }) {
 		return Command{}, false
 	}
 	c, err := ParseCommand(data)
@@ -227,5 +212,5 @@ func ParseForLease(data []byte) (Command, bool) {
 // Promises reports whether a command may raise Meta.Promises.
 func (c Command) Promises() bool {
 	return c.Accept != nil || c.Commit != nil || c.Link != nil || c.Catalog != nil || c.Tokens != nil ||
-		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelJob != nil
+		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelJob != nil || c.Format != nil
 }

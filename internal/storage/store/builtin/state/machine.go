@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
 
@@ -21,7 +22,7 @@ var Founded = recovery.Position{Term: 1, Index: 1}
 
 // Found writes the state that a new cluster begins with, as of a first entry that does nothing.
 func Found(db *pebble.DB) error {
-	meta := Meta{Version: version, Applied: Founded}
+	meta := Meta{Version: version, Format: store.CurrentFormat, Applied: Founded}
 	return db.Set(metaTable.key(""), codec.Marshal(meta), pebble.NoSync)
 }
 

@@ -31,6 +31,7 @@ const version = 1
 // Meta is the part of the state that has a fixed size.
 type Meta struct {
 	Version int
+	Format  store.Format `cbor:",omitempty"`
 	// Applied is the last entry of the Raft log that the state reflects.
 	Applied recovery.Position
 	// Incarnation is the last one whose Begin has been applied.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/kv"
@@ -337,7 +338,7 @@ func TestTheExamplesOfVersionOne(t *testing.T) {
 		}
 		check(os.WriteFile(path, []byte(text), 0o666))
 	}
-	m := found(t)
+	m := foundUnnumbered(t)
 	for line := range strings.Lines(string(must(os.ReadFile(path)))) {
 		command, want, _ := strings.Cut(strings.TrimSpace(line), " ")
 		at := recovery.Position{Term: 1, Index: m.Meta().Applied.Index + 1}
@@ -352,13 +353,29 @@ func TestTheExamplesOfVersionOne(t *testing.T) {
 	}
 }
 
-// A store of release 0.1.0 would pass over the condition, and make a switch that the others refuse.
-func TestASwitchWithAConditionIsOfVersionTwo(t *testing.T) {
+func TestASwitchWithAConditionIsMadeOnce(t *testing.T) {
 	s := begin(t)
 	for i, want := range []Result{{}, {Refused: true, Overtaken: true}} {
 		c := Command{Catalog: &builtin.CatalogUpdate{Name: "fraud", Model: store.Digest{1}, Switch: fmt.Sprint("switch ", i), After: &s.version.Since}}
-		if got := s.do(c); c.Encode()[0] != 2 || !reflect.DeepEqual(got, want) {
-			t.Errorf("switch %d is of version %d, and gave %+v", i, c.Encode()[0], got)
+		if got := s.do(c); !reflect.DeepEqual(got, want) {
+			t.Errorf("switch %d gave %+v", i, got)
+		}
+	}
+}
+
+// foundUnnumbered returns the state with which the releases before 0.3.0 began.
+func foundUnnumbered(t *testing.T) *Machine {
+	db := found(t).db
+	check(db.Set(metaTable.key(""), codec.Marshal(Meta{Version: version, Applied: Founded}), nil))
+	return must(NewMachine(db))
+}
+
+func TestTheFormatOnlyRises(t *testing.T) {
+	m := foundUnnumbered(t)
+	for i, step := range [][2]store.Format{{store.Migrating, store.Migrating}, {store.CurrentFormat, store.CurrentFormat}, {store.Migrating, store.CurrentFormat}} {
+		must(m.Apply([]Entry{{recovery.Position{Term: 1, Index: uint64(i + 2)}, Command{Format: &step[0]}.Encode()}}))
+		if got := must(ReadContents(bytes.NewReader(snapshot(m)), false)).Format; got != step[1] {
+			t.Errorf("after a raise to %d the format is %d", step[0], got)
 		}
 	}
 }

@@ -131,17 +131,6 @@ func (v *View) Records(after uint64, limit int) (records [][]byte, reached uint6
 	return records, v.Meta.Sequence, err
 }
 
-// HasEncryptedRequest reports whether any of the open requests is.
-func (v *View) HasEncryptedRequest() (found bool, _ error) {
-	err := v.each(recordTable, func(_, value []byte) error {
-		var r store.Request
-		err := codec.Unmarshal(value, &r)
-		found = found || r.Ciphertext != nil
-		return err
-	})
-	return found, err
-}
-
 // Batches returns the recorded batches, encoded.
 func (v *View) Batches() (batches [][]byte, _ error) {
 	err := v.each(batchTable, func(_, value []byte) error {

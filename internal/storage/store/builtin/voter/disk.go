@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,7 +49,6 @@ type Disk struct {
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
 	fenced      atomic.Bool
-	fencing     sync.Mutex
 	notebook    notebook
 	memTable    uint64
 	log         *slog.Logger

@@ -1,52 +1,62 @@
 package voter
 
-// Release 0.1.0 must not run on encrypted data. It looks for IDs in the clear, so it would deny each result, and take each ID again.
-// It takes a state of another version for a lost one, and the only folder that it refuses is one with the name movedName in it.
-// That release made a file of that name. A fence is a folder, so that no damage can turn one into the other.
+// An earlier release must not run on a state that has a store.Format. It would pass over what it does not know, and take a state that it
+// can't read for a lost one. Earlier releases refuse only the folder of a sealed store, so the fence looks like a seal to each of them:
+// 0.1.0 and 0.2.0 refuse anything with the name movedName, and 0.2.1 a file with the name sealedName.
+//
+// A real seal has a file as movedName, or none. So no damage to one of the fence's two parts can turn the fence into a seal.
 
 import (
+	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 )
 
-const fenceText = `This store has not moved. Its data is encrypted, and this folder keeps release 0.1.0 from running on it.
-It stops 0.2.0 too. To go back to 0.2.0, stop the store and delete this folder.
+const fenceText = `This store has not moved, and is not sealed. Its data is in the format of release 0.3.0 or later.
+The file "sealed" and the folder "moved-to-external-storage" keep earlier releases from running on it. Don't delete them.
 `
 
-// fence shuts release 0.1.0 out, if a state that the disk holds or is about to hold calls for that.
-func (d *Disk) fence(view *state.View) error {
-	ring, err := view.Keyring()
-	if err != nil || ring.Serial == 0 {
-		return err
+// fence shuts earlier releases out, if a state that the disk holds or is about to hold calls for that.
+func (d *Disk) fence(m state.Meta) error {
+	if m.Format == store.Unnumbered || d.fenced.Load() {
+		return nil
 	}
-	if !ring.Fences(int(view.Meta.Open)) {
-		if encrypted, err := view.HasEncryptedRequest(); !encrypted {
-			return err
-		}
-	}
-	return d.Fence()
+	err := Fence(filepath.Dir(d.dir))
+	d.fenced.Store(err == nil)
+	return err
 }
 
-// Fence shuts release 0.1.0 out. It is safe to call at any time.
-func (d *Disk) Fence() error {
-	d.fencing.Lock()
-	defer d.fencing.Unlock()
-	dir := filepath.Join(filepath.Dir(d.dir), movedName)
-	if note := filepath.Join(dir, "README"); !exists(note) {
-		if err := durable.MakeDir(dir); err != nil {
-			return err
-		}
-		if err := durable.WriteFile(note, []byte(fenceText)); err != nil {
-			return err
+// fencing keeps a store and the migration that runs it from writing one file at once.
+var fencing sync.Mutex
+
+// Fence shuts earlier releases out of a store's data folder. The store may be running.
+func Fence(data string) error {
+	fencing.Lock()
+	defer fencing.Unlock()
+	if err := durable.MakeDir(filepath.Join(data, movedName)); err != nil {
+		return err
+	}
+	for _, path := range []string{filepath.Join(data, movedName, "README"), filepath.Join(data, sealedName)} {
+		if !hasFenceText(path) {
+			if err := durable.WriteFile(path, []byte(fenceText)); err != nil {
+				return err
+			}
 		}
 	}
-	d.fenced.Store(true)
 	return nil
 }
 
-func (v *Voter) fence() error {
-	_, err := Read(v, func(view *state.View) (struct{}, error) { return struct{}{}, v.disk.fence(view) })
-	return err
+func hasFenceText(path string) bool {
+	text, _ := os.ReadFile(path)
+	return string(text) == fenceText
+}
+
+// isFenced reports whether a data folder has either part of the fence.
+func isFenced(data string) bool {
+	moved, err := os.Stat(filepath.Join(data, movedName))
+	return err == nil && moved.IsDir() || hasFenceText(filepath.Join(data, sealedName))
 }

@@ -18,14 +18,17 @@ import (
 var ErrSealed = errors.New("the cluster has moved to external storage, and its stores are closed for good. " +
 	"If that move was not finished, restore its backup into a new cluster")
 
-const movedName = "moved-to-external-storage"
+const sealedName, movedName = "sealed", "moved-to-external-storage"
 
 // CheckNoSealFile must succeed before a store runs. The files outlast the loss of the state.
 func CheckNoSealFile(data string) error {
-	for _, name := range []string{"sealed", movedName} {
-		if found, err := os.Stat(filepath.Join(data, name)); err == nil && !found.IsDir() { // see fence.go
+	if isFenced(data) {
+		return nil
+	}
+	for _, name := range []string{sealedName, movedName} {
+		if _, err := os.Stat(filepath.Join(data, name)); err == nil {
 			return ErrSealed
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

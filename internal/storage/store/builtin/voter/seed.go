@@ -48,7 +48,7 @@ func (d *Disk) newSeed(fill func(*pebble.DB) error) (_ *Seed, err error) {
 	}
 	s.at = view.Meta.Applied
 	s.vote = consensus.SpentVote(s.at.Term, d.self)
-	return s, errors.Join(d.fence(view), view.Close())
+	return s, errors.Join(d.fence(view.Meta), view.Close())
 }
 
 // Download makes a seed of a snapshot, unless that is damaged.

@@ -29,9 +29,6 @@ var ErrOff = errors.New("this store is not voting")
 
 // A Voter is a Disk that has been started. Use Read and Scrub only within Use.
 type Voter struct {
-	// AllApply returns nil once every store can apply a version of the commands. Set it before Propose.
-	AllApply func(version byte) error
-
 	disk    *Disk
 	db      *kv.DB
 	machine *state.Machine
@@ -89,7 +86,7 @@ func (v *Voter) startNode(term uint64, dial func(context.Context, int) (net.Conn
 	if _, err := Read(v, func(view *state.View) (struct{}, error) { return struct{}{}, v.disk.notebook.noteDisk(view, log) }); err != nil {
 		return err
 	}
-	if err := v.fence(); err != nil {
+	if err := v.disk.fence(v.machine.Meta()); err != nil {
 		return err
 	}
 	if log.Vote.Term < term {
@@ -111,8 +108,8 @@ func (v *Voter) apply(committed []consensus.Entry) ([]state.Result, error) {
 		entries[i] = state.Entry(e)
 	}
 	results, err := v.machine.Apply(entries)
-	if err == nil && !v.disk.fenced.Load() {
-		err = v.fence()
+	if err == nil {
+		err = v.disk.fence(v.machine.Meta())
 	}
 	if err != nil {
 		return nil, err
@@ -161,11 +158,6 @@ func (v *Voter) Stop() {
 
 // Propose returns a command's result once this voter has applied it. After an error it may yet be applied.
 func (v *Voter) Propose(ctx context.Context, c state.Command) (state.Result, error) {
-	if version := c.Version(); version > state.SharedVersion {
-		if err := v.AllApply(version); err != nil {
-			return state.Result{}, err
-		}
-	}
 	result, err := v.node.Propose(ctx, c.Encode())
 	if result.Stopped {
 		return result, store.ErrWentBack
