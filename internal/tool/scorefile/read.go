@@ -42,8 +42,11 @@ func (r Row) Scores(like []receipt.Tensor) ([]receipt.Tensor, error) {
 }
 
 var (
-	resultsStart = regexp.MustCompile(`^\s*\{\s*"index"\s*:\s*\d+\s*,\s*"id"\s*:`)
-	tableStart   = regexp.MustCompile(`^"?index"?,"?id"?,`)
+	// A program that saves the results again may sort their names.
+	resultsStart = regexp.MustCompile(`^\s*\{(\s*"index"\s*:\s*\d+\s*,\s*"id"\s*:|.*"index"\s*:\s*\d+\s*,\s*"model_commitment"\s*:)`)
+	tableStart   = regexp.MustCompile(`^\s*"?index"?,"?id"?,`)
+	// tableMarks is how a table's header ends, with any separators, and whichever columns were added around those.
+	tableMarks = regexp.MustCompile(`^\s*[^\s{].*saturated\W{1,3}model_commitment`)
 )
 
 // maxLine bounds a line, which holds no more values than a request may.
@@ -52,8 +55,13 @@ const maxLine = receipt.MaxRequestSize
 // ErrOtherKind says that a file is no file of scores.
 var ErrOtherKind = errors.New("it is neither results nor a table of scores")
 
+var errReshaped = errors.New("it is a table of scores whose columns or separators were changed, so it can't be compared with the receipts: keep it in another folder")
+
 // Read passes take each row of a file. It knows the kind by how the file begins, or by the name ResultsFile. It returns ErrOtherKind
 // for any other file, and for one that a killed run left unfinished. A row that can't be read ends the file with an error.
+//
+// Someone changes a table's scores, and saves it with one more column. People would still read it as the folder's scores, so it is
+// an error too, and not a file of another kind.
 func Read(path string, take func(Row)) error {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -68,13 +76,19 @@ func Read(path string, take func(Row)) error {
 	}
 	defer file.Close()
 	text := bufio.NewReader(csvinput.Text(file))
-	switch start, _ := text.Peek(64); {
+	start, _ := text.Peek(text.Size())
+	isTable := tableMarks.Match(start)
+	err = ErrOtherKind
+	switch {
 	case resultsStart.Match(start) || filepath.Base(path) == ResultsFile:
 		return readResults(text, take)
 	case tableStart.Match(start):
-		return readTable(text, take)
+		err = readTable(text, take)
 	}
-	return ErrOtherKind
+	if errors.Is(err, ErrOtherKind) && isTable {
+		return errReshaped
+	}
+	return err
 }
 
 // readResults parses a page of lines at a time, on all cores. It refuses a repeated name, which two programs could read differently.
