@@ -6,9 +6,11 @@ import (
 	"log"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/test/checker/history"
@@ -54,10 +56,20 @@ func (c *Clients) AuditArchive(ctx context.Context) error {
 	// No wrong clock may have dated a result outside the run, where a period's audit would miss it.
 	var period struct{ Verified int }
 	slack := ClockSlack(c.setup.Deadline) + time.Minute
-	args = append(args, "--from", time.Now().Add(-c.Now()-slack).Format(time.RFC3339), "--to", time.Now().Add(slack).Format(time.RFC3339))
+	rowsFile := filepath.Join(c.Dir, "rows.parquet")
+	args = append(args, "--rows", rowsFile, "--from", time.Now().Add(-c.Now()-slack).Format(time.RFC3339), "--to", time.Now().Add(slack).Format(time.RFC3339))
 	d.Promise, d.What, d.Unmet = history.Retrievable, "an audit of the run's period finds every result", ""
 	if err := c.Run(ctx, &period, args...); err != nil || period.Verified < report.Verified {
 		d.Unmet = fmt.Sprintf("it found %d of %d (%v)", period.Verified, report.Verified, err)
+	}
+	c.record(d)
+
+	d.What, d.Unmet = "that audit writes a row for each result", ""
+	type row struct {
+		ID string `parquet:"id"`
+	}
+	if rows, err := parquet.ReadFile[row](rowsFile); err != nil || len(rows) != period.Verified {
+		d.Unmet = fmt.Sprintf("it wrote %d for %d (%v)", len(rows), period.Verified, err)
 	}
 	c.record(d)
 	return c.AuditLog(ctx)
