@@ -7,6 +7,7 @@ package histories
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -82,10 +83,14 @@ func (w *world) goBackTo(s snapshot, perhaps ...request) {
 	w.resumeFrom(s)
 }
 
+func (w *world) retiredSince(s snapshot) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Values(w.compiled)), func(version string) bool { return !w.deleted[version] || s.deleted[version] })
+}
+
 // resumeFrom makes the switches, tokens and retirements again that a snapshot lacks.
 func (w *world) resumeFrom(s snapshot) {
 	w.wentBack = w.steps
-	retired := slices.DeleteFunc(slices.Sorted(maps.Values(w.compiled)), func(version string) bool { return !w.deleted[version] || s.deleted[version] })
+	retired := w.retiredSince(s)
 	w.awaitReadyBut(w.database != "" && len(retired) > 0) // the bucket has not gone back with the database
 	w.activate()
 	w.awaitReady()
@@ -100,7 +105,17 @@ func (w *world) startRestored(s snapshot) {
 	if s.release != w.release && s.step > 0 {
 		workers := slices.Concat(w.Nodes(cluster.Prover), w.Nodes(cluster.Sealer))
 		w.kill(workers...)
-		w.persist("store migrate", mayFailOpenWork(), w.dir())
+		if args := []any{"store migrate", mayFailOpenWork(), w.dir()}; w.toss() || !w.interrupt(args...) {
+			w.await(func() error {
+				out, err := w.run(2**patience, args...)
+				if w.database != "" && len(w.retiredSince(s)) > 0 && bytes.Contains(out, []byte("that took its place has been retired")) {
+					return nil // and resumeFrom activates another, as the command advises
+				} else if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 {
+					e2e.Check(w.t, err)
+				}
+				return err
+			})
+		}
 		w.start(workers...)
 	}
 	w.restart()

@@ -44,6 +44,9 @@ type Version struct {
 	Stranded bool
 }
 
+// errRetired is for a database that has gone back to before a migration. The bucket keeps the retirements that came after that.
+var errRetired = errors.New("the version that took its place has been retired")
+
 // namesAtOnce is how many names are worked on side by side, so that round trips between regions don't add up.
 const namesAtOnce = 16
 
@@ -67,7 +70,11 @@ func findSuccessors(ctx context.Context, m *migration) error {
 		finding.Go(func() error {
 			v := &all[i]
 			v.Successor, v.Err = m.successor(ctx, catalog, v.Name, v.Old)
-			v.Stranded = v.Err != nil && slices.Contains(catalog.Active.Names(v.Old), v.Name)
+			active := slices.Contains(catalog.Active.Names(v.Old), v.Name)
+			if active && v.Err == nil && v.Successor.Commitment() != v.Old && catalog.Lives[v.Successor.Commitment()].IsRetired(v.Name) {
+				v.Successor, v.Err = nil, errRetired
+			}
+			v.Stranded = active && v.Err != nil
 			return nil
 		})
 	}

@@ -163,6 +163,29 @@ func TestAMigrationMayBeKilledAtEveryWriteAndFollowAnother(t *testing.T) {
 	}
 }
 
+// retiring has a version retired, as a go-on from a dump of before the migration may find it.
+type retiring struct {
+	*mortal
+	version store.Digest
+}
+
+func (s retiring) Catalog(ctx context.Context) (*store.Catalog, error) {
+	c, err := s.mortal.Catalog(ctx)
+	c.Lives = map[store.Digest]store.Life{s.version: {Serial: 1, Floor: 1, Retired: []string{"fraud"}}}
+	return c, err
+}
+
+func TestARetiredSuccessorIsNotActivated(t *testing.T) {
+	s := &mortal{files: map[store.ModelKey][]byte{}, active: store.Active{}, made: map[store.Digest]bool{}, writes: -1}
+	versions := s.publishOld(t, 1, receipt.Protocol-1, receipt.Protocol)
+	s.PutFile(t.Context(), versions[0], successorFile, versions[1][:])
+	s.active.Apply(store.Switch{Name: "fraud", Model: versions[0]}, 1)
+	m := &migration{stores: retiring{s, versions[1]}, storage: s}
+	if err := cmp.Or(findSuccessors(t.Context(), m), m.switchAll(t.Context())); err != nil || !m.report.Versions[0].Stranded || s.active["fraud"].Model != versions[0] {
+		t.Errorf("it reports %+v: %v", m.report, err)
+	}
+}
+
 func text(versions []Version) (all string) {
 	for _, v := range versions {
 		all += fmt.Sprintln(v.Name, v.Old, v.Successor.Commitment())
