@@ -61,6 +61,8 @@ var proved = sync.OnceValue(func() *fixture {
 })
 
 type gateway struct {
+	// probed, if it is not nil, is called before each probe is answered.
+	probed func(http.ResponseWriter, *http.Request) bool
 	// before may answer a call in the gateway's place, and lie may change a receipt.
 	before func(http.ResponseWriter, *http.Request) (answered bool)
 	lie    func(*receipt.Receipt)
@@ -68,6 +70,12 @@ type gateway struct {
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/pulse" {
+		if g.probed != nil {
+			g.probed(w, r)
+		}
+		return
+	}
 	if g.before != nil && g.before(w, r) {
 		return
 	}

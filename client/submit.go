@@ -27,6 +27,11 @@ import (
 // uplink, so below about a megabit a second they can all time out together. Each is then sent again alone.
 const maxUploading = 2 << 20
 
+// uploadWeight is how much of maxUploading a body takes. The least weight bounds the number of submissions too.
+func uploadWeight(body []byte) int64 {
+	return int64(min(max(len(body), maxUploading/maxSubmitting), maxUploading))
+}
+
 // unseenBytes is how much of a body may be on its way when the client has no more to send: a gateway's window.
 const unseenBytes = 256 << 10
 
@@ -79,7 +84,7 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (s Submission, 
 	if err != nil {
 		return Submission{}, err
 	}
-	weight, sending := int64(min(max(len(body), maxUploading/maxSubmitting), maxUploading)), call{body: body, sharing: true}
+	weight, sending := uploadWeight(body), call{body: body, sharing: true}
 	err = c.untilRoom(ctx, func() (err error) {
 		// Callers queue here, so that a bulk upload is not made busy by its own submissions.
 		if err := c.uploading.Acquire(ctx, weight); err != nil {

@@ -147,7 +147,7 @@ func newGateway(
 	g.handlers = handlers{
 		requests:  &requests.Handler{Core: shared, Results: g.results, Log: signed, Warn: g.log.warnSometimes},
 		jobs:      &jobs.Handler{Core: shared, Results: g.results, Log: signed, Stores: stores},
-		inference: &inference.Handler{Core: shared, Ready: state.Ready},
+		inference: &inference.Handler{Core: shared, Ready: state.Ready, Leased: g.lease.Held},
 		log:       transparent,
 		models: models.New(models.Config{
 			Stores: stores, Catalog: versions, Provers: network, Lease: g.lease, Log: log, Stopping: g.stopped,

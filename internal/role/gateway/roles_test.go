@@ -45,7 +45,7 @@ var mayCall = map[string][]string{
 		"DELETE /v1/admin/tokens/{name}", "PUT /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}", "DELETE /v1/admin/tenants/{name}/tokens",
 	},
 	"nobody tenant owner auditor admin": {
-		"GET /v2", "GET /v2/", "GET /v2/health/live", "GET /v2/health/ready", "GET /metrics", "GET /", "GET /verify", "GET /admin",
+		"GET /v1/pulse", "GET /v2", "GET /v2/", "GET /v2/health/live", "GET /v2/health/ready", "GET /metrics", "GET /", "GET /verify", "GET /admin",
 		"gRPC ServerMetadata", "gRPC ServerLive", "gRPC ServerReady", "gRPC {method}",
 	},
 }

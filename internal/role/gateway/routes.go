@@ -122,6 +122,7 @@ func (h handlers) routes() []route {
 		{"PUT", "/v1/admin/witnesses", admin, h.accounts.ChangeWitness},
 		{"DELETE", "/v1/admin/witnesses", admin, h.accounts.ChangeWitness},
 
+		{"GET", "/v1/pulse", anyone, h.inference.Pulse},
 		{"GET", "/v2", anyone, h.inference.ServerMetadata},
 		{"GET", "/v2/", anyone, h.inference.ServerMetadata}, // as the protocol's OpenAPI file has it
 		{"GET", "/v2/health/live", anyone, h.inference.ServerLive},

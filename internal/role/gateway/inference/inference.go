@@ -22,6 +22,8 @@ const serverName, platform = "sliceproof", "onnx_onnxv1"
 type Handler struct {
 	Core  *core.Core
 	Ready func(context.Context) bool
+	// Leased reports whether the gateway has its lease. It never waits.
+	Leased func() bool
 }
 
 // ServerMetadata names the server and its extensions.
@@ -34,6 +36,14 @@ func (h *Handler) ServerMetadata(c *call.Call) error {
 // ServerLive always succeeds.
 func (h *Handler) ServerLive(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, map[string]bool{"live": true})
+}
+
+// Pulse succeeds if the gateway has its lease. Clients call it ten times a second, so it asks no other node.
+func (h *Handler) Pulse(c *call.Call) error {
+	if !h.Leased() {
+		return problem.New(problem.Unavailable, "this gateway has no lease")
+	}
+	return h.ServerLive(c)
 }
 
 // ServerReady succeeds if a request could be accepted and proved.

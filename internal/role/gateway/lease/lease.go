@@ -211,6 +211,9 @@ func (h *Holder) Check(ctx context.Context) error {
 	}
 }
 
+// Held reports whether Check would pass at once. It never waits.
+func (h *Holder) Held() bool { return h.current().covers(time.Now(), store.LeaseTime) }
+
 // EverHeld reports whether there has been a lease. It never waits.
 func (h *Holder) EverHeld() bool { return !h.current().began.IsZero() }
 

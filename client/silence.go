@@ -1,0 +1,103 @@
+package client
+
+// A gateway that is frozen or cut off holds its calls without an answer, and the connection's pings take six seconds to tell.
+// So while calls are open, the client probes every gateway. If one gateway falls silent while another answers, the client ends the
+// calls at the silent gateway, and those calls go on to the others. A gateway that has lost its lease fails the probe too.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
+)
+
+var errSilent = errors.New("the gateway has fallen silent or lost its stores, though another gateway answers")
+
+// silence ends the attempts at silent gateways. It is safe for concurrent use.
+type silence struct {
+	all  []*gateway
+	link *linkGauge
+
+	mu   sync.Mutex
+	open map[*watchdog]*gateway
+	// stop ends the probes. Those run only while an attempt is open, so an idle client sends nothing and has no goroutine.
+	stop context.CancelFunc
+}
+
+// probePulse takes any refusal but a server's error as an answer, since a proxy may bar the path.
+func probePulse(ctx context.Context, g *gateway) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/v1/pulse", nil)
+	if err != nil {
+		return err
+	}
+	response, err := g.others.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, shortAnswer) // so that the connection can be used again
+	if response.StatusCode >= http.StatusInternalServerError {
+		return errSilent
+	}
+	return nil
+}
+
+// guard has an attempt ended if its gateway falls silent, until done is called. A suspicion may be wrong, so the calls that
+// would be costly to begin again are left to the connection's pings.
+func (s *silence) guard(g *gateway, c call, attempt *watchdog) (done func()) {
+	costly := c.upload || c.stream != nil || strings.HasPrefix(c.path, "/v1/admin/")
+	if costly || len(s.all) == 1 {
+		return func() {}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.open) == 0 {
+		var ctx context.Context
+		ctx, s.stop = context.WithCancel(context.Background())
+		go s.watch(ctx)
+	}
+	s.open[attempt] = g
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if delete(s.open, attempt); len(s.open) == 0 {
+			s.stop()
+		}
+	}
+}
+
+// watch begins with a pause, so that a quick call costs no probe.
+func (s *silence) watch(ctx context.Context) {
+	watcher := pulse.Watcher[*gateway]{Probe: probePulse, Linger: time.Minute, Life: ctx}
+	pulses, received, receivedAt := make([]*pulse.Pulse, len(s.all)), make([]int64, len(s.all)), make([]time.Time, len(s.all))
+	for process.Sleep(ctx, pulse.Every/2) {
+		for i, g := range s.all {
+			pulses[i] = watcher.Of(g)
+			if bytes := g.downlink.bytes.Load(); bytes-received[i] >= receivedBytes {
+				received[i], receivedAt[i] = bytes, time.Now()
+			}
+		}
+		for i, suspect := range pulse.Suspects(pulses) {
+			// A probe waits behind the long answers on its connection, and on a thin link behind all answers.
+			if sending := time.Since(receivedAt[i]) < pulse.MinLimit; suspect && !sending && !s.link.thin() {
+				s.endAttemptsAt(s.all[i])
+			}
+		}
+	}
+}
+
+func (s *silence) endAttemptsAt(g *gateway) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for attempt, at := range s.open {
+		if at == g {
+			attempt.cancel(errSilent)
+		}
+	}
+}
