@@ -31,6 +31,7 @@ func (c *Credentials) WallClock() time.Time { return c.config.WallClock().Round(
 func (c *Credentials) guard(h http.Handler) http.Handler {
 	strangers, common := c.strangersHandler(), http.NewServeMux()
 	PingCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	probeCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	ClockCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*time.Time, error) { return new(c.WallClock()), nil })
 	DescribeCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*Description, error) {
 		return &Description{c.config.Zone, release.Current}, nil

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
@@ -56,6 +57,8 @@ type Credentials struct {
 	settledPause  time.Duration                   // between calls about keys that a gateway was sure of
 	stopFollowing func()                          // nil but for LoadOperator's
 
+	pulses pulse.Watcher[cluster.Peer]
+
 	mu         sync.Mutex
 	stores     []cluster.Peer             // replaced, never changed in place
 	callers    sync.Map                   // of the *http.Request that stores are making
@@ -70,6 +73,7 @@ func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	c.crowded.Interval, c.settledPause = time.Minute, 30*time.Second
 	c.mismatched.Interval = 10 * time.Second
 	c.roster.Store(new(config.Roster()))
+	c.pulses.Probe, c.pulses.Linger = c.probe, pulseLinger
 	c.writeFile = durable.WriteSecret
 	if c.config.WallClock == nil {
 		c.config.WallClock = time.Now

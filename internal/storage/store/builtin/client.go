@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -88,8 +89,9 @@ func value[T any](reply *T, err error) (none T, _ error) {
 	return *reply, nil
 }
 
-// hedge makes the call first on one store. A store that is paused or cut off never answers, so whenever patience
-// runs out, hedge makes the call again on one more. It leaves the earlier calls open, since those stores may only be slow.
+// hedge makes the call first on one store. A store that is paused or cut off never answers, so whenever patience runs out, or
+// every store that has the call is suspected, hedge makes the call again on one more. It leaves the earlier calls open, since
+// those stores may only be slow.
 func hedge[Request, Reply any](
 	ctx context.Context, c *Client, first, again rpc.Method[Request, Reply], request *Request, patience time.Duration,
 ) (*Reply, error) {
@@ -108,13 +110,20 @@ func hedge[Request, Reply any](
 	var silent <-chan int
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	beats := time.Tick(pulse.Every / 2)
 	for {
 		select {
+		case <-beats:
+			if suspected := c.credentials.Suspects(c.credentials.Stores()); allAmong(asking, suspected) {
+				timer.Reset(0)
+			}
 		case <-timer.C:
+			suspected := c.credentials.Suspects(c.credentials.Stores())
 			for range n {
 				i := next
 				next = (next + 1) % n
-				if !asking[i] {
+				// A suspected store is asked only once every other has been, since the suspicion may be wrong.
+				if !asking[i] && (!suspected[i] || !anyLeft(asking, tried, suspected)) {
 					asking[i] = true
 					go func(m rpc.Method[Request, Reply]) {
 						reply, err := m.Send(ctx, c.fence, c.credentials.Stores()[i], body)
@@ -158,6 +167,26 @@ func hedge[Request, Reply any](
 			return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, cold)
 		}
 	}
+}
+
+// anyLeft reports whether some store that is not suspected has yet to be asked.
+func anyLeft(asking, tried, suspected []bool) bool {
+	for i := range asking {
+		if !asking[i] && !tried[i] && !suspected[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// allAmong reports whether some store is being asked, and every store that is being asked is suspected.
+func allAmong(asking, suspected []bool) bool {
+	for i := range asking {
+		if asking[i] && !suspected[i] {
+			return false
+		}
+	}
+	return slices.Contains(asking, true)
 }
 
 // silentStores sends the index of each that does not soon answer a call which takes no work. A refusal is an answer too.

@@ -1,0 +1,40 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+)
+
+// pulseLinger outlasts the pauses between a running node's calls to one peer.
+const pulseLinger = 5 * time.Second
+
+// Pulse tells whether a peer still answers this gateway or scheduler. The first question starts to probe the peer, until the
+// questions stop. Other roles make few calls and can wait, so they suspect nobody.
+func (c *Credentials) Pulse(peer cluster.Peer) *pulse.Pulse {
+	if !slices.Contains(probeCall.Callers, c.config.Role) {
+		return new(pulse.Pulse)
+	}
+	return c.pulses.Of(peer)
+}
+
+func (c *Credentials) probe(ctx context.Context, peer cluster.Peer) error {
+	_, err := probeCall.Call(ctx, c, peer, &struct{}{})
+	return err
+}
+
+var probeCall = Method[struct{}, struct{}]{
+	Path: "/cluster/pulse", Callers: []cluster.Role{cluster.Gateway, cluster.Scheduler}, MaxRequest: 16,
+}
+
+// Suspects is pulse.Suspects for some of this node's peers.
+func (c *Credentials) Suspects(peers []cluster.Peer) []bool {
+	pulses := make([]*pulse.Pulse, len(peers))
+	for i, peer := range peers {
+		pulses[i] = c.Pulse(peer)
+	}
+	return pulse.Suspects(pulses)
+}
