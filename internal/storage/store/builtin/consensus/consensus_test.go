@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,7 +37,8 @@ type testMember struct {
 	node          atomic.Pointer[Node[int]]
 	db            *pebble.DB
 	stalled, deaf atomic.Bool
-	slow          atomic.Bool // each fsync outlasts the longest first election
+	ignores       atomic.Pointer[testMember] // whose messages are lost
+	slow          atomic.Bool                // each fsync outlasts the longest first election
 
 	mu       sync.Mutex
 	applied  recovery.Position
@@ -62,7 +65,7 @@ type wire struct {
 }
 
 func (w wire) Write(p []byte) (int, error) {
-	if w.from.deaf.Load() || w.to.deaf.Load() {
+	if w.from.deaf.Load() || w.to.deaf.Load() || w.to.ignores.Load() == w.from {
 		return 0, errors.New("cut off")
 	}
 	return w.Conn.Write(p)
@@ -201,5 +204,40 @@ func TestAMemberKeepsALogThatHasTheCopysEntry(t *testing.T) {
 	vote, halted := m.node.Load().HaltFor(recovery.Position{Term: has.Term, Index: has.Index + 100})
 	if !halted || vote.Term < has.Term || m.node.Load().Err() == nil {
 		t.Errorf("for a later copy it gives %v, %v", vote, halted)
+	}
+}
+
+// A follower may find the leader silent when only its own link has failed. The other follower is the second observer.
+func TestOneFollowerCannotDeposeALeader(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	leader := members[0].commit(t, "first")
+	term := members[leader].node.Load().Synced().Term
+	lonely := members[(leader+1)%3]
+	lonely.ignores.Store(members[leader])
+	eventually(t, "it has found the leader silent", func() bool { return !lonely.node.Load().Status().Led })
+	time.Sleep(3 * electionTicks * tick)
+	if members[leader].commit(t, "second"); members[leader].node.Load().Synced().Term != term {
+		t.Error("there was an election")
+	}
+}
+
+// The clock is simulated, so the times are exact. Raft alone would need over a second.
+func TestASilentLeaderIsReplacedInOneElection(t *testing.T) {
+	t.Parallel()
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			members := startThree(t)
+			leader := members[0].commit(t, "first")
+			time.Sleep(time.Second + rand.N(time.Second))
+			term, began := members[leader].node.Load().Synced().Term, time.Now()
+			members[leader].deaf.Store(true)
+			other := members[(leader+1)%3].node.Load()
+			eventually(t, "another leads", func() bool { s := other.Status(); return s.Led && s.Leader != leader })
+			took := time.Since(began)
+			if members[(leader+1)%3].commit(t, "second"); took > 8*tick || other.Synced().Term != term+1 {
+				t.Errorf("it took %v and %d terms", took, other.Synced().Term-term)
+			}
+		})
 	}
 }

@@ -41,7 +41,7 @@ var (
 )
 
 const (
-	// A dead leader is replaced in one to two seconds.
+	// Raft replaces a dead leader in one to two seconds. succession.go does so sooner.
 	tick, electionTicks = 100 * time.Millisecond, 10
 	// maxSlowing bounds how often the time of an election is doubled.
 	maxSlowing = 5
@@ -91,17 +91,18 @@ type Node[R any] struct {
 	senders          map[uint64]*sender
 	writingSince     atomic.Pointer[time.Time] // nil while the appender is idle
 
-	mu        sync.Mutex
-	raw       *raft.RawNode
-	leader    uint64
-	newLeader chan struct{} // closed when leader changes
-	behind    bool
-	ticks     uint64
-	ledTerm   uint64 // the last term in which it knew of a leader, or the one that it started in
-	applied   uint64
-	progress  chan struct{} // closed when applied grows
-	proposals map[uint64]chan R
-	reads     map[uint64]chan uint64
+	mu         sync.Mutex
+	raw        *raft.RawNode
+	leader     uint64
+	newLeader  chan struct{} // closed when leader changes
+	behind     bool
+	succession succession
+	ticks      uint64
+	ledTerm    uint64 // the last term in which it knew of a leader, or the one that it started in
+	applied    uint64
+	progress   chan struct{} // closed when applied grows
+	proposals  map[uint64]chan R
+	reads      map[uint64]chan uint64
 }
 
 // Start runs a member until Stop is called or it fails.
@@ -150,6 +151,7 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 // tick needs n.mu. A leader whose disk has stalled hands over the lead. It could still commit on its followers'
 // disks, but it could apply nothing, and would soon refuse all proposals.
 func (n *Node[R]) tick() {
+	n.watchLeader(time.Now())
 	if n.mayTick() {
 		n.raw.Tick()
 	}
@@ -229,6 +231,9 @@ func (n *Node[R]) deliver(messages []*pb.Message) {
 
 // step takes a message from another member. It needs n.mu.
 func (n *Node[R]) step(m *pb.Message) {
+	if !n.admit(m) {
+		return
+	}
 	if m.GetType() != pb.MsgSnap {
 		n.raw.Step(m) // Raft may ignore any message
 		return

@@ -45,15 +45,18 @@ func (s *sender) send(m *pb.Message) bool {
 	}
 }
 
-// run opens a stream whenever there is something to send, until ctx ends. It calls lost when one fails.
+// run keeps a stream open until ctx ends, and calls lost when one fails. Followers say nothing to each other until an election,
+// which should not wait for their handshakes. So a stream is opened at once if there is something to send, and otherwise soon.
 func (s *sender) run(ctx context.Context, lost func()) {
 	for {
+		var first *pb.Message
 		select {
-		case m := <-s.outbox:
-			s.stream(ctx, m)
+		case first = <-s.outbox:
+		case <-time.After(keepAlive):
 		case <-ctx.Done():
 			return
 		}
+		s.stream(ctx, first)
 		for len(s.outbox) > 0 { // they are stale by now
 			<-s.outbox
 		}
@@ -62,7 +65,7 @@ func (s *sender) run(ctx context.Context, lost func()) {
 	}
 }
 
-// stream sends m, and then all that follow, until something fails.
+// stream sends m unless it is nil, and then all that follow, until something fails.
 func (s *sender) stream(ctx context.Context, m *pb.Message) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -81,10 +84,12 @@ func (s *sender) stream(ctx context.Context, m *pb.Message) {
 	}()
 	w := bufio.NewWriterSize(conn, 64<<10)
 	for {
-		size, err := protodelim.MarshalTo(w, m)
-		rpc.BytesSent.Add(int64(size))
-		if err != nil || len(s.outbox) == 0 && w.Flush() != nil {
-			return
+		if m != nil {
+			size, err := protodelim.MarshalTo(w, m)
+			rpc.BytesSent.Add(int64(size))
+			if err != nil || len(s.outbox) == 0 && w.Flush() != nil {
+				return
+			}
 		}
 		select {
 		case m = <-s.outbox:

@@ -1,0 +1,87 @@
+package consensus
+
+// When the leader dies, Raft alone waits one to two seconds: each follower refuses to vote for a second after it last heard the
+// leader, and stands after a random time more. No request is accepted meanwhile. Shorter ticks would cut that, but would also
+// make a distant or busy leader step down. So the ticks stay, and the failure detector hurries only the followers:
+//
+//  1. A follower that finds the leader silent forgets the leader, which lets the follower grant pre-votes.
+//  2. The follower then asks for pre-votes at every tick, until the term changes or Raft's own time-out is due.
+//  3. A pre-vote changes nothing until a majority grants it, so no single follower can depose a leader.
+//  4. Followers find the leader silent at the same moment, and would split the votes. So among equal logs, a follower
+//     backs only the lowest member that it has heard from.
+//
+// Raft is safe whenever members stand and whichever messages are lost, and no read here relies on a leader's lease.
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+)
+
+// A succession is a follower's watch on its leader. It belongs to the node's lock.
+type succession struct {
+	pulse pulse.Pulse
+	heard bool // whether a leader's message has come since the last tick
+	// term is the one whose leader was found silent, and ticksLeft is how much longer this member hurries to replace that leader.
+	term      uint64
+	ticksLeft int
+	// favourite is the member that this member backs while it hurries.
+	favourite uint64
+}
+
+// watchLeader is called at every tick. It needs n.mu.
+func (n *Node[R]) watchLeader(now time.Time) {
+	s, status := &n.succession, n.raw.BasicStatus()
+	s.pulse.Beat(now)
+	following := status.RaftState == raft.StateFollower && status.Lead != raft.None
+	if following && !s.heard {
+		s.pulse.Ask(now)
+	}
+	if s.heard = false; following && s.pulse.Silent() {
+		n.config.Logger.Info("the stores' leader has fallen silent", "limit", s.pulse.Limit().Round(time.Millisecond))
+		n.raw.ForgetLeader()
+		s.term, s.ticksLeft, s.favourite = status.GetTerm(), electionTicks, id(n.config.Self)
+	}
+	if !following {
+		s.pulse.Withdraw()
+	}
+	if n.hurrying() {
+		if s.ticksLeft--; s.favourite == id(n.config.Self) && n.writingSince.Load() == nil {
+			n.raw.Campaign()
+		}
+	}
+}
+
+// hurrying needs n.mu.
+func (n *Node[R]) hurrying() bool {
+	status := n.raw.BasicStatus()
+	return n.succession.ticksLeft > 0 && status.GetTerm() == n.succession.term && status.Lead == raft.None
+}
+
+// admit is shown each message from another member, and reports whether Raft is to get the message. It needs n.mu.
+func (n *Node[R]) admit(m *pb.Message) bool {
+	s := &n.succession
+	switch m.GetType() {
+	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
+		if m.GetTerm() >= n.raw.BasicStatus().GetTerm() {
+			s.pulse.Answer(time.Now())
+			s.heard = true
+		}
+	case pb.MsgPreVote:
+		if !n.hurrying() {
+			return true
+		}
+		own, rival := n.Synced(), recovery.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		if own == rival && m.GetFrom() > s.favourite {
+			return false
+		}
+		if !rival.Before(own) {
+			s.favourite = m.GetFrom()
+		}
+	}
+	return true
+}
