@@ -19,6 +19,9 @@ import (
 // maxKeptBytes bounds the answers that are kept in case the scheduler dies.
 const maxKeptBytes = 128 << 20
 
+// stackIndex is the Index under which a stack is kept among its first batch's tasks.
+const stackIndex = -1
+
 // An attempt is one order, from fetching its input to delivering its result.
 type attempt struct {
 	*node
@@ -28,11 +31,12 @@ type attempt struct {
 }
 
 // A computation is what an attempt starts. It outlives the attempt if the scheduler is replaced, and its
-// result is kept until its batch ends.
+// result is kept until its batch's results are stored.
 type computation struct {
-	input  [32]byte // a digest of all that decides the result
-	cancel context.CancelFunc
-	done   chan struct{}
+	input   [32]byte // a digest of all that decides the result
+	members []string // a stack's batches
+	cancel  context.CancelFunc
+	done    chan struct{}
 	// These belong to the node's lock. An orphaned one has no attempt waiting for it.
 	result   *proverapi.Result
 	orphaned bool
@@ -67,8 +71,8 @@ func (a *attempt) run(ctx context.Context) {
 
 // answer's result is of no use if the attempt has been cancelled.
 func (a *attempt) answer(ctx context.Context, in *proverapi.Input) *proverapi.Result {
-	if a.Stack {
-		return a.compute(ctx, ctx, in) // which is not kept, since the next scheduler would pack other members
+	if len(a.Members) > 0 {
+		a.Task = duty.TaskID{Batch: a.Members[0], Index: stackIndex}
 	}
 	result := a.await(ctx, a.start(ctx, in, a.Resume))
 	if result != nil && result.Error != "" && a.Resume {
@@ -94,7 +98,7 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 	}
 	// Proving continues until the work is cancelled. Steps that need the scheduler also stop when the attempt is.
 	proving, cancel := context.WithCancel(a.ctx)
-	w := &computation{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
+	w := &computation{input: digest, members: a.Members, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
 	a.computations[a.Task] = w
 	a.running.Go(func() {
 		defer cancel()
@@ -113,7 +117,7 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 // inputDigest leaves out who holds the boundaries, and the rows, which the batch
 // root binds.
 func inputDigest(in *proverapi.Input) [32]byte {
-	canonical := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
+	canonical := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children, Members: in.Members}
 	for i := range canonical.Sources {
 		canonical.Sources[i].Holders = nil
 	}
@@ -220,14 +224,24 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 }
 
 // kept lists the tasks that are done or being done. It needs the node's lock, as
-// do keptBytes and forgetAllBut.
+// do keptStacks, keptBytes and forgetAllBut.
 func (n *node) kept() (ids []duty.TaskID) {
 	for id := range n.computations {
-		if len(ids) < proverapi.MaxKept {
+		if len(ids) < proverapi.MaxKept && id.Index != stackIndex {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+func (n *node) keptStacks() (stacks [][]string) {
+	room := proverapi.MaxKept
+	for _, w := range n.computations {
+		if room -= len(w.members); len(w.members) > 0 && room >= 0 {
+			stacks = append(stacks, w.members)
+		}
+	}
+	return stacks
 }
 
 func (n *node) keptBytes() (total int) {
@@ -239,9 +253,10 @@ func (n *node) keptBytes() (total int) {
 	return total
 }
 
-func (n *node) forgetAllBut(batches []string) {
+// forgetAllBut keeps the answers of the finishing batches too, but not their boundaries and witnesses, which are large.
+func (n *node) forgetAllBut(batches, finishing []string) {
 	for id, w := range n.computations {
-		if !slices.Contains(batches, id.Batch) {
+		if stillWanted := slices.Contains(batches, id.Batch) || w.result != nil && slices.Contains(finishing, id.Batch); !stillWanted {
 			w.cancel()
 			delete(n.computations, id)
 		}

@@ -118,8 +118,9 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, fetchLimit(size))
+		unguard := a.suspects.guard(h.Name, cancel)
 		codes, err := get.Call(limited, a.credentials, cluster.Peer{Name: h.Name, Addr: h.Addr}, &ref)
-		if limited.Err() != nil && ctx.Err() == nil {
+		if unguard(); limited.Err() == context.DeadlineExceeded && ctx.Err() == nil {
 			a.boundaries.recordSilent(h.Name)
 		}
 		cancel()

@@ -14,28 +14,29 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
-// pollLimit is short enough to leave a paused scheduler before its successor has
-// warmed up.
+// pollLimit is how long a poll may take before the scheduler counts as lost.
 const pollLimit = proverapi.PollTime + 1500*time.Millisecond
 
 // offerEvery is how soon an offer that has not changed is sent again.
 const offerEvery = 200 * time.Millisecond
 
-// follow polls a scheduler until it stops answering, or the prover has drained. The polls are the prover's
-// heartbeats, and wait for nothing that a task can hold.
-func (n *node) follow(scheduler cluster.Peer) {
+// follow polls a scheduler until it stops answering, elected ends, or the prover has drained. The polls are the
+// prover's heartbeats, and wait for nothing that a task can hold.
+func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 	var last *proverapi.Orders
 	var offer duty.Offer
 	var offered time.Time
-	for n.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(n.ctx, pollLimit)
+	following, stop := process.Until(n.ctx, elected)
+	defer stop()
+	for following.Err() == nil {
+		ctx, cancel := context.WithTimeout(following, pollLimit)
 		n.mu.Lock()
 		n.scheduler, n.repoll = scheduler, cancel
 		poll := proverapi.Poll{Offer: n.offer()}
 		if last != nil {
 			poll.Term, poll.Revision = last.Term, last.Revision
 		} else {
-			poll.Kept = n.kept()
+			poll.Kept, poll.KeptStacks = n.kept(), n.keptStacks()
 		}
 		n.mu.Unlock()
 		if last != nil && !offer.Draining && time.Since(offered) < offerEvery && reflect.DeepEqual(poll.Offer, offer) {
@@ -114,7 +115,8 @@ func (n *node) applyOrders(orders *proverapi.Orders) {
 	if orders.Placed && n.loadedAll() {
 		n.stocked.Store(true)
 	}
-	n.forgetAllBut(orders.Batches)
+	n.forgetAllBut(orders.Batches, orders.Finishing)
+	n.suspects.set(orders.Suspects)
 	var yielding []uint64
 	for _, order := range orders.Tasks {
 		if order.Yields {

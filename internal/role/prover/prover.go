@@ -30,6 +30,8 @@ import (
 const searchLimit = 10 * time.Second
 
 type node struct {
+	suspects suspects
+
 	config      *cluster.Config
 	faults      Faults
 	log         *slog.Logger
@@ -105,17 +107,18 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 		go enrolment.renew(ctx)
 	}
 	go n.dropQuietKeys()
-	go proverapi.Attend(working, credentials, credentials.Schedulers)
+	var finder proverapi.Finder
+	go finder.Run(working, credentials, credentials.Schedulers)
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	d.Serve(limitCallers(mux))
 	defer context.AfterFunc(ctx, n.drain)()
 	for ctx.Err() == nil {
 		search, cancel := context.WithTimeout(ctx, searchLimit)
-		scheduler, err := proverapi.Find(search, credentials, credentials.Schedulers)
+		scheduler, elected, err := finder.Find(search)
 		cancel()
 		if err == nil {
-			n.follow(scheduler)
+			n.follow(elected, scheduler)
 		}
 		n.heard.Store(false)
 		enrolment.doubt()

@@ -40,8 +40,10 @@ const (
 	PollTime = time.Second
 	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler.
 	MaxBulkCalls = 4
-	// MaxKept bounds Poll.Kept.
+	// MaxKept bounds Poll.Kept, and the batches in Poll.KeptStacks.
 	MaxKept = 1000
+	// MaxSuspects bounds Orders.Suspects.
+	MaxSuspects = 64
 	// MaxBroken bounds Offer.Broken.
 	MaxBroken = 16
 	PieceSize = 1 << 20
@@ -55,10 +57,12 @@ var ErrNameTaken = &rpc.Error{Code: "name-taken", Message: "another prover with 
 type Poll struct {
 	Offer duty.Offer
 	// Kept are the tasks that the prover has done, or is doing, for an earlier scheduler.
-	Kept     []duty.TaskID
-	Term     int64
-	Revision uint64
-	Leaving  bool
+	Kept []duty.TaskID
+	// KeptStacks are the stacks that the prover has made, or is making, for an earlier scheduler. Each lists its members' batches.
+	KeptStacks [][]string `cbor:",omitempty"`
+	Term       int64
+	Revision   uint64
+	Leaving    bool
 	// Brief says that it has no Offer, and is no heartbeat. An offer lists hundreds of versions, and orders change with every task.
 	Brief bool
 	// Spent is what the prover's process has spent since its last poll that said so.
@@ -74,12 +78,15 @@ type Spending struct {
 
 // Orders are all that a prover should be doing: see command.Orders.
 type Orders struct {
-	Term     int64
-	Revision uint64
-	Load     []duty.Digest
-	Placed   bool // whether Load has been decided
-	Batches  []string
-	Tasks    []Order
+	Term      int64
+	Revision  uint64
+	Load      []duty.Digest
+	Placed    bool // whether Load has been decided
+	Batches   []string
+	Finishing []string `cbor:",omitempty"`
+	Tasks     []Order
+	// Suspects are the provers that have stopped polling.
+	Suspects []string `cbor:",omitempty"`
 }
 
 // An Order is one attempt at a task.
@@ -92,6 +99,8 @@ type Order struct {
 	Resume bool
 	// Stack says that it is for several batches' last joins. Model and Task then only name one of those.
 	Stack bool
+	// Members are a stack's batches, in order.
+	Members []string `cbor:",omitempty"`
 	// Yields says to pause it while others need the cores. That ends when its batch is nearly due.
 	Yields bool
 }

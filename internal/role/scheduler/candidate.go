@@ -53,6 +53,7 @@ type Candidate struct {
 	metrics *metrics
 	// serving is the current term, once it has rebuilt its state.
 	serving    atomic.Pointer[term]
+	notice     notice
 	callers    callers
 	starvation starvation
 	outdone    atomic.Bool // in the number of provers that it hears
@@ -66,6 +67,7 @@ type Candidate struct {
 // NewCandidate returns a candidate that does nothing until it is Run.
 func NewCandidate(config Config) *Candidate {
 	return &Candidate{
+		seals:  sealers.Pool{Suspects: config.Credentials.Suspects},
 		Config: config, metrics: newMetrics(config.Metrics), vacated: make(chan struct{}, 1), unanswered: rate.Sometimes{Interval: 10 * time.Second},
 		callers: callers{since: time.Now(), heard: map[pki.Identity]time.Time{}},
 	}
@@ -86,13 +88,13 @@ func (c *Candidate) Run(ctx, life context.Context) {
 
 func (c *Candidate) revoked() bool { return c.Credentials.Roster().Bars(c.Node.Name, c.Node.Role) }
 
-// finishTime bounds the wait for the last seals of a scheduler that has handed over. Its successor makes them too.
+// finishTime bounds the wait for the last seals of a scheduler that has handed over or been deposed. Its successor makes them too.
 const finishTime = 5 * time.Second
 
 // vacatedCall spares a rival the wait for its next reading of the leader's record.
 var vacatedCall = rpc.Method[proverapi.None, proverapi.None]{Path: "/scheduler/vacated", Callers: []cluster.Role{cluster.Scheduler}, MaxRequest: 16}
 
-var errHandedOver = errors.New("it has handed over")
+var errHandedOver = errors.New("it has handed over, or another has been elected")
 
 // stand waits to be elected, serves one term, and returns why it ended.
 // Heartbeats go on for only as long as the term lasts.
@@ -100,9 +102,10 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 	campaign, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	var served atomic.Int64
+	c.notice.doubt(false)
 	office, leader, err := store.Campaign(campaign, c.Store, c.Node.Name, func() store.Standing {
 		return store.Standing{Served: time.Duration(served.Load()), Reach: c.reach()}
-	}, c.vacated)
+	}, store.Watch{Hurry: c.vacated, Silent: c.rivalSilent, Doubt: c.notice.doubt})
 	if err != nil {
 		return err
 	}
@@ -124,10 +127,11 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 	t.office = office
 	context.AfterFunc(t.ctx, stopHeartbeats)
 	context.AfterFunc(office, func() {
-		if ctx.Err() == nil || c.serving.Load() != t {
+		if t.ctx.Err() != nil || c.serving.Load() != t {
 			t.resign(context.Cause(office))
 			return
 		}
+		// The stores take a verified seal from any scheduler, so a term that is over still stores the stacks that it was sealing.
 		defer t.resign(errHandedOver)
 		defer t.watch("storing the last results", finishTime)()
 		vacate()
@@ -143,6 +147,7 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 // Handler answers the paths under /scheduler/. Serve it on the node's own port, with Credentials.Serve.
 func (c *Candidate) Handler() http.Handler {
 	mux := http.NewServeMux()
+	proverapi.OfficeCall.Handle(mux, c.tellOffice)
 	sealerapi.OfferCall.Handle(mux, c.offer)
 	proversCall.Handle(mux, func(context.Context, pki.Identity, *proverapi.None) (*int, error) {
 		_, provers := c.callers.count()
@@ -157,7 +162,8 @@ func (c *Candidate) Handler() http.Handler {
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		c.callers.hear(rpc.Caller(r))
-		if t := c.serving.Load(); t != nil && t.ctx.Err() == nil && t.office.Err() == nil {
+		shown, _ := c.notice.shownTo(rpc.Caller(r).Role)
+		if t := c.serving.Load(); t != nil && shown.Term == t.number && t.ctx.Err() == nil && t.office.Err() == nil {
 			t.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "this scheduler is not the elected one", http.StatusMisdirectedRequest)

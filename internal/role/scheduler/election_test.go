@@ -83,7 +83,10 @@ func TestASchedulerWithAWrongClockNeverSchedules(t *testing.T) {
 // greetOnly has a prover greet one scheduler, as if it were cut off from the other.
 func (r *rig) greetOnly(prover, scheduler string) {
 	credentials, to := r.Credentials(prover), only(r.Config(scheduler).Self())
-	r.start(prover, func(ctx context.Context, _ *slog.Logger) error { proverapi.Attend(ctx, credentials, to); return nil })
+	r.start(prover, func(ctx context.Context, _ *slog.Logger) error {
+		new(proverapi.Finder).Run(ctx, credentials, to)
+		return nil
+	})
 }
 
 // expectNoElection waits for several times as long as a rival with more reach would need.

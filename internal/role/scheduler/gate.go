@@ -220,7 +220,7 @@ func (g *gate) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l 
 	}
 	p = g.limiter(name)
 	p.used = time.Now()
-	if l = &p.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
+	if l = &p.bulk; path == proverapi.PollCall.Path {
 		l = &p.polls
 	}
 	switch {

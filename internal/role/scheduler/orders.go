@@ -31,13 +31,22 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	var orders command.Orders
 	var news <-chan struct{}
 	heard := true
+	var suspects []string
+	defer func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.pollers.end(from.Name, time.Now())
+	}()
 	t.step(func(p *plan.Planner, now time.Time) {
-		if poll.Leaving {
+		if t.pollers.begin(from.Name, now); poll.Leaving {
 			p.Leave(now, from.Name, offer.Session)
 			return
 		}
 		heard = poll.Brief || p.Hear(now, from.Name, offer, poll.Kept[:min(len(poll.Kept), proverapi.MaxKept)]...)
-		orders, news = p.Orders(from.Name), t.gate.news(from.Name)
+		if heard {
+			p.HearStacks(from.Name, poll.KeptStacks)
+		}
+		orders, news, suspects = p.Orders(from.Name), t.gate.news(from.Name), t.suspects
 	})
 	if !heard {
 		return nil, proverapi.ErrNameTaken
@@ -46,19 +55,28 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	if !poll.Leaving && !drained && poll.Term == t.number && poll.Revision == orders.Revision {
 		timer := time.NewTimer(proverapi.PollTime)
 		defer timer.Stop()
+		if len(orders.Attempts) > 0 {
+			timer.Reset(busyPollTime)
+		}
 		select {
 		case <-news:
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		t.step(func(p *plan.Planner, _ time.Time) { orders = p.Orders(from.Name) })
+		t.step(func(p *plan.Planner, _ time.Time) { orders, suspects = p.Orders(from.Name), t.suspects })
 	}
-	reply := &proverapi.Orders{Term: t.number, Revision: orders.Revision, Load: orders.Load, Placed: orders.Placed, Batches: orders.Batches}
+	reply := &proverapi.Orders{
+		Term: t.number, Revision: orders.Revision, Load: orders.Load, Placed: orders.Placed, Batches: orders.Batches, Finishing: orders.Finishing, Suspects: suspects,
+	}
 	for _, a := range orders.Attempts {
+		var members []string
+		for _, m := range a.Members {
+			members = append(members, m.Batch.ID)
+		}
 		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume, Stack: a.Kind == shape.Stack, Yields: orders.Yielding[a.ID],
-			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
+			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}, Members: members,
 		})
 	}
 	return reply, nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // An interrupted store goes away when the first result is ready, and keeps the next heartbeat waiting for eight seconds.
@@ -48,7 +47,6 @@ func (s interrupted) Elect(ctx context.Context, r store.ElectRequest) (store.Lea
 
 func TestAShortOutageOfTheStorageLosesNoProof(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "KN27")
 	r := newRig(t, roomy)
 	r.wrap = func(s store.Store) store.Store {
 		return interrupted{s, new(sync.Once), new(sync.Once), make(chan struct{}), make(chan struct{})}

@@ -20,7 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
@@ -90,6 +89,8 @@ type term struct {
 	followed time.Time
 	// answered is when the stores last said so.
 	answered time.Time
+	pollers  pollers
+	suspects []string // as of the last tick
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int64) *term {
@@ -98,13 +99,12 @@ func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int
 	t := &term{
 		tenure: shared, number: number, served: served, mux: http.NewServeMux(), verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		measurements: &measurements{tenure: shared}, recorder: &recorder{tenure: shared, wide: semaphore.NewWeighted(shape.MaxStackBytes)},
-		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{},
+		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{}, pollers: pollers{},
 	}
 	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), t.resultWanted)
 	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}}
 	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}}
 	t.referee = &referee{tenure: shared, step: t.step, inFlight: t.inFlight, turn: make(chan struct{}, 1)}
-	proverapi.TermCall.Handle(t.mux, func(context.Context, pki.Identity, *proverapi.None) (*int64, error) { return &number, nil })
 	remote.GrantCall.Handle(t.mux, t.grant)
 	remote.JobCall.Handle(t.mux, t.admitJob)
 	remote.ReleaseCall.Handle(t.mux, t.releaseJob)
@@ -138,6 +138,8 @@ func (t *term) run() error {
 	t.Log.Info("elected scheduler", "term", t.number)
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
+	defer t.withdraw()
+	defer context.AfterFunc(t.office, t.withdraw)()
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	tally := tally{patience: tallyPatience}
@@ -147,6 +149,7 @@ func (t *term) run() error {
 			if t.planner == nil {
 				if t.takeOver(change) {
 					t.serving.Store(t)
+					t.notice.serve(t.number)
 					ticking.Go(t.tick)
 					go t.recorder.watchBucket(t.step)
 					tookOver()
@@ -168,6 +171,15 @@ func (t *term) run() error {
 		listAgain()
 	}
 	return context.Cause(t.ctx)
+}
+
+// withdraw stops showing the term, unless a later term is shown already.
+func (t *term) withdraw() {
+	t.notice.update(func(o *proverapi.Office) {
+		if o.Term == t.number {
+			o.Term = 0
+		}
+	})
 }
 
 // recoveryTime is how long a new term waits for the recorded batches' manifests. A batch whose manifest has not come by
@@ -340,6 +352,13 @@ func (t *term) tick() {
 		t.step(func(p *plan.Planner, now time.Time) {
 			p.SetQuorum(now.Sub(t.answered) < quorumLasts && t.recorder.working(now))
 			p.SetSealers(t.seals.Slots())
+			if office, _ := t.notice.shownTo(cluster.Prover); office.InDoubt {
+				p.Excuse(now)
+			}
+			for _, name := range t.pollers.beat(now) {
+				p.Suspect(now, name)
+			}
+			t.suspects = t.pollers.suspects()
 			p.Tick(now)
 			t.served.Store(int64(p.Served()))
 			if n%int(time.Second/plan.TickEvery) == 0 {

@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 )
 
 // A Term is one scheduler's time as the elected one.
@@ -62,66 +64,105 @@ const NeverStale = -1
 
 const (
 	heartbeatEvery = 300 * time.Millisecond
-	// missedHeartbeats is how many readings in a row must show no renewal before a rival takes over.
-	// Counting readings, not time, means that an outage of the store, when nobody can renew, deposes
+	// missedHeartbeats is how many pauses of heartbeatEvery, between readings that show no renewal, make a rival take over.
+	// Counting the pauses, and not all time, means that an outage of the store, when nobody can renew, deposes
 	// nobody, and that no clocks are compared.
 	missedHeartbeats = 6
 	// outreached is how many readings in a row must show the leader with less reach. Two schedulers hear of a change
 	// up to a second apart.
 	outreached = 10
-	// resignAfter frees the provers of a scheduler that is cut off from the store.
-	resignAfter = 6 * time.Second
+	// doubtAfter is how long a renewal may take before the scheduler doubts that it is still the elected one.
+	doubtAfter = 6 * time.Second
 )
 
-// Campaign waits until the named scheduler is elected. That takes about two seconds after the last one dies, three after
-// it has come to have less reach, and no time after it has vacated. The context that Campaign returns ends when ctx does, or
-// when the scheduler learns that it is deposed, or can't tell. Each call to the store says what standing returns.
-// A signal on hurry, which may be nil, makes it read the record at once.
+// A Watch connects a campaign to the rest of its scheduler. Any field may be nil.
+type Watch struct {
+	// A signal on Hurry makes the campaign read the record at once.
+	Hurry <-chan struct{}
+	// Silent reports whether the named scheduler has stopped answering this one.
+	Silent func(holder string) bool
+	// Doubt is told true when the store has stopped confirming the term, and false whenever the store confirms it.
+	Doubt func(bool)
+}
+
+// Campaign waits until the named scheduler is elected. That takes about half a second after the last one has fallen silent,
+// two seconds after it has only stopped renewing, three after it has come to have less reach, and no time after it has
+// vacated. Each call to the store says what standing returns. The context that Campaign returns ends when ctx does, or
+// when the store names another holder or refuses the scheduler. An outage of the store does not end it.
 //
 // Two schedulers may both believe that they lead. That wastes work and
 // harms nothing, since Finish does not rely on the election.
-func Campaign(ctx context.Context, s Store, name string, standing func() Standing, hurry <-chan struct{}) (context.Context, LeaderRecord, error) {
+func Campaign(ctx context.Context, s Store, name string, standing func() Standing, w Watch) (context.Context, LeaderRecord, error) {
 	request := ElectRequest{Holder: name, Token: rand.Text()} // Stale is 0, which wins if nobody has ever led
-	var seen int64
-	for missed, ahead := 0, 0; ; {
-		request.Standing, request.Challenge = standing(), ahead >= outreached
+	var (
+		seen          int64
+		seenAt        time.Time
+		missed, ahead time.Duration // the pauses for which the record has been unchanged, and has shown less reach
+		paused        time.Duration
+	)
+	for {
+		request.Standing, request.Challenge = standing(), ahead >= outreached*heartbeatEvery
+		asked := time.Now()
 		leader, err := s.Elect(ctx, request)
 		switch {
 		case err != nil:
 			return nil, LeaderRecord{}, err
 		case leader.Token == request.Token:
 			held, resign := context.WithCancel(ctx)
-			go renew(held, resign, s, leader, standing)
+			go renew(held, resign, s, leader, standing, w.Doubt)
 			return held, leader, nil
 		case leader.Heartbeat != seen:
-			seen, missed = leader.Heartbeat, 0
+			seen, seenAt, missed = leader.Heartbeat, time.Now(), 0
 		default:
-			missed++
+			missed += paused
 		}
-		if ahead++; request.Reach <= leader.Reach {
+		if ahead += paused; request.Reach <= leader.Reach {
 			ahead = 0
 		}
-		// A record in our own name is left from before a restart or a resignation.
-		if missed >= missedHeartbeats || leader.Reach == Vacant || leader.Term.Holder == name {
-			request.Stale = seen
+		// A link between two schedulers may fail while both work. So silence deposes the holder only if the store, as a second
+		// observer, has missed a renewal too. The holder's calls to the store may take a few times as long as this scheduler's.
+		silent := w.Silent != nil && w.Silent(leader.Term.Holder)
+		renewalOverdue := asked.Sub(seenAt) > heartbeatEvery+pulse.Every+3*time.Since(asked)
+		leftOver := leader.Term.Holder == name // from before a restart or a resignation
+		if silent && renewalOverdue || missed >= missedHeartbeats*heartbeatEvery || leader.Reach == Vacant || leftOver {
+			request.Stale, paused = seen, 0
 			continue
 		}
-		select {
-		case <-time.After(heartbeatEvery):
-		case <-hurry:
-		case <-ctx.Done():
-		}
+		paused = w.pause(ctx, leader.Term.Holder)
 	}
 }
 
-func renew(held context.Context, resign context.CancelFunc, s Store, won LeaderRecord, standing func() Standing) {
+// pause waits for the next reading of the record, which comes sooner while the holder is silent. It returns how long it meant to wait.
+func (w Watch) pause(ctx context.Context, holder string) (paused time.Duration) {
+	for paused < heartbeatEvery {
+		select {
+		case <-time.After(pulse.Every):
+		case <-w.Hurry:
+			return paused
+		case <-ctx.Done():
+			return paused
+		}
+		if paused += pulse.Every; w.Silent != nil && w.Silent(holder) {
+			break
+		}
+	}
+	return paused
+}
+
+// renew outlasts an outage. A scheduler that gave up its term then would drop every proof that it could not store, though
+// no rival can be elected during the outage either.
+func renew(held context.Context, resign context.CancelFunc, s Store, won LeaderRecord, standing func() Standing, doubt func(bool)) {
 	defer resign()
 	for process.Sleep(held, heartbeatEvery) {
-		ctx, cancel := context.WithTimeout(held, resignAfter)
+		ctx, cancel := context.WithTimeout(held, doubtAfter)
 		leader, err := s.Elect(ctx, won.renewal(standing()))
+		outage := err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnavailable))
 		cancel()
-		if err != nil || leader.Token != won.Token {
+		if held.Err() != nil || !outage && (err != nil || leader.Token != won.Token) {
 			return
+		}
+		if doubt != nil {
+			doubt(outage)
 		}
 	}
 }

@@ -12,7 +12,7 @@ const (
 	LeaseEnd  = LeaseTime * 5 / 4
 	// ProverLeaseTime and ProverLeaseEnd are the same for a scheduler's answers to provers. They are longer, so that a short
 	// outage of the stores throws no work away.
-	ProverLeaseTime = resignAfter
+	ProverLeaseTime = doubtAfter
 	ProverLeaseEnd  = ProverLeaseTime * 5 / 4
 	// NewTokenTime and NewTokenEnd are the same for a gateway's word that a token is not valid. They are longer, since
 	// a stranger's call may not wait for a renewal.

@@ -12,8 +12,11 @@ import (
 // Tick lets time pass.
 func (p *Planner) Tick(now time.Time) {
 	p.clock.Advance(now)
-	for _, prover := range p.fleet.Silent(now) {
-		p.lose(prover, "it fell silent")
+	excused := now.Before(p.excusedUntil)
+	if !excused {
+		for _, prover := range p.fleet.Silent(now) {
+			p.lose(prover, "it fell silent")
+		}
 	}
 	refresh := p.catalog.Stale()
 	if refresh {
@@ -29,7 +32,9 @@ func (p *Planner) Tick(now time.Time) {
 	p.countTime()
 	p.work.FindStuck()
 	p.work.Hurry()
-	p.dispatcher.FindStragglers()
+	if !excused {
+		p.dispatcher.FindStragglers()
+	}
 	p.trials.Tick()
 	p.judge.ReferUncheckable()
 	p.dispatcher.Dispatch()

@@ -54,6 +54,9 @@ type Config struct {
 // A Planner is one term's scheduler. It is not safe for concurrent use. Every
 // event carries the time, which must not go back.
 type Planner struct {
+	// excusedUntil is when the provers' silence begins to count against them again. See Excuse.
+	excusedUntil time.Time
+
 	clock      *clock.Clock
 	out        *command.Outbox
 	requests   *queue.Table
@@ -106,6 +109,11 @@ func (p *Planner) Orders(name string) command.Orders {
 	o := command.Orders{Revision: p.out.Revision(name), Yielding: map[uint64]bool{}}
 	for _, b := range p.work.Batches {
 		o.Batches = append(o.Batches, b.ID)
+	}
+	for _, s := range slices.Concat(p.work.Sealing, p.work.Storing) {
+		for _, b := range s.Batches {
+			o.Finishing = append(o.Finishing, b.ID)
+		}
 	}
 	if prover := p.fleet.Prover(name); prover != nil {
 		o.Load, o.Placed = p.catalog.Loads(prover), p.catalog.Placed(prover)

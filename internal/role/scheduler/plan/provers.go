@@ -47,6 +47,34 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...du
 	return true
 }
 
+// HearStacks follows a prover's first Hear with the stacks that the prover has made, or is making, for an earlier scheduler.
+// Each stack lists its members' batches.
+func (p *Planner) HearStacks(name string, stacks [][]string) {
+	if prover := p.fleet.Prover(name); prover != nil {
+		p.dispatcher.AddKeptStacks(prover, stacks)
+	}
+}
+
+// Suspect says that a prover has probably stopped. Until its next heartbeat the prover gets no task, and its tasks get copies.
+func (p *Planner) Suspect(now time.Time, name string) {
+	if prover := p.fleet.Prover(name); prover != nil && prover.Alive() && !now.Before(p.excusedUntil) {
+		prover.Suspect()
+		p.out.Emit(command.Incident{Prover: name, What: command.Straggled, Detail: "it has stopped polling"})
+	}
+}
+
+// excuseLasts outlasts the longest pause between a prover's calls.
+const excuseLasts = 2 * time.Second
+
+// Excuse says that the scheduler may be turning the provers away, as it does in a long outage of the stores. The provers keep
+// their answers meanwhile. So no prover is lost, no task is late, and no attempt under way counts as a measurement.
+func (p *Planner) Excuse(now time.Time) {
+	p.excusedUntil = now.Add(excuseLasts)
+	for _, a := range p.work.Attempts {
+		a.Atypical = true
+	}
+}
+
 // Leave says that a prover is stopping, and which session that ends, unless it is 0.
 func (p *Planner) Leave(now time.Time, name string, session uint64) {
 	p.clock.Advance(now)

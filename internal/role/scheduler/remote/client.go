@@ -34,6 +34,7 @@ const (
 type Client struct {
 	credentials *rpc.Credentials
 	schedulers  proverapi.Schedulers
+	finder      proverapi.Finder
 
 	admission admission.Controller
 	// renewNow asks for a grant ahead of time.
@@ -58,7 +59,7 @@ func New(credentials *rpc.Credentials, schedulers proverapi.Schedulers) *Client 
 func (c *Client) Run(ctx context.Context) {
 	var attending sync.WaitGroup
 	defer attending.Wait()
-	attending.Go(func() { proverapi.Attend(ctx, c.credentials, c.schedulers) })
+	attending.Go(func() { c.finder.Run(ctx, c.credentials, c.schedulers) })
 	c.renewGrants(ctx)
 }
 
@@ -156,21 +157,22 @@ func (c *Client) renewSoon() {
 
 func (c *Client) renewGrants(ctx context.Context) {
 	for {
-		scheduler, err := proverapi.Find(ctx, c.credentials, c.schedulers)
+		scheduler, elected, err := c.finder.Find(ctx)
 		if err != nil {
 			return
 		}
-		for ok := true; ok; {
-			ok = c.renew(ctx, scheduler) == nil
+		following, stop := process.Until(ctx, elected)
+		for following.Err() == nil {
+			c.renew(following, scheduler)
 			soonest := time.Now().Add(renewEvery / 4)
 			select {
 			case <-c.renewNow:
-				process.Sleep(ctx, time.Until(soonest))
+				process.Sleep(following, time.Until(soonest))
 			case <-time.After(renewEvery):
-			case <-ctx.Done():
-				return
+			case <-following.Done():
 			}
 		}
+		stop()
 	}
 }
 
@@ -230,11 +232,13 @@ func (c *Client) Snapshot(ctx context.Context) (*report.Snapshot, error) {
 // ask calls the scheduler, and its successor if it dies first.
 func ask[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	for {
-		scheduler, err := proverapi.Find(ctx, c.credentials, c.schedulers)
+		scheduler, elected, err := c.finder.Find(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("no scheduler answered: %w", err)
 		}
-		reply, err := m.Call(ctx, c.credentials, scheduler, request)
+		following, stop := process.Until(ctx, elected)
+		reply, err := m.Call(following, c.credentials, scheduler, request)
+		stop()
 		if err == nil || errors.Is(err, ErrTrial) {
 			return reply, err
 		}

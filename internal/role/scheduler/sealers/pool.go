@@ -2,7 +2,7 @@
 //
 // It promises that a task is tried until one attempt succeeds or its context ends, that a sealer which stalls, dies or is
 // slow delays it only a little if there is another, and that the most urgent task gets the next free slot.
-// It knows nothing of what the tasks are, and may import cluster and proverapi.
+// It knows nothing of what the tasks are, and may import pulse, cluster and proverapi.
 package sealers
 
 import (
@@ -25,6 +25,9 @@ const (
 
 // A Pool is the sealers that a scheduler hears, for one kind of task. The zero value is empty. It is safe for concurrent use.
 type Pool struct {
+	// Suspects, unless it is nil, marks the sealers that have stopped answering. It must be set before any use.
+	Suspects func([]cluster.Peer) []bool
+
 	mu      sync.Mutex
 	sealers map[string]*sealer
 	waiting []*waiter // the most urgent first
@@ -34,6 +37,7 @@ type sealer struct {
 	cluster.Peer
 	slots, running int
 	heard          time.Time
+	suspect        bool // as of the last call of live
 	// took is its usual time for a task, as of timed.
 	took  time.Duration
 	timed time.Time
@@ -64,12 +68,26 @@ func (p *Pool) Hear(peer cluster.Peer, slots int) {
 
 // live lists the sealers that take work, by name.
 func (p *Pool) live() (live []*sealer) {
+	var peers []cluster.Peer
 	for _, name := range slices.Sorted(maps.Keys(p.sealers)) {
 		if s := p.sealers[name]; s.slots > 0 && time.Since(s.heard) < proverapi.GreetingLasts {
-			live = append(live, s)
+			live, peers = append(live, s), append(peers, s.Peer)
 		}
 	}
-	return live
+	if p.Suspects != nil {
+		for i, suspect := range p.Suspects(peers) {
+			live[i].suspect = suspect
+		}
+	}
+	return slices.DeleteFunc(live, func(s *sealer) bool { return s.suspect })
+}
+
+// suspected reports whether a sealer has stopped answering while another answers.
+func (p *Pool) suspected(s *sealer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.live()
+	return s.suspect
 }
 
 // Live lists the sealers that take work.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 )
 
@@ -18,7 +19,7 @@ const (
 	firstPause, maxPause = 25 * time.Millisecond, 5 * time.Second
 )
 
-// Do calls attempt with one sealer after another, and with two at once if one is late. It returns the first success, and how
+// Do calls attempt with one sealer after another, and with two at once if one is late or silent. It returns the first success, and how
 // long that attempt took. Tasks go in the order of since. If ctx ends first, the error also has the last failure.
 func Do[T any](ctx context.Context, p *Pool, since time.Time, attempt func(context.Context, cluster.Peer) (T, error)) (T, time.Duration, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -41,8 +42,12 @@ func Do[T any](ctx context.Context, p *Pool, since time.Time, attempt func(conte
 		queued, got = nil, nil
 	}
 	defer withdraw()
-	for {
+	for beats := time.Tick(pulse.Every / 2); ; {
 		select {
+		case <-beats:
+			if len(running) == 1 && queued == nil && p.suspected(running[0]) {
+				next = time.After(0)
+			}
 		case <-next:
 			var busy *sealer
 			if len(running) > 0 {

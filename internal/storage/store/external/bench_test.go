@@ -60,7 +60,7 @@ func addOldIDs(ctx context.Context, conn *pgx.Conn) {
 
 // schedule does to a store what a scheduler does, and counts the results.
 func schedule(ctx context.Context, s store.Store, finished *atomic.Int64) {
-	go store.Campaign(ctx, s, "gateway-1", func() store.Standing { return store.Standing{} }, nil)
+	go store.Campaign(ctx, s, "gateway-1", func() store.Standing { return store.Standing{} }, store.Watch{})
 	var waiting []store.Request
 	s.Follow(ctx, func(c store.Change) {
 		for waiting = append(waiting, c.Accepted...); len(waiting) >= *batchRows; waiting = waiting[*batchRows:] {

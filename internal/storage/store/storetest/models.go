@@ -159,7 +159,7 @@ func election(ctx context.Context, t *testing.T, connect Connect) {
 	served := func(d time.Duration) func() store.Standing {
 		return func() store.Standing { return store.Standing{Served: d} }
 	}
-	held, first, err := store.Campaign(alive, c, "gateway-1", served(time.Hour), nil)
+	held, first, err := store.Campaign(alive, c, "gateway-1", served(time.Hour), store.Watch{})
 	check(err)
 	if must(c.Elect(ctx, store.ElectRequest{})).Term != first.Term {
 		t.Fatal("the winner is not the scheduler")
@@ -172,12 +172,12 @@ func election(ctx context.Context, t *testing.T, connect Connect) {
 	}
 	die()
 	<-held.Done()
-	held, second, err := store.Campaign(ctx, connect(), "gateway-2", served(time.Minute), nil)
+	held, second, err := store.Campaign(ctx, connect(), "gateway-2", served(time.Minute), store.Watch{})
 	check(err)
 	if second.Term.Holder != "gateway-2" || second.Term.Number <= first.Term.Number || second.Served != time.Hour {
 		t.Fatalf("after %v came %v", first, second)
 	}
-	_, _, err = store.Campaign(ctx, connect(), "gateway-2", served(time.Minute), nil) // as after a restart, with the old process still running
+	_, _, err = store.Campaign(ctx, connect(), "gateway-2", served(time.Minute), store.Watch{}) // as after a restart, with the old process still running
 	check(err)
 	<-held.Done()
 	if ctx.Err() != nil {

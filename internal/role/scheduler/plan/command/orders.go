@@ -39,9 +39,11 @@ type Orders struct {
 	Revision uint64
 	Load     []shape.Digest
 	Placed   bool // whether Load has been decided
-	// Batches are those that have closed and are not proved. What is kept for any other may go.
-	Batches  []string
-	Attempts []*Attempt
+	// Batches are those that have closed and are not proved.
+	Batches []string
+	// Finishing are the batches that are being sealed or stored. A new scheduler would need their proofs again.
+	Finishing []string
+	Attempts  []*Attempt
 	// Yielding are those of them, by ID, that should pause while others need the cores.
 	Yielding map[uint64]bool
 }

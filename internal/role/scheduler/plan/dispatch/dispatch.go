@@ -48,6 +48,7 @@ type Dispatcher struct {
 	maxPatient int // see SetLiveLoad
 	// lastStack is who was last given a stack.
 	lastStack *fleet.Prover
+	kept      []keptStack
 }
 
 // New returns the dispatcher of a workload.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
@@ -18,8 +19,9 @@ type departing struct {
 // leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
 func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 	var joins []*workload.Task
+	awaited := d.resumeStacks()
 	for _, b := range d.work.UnderWay() {
-		if t := b.LastJoin(); d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) {
+		if t := b.LastJoin(); d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) && !slices.Contains(awaited, t) {
 			joins = append(joins, t)
 		}
 	}

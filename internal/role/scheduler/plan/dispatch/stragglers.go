@@ -85,7 +85,7 @@ func (d *Dispatcher) freeSlots() {
 func (d *Dispatcher) spareCopies() int {
 	copies := 0
 	for _, a := range d.work.Attempts {
-		if t := a.Task; len(t.Attempts) > 1 && t.Attempts[0] == a && !t.Stalled() {
+		if t := a.Task; len(t.Attempts) > 1 && t.Attempts[0] == a && !t.Stalled() && !a.Prover.Suspected() {
 			copies++
 		}
 	}

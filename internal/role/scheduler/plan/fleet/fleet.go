@@ -35,19 +35,31 @@ type Prover struct {
 	// LoadedAt is when it last finished loading a version.
 	LoadedAt time.Time
 
-	host  *host // nil if it is dead
-	heard time.Time
-	ended uint64 // the last session to have left
-	slots int    // as many as it offers, unless that is more than is usual
-	jobs  []*Job
-	has   map[[32]byte]bool // Loaded, as a set
+	host      *host // nil if it is dead
+	heard     time.Time
+	suspected bool
+	ended     uint64 // the last session to have left
+	slots     int    // as many as it offers, unless that is more than is usual
+	jobs      []*Job
+	has       map[[32]byte]bool // Loaded, as a set
 }
 
 // Alive reports whether the prover has joined and not left.
 func (p *Prover) Alive() bool { return p.host != nil }
 
-// Responsive reports whether the prover would take a new task: its heartbeats are on time, and it is not draining.
-func (p *Prover) Responsive(now time.Time) bool { return p.beating(now) && !p.Draining }
+// Responsive reports whether the prover would take a new task: its heartbeats are on time, it is no suspect, and it is not draining.
+func (p *Prover) Responsive(now time.Time) bool { return p.beating(now) && !p.suspected && !p.Draining }
+
+// Suspect says that the prover has probably stopped, so that its jobs are late. The suspicion lasts until the next heartbeat.
+func (p *Prover) Suspect() {
+	p.suspected = true
+	for _, j := range p.jobs {
+		j.SetLate()
+	}
+}
+
+// Suspected reports whether the prover has been under suspicion since its last heartbeat.
+func (p *Prover) Suspected() bool { return p.suspected }
 
 func (p *Prover) beating(now time.Time) bool { return now.Sub(p.heard) < heartbeatGap }
 
@@ -115,7 +127,7 @@ func (f *Fleet) Hear(now time.Time, name string, offer Offer) (p *Prover, joined
 			p.has[model] = true
 		}
 	}
-	p.Offer, p.heard = offer, now
+	p.Offer, p.heard, p.suspected = offer, now, false
 	if p.Alive() {
 		return p, false
 	}

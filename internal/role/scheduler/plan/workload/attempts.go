@@ -108,7 +108,7 @@ func (w *Workload) Eligible(t *Task) []*fleet.Prover {
 func (w *Workload) Holders(b *Batch, chunk int) (picked []duty.Holder) {
 	for i, name := range slices.Backward(b.Ledger.Holders(chunk)) {
 		switch prover := w.fleet.Prover(name); {
-		case !prover.Alive():
+		case !prover.Alive() || prover.Suspected():
 		case i == 0 && !prover.Withholds(w.clock.Now):
 			picked = slices.Insert(picked, 0, duty.Holder{Name: name, Addr: prover.Addr})
 		case i == 0 || len(picked) < maxHolders-1:

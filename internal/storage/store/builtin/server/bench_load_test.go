@@ -28,7 +28,7 @@ var (
 
 // schedule does to the stores what a scheduler does, and counts the results.
 func (d *drill) schedule(ctx context.Context, finished *atomic.Int64) {
-	go store.Campaign(ctx, d.client, "gateway-1", func() store.Standing { return store.Standing{} }, nil)
+	go store.Campaign(ctx, d.client, "gateway-1", func() store.Standing { return store.Standing{} }, store.Watch{})
 	known := map[store.Key]bool{}
 	var waiting []store.Request
 	d.client.Follow(ctx, func(c store.Change) {
