@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -132,7 +132,17 @@ ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
 	$(MAKE) -k -j1 check-race check-floods check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
-		check-faults check-drills check-promises check-histories
+		check-faults check-drills check-stalls check-noise check-promises check-histories
+
+# What clients feel when one node fails, on one site and across three regions. It needs five idle processors.
+check-stalls: iproute2
+	go test -count 1 -timeout 1h ./test/drills -v -run OneFault -stalls
+	go test -count 1 -timeout 1h ./test/drills -v -run OneFault -stalls -flags=--round-trips=30ms,50ms,70ms
+
+# Bursts of busy processes and of writes must cause no election.
+NOISE ?= 1h
+check-noise:
+	go test -count 1 -timeout 0 ./test/drills -v -run Noise -noise $(NOISE)
 
 # Random histories of backups, restores, upgrades, keys and old disks. make test plays the first six, at half this length.
 HISTORIES ?= 200

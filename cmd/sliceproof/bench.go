@@ -294,7 +294,7 @@ func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) 
 	}
 	// A misspelled victim is better found now than minutes into the load.
 	for _, k := range slices.Concat(c.Kill, c.Freeze, c.Restart) {
-		if _, err := r.Victims(ctx, admin, k); err != nil {
+		if _, err := r.Victims(ctx, admin, k); err != nil && k.Who != storesLeader && k.Who != worstMachine {
 			return usageError(err)
 		}
 	}

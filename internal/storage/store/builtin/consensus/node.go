@@ -192,6 +192,9 @@ func (n *Node[R]) drive(f func()) {
 		if ready.SoftState != nil && ready.Lead != n.leader {
 			close(n.newLeader)
 			n.leader, n.newLeader = ready.Lead, make(chan struct{})
+			if n.leader == id(n.config.Self) {
+				n.config.Logger.Info("this store now leads the stores")
+			}
 		}
 		for _, read := range ready.ReadStates {
 			answer(n.reads, binary.BigEndian.Uint64(read.RequestCtx), read.Index)
