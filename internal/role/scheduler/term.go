@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -233,6 +234,9 @@ func (t *term) takeOver(change store.Change) bool {
 		}
 		t.Log.Info("took over", "requests", len(t.requests), "batches", recovered)
 	})
+	if config.Provers > 0 { // which have calls open here, so any that don't come at once have stopped with the last scheduler
+		time.AfterFunc(pulse.MinLimit, func() { t.step(func(p *plan.Planner, _ time.Time) { p.EndWarmup() }) })
+	}
 	go t.preload()
 	return true
 }

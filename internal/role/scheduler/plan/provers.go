@@ -55,6 +55,9 @@ func (p *Planner) HearStacks(name string, stacks [][]string) {
 	}
 }
 
+// EndWarmup says that the provers which still run have had time to find this scheduler.
+func (p *Planner) EndWarmup() { p.clock.EndWarmup() }
+
 // Suspect says that a prover has probably stopped. Until its next heartbeat the prover gets no task, and its tasks get copies.
 func (p *Planner) Suspect(now time.Time, name string) {
 	if prover := p.fleet.Prover(name); prover != nil && prover.Alive() && !now.Before(p.excusedUntil) {
