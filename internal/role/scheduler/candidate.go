@@ -105,7 +105,7 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 	c.notice.doubt(false)
 	office, leader, err := store.Campaign(campaign, c.Store, c.Node.Name, func() store.Standing {
 		return store.Standing{Served: time.Duration(served.Load()), Reach: c.reach()}
-	}, store.Watch{Hurry: c.vacated, Silent: c.rivalSilent, Doubt: c.notice.doubt})
+	}, store.Watch{Hurry: c.vacated, Silent: c.watchHolder(), Doubt: c.notice.doubt})
 	if err != nil {
 		return err
 	}

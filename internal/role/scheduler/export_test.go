@@ -81,3 +81,9 @@ func (c *Candidate) Starve() {
 		c.starvation.wake(time.Now().Add(time.Hour), time.Second)
 	}
 }
+
+// Term is the term that the scheduler shows to provers, or 0.
+func (c *Candidate) Term() int64 {
+	office, _ := c.notice.shownTo("prover")
+	return office.Term
+}

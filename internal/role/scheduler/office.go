@@ -94,9 +94,20 @@ func (c *Candidate) tellOffice(ctx context.Context, from pki.Identity, known *pr
 	return &office, nil
 }
 
-// rivalSilent reports whether the named scheduler has stopped answering this one.
-func (c *Candidate) rivalSilent(name string) bool {
-	return slices.ContainsFunc(c.Credentials.Schedulers(), func(rival cluster.Peer) bool {
-		return rival.Name == name && c.Credentials.Pulse(rival).Silent()
-	})
+// watchHolder returns one campaign's store.Watch.Silent. A holder counts as silent only if it has answered during the campaign.
+// Otherwise two schedulers with a broken link between them, on storage whose writes are slow, could depose each other in turn.
+func (c *Candidate) watchHolder() func(name string) bool {
+	var answered string
+	return func(name string) bool {
+		rivals := c.Credentials.Schedulers()
+		i := slices.IndexFunc(rivals, func(rival cluster.Peer) bool { return rival.Name == name })
+		if i < 0 {
+			return false
+		}
+		holder := c.Credentials.Pulse(rivals[i])
+		if holder.Prompt() {
+			answered = name
+		}
+		return answered == name && holder.Silent()
+	}
 }

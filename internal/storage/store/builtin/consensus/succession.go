@@ -8,7 +8,8 @@ package consensus
 //  2. The follower then asks for pre-votes at every tick, until the term changes or Raft's own time-out is due.
 //  3. A pre-vote changes nothing until a majority grants it, so no single follower can depose a leader.
 //  4. Followers find the leader silent at the same moment, and would split the votes. So among equal logs, a follower
-//     backs only the lowest member that it has heard from.
+//     backs only the lowest member that it has heard from. If that member can't lead, as when its disk is full, Raft's own
+//     election follows.
 //
 // Raft is safe whenever members stand and whichever messages are lost, and no read here relies on a leader's lease.
 
