@@ -73,9 +73,7 @@ const excuseLasts = 2 * time.Second
 // their answers meanwhile. So no prover is lost, no task is late, and no attempt under way counts as a measurement.
 func (p *Planner) Excuse(now time.Time) {
 	p.excusedUntil = now.Add(excuseLasts)
-	for _, a := range p.work.Attempts {
-		a.Atypical = true
-	}
+	p.work.SetAllAtypical()
 }
 
 // Leave says that a prover is stopping, and which session that ends, unless it is 0.

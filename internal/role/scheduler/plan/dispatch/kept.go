@@ -69,8 +69,7 @@ func (d *Dispatcher) resumeStacks() (awaited []*workload.Task) {
 			return false
 		}
 		if stack := d.work.Stack(joins, sizes.For(units)); slices.Contains(d.work.Eligible(stack.Task), k.prover) {
-			stack.Task.ResumeOn = []*fleet.Prover{k.prover}
-			d.work.Assign(stack, k.prover)
+			d.work.Resume(stack, k.prover)
 		}
 		return true
 	})

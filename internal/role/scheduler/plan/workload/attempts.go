@@ -62,6 +62,19 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 	w.out.Wake(prover.Name)
 }
 
+// Resume is Assign for a stack that the prover has kept from an earlier term.
+func (w *Workload) Resume(stack Assignment, prover *fleet.Prover) {
+	stack.ResumeOn = []*fleet.Prover{prover}
+	w.Assign(stack, prover)
+}
+
+// SetAllAtypical keeps every attempt that is under way from being used as a measurement.
+func (w *Workload) SetAllAtypical() {
+	for _, a := range w.Attempts {
+		a.Atypical = true
+	}
+}
+
 func (t *Task) begin(a *Attempt) {
 	if t.Assignments == nil {
 		t.Assignments, t.given = map[*fleet.Prover]int{}, map[*fleet.Prover]time.Time{}
