@@ -6,12 +6,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/float"
+	"github.com/sliceproof/sliceproof/internal/ml/model/portable"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
@@ -141,6 +143,12 @@ func reducingFloats(ofRows func(*float.Builder, float.Float) float.Float) floatO
 func (im *importer) geluOfFloats(n *onnx.Node, in []value) (value, error) {
 	kind := onnx.Attribute(n, "approximate", "none")
 	f := map[string]func(float64) float64{"none": gelu, "tanh": geluTanh}[kind]
+	if im.floats.Once { // These keep their digits in the tail. The first is not portable yet.
+		f = map[string]func(float64) float64{
+			"none": func(x float64) float64 { return x / 2 * math.Erfc(-x/math.Sqrt2) },
+			"tanh": func(x float64) float64 { return x / (1 + portable.Exp(-2*math.Sqrt2/math.SqrtPi*(x+0.044715*x*x*x))) },
+		}[kind]
+	}
 	if f == nil {
 		return nil, fmt.Errorf("it has no approximation %q", kind)
 	}

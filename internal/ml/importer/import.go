@@ -139,6 +139,7 @@ func (im *importer) run() (_ *model.Model, err error) {
 	}
 	if im.graph.Floats {
 		im.floats = im.newFloats()
+		im.floats.Once = im.graph.Once
 	}
 	for _, t := range im.graph.Initializers {
 		im.values[t.Name] = &constant{Tensor: t}

@@ -45,6 +45,7 @@ type Graph struct {
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
 	Floats          bool                // whether it is to be proved in floats
+	Once            bool                // whether each of its nodes is exact, and then rounded once
 	Prepared        bool                // whether it names prepare as its producer
 	Earlier         bool                // whether it is to be read as release 0.2.0 did
 	Columns         map[string][]string // for some inputs, a name for each of their values

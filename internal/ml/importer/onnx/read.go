@@ -106,7 +106,7 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 				return invalid("its %s is given twice, is over %d bytes, or doesn't map inputs to lists of names", ColumnsKey, maxColumnsText)
 			}
 		case FloatsKey:
-			if entry.GetValue() != floatsVersion {
+			if r.graph.Once = entry.GetValue() == "2"; !r.graph.Once && entry.GetValue() != floatsVersion {
 				return fmt.Errorf("the file is in version %.20q of the format for floats, and this release reads version %s: upgrade sliceproof", entry.GetValue(), floatsVersion)
 			}
 			r.graph.Floats = true

@@ -20,6 +20,9 @@ type Builder struct {
 	ops    *model.Builder
 	afford func(bytes, work int) error
 
+	// Once has each sum and each function give its exact result, rounded once.
+	Once bool
+
 	tables  map[tableKey]*table
 	lookups int
 }

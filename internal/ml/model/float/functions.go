@@ -22,10 +22,20 @@ func (b *Builder) interpolate(name string, x Float, row, shift integer, bits int
 }
 
 // Tanh is within one unit of the last place.
-func (b *Builder) Tanh(x Float) Float { return b.odd("tanh", x, portable.Tanh) }
+func (b *Builder) Tanh(x Float) Float {
+	if b.Once {
+		return b.oddOnce("tanh", x, -13, portable.Tanh)
+	}
+	return b.odd("tanh", x, portable.Tanh)
+}
 
 // Erf is within one unit of the last place.
-func (b *Builder) Erf(x Float) Float { return b.odd("erf", x, portable.Erf) }
+func (b *Builder) Erf(x Float) Float {
+	if b.Once {
+		return b.oddOnce("erf", x, -26, portable.Erf)
+	}
+	return b.odd("erf", x, portable.Erf)
+}
 
 // odd is an odd function that is linear below 2^-13, and constant above 16.
 func (b *Builder) odd(name string, x Float, f func(float64) float64) Float {
@@ -36,6 +46,9 @@ func (b *Builder) odd(name string, x Float, f func(float64) float64) Float {
 
 // Gated is x · gate(x), within 2^-23 · |x|. The gate is smooth, as a Gelu's: 1/2 at 0, 0 below −8, and 1 above 8.
 func (b *Builder) Gated(name string, x Float, gated func(x float64) float64) Float {
+	if b.Once {
+		return b.gatedOnce(name, x, gated)
+	}
 	const least, rows = -26, 30 // The first and last rows of each sign are linear.
 	c := b.columns("gated", b.kind(x), func(k int) []int {
 		e, negative := k>>1-127, k&1
@@ -68,12 +81,18 @@ func (b *Builder) Sqrt(x Float) Float {
 			return []int{(e - 127) & 1, (e - 127) >> 1}
 		}
 	})
+	if b.Once {
+		return b.functionOnce("sqrt once", x, x.sign, c[0], c[1], func(row int, m float64) float64 { return math.Sqrt(math.Ldexp(m, row)) })
+	}
 	exponent, z := b.interpolate("sqrt", x, c[0], c[1], 28, func(row int, m float64) float64 { return math.Sqrt(math.Ldexp(m, row)) })
 	return b.roundNormal(result{x.Shape, x.sign, exponent, z})
 }
 
 // Log is within three units of the last place. It writes x as m · 2^k with m from 0.75 to 1.5, and gives k ln 2 + (m − 1) · g(m).
 func (b *Builder) Log(x Float) Float {
+	if b.Once {
+		return b.logOnce(x, portable.Log)
+	}
 	upper := b.apply(x.high, func(h int) int { return bit(h >= 3072) })
 	c := b.columns("log's exponent", b.sum(times(1, b.kind(x)), times(2, upper)), func(k int) []int {
 		e := k >> 1
@@ -103,6 +122,9 @@ func (b *Builder) Log(x Float) Float {
 // Exp is within two units of the last place. It reads x in three digits of fixed point, and multiplies a table of the first
 // by an interpolation in the others. From 256 on it reads x as 128 or more, which has the same result.
 func (b *Builder) Exp(x Float) Float {
+	if b.Once {
+		return b.expOnce(x, portable.Exp)
+	}
 	c := b.columns("exp's exponent", x.exponent, func(e int) []int { return []int{max(0, min(134-e, 64)), nan * bit(e == nan)} })
 	l, _ := b.limbs(x, c[0], 12, 3)
 	// The first digit's power is 2^15 · high + low, which has 27 bits.

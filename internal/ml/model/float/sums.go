@@ -80,6 +80,9 @@ func (b *Builder) carried(sums []integer, width int) (first integer, digits []in
 //
 // It shifts two digits at a time into the first, for as long as they fit in 27 bits. Then it shifts in bits of the next two.
 func (b *Builder) total(shape tensor.Shape, sums []integer, width int, exponent integer, noisy bool) Float {
+	if b.Once {
+		return b.totalOnce(shape, sums, width, exponent)
+	}
 	first, digits, spare := b.carried(sums, width)
 	exponent = b.sum(times(1, exponent), times(int64(width*(1+len(digits)-len(sums)))))
 	if len(digits)%2 == 1 && !noisy {
@@ -106,7 +109,7 @@ func (b *Builder) total(shape tensor.Shape, sums []integer, width int, exponent 
 
 // ReduceSum adds up each row of a matrix, and gives a column.
 func (b *Builder) ReduceSum(x Float) Float {
-	const window = 36
+	window := max(36, exactWindow*bit(b.Once))
 	n, shape, width := x.Shape[1], tensor.Shape{x.Shape[0], 1}, widest
 	for width > narrowest && n<<(width-1) > maxSum {
 		width--

@@ -148,6 +148,7 @@ func (b *Builder) NewWeights(values []float32, n int) *Weights {
 	}
 	w := &Weights{n: n, k: len(values) / n, width: widest + 1}
 	s, window, checked := newScaling(values, w.n, w.k)
+	window = max(window, exactWindow*bit(b.Once))
 	var limbs [][]int16
 	for bound := int64(math.MaxInt64); bound > maxSum; {
 		if w.width--; w.width < narrowest {
