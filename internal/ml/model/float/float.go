@@ -4,7 +4,7 @@
 // It adds no op and no statement, so provers and verifiers know nothing of floats. A range is either worked out by
 // interval arithmetic (ranges.go), or is one of the numbered lemmas in lemmas.go.
 //
-// The package imports model, portable, parallel, tensor and receipt.
+// The package imports model, formula, portable, parallel, tensor and receipt.
 package float
 
 import (
@@ -20,17 +20,18 @@ type Builder struct {
 	ops    *model.Builder
 	afford func(bytes, work int) error
 
-	// Once has each sum and each function give its exact result, rounded once.
+	// Once chooses version 2 of the format, in which each sum and each function is rounded once.
 	Once bool
 
 	tables  map[tableKey]*table
+	fitted  map[*curve]bool // those whose fitting has been paid for
 	lookups int
 }
 
 // NewBuilder calls afford before it takes much memory or time, and fails if that does. A unit of work is about one
 // operation on one number.
 func NewBuilder(ops *model.Builder, afford func(bytes, work int) error) *Builder {
-	return &Builder{ops: ops, afford: afford, tables: map[tableKey]*table{}}
+	return &Builder{ops: ops, afford: afford, tables: map[tableKey]*table{}, fitted: map[*curve]bool{}}
 }
 
 func (b *Builder) spend(bytes, work int) (ok bool) {

@@ -1,6 +1,7 @@
 package float
 
-// This file is the functions that come from tables, and are within a few units of the last place.
+// This file is the functions of version 1, which come from tables and are within a few units of the last place. They are
+// frozen, since published files have them in their commitments. Those of version 2 are in curves.go.
 
 import (
 	"math"
@@ -24,7 +25,7 @@ func (b *Builder) interpolate(name string, x Float, row, shift integer, bits int
 // Tanh is within one unit of the last place.
 func (b *Builder) Tanh(x Float) Float {
 	if b.Once {
-		return b.oddOnce("tanh", x, -13, portable.Tanh)
+		return b.along(tanhCurve, x, x.sign)
 	}
 	return b.odd("tanh", x, portable.Tanh)
 }
@@ -32,7 +33,7 @@ func (b *Builder) Tanh(x Float) Float {
 // Erf is within one unit of the last place.
 func (b *Builder) Erf(x Float) Float {
 	if b.Once {
-		return b.oddOnce("erf", x, -26, portable.Erf)
+		return b.along(erfCurve, x, x.sign)
 	}
 	return b.odd("erf", x, portable.Erf)
 }
@@ -46,9 +47,6 @@ func (b *Builder) odd(name string, x Float, f func(float64) float64) Float {
 
 // Gated is x · gate(x), within 2^-23 · |x|. The gate is smooth, as a Gelu's: 1/2 at 0, 0 below −8, and 1 above 8.
 func (b *Builder) Gated(name string, x Float, gated func(x float64) float64) Float {
-	if b.Once {
-		return b.gatedOnce(name, x, gated)
-	}
 	const least, rows = -26, 30 // The first and last rows of each sign are linear.
 	c := b.columns("gated", b.kind(x), func(k int) []int {
 		e, negative := k>>1-127, k&1
@@ -69,6 +67,9 @@ func (b *Builder) Gated(name string, x Float, gated func(x float64) float64) Flo
 
 // Sqrt is within one unit of the last place, and exact if the root is a float.
 func (b *Builder) Sqrt(x Float) Float {
+	if b.Once {
+		return b.along(rootCurve, x, x.sign)
+	}
 	c := b.columns("sqrt's exponent", b.kind(x), func(k int) []int {
 		switch e := k >> 1; {
 		case e == zero:
@@ -81,9 +82,6 @@ func (b *Builder) Sqrt(x Float) Float {
 			return []int{(e - 127) & 1, (e - 127) >> 1}
 		}
 	})
-	if b.Once {
-		return b.functionOnce("sqrt once", x, x.sign, c[0], c[1], func(row int, m float64) float64 { return math.Sqrt(math.Ldexp(m, row)) })
-	}
 	exponent, z := b.interpolate("sqrt", x, c[0], c[1], 28, func(row int, m float64) float64 { return math.Sqrt(math.Ldexp(m, row)) })
 	return b.roundNormal(result{x.Shape, x.sign, exponent, z})
 }
@@ -91,7 +89,7 @@ func (b *Builder) Sqrt(x Float) Float {
 // Log is within three units of the last place. It writes x as m · 2^k with m from 0.75 to 1.5, and gives k ln 2 + (m − 1) · g(m).
 func (b *Builder) Log(x Float) Float {
 	if b.Once {
-		return b.logOnce(x, portable.Log)
+		return b.logOnce(x)
 	}
 	upper := b.apply(x.high, func(h int) int { return bit(h >= 3072) })
 	c := b.columns("log's exponent", b.sum(times(1, b.kind(x)), times(2, upper)), func(k int) []int {
@@ -123,7 +121,7 @@ func (b *Builder) Log(x Float) Float {
 // by an interpolation in the others. From 256 on it reads x as 128 or more, which has the same result.
 func (b *Builder) Exp(x Float) Float {
 	if b.Once {
-		return b.expOnce(x, portable.Exp)
+		return b.along(expCurve, x, number(0))
 	}
 	c := b.columns("exp's exponent", x.exponent, func(e int) []int { return []int{max(0, min(134-e, 64)), nan * bit(e == nan)} })
 	l, _ := b.limbs(x, c[0], 12, 3)

@@ -250,5 +250,14 @@ func (b *Builder) reached(x integer, thresholds ...int64) integer {
 	return b.whole(b.ops.Steps(b.name(x), steps), x.shape)
 }
 
+// count adds up some bits.
+func (b *Builder) count(bits []integer) integer {
+	var terms []term
+	for _, x := range bits {
+		terms = append(terms, times(1, x))
+	}
+	return b.sum(terms...)
+}
+
 // not takes a bit to its opposite.
 func (b *Builder) not(x integer) integer { return b.sum(times(1), times(-1, x)) }

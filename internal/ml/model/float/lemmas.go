@@ -130,11 +130,15 @@ func (b *Builder) limbs(x Float, below integer, width, count int, depths ...int)
 		near = append(near, column(1+i, between(0, 1)))
 	}
 
+	cutLow, cutHigh := lowPieces, highPieces
+	if b.Once {
+		cutLow, cutHigh = nearestLowPieces, nearestHighPieces
+	}
 	lows, _ := b.lookUp(fmt.Sprint("low pieces ", width), b.sum(times(4096, shift), times(1, x.low)), func(i int) []int {
-		return lowPieces(i&4095, i>>12, width)
+		return cutLow(i&4095, i>>12, width)
 	})
 	highs, _ := b.lookUp(fmt.Sprint("high pieces ", width), b.sum(times(2048, shift), times(1, x.high), times(-2048)), func(i int) []int {
-		return highPieces(2048+i&2047, i>>11, width)[1:] // The lowest is 0.
+		return cutHigh(2048+i&2047, i>>11, width)[1:] // The lowest is 0.
 	})
 	upper := tensor.Whole(highs, 1+rank)
 	upper.Indices[0].Offset = -1
@@ -176,6 +180,29 @@ func highPieces(high, shift, width int) []int {
 	return pieces
 }
 
+// nearestLowPieces is version 2's lowPieces. With nearestHighPieces, it makes a float's limbs down to any place add up to the
+// multiple of that place which is nearest to the float, with ties away from zero. So a runtime can find the same limbs.
+func nearestLowPieces(low, shift, width int) []int {
+	pieces, shared := make([]int, (11+width)/width+1), (12+shift)/width
+	nearestPieces(pieces[:shared+1], low<<shift, width)
+	return pieces
+}
+
+// nearestHighPieces is version 2's highPieces. The low half can't bring a float to a midpoint that the high half has not reached.
+func nearestHighPieces(high, shift, width int) []int {
+	pieces := make([]int, piecesOf(width))
+	nearestPieces(pieces[(12+shift)/width:], high<<((12+shift)%width), width)
+	return pieces
+}
+
+// nearestPieces cuts v into pieces, the lowest first. Each leaves a rest from minus half of its place to below half.
+func nearestPieces(pieces []int, v, width int) {
+	for j := range slices.Backward(pieces) {
+		pieces[j] = (v + 1<<(j*width)>>1) >> (j * width)
+		v -= pieces[j] << (j * width)
+	}
+}
+
 // diagonal is Σ x[i] · y[k − i] over the limbs i, and over the terms of a product of matrices (Lemma 6).
 //
 // A float has m = ⌊(23 + 2w) / w⌋ pieces, each in at most one limb, and the highest is at most t = 2^(23 + w − (m − 1)·w). So
@@ -197,18 +224,17 @@ func greatestDiagonal(width int) int64 {
 	return half * (int64(lower)*half + 1<<(23+width-lower*width))
 }
 
-// leading shifts pairs of digits into a first one until its size is at least some number, or one whole pair is left. It returns
-// that, the next pair, and how many it took (Lemma 7).
+// leading shifts pairs of digits into a first one while that is from least to below enough, and more than one pair is left. It
+// returns that, the next pair, and for each step whether it took a pair (Lemma 7).
 //
 // Each step takes two more digits into a number if a bit says that it is small, and otherwise leaves it as it is. Every step has
 // the same threshold, so the bits c_i never rise. Then d_0 + Σ c_i·(d_(i+1) − d_i) is one of the d_i.
-func (b *Builder) leading(first integer, digits []integer, width int, enough int64) (_ integer, next [2]integer, pairs integer) {
-	var count []term
+func (b *Builder) leading(first integer, digits []integer, width int, least, enough int64) (_ integer, next [2]integer, taken []integer) {
 	chosen := [2][]term{{times(1, digits[0])}, {times(1, digits[1])}}
 	for i := 0; i+4 <= len(digits); i += 2 {
-		x, c := b.bands(first, symmetric([]int64{enough}), func(band int) []int { return []int{bit(band == 1)} })
+		x, c := b.bands(first, []int64{least, enough}, func(band int) []int { return []int{bit(band == 1)} })
 		isSmall, pair := c[0], b.sum(times(1<<width, digits[i]), times(1, digits[i+1]))
-		first, count = b.sum(times(1, x), times(1<<(2*width)-1, isSmall, x), times(1, isSmall, pair)), append(count, times(1, isSmall))
+		first, taken = b.sum(times(1, x), times(1<<(2*width)-1, isSmall, x), times(1, isSmall, pair)), append(taken, isSmall)
 		for j := range chosen {
 			chosen[j] = append(chosen[j], times(1, isSmall, b.sum(times(1, digits[i+2+j]), times(-1, digits[i+j]))))
 		}
@@ -217,5 +243,5 @@ func (b *Builder) leading(first integer, digits []integer, width int, enough int
 	for _, digit := range digits {
 		anyDigit = anyDigit.Hull(digit.Range)
 	}
-	return first, [2]integer{b.within(anyDigit, chosen[0]...), b.within(anyDigit, chosen[1]...)}, b.sum(count...)
+	return first, [2]integer{b.within(anyDigit, chosen[0]...), b.within(anyDigit, chosen[1]...)}, taken
 }

@@ -1,18 +1,31 @@
 package float
 
-// This file is a prototype of version 2 of the format: a sum or a function gives its exact result, rounded once.
+// This file is what version 2 changes in a long sum. The sum of the limbs' products is rounded once, with ties to even, so
+// it has one value that package exact can write into the file. A bias is always among its terms.
+//
+// A window still drops the bits of a term that lie below it. That is far less than float32 shows, unless the other terms cancel:
+// in 2^70 + 0.3 − 2^70 only dropped bits are left. Such a result raises the flag.
 
 import (
-	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
-// exactWindow is the least window of a sum. What it drops is less than what a sum of doubles would.
-const exactWindow = 60
+const (
+	// onceWindow is the least window of a sum in version 2.
+	onceWindow = 60
 
-// totalOnce is total, with ties to even. No digit is negative, so any that is dropped makes the result odd.
+	// LeastTop is the least exponent at which the window of a product by weights begins. Its results are then all zero.
+	// The exponent of a zero lies so far below that no window reaches it.
+	LeastTop = -190
+)
+
+// A Window is how a long sum cuts its operands: into so many limbs, of so many bits.
+type Window struct{ Width, Count int }
+
+// totalOnce is the float nearest to Σ sums[i] / B^i · 2^(exponent − 126), where B = 2^width, with ties to even (Lemma 8).
 func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, exponent integer) Float {
 	const top = 26
 	var digits []integer
@@ -29,24 +42,16 @@ func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, expon
 		digits = append(digits, number(0))
 	}
 
-	// This is Lemma 7, and keeps the sum of the pairs that are left behind.
-	var count, behind []term
-	chosen, room := [2][]term{{times(1, digits[0])}, {times(1, digits[1])}}, int64(1)<<(top-2*width)
-	for i := 0; i+4 <= len(digits); i += 2 {
-		x, c := b.bands(first, []int64{-room, room}, func(band int) []int { return []int{bit(band == 1)} })
-		isSmall, pair := c[0], b.sum(times(1<<width, digits[i]), times(1, digits[i+1]))
-		first, count = b.sum(times(1, x), times(1<<(2*width)-1, isSmall, x), times(1, isSmall, pair)), append(count, times(1, isSmall))
-		for j := range chosen {
-			chosen[j] = append(chosen[j], times(1, isSmall, b.sum(times(1, digits[i+2+j]), times(-1, digits[i+j]))))
-		}
-		behind = append(behind, times(1, b.not(isSmall), b.sum(times(1, digits[i+2]), times(1, digits[i+3]))))
+	room := func(shift int) int64 { return 1 << (top - shift) } // A value from −room to below room can be shifted so far.
+	first, next, taken := b.leading(first, digits, width, -room(2*width), room(2*width))
+	var behind []term
+	for i, isTaken := range taken {
+		behind = append(behind, times(1, b.not(isTaken), b.sum(times(1, digits[2*i+2]), times(1, digits[2*i+3]))))
 	}
-	anyDigit := between(0, 1<<width-1)
-	next := [2]integer{b.within(anyDigit, chosen[0]...), b.within(anyDigit, chosen[1]...)}
 
 	var thresholds []int64
 	for shift := 1; shift <= 2*width; shift++ {
-		thresholds = append(thresholds, -1<<(top-shift), 1<<(top-shift))
+		thresholds = append(thresholds, -room(shift), room(shift))
 	}
 	slices.Sort(thresholds)
 	x, c := b.bands(first, thresholds, func(band int) []int {
@@ -59,147 +64,86 @@ func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, expon
 	tail, lost := b.split(b.sum(times(1, next[0], c[3]), times(1, next[1], c[4])), width)
 	sticky := b.positive(b.sum(append(behind, times(1, lost), times(1, next[1], c[5]))...).widened())
 	z := b.sum(times(2, x, c[1]), times(2, next[0], c[2]), times(2, tail), times(1, sticky))
-	exponent = b.sum(times(1, exponent), times(27), times(int64(-2*width), b.sum(count...)), times(-1, c[0]))
+	exponent = b.sum(times(1, exponent), times(27), times(int64(-2*width), b.count(taken)), times(-1, c[0]))
 	return b.round(result{shape, number(0), exponent, z}, toEven)
 }
 
-// degree is that of the polynomial for each of a binade's 2,048 segments.
-const degree = 4
-
-// fit returns the coefficients of the polynomial that meets f at five points from −1 to 1, which are near Chebyshev's.
-func fit(f func(u float64) float64) [degree + 1]float64 {
-	const p, q = 0.59375, 0.953125
-	f0, fp, fq, gp, gq := f(0), f(p), f(q), f(-p), f(-q)
-	oddP, oddQ := (fp-gp)/(2*p), (fq-gq)/(2*q)
-	evenP, evenQ := ((fp-f0)+(gp-f0))/(2*p*p), ((fq-f0)+(gq-f0))/(2*q*q)
-	a3, a4 := (oddQ-oddP)/(q*q-p*p), (evenQ-evenP)/(q*q-p*p)
-	return [...]float64{f0, oddP - float64(a3*p*p), evenP - float64(a4*p*p), a3, a4}
+// markCancelled raises the flag where a sum may have dropped some bits, and those could be 2^-kept of its result y. They are
+// less than so many units of the last of the sums that totalOnce was given, with the same exponent.
+func (b *Builder) markCancelled(y Float, w Window, exponent, mayDrop integer, units, kept int) {
+	// With the gap g, the dropped bits are below 2^(g + above) times the result.
+	above := bits.Len(uint(units-1)) + 1 - (w.Count-1)*w.Width
+	isCancelled := b.apply(b.sum(times(1, exponent), times(-1, y.exponent)).widened(), func(gap int) int {
+		// A NaN has a gap of over 800. For a zero, the gap tells whether the dropped bits are below the least float.
+		isNaN, isZero := gap > 800, gap+above > 64
+		return bit(!isNaN && gap+above > -kept && (!isZero || gap+above+zero >= leastExponent))
+	})
+	b.raise(b.sum(times(1, isCancelled, mayDrop)))
 }
 
-// inLimbs writes v as n limbs of 12 bits, of which the first is its nearest integer.
-func inLimbs(v float64, n int) (limbs []int) {
-	for range n {
-		whole := math.Round(v)
-		limbs, v = append(limbs, int(whole)), (v-whole)*4096
+// keptBits is how many bits of a product's result the dropped ones must leave alone. Chance alone brings a result near zero,
+// and a network has a million of them. Marking at 24 bits in a window of 60 would mark a tenth of its requests.
+func (w Window) keptBits() int { return min(24, 8+w.Width*w.Count-onceWindow) }
+
+// droppedUnits bounds what the products of limbs that are left out could add to n terms, in units of the last sum. Each of a
+// float's pieces is at most B/2, and meets a rest of at most half a unit. So does the rest of the float itself.
+func (w Window) droppedUnits(n int) int { return n * (piecesOf(w.Width) + 1) << (w.Width - 2) }
+
+// wholeDepth is the greatest depth at which all the bits of a float lie in the first so many limbs.
+func (w Window) wholeDepth(limbs int) int { return limbs*w.Width - 25 }
+
+// anyAlong is 1 where any element along an axis is positive. None may be negative.
+func (b *Builder) anyAlong(x integer, shape tensor.Shape, axis int) integer {
+	vars, n, reduced := tensor.Count(0, len(shape)), shape[axis], slices.Clone(shape)
+	vars[axis], reduced[axis] = len(shape), 1
+	total := b.ops.Sum(reduced, tensor.Term{Coef: 1, Summed: []int{n}, Factors: []tensor.View{b.expand(x, shape).at(vars)}})
+	return b.reached(b.whole(total, reduced), 1)
+}
+
+// either is 1 where one of two bits is.
+func (b *Builder) either(x, y integer) integer { return b.positive(b.sum(times(1, x), times(1, y))) }
+
+// Affine multiplies a matrix by a layer's weights. Each of the layer's biases is one more term of its column's sums.
+func (b *Builder) Affine(x Float, w *Weights) Float {
+	window := w.Window()
+	if !b.spend(0, (window.Count*(window.Count+1)/2+len(w.marks))*w.n*w.k) { // for the ranges of the products
+		return x
 	}
-	return limbs
-}
-
-// polynomial gives f(row, x's digits as a number from 1 to 2) as Σ sums[i] / 4096^i · 2^(exponent − 126), to about 50 bits.
-// The first sum has 25 or 26 bits, unless isFixed says that its unit is 2^-26 in that row.
-func (b *Builder) polynomial(name string, x Float, row integer, isFixed func(row int) bool, f func(row int, m float64) float64) (sums []integer, exponent integer) {
-	c := b.columns(name, b.sum(times(2048, row), times(1, x.high), times(-2048)), func(i int) []int {
-		a := fit(func(u float64) float64 { return f(i>>11, (float64(2048+i&2047)+(1+u)/2)/2048) })
-		_, e := math.Frexp(math.Abs(a[0]) + math.Abs(a[1]) + math.Abs(a[2]))
-		if isFixed != nil && isFixed(i>>11) {
-			e = 0
+	shape := tensor.Shape{x.Shape[0], w.k}
+	top, below := b.window(b.sum(times(1, x.exponent), times(1, w.ofRow)), x.Shape, 1, w.leastTop)
+	terms, mayDrop := make([][]tensor.Term, window.Count), number(0)
+	var some, inside []tensor.Term
+	add := func(x Float, below integer, rows *weightRows) {
+		p := pairing{shape, rows.n, []int{0, 2}, []int{1, 2}}
+		l, near := b.limbs(x, below, w.width, window.Count, append([]int{window.wholeDepth(window.Count + 1 - rows.reach)}, w.depths...)...)
+		var left []integer
+		for i := range terms {
+			left = append(left, b.limb(l, i))
+			terms[i] = append(terms[i], p.crosswise(left, rows.limbs[:i+1])...)
 		}
-		constant := inLimbs(math.Ldexp(a[0], 26-e), 3)
-		columns := []int{e + 100, constant[0], constant[1]<<12 + constant[2]}
-		for k := 1; k <= degree; k++ {
-			columns = append(columns, inLimbs(math.Ldexp(a[k], 15-e), 4)...)
-		}
-		return columns
-	})
-	t := b.sum(times(1, x.low), times(-2048))
-	u := b.columns("powers", x.low, func(low int) []int {
-		u := float64(low-2048) / 2048
-		return slices.Concat(inLimbs(2048*u*u, 2), inLimbs(2048*u*u*u, 3), inLimbs(2048*u*u*u*u, 2))
-	})
-	terms := [4][]term{{times(1, c[1])}, nil, {times(1, c[2])}, nil}
-	for k, power := range [][]integer{{t}, u[:2], u[2:5], u[5:]} {
-		for i, coefficient := range c[3+4*k:][:4] {
-			for j := range min(len(power), 4-i) {
-				terms[i+j] = append(terms[i+j], times(1, coefficient.anyCase(), power[j].anyCase()))
-			}
+		nonzero := b.expand(b.nonzero(x), x.Shape)
+		isCut := b.sum(times(1, rows.isLive, b.sum(times(1, nonzero), times(-1, near[0]))))
+		mayDrop = b.either(mayDrop, b.anyAlong(isCut, x.Shape, 1))
+		if rows.marks != nil {
+			some, inside = append(some, p.crosswise([]integer{nonzero}, rows.marks[:1])...), append(inside, p.crosswise(near[1:], rows.marks[1:])...)
 		}
 	}
-	for _, diagonal := range terms {
-		sums = append(sums, b.sum(diagonal...))
+	add(x, below, &w.weightRows)
+	if w.bias != nil {
+		ones := b.powerOfTwo(tensor.Shape{x.Shape[0], w.bias.n}, number(127))
+		add(ones, b.sum(times(1, top), times(-127), times(-1, w.bias.ofRow)), w.bias)
 	}
-	return sums, c[0]
-}
-
-// functionOnce rounds a function that is not negative, and is never midway between two floats.
-func (b *Builder) functionOnce(name string, x Float, sign, row, shift integer, f func(row int, m float64) float64) Float {
-	sums, exponent := b.polynomial(name, x, row, nil, f)
-	z := sums[3]
-	for i := 2; i >= 0; i-- {
-		carry, _ := b.split(z, 12)
-		z = b.sum(times(1, carry), times(1, sums[i]))
+	p, sums := pairing{shape: shape}, make([]integer, window.Count)
+	for i := range sums {
+		sums[i] = b.dot(p, terms[i])
 	}
-	return b.round(result{x.Shape, sign, b.sum(times(1, exponent), times(1, shift), times(27)), b.sum(times(2, z), times(1))}, away)
-}
-
-// oddOnce is linear below 2^least, and constant above 16.
-func (b *Builder) oddOnce(name string, x Float, least int, f func(float64) float64) Float {
-	c := b.columns("odd "+name, x.exponent, func(e int) []int {
-		row := e - 126 - least
-		return []int{max(0, min(row, 5-least)), min(row, 0) + nan*bit(e == nan)}
-	})
-	return b.functionOnce(name+" once", x, x.sign, c[0], c[1], func(row int, m float64) float64 { return f(math.Ldexp(m, row+least-1)) })
-}
-
-// signedRows numbers the binades from 2^least to 2^most, of each sign. The first and the last stand for all beyond them.
-func signedRows(k, least, most int) (row, beyond int) {
-	e := k>>1 - 127
-	row = max(0, min(e-least, most-least))
-	return row + (most-least+1)*(k&1), e - least - row
-}
-
-func (b *Builder) gatedOnce(name string, x Float, gated func(float64) float64) Float {
-	const least, most, rows = -27, 4, 32
-	c := b.columns("gated once", b.kind(x), func(k int) []int {
-		if k>>1 == infinity && k&1 == 1 {
-			return []int{0, nan}
-		}
-		row, beyond := signedRows(k, least, most)
-		return []int{row, beyond * bit(row < 2*rows-1)}
-	})
-	y := b.functionOnce("gated once "+name, x, number(0), c[0], c[1], func(row int, m float64) float64 {
-		if row == 2*rows-1 {
-			return 0x1p-200
-		}
-		return max(0x1p-200, math.Abs(gated(math.Ldexp(m*float64(1-row/rows*2), row%rows+least))))
-	})
-	return b.withSign(y, x.sign)
-}
-
-func (b *Builder) expOnce(x Float, exp func(float64) float64) Float {
-	const least, most, rows = -27, 7, 35
-	c := b.columns("exp once's row", b.kind(x), func(k int) []int {
-		row, _ := signedRows(k, least, most)
-		return []int{row, nan * bit(k>>1 == nan)}
-	})
-	return b.functionOnce("exp once", x, number(0), c[0], c[1], func(row int, m float64) float64 {
-		if row%rows == rows-1 {
-			m = 1
-		}
-		return exp(math.Ldexp(m*float64(1-row/rows*2), row%rows+least))
-	})
-}
-
-// logOnce writes x as m · 2^k with m from 0.75 to 1.5, and adds k ln 2 before it rounds.
-func (b *Builder) logOnce(x Float, log func(float64) float64) Float {
-	upper := b.apply(x.high, func(h int) int { return bit(h >= 3072) })
-	c := b.columns("log once's exponent", b.sum(times(1, b.kind(x)), times(2, upper)), func(k int) []int {
-		switch e := k >> 1; {
-		case e < leastExponent:
-			return []int{2, -1 << 20, 0, 0, infinity}
-		case e >= nan || k&1 == 1:
-			return []int{2, 1 << 20, 0, 0, nan}
-		case e > greatestExponent+1:
-			return []int{2, 1 << 20, 0, 0, infinity}
-		}
-		l := inLimbs(math.Ldexp(float64(k>>1-127)*math.Ln2, 14), 4)
-		return []int{2 * bit(k>>1 != 127), l[0], l[1], l[2]<<12 + l[3], 0}
-	})
-	sums, exponent := b.polynomial("log once", x, b.sum(times(1, c[0]), times(1, upper)), func(row int) bool { return row >= 2 },
-		func(row int, m float64) float64 { return log(math.Ldexp(m, -(row & 1))) })
-	sums = []integer{c[1], b.sum(times(1, sums[0]), times(1, c[2])), sums[1], b.sum(times(1, sums[2]), times(1, c[3])), sums[3]}
-	y := b.totalOnce(x.Shape, sums, 12, b.sum(times(1, exponent), times(12), times(1, c[4])))
-	for _, hard := range []float32{1, 0x1.fffffcp-1} { // A release would find all such values by trying every float.
-		y = b.Where(b.Equal(x, b.Like(x, hard)), b.Like(x, float32(log(float64(hard)))), y)
+	if w.marks != nil {
+		hasTerms := b.dot(p, some)
+		b.checkCounts(hasTerms, b.dot(p, inside))
+		mayDrop = b.sum(times(1, mayDrop, b.positive(hasTerms)))
 	}
+	exponent := b.sum(times(1, top), times(1, w.ofColumn), times(int64(2-2*w.width)))
+	y := b.totalOnce(shape, sums, w.width, exponent)
+	b.markCancelled(y, window, exponent, mayDrop, window.droppedUnits(w.n+MostBiases), window.keptBits())
 	return y
 }

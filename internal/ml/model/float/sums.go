@@ -80,16 +80,14 @@ func (b *Builder) carried(sums []integer, width int) (first integer, digits []in
 //
 // It shifts two digits at a time into the first, for as long as they fit in 27 bits. Then it shifts in bits of the next two.
 func (b *Builder) total(shape tensor.Shape, sums []integer, width int, exponent integer, noisy bool) Float {
-	if b.Once {
-		return b.totalOnce(shape, sums, width, exponent)
-	}
 	first, digits, spare := b.carried(sums, width)
 	exponent = b.sum(times(1, exponent), times(int64(width*(1+len(digits)-len(sums)))))
 	if len(digits)%2 == 1 && !noisy {
 		digits = append(digits, number(0))
 	}
 	tooLong := func(shift int) int64 { return 1<<(27-shift) - 1<<spare + 1 } // the least size that can't be shifted so far
-	first, next, pairs := b.leading(first, digits, width, tooLong(2*width))
+	first, next, taken := b.leading(first, digits, width, 1-tooLong(2*width), tooLong(2*width))
+	pairs := b.count(taken)
 
 	var thresholds []int64
 	for shift := 2 * width; shift > 0; shift-- {
@@ -107,20 +105,36 @@ func (b *Builder) total(shape tensor.Shape, sums []integer, width int, exponent 
 	return b.round(result{shape, number(0), b.sum(times(1, exponent), times(28), times(int64(-2*width), pairs), times(-1, c[0])), z}, away)
 }
 
-// ReduceSum adds up each row of a matrix, and gives a column.
-func (b *Builder) ReduceSum(x Float) Float {
-	window := max(36, exactWindow*bit(b.Once))
-	n, shape, width := x.Shape[1], tensor.Shape{x.Shape[0], 1}, widest
+// SumWindow is the window of a ReduceSum of n terms.
+func (b *Builder) SumWindow(n int) Window {
+	width := widest
 	for width > narrowest && n<<(width-1) > maxSum {
 		width--
 	}
+	return Window{width, limbsIn(max(36, onceWindow*bit(b.Once)), width)}
+}
+
+// ReduceSum adds up each row of a matrix, and gives a column.
+func (b *Builder) ReduceSum(x Float) Float {
+	n, shape := x.Shape[1], tensor.Shape{x.Shape[0], 1}
+	w := b.SumWindow(n)
+	var depths []int
+	if b.Once {
+		depths = []int{w.wholeDepth(w.Count)}
+	}
 	top, below := b.window(x.exponent, x.Shape, 1, leastExponent)
-	l, _ := b.limbs(x, below, width, limbsIn(window, width))
+	l, isWhole := b.limbs(x, below, w.Width, w.Count, depths...)
 	sums := make([]integer, l.count)
 	for i := range sums {
 		sums[i] = b.whole(b.ops.Sum(shape, tensor.Term{Coef: 1, Summed: []int{n}, Factors: []tensor.View{l.view(i, []int{0, 2})}}), shape)
 	}
-	return b.total(shape, sums, width, b.sum(times(1, top), times(int64(1-width))), false)
+	exponent := b.sum(times(1, top), times(int64(1-w.Width)))
+	if !b.Once {
+		return b.total(shape, sums, w.Width, exponent, false)
+	}
+	y := b.totalOnce(shape, sums, w.Width, exponent)
+	b.markCancelled(y, w, exponent, b.anyAlong(b.sum(times(1, b.nonzero(x)), times(-1, isWhole[0])), x.Shape, 1), n, 24)
+	return y
 }
 
 // ReduceMax is the greatest value of each row of a matrix, as a column. It keeps a NaN, and −0 is less than 0.
@@ -172,38 +186,63 @@ func checkedDepths(window int) []int {
 }
 
 // check raises the flag for a result that has a term other than zero, and none that is well inside its window. The marks
-// say whether an operand is not zero, and then whether it is within each of some depths.
-func (b *Builder) check(p pairing, left, right []integer) {
-	some, inside := b.dot(p, p.crosswise(left[:1], right[:1])), b.dot(p, p.crosswise(left[1:], right[1:]))
+// say whether an operand is not zero, and then whether it is within each of some depths. It returns how many terms are not zero.
+func (b *Builder) check(p pairing, left, right []integer) (some integer) {
+	some = b.dot(p, p.crosswise(left[:1], right[:1]))
+	b.checkCounts(some, b.dot(p, p.crosswise(left[1:], right[1:])))
+	return some
+}
+
+// checkCounts is check, given how many terms are not zero, and a number that is positive if some are well inside.
+func (b *Builder) checkCounts(some, inside integer) {
 	if some.Len()*inside.Len() > model.MaxSpread {
 		inside = b.reached(inside, 1)
 	}
 	b.raise(b.reached(b.sum(times(1, some), times(-some.Hi, inside)), 1))
 }
 
+// ProductWindow is the window of a Product with n terms. Its Width is below narrowest if those are too many.
+func ProductWindow(n int) Window {
+	width := widest
+	for width >= narrowest && int64(n)*greatestDiagonal(width) > maxSum {
+		width--
+	}
+	return Window{width, limbsIn(deepWindow, width)}
+}
+
 // Product multiplies two stacks of matrices, of the shapes stack × rows × n and stack × n × k.
 func (b *Builder) Product(x, y Float) Float {
 	p := pairing{tensor.Shape{x.Shape[0], x.Shape[1], y.Shape[2]}, x.Shape[2], []int{0, 1, 3}, []int{0, 3, 2}}
-	width := widest
-	for int64(p.n)*greatestDiagonal(width) > maxSum {
-		if width--; width < narrowest {
-			b.ops.Refuse("%w", errTooLong)
-			return x
-		}
+	w := ProductWindow(p.n)
+	if w.Width < narrowest {
+		b.ops.Refuse("%w", errTooLong)
+		return x
 	}
-	count := limbsIn(deepWindow, width)
+	depths, mayDrop := checkedDepths(w.Count*w.Width), number(0)
+	if b.Once { // The product of two operands that lie in half of the limbs each is whole.
+		depths = append(depths, w.wholeDepth((w.Count+1)/2))
+	}
 	operand := func(x Float, axis int) (top integer, l limbs, marks []integer) {
 		top, below := b.window(x.exponent, x.Shape, axis, leastExponent)
 		nonzero := b.expand(b.nonzero(x), x.Shape)
-		l, marks = b.limbs(x, below, width, count, checkedDepths(count*width)...)
+		l, marks = b.limbs(x, below, w.Width, w.Count, depths...)
+		if last := len(marks) - 1; b.Once {
+			mayDrop, marks = b.either(mayDrop, b.anyAlong(b.sum(times(1, nonzero), times(-1, marks[last])), x.Shape, axis)), marks[:last]
+		}
 		return top, l, slices.Insert(marks, 0, nonzero)
 	}
 	xTop, xLimbs, xMarks := operand(x, 2)
 	yTop, yLimbs, yMarks := operand(y, 1)
-	sums := make([]integer, count)
+	sums := make([]integer, w.Count)
 	for k := range sums {
 		sums[k] = b.diagonal(p, xLimbs, yLimbs, k)
 	}
-	b.check(p, xMarks, yMarks)
-	return b.total(p.shape, sums, width, b.sum(times(1, xTop), times(1, yTop), times(int64(-124-2*width))), true)
+	some := b.check(p, xMarks, yMarks)
+	exponent := b.sum(times(1, xTop), times(1, yTop), times(int64(-124-2*w.Width)))
+	if !b.Once {
+		return b.total(p.shape, sums, w.Width, exponent, true)
+	}
+	z := b.totalOnce(p.shape, sums, w.Width, exponent)
+	b.markCancelled(z, w, exponent, b.sum(times(1, mayDrop, b.positive(some))), w.droppedUnits(p.n), w.keptBits())
+	return z
 }

@@ -3,6 +3,7 @@ package float
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
@@ -16,22 +17,38 @@ import (
 // greatest input makes a term that is well inside it. If a weight is zero or very deep, a huge input could push out the
 // only terms that a result has. Then the window is checked, for each result.
 type Weights struct {
-	n, k            int
-	ofRow, ofColumn integer
+	weightRows
+	bias            *weightRows // a layer's biases, as the weights of inputs that are always 1; nil if it has none
+	k               int
+	ofColumn        integer
 	columns         []int32 // ofColumn's values
 	width, leastTop int
-	limbs           []integer // the highest first, each of the shape k × n
-	marks           []integer // as products takes them; nil if the window needs no check
-	depths          []int     // at which to mark the inputs
+	depths          []int // at which to mark the inputs
 }
+
+// weightRows are the weights of n inputs.
+type weightRows struct {
+	n      int
+	ofRow  integer
+	isLive integer   // whether a row has a weight other than zero; only in version 2
+	limbs  []integer // the highest first, each of the shape k × n
+	marks  []integer // as check takes them; nil if the window needs no check
+	reach  int       // how many limbs hold all the bits of every weight, or one more than there are if none do
+}
+
+// Window says how the weights are cut.
+func (w *Weights) Window() Window { return Window{w.width, len(w.limbs)} }
 
 const (
 	deepestUnchecked, checkedWindow = 34, 72
 	// fewWeights take so little memory that their checked window is a deep one.
 	fewWeights = 1 << 12
 
-	// deadRow scales an input whose weights are all zero to below any other, unless it is infinite or NaN.
-	deadRow = -560
+	// MostBiases is how many biases a column of a layer may have, such as its own and the mean of a normalization.
+	MostBiases = 2
+
+	// DeadRow scales an input whose weights are all zero to below any other, unless it is infinite or NaN.
+	DeadRow = -560
 	// emptyColumn is the power of a column whose weights are all zero, which is that of the least float.
 	emptyColumn = leastExponent - 126
 )
@@ -54,7 +71,7 @@ func (s *scaling) depth(i, j int, v float32) int {
 
 // newScaling takes weights row by row. It also returns the bits that a window needs, and whether it must be checked.
 func newScaling(values []float32, n, k int) (s *scaling, window int, checked bool) {
-	s = &scaling{transposed(values, n), slices.Repeat([]int32{deadRow}, n), slices.Repeat([]int32{emptyColumn}, k)}
+	s = &scaling{transposed(values, n), slices.Repeat([]int32{DeadRow}, n), slices.Repeat([]int32{emptyColumn}, k)}
 	for j := range k {
 		for _, v := range s.column(j) {
 			if v != 0 {
@@ -67,7 +84,7 @@ func newScaling(values []float32, n, k int) (s *scaling, window int, checked boo
 			}
 		}
 	}
-	deepest, live := 0, len(slices.DeleteFunc(slices.Clone(s.ofRow), func(e int32) bool { return e == deadRow }))
+	deepest, live := 0, len(slices.DeleteFunc(slices.Clone(s.ofRow), func(e int32) bool { return e == DeadRow }))
 	for j := range k {
 		used := 0
 		for i, v := range s.column(j) {
@@ -141,14 +158,19 @@ func transposed(values []float32, rows int) []float32 {
 }
 
 // NewWeights takes a matrix of n rows, in row-major order. It returns nil if it fails.
-func (b *Builder) NewWeights(values []float32, n int) *Weights {
+func (b *Builder) NewWeights(values []float32, n int) *Weights { return b.NewLayer(values, nil, n) }
+
+// NewLayer is NewWeights with some rows of biases, for Affine. Only version 2 has it.
+func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
+	w := &Weights{k: len(values) / n, width: widest + 1}
+	values = append(slices.Clip(values), biases...)
+	rows := len(values) / w.k
 	if !isFinite(values) {
-		b.ops.Refuse("a weight is infinite or NaN: check the model's training")
+		b.ops.Refuse("a weight or a bias is infinite or NaN: check the model's training")
 		return nil
 	}
-	w := &Weights{n: n, k: len(values) / n, width: widest + 1}
-	s, window, checked := newScaling(values, w.n, w.k)
-	window = max(window, exactWindow*bit(b.Once))
+	s, window, checked := newScaling(values, rows, w.k)
+	window = max(window, onceWindow*bit(b.Once))
 	var limbs [][]int16
 	for bound := int64(math.MaxInt64); bound > maxSum; {
 		if w.width--; w.width < narrowest {
@@ -165,33 +187,78 @@ func (b *Builder) NewWeights(values []float32, n int) *Weights {
 		}
 		limbs, bound = s.cut(w.width, count)
 	}
-	matrix := func(values []int16) integer {
-		return b.whole(b.ops.Constant(tensor.Shorts(tensor.Shape{w.k, w.n}, values)), tensor.Shape{w.k, w.n})
-	}
-	for _, limb := range limbs {
-		w.limbs = append(w.limbs, matrix(limb))
-	}
+	var marks [][]int16
 	if checked {
 		w.depths = checkedDepths(len(limbs) * w.width)
-		for _, most := range append([]int{math.MaxInt}, w.depths...) {
-			marks := make([]int16, len(values))
-			parallel.For(w.k, func(j int) {
-				for i, v := range s.column(j) {
-					marks[j*n+i] = int16(bit(v != 0 && s.depth(i, j, v) <= most))
-				}
-			})
-			w.marks = append(w.marks, matrix(marks))
-		}
+		marks = s.marks(w.depths)
 	}
-	w.columns, w.leastTop = s.ofColumn, leastExponent
+	w.weightRows = b.rowsOf(s, w.width, limbs, marks, 0, n)
+	w.columns, w.leastTop, w.ofColumn = s.ofColumn, leastExponent, b.constant(tensor.Shape{1, w.k}, s.ofColumn)
 	for _, e := range s.ofRow {
-		w.leastTop = min(w.leastTop, leastExponent+int(e)*bit(e != deadRow))
+		w.leastTop = min(w.leastTop, leastExponent+int(e)*bit(e != DeadRow))
 	}
-	w.ofRow, w.ofColumn = b.constant(tensor.Shape{1, w.n}, s.ofRow), b.constant(tensor.Shape{1, w.k}, s.ofColumn)
+	if b.Once {
+		w.leastTop = LeastTop
+	}
+	if rows > n {
+		w.bias, w.leastTop = new(b.rowsOf(s, w.width, limbs, marks, n, rows)), max(w.leastTop, 127+int(slices.Max(s.ofRow[n:])))
+	}
 	return w
 }
 
-// MatMul multiplies a matrix of n columns by weights. If there is a bias, it is one more term of each column's sums.
+// marks says of each weight whether it is not zero, and then whether it is within each of some depths.
+func (s *scaling) marks(depths []int) (all [][]int16) {
+	for _, most := range append([]int{math.MaxInt}, depths...) {
+		marks := make([]int16, len(s.values))
+		parallel.For(len(s.ofColumn), func(j int) {
+			for i, v := range s.column(j) {
+				marks[j*len(s.ofRow)+i] = int16(bit(v != 0 && s.depth(i, j, v) <= most))
+			}
+		})
+		all = append(all, marks)
+	}
+	return all
+}
+
+// reach is how many limbs hold all the bits of the weights in some rows.
+func (s *scaling) reach(width, from, to int) int {
+	lowest := 0
+	for j := range s.ofColumn {
+		for i, v := range s.column(j)[from:to] {
+			if v != 0 {
+				length := 53 - bits.TrailingZeros64(math.Float64bits(float64(v))|1<<52)
+				lowest = max(lowest, 1+s.depth(from+i, j, v)+length)
+			}
+		}
+	}
+	return (lowest + width - 1) / width
+}
+
+// rowsOf adds some rows of the weights to the model, given the limbs and the marks of all rows.
+func (b *Builder) rowsOf(s *scaling, width int, limbs, marks [][]int16, from, to int) weightRows {
+	n, k := len(s.ofRow), len(s.ofColumn)
+	matrices := func(all [][]int16) (list []integer) {
+		for _, values := range all {
+			if to-from < n {
+				some := make([]int16, 0, k*(to-from))
+				for column := range slices.Chunk(values, n) {
+					some = append(some, column[from:to]...)
+				}
+				values = some
+			}
+			list = append(list, b.whole(b.ops.Constant(tensor.Shorts(tensor.Shape{k, to - from}, values)), tensor.Shape{k, to - from}))
+		}
+		return list
+	}
+	rows := weightRows{n: to - from, limbs: matrices(limbs), marks: matrices(marks), ofRow: b.constant(tensor.Shape{1, to - from}, s.ofRow[from:to])}
+	if b.Once {
+		rows.isLive, _ = b.fold(rows.ofRow, func(e int) int { return bit(e != DeadRow) })
+		rows.reach = min(s.reach(width, from, to), len(limbs)+1)
+	}
+	return rows
+}
+
+// MatMul is version 1's Affine. A bias is one more term of each column's sums if it fits their window, and is otherwise added to them.
 func (b *Builder) MatMul(x Float, w *Weights, bias []float32) Float {
 	count := len(w.limbs)
 	if !b.spend(0, (count*(count+1)/2+len(w.marks))*w.n*w.k) { // for the ranges of the products

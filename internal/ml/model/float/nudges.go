@@ -1,0 +1,3 @@
+package float
+
+var nudges = map[string]map[int]int{}
