@@ -17,6 +17,9 @@ func Exact(file []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if g.Once && !g.IsExact() {
+		return withCalls(file, g)
+	}
 	m, err := importRead(g, len(file), MostKept(len(file)))
 	if err != nil {
 		return nil, err

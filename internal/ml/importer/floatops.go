@@ -6,14 +6,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/float"
-	"github.com/sliceproof/sliceproof/internal/ml/model/portable"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
@@ -46,6 +45,13 @@ var floatOperators = map[string]floatOperator{
 		return im.writeFloats(in[0].(*activation)), nil
 	},
 }
+
+// onceOperators is floatOperators for version 2.
+var onceOperators = func() map[string]floatOperator {
+	all := maps.Clone(floatOperators)
+	all["Sigmoid"], all["Pow"] = ofOne((*float.Builder).Sigmoid), ofTwo((*float.Builder).Pow)
+	return all
+}()
 
 // checkFloat32 also refuses an operand that is empty, or has too many dimensions.
 func checkFloat32(in ...value) error {
@@ -134,6 +140,9 @@ func reducingFloats(ofRows func(*float.Builder, float.Float) float.Float) floatO
 		return im.reduceBy(n, in, func(axes []int) (value, error) {
 			length := onnx.Count(picked(x.dims, axes))
 			rows := &activation{x.dims, x.typ, x.pick(transposed(x.dims, append(otherAxes(len(x.dims), axes), axes...)))}
+			if n.Op == "ReduceSum" {
+				im.floats.window = im.floats.SumWindow(length)
+			}
 			y := ofRows(im.floats.Builder, im.floatOf(rows, tensor.Shape{x.size / length, length}))
 			return holdFloat(y, reducedDims(x.dims, axes), onnx.Float), nil
 		})
@@ -143,14 +152,11 @@ func reducingFloats(ofRows func(*float.Builder, float.Float) float.Float) floatO
 func (im *importer) geluOfFloats(n *onnx.Node, in []value) (value, error) {
 	kind := onnx.Attribute(n, "approximate", "none")
 	f := map[string]func(float64) float64{"none": gelu, "tanh": geluTanh}[kind]
-	if im.floats.Once { // These keep their digits in the tail. The first is not portable yet.
-		f = map[string]func(float64) float64{
-			"none": func(x float64) float64 { return x / 2 * math.Erfc(-x/math.Sqrt2) },
-			"tanh": func(x float64) float64 { return x / (1 + portable.Exp(-2*math.Sqrt2/math.SqrtPi*(x+0.044715*x*x*x))) },
-		}[kind]
-	}
 	if f == nil {
 		return nil, fmt.Errorf("it has no approximation %q", kind)
+	}
+	if im.floats.Once {
+		return ofOne(map[string]func(*float.Builder, float.Float) float.Float{"none": (*float.Builder).Gelu, "tanh": (*float.Builder).GeluTanh}[kind])(im, n, in)
 	}
 	return ofOne(func(b *float.Builder, x float.Float) float.Float { return b.Gated(kind, x, f) })(im, n, in)
 }
@@ -161,17 +167,26 @@ func (im *importer) gemmOfFloats(n *onnx.Node, in []value) (value, error) {
 	bias, hasBias := in[2].(*constant)
 	isPlain := onnx.Attribute(n, "alpha", float32(1)) == 1 && onnx.Attribute(n, "beta", float32(1)) == 1 &&
 		onnx.Attribute(n, "transA", 0) == 0 && onnx.Attribute(n, "transB", 0) == 0
-	if !isPlain || !hasWeights || !hasBias || len(dimsOf(in[0])) != 2 || len(weights.Dims) != 2 || !slices.Equal(bias.Dims, weights.Dims[1:]) {
+	if !isPlain || !hasWeights || !hasBias || len(dimsOf(in[0])) != 2 || len(weights.Dims) != 2 || !im.isBias(bias, weights.Dims[1]) {
 		return nil, errors.New("in floats it takes a matrix, constant weights and a constant bias for each column, and neither scales nor transposes them")
 	}
 	if err := checkFloat32(bias); err != nil {
 		return nil, err
 	}
-	return im.multiplyFloats(in, im.floatsIn(bias))
+	return im.multiplyFloats(in, bias)
+}
+
+// isBias reports whether a constant has a bias for each of so many columns. In version 2 it may have a few rows of them.
+func (im *importer) isBias(c *constant, columns int) bool {
+	dims := c.Dims
+	if im.floats.Once && len(dims) == 2 && dims[0] <= float.MostBiases {
+		dims = dims[1:]
+	}
+	return slices.Equal(dims, []int{columns})
 }
 
 // multiplyFloats may have a bias only if its second operand is a constant matrix.
-func (im *importer) multiplyFloats(in []value, bias []float32) (value, error) {
+func (im *importer) multiplyFloats(in []value, bias *constant) (value, error) {
 	err := checkFloat32(in[0], in[1])
 	if err != nil {
 		return nil, err
@@ -192,17 +207,37 @@ func (im *importer) multiplyFloats(in []value, bias []float32) (value, error) {
 	rows, matrices := onnx.Count(left)/n, onnx.Count(stack)
 	if !isConstant {
 		x, y := im.floatOf(in[0], tensor.Shape{matrices, rows / matrices, n}), im.floatOf(in[1], tensor.Shape{matrices, n, k})
+		im.floats.window = float.ProductWindow(n)
 		return holdFloat(im.floats.Product(x, y), dims, onnx.Float), nil
 	}
-	w := im.floats.weights[weights]
-	if w == nil {
-		w = im.floats.NewWeights(im.floatsIn(weights), n)
+	if !im.floats.Once {
+		w := im.weightsOf(layer{weights, nil})
 		if w == nil {
 			return nil, im.b.Err()
 		}
-		im.floats.weights[weights] = w
+		return holdFloat(im.floats.MatMul(im.floatOf(in[0], tensor.Shape{rows, n}), w, im.biasesIn(bias)), dims, onnx.Float), nil
 	}
-	return holdFloat(im.floats.MatMul(im.floatOf(in[0], tensor.Shape{rows, n}), w, bias), dims, onnx.Float), nil
+	w := im.weightsOf(layer{weights, bias})
+	if w == nil {
+		return nil, im.b.Err()
+	}
+	im.floats.window = w.Window()
+	return holdFloat(im.floats.Affine(im.floatOf(in[0], tensor.Shape{rows, n}), w), dims, onnx.Float), nil
+}
+
+// weightsOf cuts a layer into limbs, once. It returns nil if that fails.
+func (im *importer) weightsOf(l layer) *float.Weights {
+	if im.floats.weights[l] == nil {
+		im.floats.weights[l] = im.floats.NewLayer(im.floatsIn(l.weights), im.biasesIn(l.biases), l.weights.Dims[0])
+	}
+	return im.floats.weights[l]
+}
+
+func (im *importer) biasesIn(c *constant) []float32 {
+	if c == nil {
+		return nil
+	}
+	return im.floatsIn(c)
 }
 
 // forestOperators are reached only in a file in floats, and only by trees that read a value of the card. Package trees takes any other file that has some.

@@ -3,21 +3,26 @@ package importer
 // This file imports the part of a graph that is proved in float32 (docs/reference/floats.md). An Identity node is the
 // border: it takes a value from the card into the proof, or a proved value back out to the card.
 //
-// Such a file is plain ONNX, whose metadata has sliceproof.floats = 1, the version of this format. A request is the whole
+// Such a file is ONNX whose metadata has sliceproof.floats = 2, the version of this format. A request is the whole
 // tensors, with 1 for an open batch dimension. Every input passes an Identity, as float32. Before that a graph may have what may
 // be done to a quantized file's input, in doubles too, if each value depends on one value of one input. After a second Identity
 // it may have what may end a quantized file. Between the two it may have these:
 //
-//   - Add, Sub, Mul, Div, Max, Min, Less, Equal, Where, Neg, Abs, Round, Floor, Exp, Log, Sqrt, Tanh, Erf, Gelu, ReduceSum and
-//     ReduceMax, on float32. Max and Min take two inputs.
+//   - Add, Sub, Mul, Div, Max, Min, Less, Equal, Where, Neg, Abs, Round, Floor, Exp, Log, Sqrt, Tanh, Erf, Gelu, Sigmoid, Pow,
+//     ReduceSum and ReduceMax, on float32. Max and Min take two inputs, and a reduction lists its axes and keeps them.
 //   - MatMul by a finite constant matrix, or of two stacks of as many matrices.
-//   - Gemm with constant weights, a constant bias for each column, and no attributes.
+//   - Gemm with constant weights, a finite constant bias for each column or two rows of those, and no attributes.
 //   - Gather with constant indices, or of the rows of a constant float32 table.
 //   - TreeEnsembleRegressor of one row. Each tree has a target of its own, only BRANCH_LT with a threshold from 1 to 2^21 − 1,
 //     and in each leaf one weight from 0 to 2^24, all of them integers. A NaN marks the result.
 //   - Cast between float32, float64, bool, int8, uint8, int32 and int64. Arithmetic in another type than float32 is refused.
 //   - ArrayFeatureExtractor, also with a proved index into labels that the card holds.
 //   - Reshape, Flatten, Squeeze, Unsqueeze, Transpose, Slice, Split, Expand, Tile, Concat, ZipMap, Shape and Size.
+//
+// Wherever runtimes differ on an operator, the node calls a local function that has the proof's or the card's own arithmetic
+// (floatcalls.go). The card may have only the operators that have such a function, or need none.
+//
+// Version 1 is frozen. It has no calls, no Sigmoid, no Pow and one row of biases, and its sums and functions are less exact.
 //
 // Under sliceproof.watch, {"name": [1]} marks a result if any element of that proved value is 1.
 
@@ -28,6 +33,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/float"
@@ -42,16 +48,27 @@ type floats struct {
 	// an integer type is held as the float that was cast, and is truncated when it is used.
 	proved  map[string]bool
 	inexact map[string]bool // the floats that follow a function whose last bits may differ
-	weights map[*constant]*float.Weights
+	weights map[layer]*float.Weights
 	joined  map[*activation]*activation // the same values, as one float
+
+	window    float.Window // of the node that is being computed, if that is a long sum
+	functions map[exact.Call]*onnx.Function
 }
+
+// A layer is some weights, and in version 2 their biases if they have any.
+type layer struct{ weights, biases *constant }
 
 func (im *importer) newFloats() *floats {
 	afford := func(bytes, work int) error {
 		im.budget.workLeft -= work
 		return im.afford(bytes)
 	}
-	return &floats{float.NewBuilder(&im.b, afford), map[string]bool{}, map[string]bool{}, map[*constant]*float.Weights{}, map[*activation]*activation{}}
+	f := &floats{
+		Builder: float.NewBuilder(&im.b, afford), proved: map[string]bool{}, inexact: map[string]bool{},
+		weights: map[layer]*float.Weights{}, joined: map[*activation]*activation{}, functions: map[exact.Call]*onnx.Function{},
+	}
+	f.Once = im.graph.Once
+	return f
 }
 
 // movesOnly lists the operators that treat a proved float as they do any activation, since they only read its shape or move its elements.
@@ -61,19 +78,24 @@ var errAcrossBorder = errors.New("it combines a proved float with a value of the
 
 // applyInFloats is the end of apply, for a file in floats.
 func (im *importer) applyInFloats(n *onnx.Node, op operator, in []value) error {
+	im.floats.window = float.Window{}
 	op, err := im.floatOperator(n, op, in)
 	if err == nil {
-		err = im.compute(n, op, in)
+		err = im.compute(n, op, slices.Clone(in))
 	}
 	if err != nil {
 		return err
 	}
-	im.checkJumpInFloats(n)
 	fromProof := slices.ContainsFunc(n.In, func(name string) bool { return im.floats.proved[name] })
 	for _, name := range n.Out {
 		if x, ok := im.values[name].(*activation); ok && name != "" && !x.has(ending) {
 			im.floats.proved[name] = fromProof || x.has(floating)
 		}
+	}
+	if !im.floats.Once {
+		im.checkJumpInFloats(n)
+	} else if err := im.checkCall(n, in); err != nil {
+		return err
 	}
 	if numbers, watched := im.graph.Watched[n.Out[0]]; watched && im.floats.proved[n.Out[0]] {
 		im.watched++
@@ -88,7 +110,11 @@ func (im *importer) floatOperator(n *onnx.Node, op operator, in []value) (operat
 	for i, name := range n.In {
 		proved, plain = proved || im.floats.proved[name], plain || isActivation(in[i]) && !im.floats.proved[name]
 	}
-	apply, computes := floatOperators[n.Op]
+	known := floatOperators
+	if im.floats.Once {
+		known = onceOperators
+	}
+	apply, computes := known[n.Op]
 	switch {
 	case proved && plain:
 		return op, errAcrossBorder
@@ -99,7 +125,7 @@ func (im *importer) floatOperator(n *onnx.Node, op operator, in []value) (operat
 	case computes:
 		op.apply = apply
 	case !slices.Contains(movesOnly, n.Op):
-		return op, fmt.Errorf("it can't be proved in floats, which take only rearrangements and %v: %s", slices.Sorted(maps.Keys(floatOperators)), prepareAdvice)
+		return op, fmt.Errorf("it can't be proved in floats, which take only rearrangements and %v: %s", slices.Sorted(maps.Keys(known)), prepareAdvice)
 	case n.Op == "Concat" && typeOf(in[0]) == onnx.Double:
 		return op, errNotFloat32(onnx.Double)
 	case n.Op == "Slice" && isActivation(in[0]):
@@ -167,6 +193,8 @@ func (im *importer) readFloats(_ *onnx.Node, in []value) (value, error) {
 func (im *importer) readKeys(part *expr) (*expr, error) {
 	p := compile(part)
 	switch {
+	case len(p.sources) == 0 && im.floats.Once && part.contains(func(e *expr) bool { return e.kind == call }):
+		return nil, errors.New("it computes on a constant that was joined to an input: join the result instead")
 	case len(p.sources) == 0 && !part.hasDoubles():
 		if err := im.affordRuns(p, part.size); err != nil {
 			return nil, err

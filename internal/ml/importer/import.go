@@ -99,6 +99,8 @@ type importer struct {
 	b         model.Builder
 	budget    *budget
 	floats    *floats // nil unless the file is in floats
+	// calls has the function that the writer of each value needs. It is nil unless the import is to write the file's calls.
+	calls map[string]*onnx.Function
 
 	// An activation's shape is that of one request. If batch is more than 1, the graph fixes its first dimension at that
 	// many requests, and every activation has a 1 there instead.
@@ -139,7 +141,6 @@ func (im *importer) run() (_ *model.Model, err error) {
 	}
 	if im.graph.Floats {
 		im.floats = im.newFloats()
-		im.floats.Once = im.graph.Once
 	}
 	for _, t := range im.graph.Initializers {
 		im.values[t.Name] = &constant{Tensor: t}

@@ -9,10 +9,12 @@
 //	the proved ops         ops.go, sums.go          integers, and the tables that the commitment covers
 //	the card's outputs     outputs.go, stages.go    doubles again
 //
+// A file in floats keeps its own nodes, and calls a function wherever runtimes differ: calls.go, windows.go and power.go.
+//
 // A stored exact form is checked by writing it again (onnx/exact.go). So what this package writes for a model must never
 // change within one version of the format, which TestStoredExactFormsStillOpen enforces.
 //
-// Of the project, the package imports onnx, model, tensor, parallel and receipt.
+// Of the project, the package imports onnx, model with its float and formula, tensor, parallel and receipt.
 package exact
 
 import (

@@ -30,7 +30,8 @@ func (g *Graph) Encode() []byte {
 		m.MetadataProps = []*pb.StringStringEntryProto{{Key: new(SaltKey), Value: &g.Salt}}
 	}
 	if g.Floats {
-		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(FloatsKey), Value: new(floatsVersion)})
+		version := map[bool]string{false: "1", true: "2"}[g.Once]
+		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(FloatsKey), Value: &version})
 	}
 	if g.Watched != nil {
 		text, _ := json.Marshal(g.Watched)

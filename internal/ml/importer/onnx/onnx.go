@@ -33,9 +33,6 @@ const (
 	ColumnsKey = "sliceproof.columns"
 )
 
-// floatsVersion is the value of FloatsKey: the version of the format in importer/floats.go.
-const floatsVersion = "1"
-
 // A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
 type Graph struct {
 	Opset           int       // of the default domain
@@ -45,15 +42,16 @@ type Graph struct {
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
 	Floats          bool                // whether it is to be proved in floats
-	Once            bool                // whether each of its nodes is exact, and then rounded once
+	Once            bool                // whether it is in version 2 of that format, which rounds each node once
 	Prepared        bool                // whether it names prepare as its producer
 	Earlier         bool                // whether it is to be read as release 0.2.0 did
 	Columns         map[string][]string // for some inputs, a name for each of their values
 	// Watched maps some values to the integers at which they mark a result. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
 
-	around        *pb.ModelProto       // the exact form of which the graph is the source, or nil
-	sourceOutputs []*pb.ValueInfoProto // the graph's Outputs as the source declares them, if there is an exact form
+	functions     map[string]*pb.FunctionProto // that a file in version 2 of floats may call
+	around        *pb.ModelProto               // the exact form of which the graph is the source, or nil
+	sourceOutputs []*pb.ValueInfoProto         // the graph's Outputs as the source declares them, if there is an exact form
 }
 
 // A Value is a name with a type and a shape.
@@ -83,6 +81,7 @@ type Node struct {
 	// signature. Read doesn't fail on it, so that a refusal can name every such node at once.
 	Err error
 
+	calls     string // the local function that stands for the operator, if any
 	signature *signature
 	read      map[string]bool
 }

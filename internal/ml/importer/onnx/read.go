@@ -9,7 +9,7 @@ package onnx
 //     an operator's name.
 //   - In a live constant: data in two fields or in one that isn't its type's, a value outside its type, complex numbers, or
 //     floats of under 16 bits.
-//   - In a live node: a call of a local function; an operator that ONNX Runtime doesn't have in that domain and opset; inputs,
+//   - In a live node: a call of a local function, but for those of calls.go; an operator that ONNX Runtime doesn't have in that domain and opset; inputs,
 //     outputs or types that don't fit it; an attribute that is unknown, repeated, mistyped or unused; or a flag that is neither 0
 //     nor 1.
 //   - A node for which ONNX infers another shape than ONNX Runtime computes, such as Unsqueeze with a negative axis before opset
@@ -40,7 +40,7 @@ func Read(file []byte) (*Graph, error) {
 		return nil, err
 	}
 	r := &reader{opsets: opsets{}, functions: map[operator]bool{}, sources: map[string]*source{}}
-	for _, step := range []func(*pb.ModelProto) error{r.readHeader, r.defineNames, r.readPorts, r.visitOutputs} {
+	for _, step := range []func(*pb.ModelProto) error{r.readHeader, r.defineNames, r.readFunctions, r.readPorts, r.visitOutputs} {
 		err = step(m)
 		if err != nil {
 			return nil, err
@@ -106,10 +106,14 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 				return invalid("its %s is given twice, is over %d bytes, or doesn't map inputs to lists of names", ColumnsKey, maxColumnsText)
 			}
 		case FloatsKey:
-			if r.graph.Once = entry.GetValue() == "2"; !r.graph.Once && entry.GetValue() != floatsVersion {
-				return fmt.Errorf("the file is in version %.20q of the format for floats, and this release reads version %s: upgrade sliceproof", entry.GetValue(), floatsVersion)
+			version := entry.GetValue()
+			if version != "1" && version != "2" {
+				return fmt.Errorf("the file is in version %.20q of the format for floats, and this release reads versions 1 and 2: upgrade sliceproof", version)
 			}
-			r.graph.Floats = true
+			if r.graph.Floats && r.graph.Once != (version == "2") {
+				return invalid("its %s gives two versions", FloatsKey)
+			}
+			r.graph.Floats, r.graph.Once = true, version == "2"
 		case WatchKey:
 			if r.graph.Watched != nil || json.Unmarshal([]byte(entry.GetValue()), &r.graph.Watched) != nil || r.graph.Watched == nil {
 				return invalid("its %s is given twice, or doesn't map names to lists of integers", WatchKey)
@@ -276,6 +280,7 @@ func (r *reader) visit(name string) error {
 
 func (r *reader) addNode(p *pb.NodeProto) error {
 	n := &Node{Name: p.GetName(), Op: p.GetOpType(), Domain: domainOf(p.GetDomain()), In: p.Input, Out: p.Output}
+	r.uncall(n)
 	if r.functions[operator{n.Domain, n.Op}] {
 		n.Err = errors.New("it calls a local function: inline those with onnx.inliner.inline_local_functions")
 	} else {

@@ -112,6 +112,7 @@ var (
 		for i := range binades {
 			binades[i].offset = 1
 		}
+		binades[2*each-1] = binade{offset: 0.75, scale: -0.25} // It is read only at x = 1/2, and must keep away from 0.
 		return newCurve("log", formula.Log, append(binades, binade{scale: 1, isFixed: true}), func(sign, e int) (int, int) {
 			if e >= 127 {
 				return 2 * each, 0
@@ -128,9 +129,6 @@ func (c *curve) sample(b binade, m []float64) []float64 {
 	y := make([]float64, len(m))
 	for i := range m {
 		y[i] = b.offset + float64(b.scale*m[i])
-		if b.offset != 0 {
-			y[i] = max(y[i], 0.49) // The last binade of x − 1 is read only at −1/2.
-		}
 	}
 	c.formula.Apply(y)
 	for i := range y {

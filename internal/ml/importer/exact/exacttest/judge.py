@@ -80,7 +80,7 @@ def fault(case: Case) -> str:
                 got = rows_of(graph, v, y, want.shape[1])
                 for row, column in np.argwhere(differ(got, want[batch])):
                     request = batch[row]
-                    return f"{setting}, {v.name}[{column}] of {[x[request] for x in inputs]} is {got[row, column]!r}, not {want[request, column]!r}"
+                    return f"{setting}, {v.name}[{column}] is {got[row, column]!r}, not {want[request, column]!r}, for {[x[request] for x in inputs]}"
     return ""
 
 
