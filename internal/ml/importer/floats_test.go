@@ -188,8 +188,8 @@ func TestWhatAFileInFloatsMeans(t *testing.T) {
 func TestOnlyAFileThatSaysSoIsProvedInFloats(t *testing.T) {
 	var g testGraph
 	y := g.node("Neg", g.proved(onnx.Float, 1))
-	later := strings.Replace(string(g.file(y)), onnx.FloatsKey+"\x12\x011", onnx.FloatsKey+"\x12\x012", 1)
-	if _, err := Import([]byte(later)); err == nil || !strings.Contains(err.Error(), `version "2" of the format`) {
+	later := strings.Replace(string(g.file(y)), onnx.FloatsKey+"\x12\x011", onnx.FloatsKey+"\x12\x013", 1)
+	if _, err := Import([]byte(later)); err == nil || !strings.Contains(err.Error(), `version "3" of the format`) {
 		t.Error(err)
 	}
 	g.Floats = false

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +45,52 @@ func TestHostileFilesInFloatsMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 				t.Fatalf("only %d files were taken, which tests too little", len(trials))
 			}
 			judgeFloats(t, trials, first >= usualFiles/5)
+		})
+	}
+}
+
+// In version 2 nothing may differ, whatever follows a sum or a function.
+func TestHostileFilesInVersion2OfFloatsHaveOneAnswer(t *testing.T) {
+	needPython(t)
+	const group = 200
+	for first := 0; first < *hostileFiles/10; first += group {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			python(t, nil, "testdata/floats.py", dir, fmt.Sprint(first), fmt.Sprint(group), "2")
+			var trials []trial
+			for seed := first; seed < first+group; seed++ {
+				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
+				file, err := importer.Exact(read(t, path))
+				if err != nil {
+					continue
+				}
+				m, err := importer.Import(file)
+				if errors.Is(err, importer.ErrUnfit) {
+					continue
+				} else if err = errors.Join(err, os.WriteFile(path, file, 0o600)); err != nil {
+					t.Fatalf("%d: %v", seed, err)
+				}
+				importer.CheckPromises(t, m)
+				for _, all := range newTrial(t, path, m) {
+					if ours := unmarked(t, m, all); len(ours.outputs) > 0 {
+						trials = append(trials, ours)
+					}
+				}
+			}
+			compared := 0
+			for i, theirs := range askOracle(t, trials...) {
+				if theirs.Error != "" {
+					t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", trials[i].Path, theirs.Error)
+					continue
+				}
+				if compared++; !reflect.DeepEqual(theirs.Outputs, trials[i].outputs) {
+					t.Errorf("%s has two meanings", trials[i].Path)
+				}
+			}
+			if compared < group/3 || compared < len(trials)*9/10 {
+				t.Errorf("only %d of %d files were compared, which tests too little", compared, len(trials))
+			}
 		})
 	}
 }

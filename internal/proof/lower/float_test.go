@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/model"
@@ -37,7 +38,11 @@ func onFloats(t *testing.T, f func(b *float.Builder, x, y float.Float) float.Flo
 	y := f(b, operands[0], operands[1])
 	ops.Name = ""
 	codes, _ := b.Write(y)
-	m, err := ops.Finish(inputs, []model.TensorID{codes})
+	outputs := []model.TensorID{codes}
+	if flag, ok := ops.Flag(); ok && b.Once { // so that the ops of each mark are forged too
+		outputs = append(outputs, flag)
+	}
+	m, err := ops.Finish(inputs, outputs)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +58,11 @@ func TestNoLemmaOfFloatsAdmitsASecondResult(t *testing.T) {
 			list = append(list, uint32(receipt.OrderKey(v, 4)))
 		}
 		return append(list, 0x7fffffff, 0xffffffff) // −0, and a NaN
+	}
+	finite := func(values ...float64) []uint32 { return keys(values...)[:len(values)] }
+	type operation = func(b *float.Builder, x, y float.Float) float.Float
+	once := func(f operation) operation {
+		return func(b *float.Builder, x, y float.Float) float.Float { b.Once = true; return f(b, x, y) }
 	}
 	const most, least = 0x1.fffffep0, 0x1p-149
 	for name, c := range map[string]struct {
@@ -72,11 +82,24 @@ func TestNoLemmaOfFloatsAdmitsASecondResult(t *testing.T) {
 		"7 leading digits": {func(b *float.Builder, x, _ float.Float) float.Float {
 			return b.MatMul(x, b.NewWeights([]float32{most, 1, most, -1, 0, least, 1, 0, 0, 0}, 5), nil)
 		}, keys(most, most, least), keys(0, 0, 0)},
+
+		// In version 2 the sums lie on a tie, just above one, or among their dropped bits. The first argument of Exp has a nudge.
+		"8 a tie": {once(func(b *float.Builder, x, _ float.Float) float.Float { return b.ReduceSum(x) }), finite(1, 0x1p-24, 0, 0, 0), keys(0, 0, 0)},
+		"8 a last bit": {once(func(b *float.Builder, x, _ float.Float) float.Float {
+			return b.Affine(x, b.NewLayer([]float32{1, 1, most, -1, 3}, []float32{0x1p-24, 0x1p-50}, 5))
+		}), finite(1, 0, 0, 0, 0), keys(0, 0, 0)},
+		"8 dropped bits": {once(func(b *float.Builder, x, _ float.Float) float.Float {
+			return b.Affine(x, b.NewLayer([]float32{most, 1, most, -1, 1, least, 1, 0, 0, 0}, []float32{0, 1}, 5))
+		}), finite(most*0x1p127, -most*0x1p127, 0x1p-90, 0, 0), keys(0, 0, 0)},
+		"8 diagonals":  {once((*float.Builder).Product), keys(most, 0x1.008008p-1, least), keys(most, 0x1.008008p-1, 1)},
+		"8 polynomial": {once(func(b *float.Builder, x, _ float.Float) float.Float { return b.Exp(x) }), keys(0x1.fffffep-25, 88.7, -103.9), keys(0, 0, 0)},
+		"8 logarithm":  {once(func(b *float.Builder, x, _ float.Float) float.Float { return b.Log(x) }), keys(0x1.fffffcp-1, least, 0.5), keys(0, 0, 0)},
+		"8 power":      {once((*float.Builder).Pow), keys(257, least, -most), keys(3, -0x1p35, 127)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			shapes := [2]tensor.Shape{{1, 5}, {1, 5}}
-			if name == "6 diagonals" {
+			if strings.HasSuffix(name, "diagonals") {
 				shapes = [2]tensor.Shape{{1, 1, 5}, {1, 5, 1}}
 			}
 			m, request := onFloats(t, c.f, [2][]uint32{c.x, c.y}, shapes)

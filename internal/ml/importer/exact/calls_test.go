@@ -135,6 +135,41 @@ func (g *floatGraph) special(name string) string {
 	return g.do("Div", g.do("Mul", g.do("Identity", name), zeroAt(0, 1)), zeroAt(1, 2))
 }
 
+// hardCases are arguments whose results are so near a midpoint that the proof needs a nudge for them (package float).
+var hardCases = map[string][]float64{
+	"Erf": {
+		0x1.546418p-28, 0x1.546418p-27, 0x1.546418p-26, 0x1.546418p-25, 0x1.a5f5b8p-20, 0x1.800afap-12,
+	},
+	"Exp": {
+		0x1.efffe2p-20, 0x1.f7ffc2p-19, 0x1.cd3982p-14, 0x1.8d7cb6p-12, 0x1.344e9cp-05, 0x1.b78498p-01, 0x1.cce332p+00, 0x1.036492p+01,
+		0x1.97f0f6p+04, 0x1.eef802p+04, -0x1.93813ep-16, -0x1.548c34p-07, -0x1.7acc62p+03, -0x1.b3f43cp+03, -0x1.d2259ap+03,
+		-0x1.5ce26ap+06, -0x1.65cf3p+06,
+	},
+	"Gelu": {
+		0x1.7b2176p-22, 0x1.cd90f2p-19, 0x1.6148dep-16, 0x1.051d12p-15, 0x1.9437c4p-14, 0x1.a0e308p-10, 0x1.e1659cp-07, 0x1.a579bp-06,
+		0x1.c16d0ep-03, -0x1.7b2176p-22, -0x1.cd90f2p-19, -0x1.051d12p-15, -0x1.9437c4p-14, -0x1.a0e308p-10, -0x1.e1659cp-07,
+		-0x1.a579bp-06, -0x1.3e8638p-02, -0x1.aed30ap+02, -0x1.79da74p+03,
+	},
+	"Gelu by tanh": {
+		0x1.7b2176p-22, 0x1.cd90f2p-19, 0x1.6148dep-16, 0x1.051d12p-15, 0x1.9437c4p-14, 0x1.26ef52p-08, 0x1.2e6674p-08, 0x1.fefc24p-08,
+		0x1.56d068p-02, 0x1.fa751ap-02, 0x1.0f167p+02, -0x1.7b2176p-22, -0x1.cd90f2p-19, -0x1.051d12p-15, -0x1.9437c4p-14,
+		-0x1.26ef52p-08, -0x1.2e6674p-08, -0x1.aa4716p+02,
+	},
+	"Log": {
+		0x1.a6c9aep+00, 0x1.5190cp+78, 0x1.b121a6p+76, 0x1.bacb4ap+25, 0x1.d1309cp+62,
+	},
+	"Sqrt": {
+		0x1.fffffep+01,
+	},
+	"Sigmoid": {
+		0x1p-23, 0x1.8p-22, 0x1.4p-21, 0x1.cp-21, -0x1.8p-23, -0x1.4p-22, -0x1.cp-22, -0x1.2p-21, -0x1.aep-17, -0x1.f6p-17, -0x1.fep-17,
+		-0x1.03p-16, -0x1.07p-16, -0x1.250c02p-10, -0x1.acf776p-05, -0x1.2082ep-03, -0x1.5ce26ap+06, -0x1.65cf3p+06,
+	},
+	"Tanh": {
+		0x1.2d5c5cp-06,
+	},
+}
+
 func TestRuntimesAgreeOnEachOperatorOfFloats(t *testing.T) {
 	const width = 16 * 17
 	j := exacttest.New(t)
@@ -167,7 +202,13 @@ func TestRuntimesAgreeOnEachOperatorOfFloats(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g := newFloatGraph(onnx.Float, width)
-			judge(t, j, g, g.show(f(g, g.special("x"), g.special("y")), width), awkwardFloat, 100, 1)
+			values := func(r *rand.Rand) float64 {
+				if hard := hardCases[name]; hard != nil && r.IntN(10) == 0 {
+					return hard[r.IntN(len(hard))]
+				}
+				return awkwardFloat(r)
+			}
+			judge(t, j, g, g.show(f(g, g.special("x"), g.special("y")), width), values, 100, 1)
 		})
 	}
 }
@@ -231,8 +272,8 @@ func TestRuntimesAgreeOnLongSums(t *testing.T) {
 		"uneven":         {spread(40, 0.3), spread(12, 0), 0.9},
 		"very uneven":    {spread(100, 0.6), spread(60, 0.5), 0.05},
 		"awkward":        {awkwardFloat, awkwardFloat, 0.05},
-		"subnormal":      {func(r *rand.Rand) float64 { return float64(float32(spread(9, 0.2)(r) * 0x1p-140)) }, spread(2, 0), 1},
-		"missing values": {func(r *rand.Rand) float64 { return []float64{r.NormFloat64(), math.NaN()}[r.IntN(40)/39] }, spread(0, 0), 1},
+		"subnormal":      {func(r *rand.Rand) float64 { return float64(float32(spread(9, 0.2)(r) * 0x1p-140)) }, func(r *rand.Rand) float64 { return r.NormFloat64() }, 1},
+		"missing values": {func(r *rand.Rand) float64 { return []float64{r.NormFloat64(), math.NaN()}[r.IntN(40)/39] }, spread(0, 0), 0},
 	} {
 		for kind, sum := range sums {
 			for _, n := range []int{2, 14, 1200} {

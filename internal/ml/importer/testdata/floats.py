@@ -1,6 +1,6 @@
-"""Usage: floats.py DIR FIRST COUNT
+"""Usage: floats.py DIR FIRST COUNT [VERSION]
 
-Writes COUNT files in floats named SEED.onnx, from the seed FIRST on. Each is a small random graph with odd attributes and
+Writes COUNT files in floats named SEED.onnx, from the seed FIRST on. Those of version 2 have no calls yet. Each is a small random graph with odd attributes and
 constants, and half are then mutated. Many are invalid: the test is of those that the importer takes."""
 
 import contextlib
@@ -19,7 +19,8 @@ Value = tuple[str, tuple[int, ...]]  # a name, and the shape of one request
 class Graph:
     """Each step_ method takes a proved float value, and returns another."""
 
-    def __init__(self, r: random.Random) -> None:
+    def __init__(self, r: random.Random, version: str) -> None:
+        self.version = version
         self.r, self.random = r, np.random.default_rng(r.getrandbits(32))
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[onnx.TensorProto] = []
@@ -61,11 +62,12 @@ class Graph:
         return self.r.randrange(-len(shape), len(shape))
 
     def step_unary(self, x: str, shape: tuple[int, ...]) -> Value:
-        op = self.r.choice(["Neg", "Abs", "Round", "Floor", "Exp", "Log", "Sqrt", "Tanh", "Erf"])
+        op = self.r.choice(["Neg", "Abs", "Round", "Floor", "Exp", "Log", "Sqrt", "Tanh", "Erf"] + ["Sigmoid"] * (self.version == "2"))
         return self(op, self("Add", self("Abs", x), np.float32(0.1)) if op in ("Log", "Sqrt") else x), shape
 
     def step_binary(self, x: str, shape: tuple[int, ...]) -> Value:
-        return self(self.r.choice(["Add", "Sub", "Mul", "Mul", "Div", "Max", "Min"]), *self.r.sample([x, self.operand(shape)], 2)), shape
+        op = self.r.choice(["Add", "Sub", "Mul", "Mul", "Div", "Max", "Min"] + ["Pow"] * (self.version == "2"))
+        return self(op, *self.r.sample([x, self.operand(shape)], 2)), shape
 
     def step_where(self, x: str, shape: tuple[int, ...]) -> Value:
         condition = self(self.r.choice(["Less", "Less", "Equal"]), x, self.operand(shape))
@@ -130,7 +132,7 @@ class Graph:
         nodes = [node for node in self.nodes if node.output[0] in live]
         graph = helper.make_graph(nodes, "floats", self.inputs, [helper.make_tensor_value_info(y, TensorProto.FLOAT, None)], self.constants)
         model = helper.make_model(graph, opset_imports=[helper.make_opsetid("", 21)], ir_version=10)
-        helper.set_model_props(model, {"sliceproof.floats": "1"})
+        helper.set_model_props(model, {"sliceproof.floats": self.version})
         return model
 
 
@@ -138,7 +140,7 @@ if __name__ == "__main__":
     folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     for seed in range(first, first + count):
         r = random.Random(seed)
-        model = Graph(r).build()
+        model = Graph(r, (sys.argv[4:] or ["1"])[0]).build()
         for _ in range(r.choice([0, 0, 1, 2])):
             with contextlib.suppress(Exception):  # it doesn't apply to this model, which stays as far as it got
                 r.choice(MUTATIONS)(r, model)

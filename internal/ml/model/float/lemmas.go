@@ -1,7 +1,7 @@
 package float
 
 // This file has every range that interval arithmetic can't show. Each function is one lemma, and computes all that its
-// lemma speaks of, so that no caller can break a premise.
+// lemma speaks of, so that no caller can break a premise. Lemma 8, in once.go, adds no range: it shows that a sum is rounded once.
 //
 // Each op's statements determine its result, provided that its inputs lie in their tensors' ranges (protocol.md, section 8.6). So
 // a file in floats is sound if every range holds for any input bytes and any constants. No lemma assumes that a value means
@@ -107,7 +107,8 @@ func reciprocalOf(top int) int { return 1 << 27 / (top + 1) }
 // more cut the halves of the digits into pieces, which are added place by place. Below the place that has bit 12 + s, the high
 // half's pieces are 0, and above it the low half's. The others are within ±B/2. If that bit is the j-th of its place, the low
 // half's piece there is from 0 to 2^j, and the high half's from −B/2 to B/2 − 2^j. A limb is a sum of pieces times different
-// signs, so it is 0, or plus or minus one piece.
+// signs, so it is 0, or plus or minus one piece. Version 2's pieces have the same ranges, since each is the nearest integer to
+// a rest from −B/2 to below B/2, and the high half's at the shared place is a multiple of 2^j.
 func (b *Builder) limbs(x Float, below integer, width, count int, depths ...int) (l limbs, near []integer) {
 	// The digits are shifted by under one limb, and cut into n pieces. A column of signs says which limb the lowest piece is.
 	n, half, rank := piecesOf(width), int64(1)<<(width-1), len(x.Shape)

@@ -208,6 +208,11 @@ func TestLemma4HoldsForEveryRestAndDivisor(t *testing.T) {
 
 // A piece is the sum of one from each half, so the least and greatest of each stand for all floats. This is Lemma 6's premise too.
 func TestLemma5HoldsForEveryPiece(t *testing.T) {
+	checkPieces(t, lowPieces, highPieces)
+	checkPieces(t, nearestLowPieces, nearestHighPieces)
+}
+
+func checkPieces(t *testing.T, lowPieces, highPieces func(half, shift, width int) []int) {
 	for width := narrowest; width <= widest; width++ {
 		half := int64(1) << (width - 1)
 		for shift := range width {

@@ -26,6 +26,12 @@ const (
 type Window struct{ Width, Count int }
 
 // totalOnce is the float nearest to Σ sums[i] / B^i · 2^(exponent − 126), where B = 2^width, with ties to even (Lemma 8).
+//
+// Carries write the sum as a first number and digits from 0 to B − 1. Digits are shifted into that number, by pairs (Lemma 7) and
+// then by bits, for as long as it stays from −2^26 to below 2^26. Call the result y, so that the sum is y + f for an f from 0 to
+// below 1. No digit is negative, so f is 0 only if every bit that was left behind is. If any is left, y could not be doubled, and
+// |y + f| > 2^25. Floats of that size and their midpoints are integers. So y + f and y + 1/2 lie between the same two of them,
+// and z = 2y + [f > 0] rounds as the sum does. Every range is that of Lemma 1 or Lemma 7.
 func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, exponent integer) Float {
 	const top = 26
 	var digits []integer

@@ -166,7 +166,7 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 	values = append(slices.Clip(values), biases...)
 	rows := len(values) / w.k
 	if !isFinite(values) {
-		b.ops.Refuse("a weight or a bias is infinite or NaN: check the model's training")
+		b.ops.Refuse("a weight is infinite or NaN: check the model's training")
 		return nil
 	}
 	s, window, checked := newScaling(values, rows, w.k)
