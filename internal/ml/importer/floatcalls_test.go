@@ -138,3 +138,32 @@ func TestAFileInFloatsCannotSayTwoThings(t *testing.T) {
 		}
 	}
 }
+
+// Whatever a node is, a call in its place with another body is refused. A call of a Constant was once taken as that constant.
+func TestNoNodeCanBeAHostileCall(t *testing.T) {
+	file, err := called(func(g *testGraph) string {
+		x := g.border(g.node("Log", g.input(onnx.Float, 1, 2)))
+		h := g.node("Mul", x, g.with("Constant", map[string]any{"value_floats": []float32{2, 3}}))
+		h = g.node("Reshape", g.node("MatMul", h, g.floats([]int{2, 2}, 1, 2, 3)), g.node("Shape", x))
+		return g.node("Where", g.node("Less", h, x), g.node("Gather", g.floats([]int{3}, 1, 2), g.cast(h, onnx.Int64)), x)
+	})
+	m := new(pb.ModelProto)
+	if err = errors.Join(err, proto.Unmarshal(file, m)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Import(file); err != nil {
+		t.Fatal(err)
+	}
+	for i, n := range m.Graph.Node {
+		for _, suffix := range []string{"", "_x"} {
+			changed, f := proto.CloneOf(m), proto.CloneOf(m.Functions[0])
+			f.Name, f.Node = new(n.GetOpType()+suffix), f.Node[1:]
+			changed.Functions = append(slices.DeleteFunc(changed.Functions, func(other *pb.FunctionProto) bool { return other.GetName() == f.GetName() }), f)
+			changed.Graph.Node[i].Domain, changed.Graph.Node[i].OpType = f.Domain, f.Name
+			hostile, _ := proto.Marshal(changed)
+			if m, _ := Import(hostile); m != nil {
+				t.Errorf("a call of %s with another body is taken", f.GetName())
+			}
+		}
+	}
+}

@@ -56,7 +56,7 @@ func importRead(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 	if err != nil && !errors.Is(err, ErrUnfit) {
 		return nil, err
 	}
-	if err := cmp.Or(describe(m, g), checkExact(m, g, fileBytes)); err != nil {
+	if err := cmp.Or(g.AllCallsChecked(), describe(m, g), checkExact(m, g, fileBytes)); err != nil {
 		return nil, err
 	}
 	return m, cmp.Or(err, checkSecrecy(g, m.Inputs))

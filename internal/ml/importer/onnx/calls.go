@@ -81,6 +81,7 @@ func (r *reader) uncall(n *Node) {
 	if n.Domain == callDomain && r.graph.functions[n.Op] != nil {
 		n.calls, n.Domain = n.Op, ""
 		n.Op, _, _ = strings.Cut(n.calls, "_")
+		r.graph.calls = append(r.graph.calls, n)
 	}
 }
 
@@ -113,6 +114,18 @@ func (g *Graph) CheckCall(n *Node, f *Function) error {
 		return fmt.Errorf("its function %s was changed after it was written: run sliceproof model exact on the file", f.Name)
 	}
 	g.functions[f.Name] = f.encode() // which makes the next comparison quick
+	n.isChecked = true
+	return nil
+}
+
+// AllCallsChecked returns an error unless every call that an output depends on has passed CheckCall. An importer never sees some
+// nodes, such as a Constant, so a call that is named after one would otherwise keep whatever body its author gave it.
+func (g *Graph) AllCallsChecked() error {
+	for _, n := range g.calls {
+		if !n.isChecked {
+			return fmt.Errorf("a node calls %.80q, which is no function of a file in floats: run sliceproof model exact on the file", n.calls)
+		}
+	}
 	return nil
 }
 

@@ -50,6 +50,7 @@ type Graph struct {
 	Watched map[string][]int32
 
 	functions     map[string]*pb.FunctionProto // that a file in version 2 of floats may call
+	calls         []*Node                      // the live nodes that do
 	around        *pb.ModelProto               // the exact form of which the graph is the source, or nil
 	sourceOutputs []*pb.ValueInfoProto         // the graph's Outputs as the source declares them, if there is an exact form
 }
@@ -82,6 +83,7 @@ type Node struct {
 	Err error
 
 	calls     string // the local function that stands for the operator, if any
+	isChecked bool   // whether that function has passed CheckCall
 	signature *signature
 	read      map[string]bool
 }
