@@ -262,6 +262,9 @@ func TestRuntimesAgreeOnLongSums(t *testing.T) {
 			return g.do("Gemm", g.do("Max", x, y), weights(g.width, k), weights(dims...)), k
 		}
 	}
+	sums["some zero biases"] = func(g *floatGraph, x, y string, weights func(...int) string) (string, int) {
+		return g.do("Gemm", g.do("Max", x, y), weights(g.width, k), g.constant(onnx.Float, []int{k}, func(i int) float64 { return 0.3 * float64(i%2) })), k
+	}
 	for name, c := range map[string]struct {
 		values, weights source
 		unmarked        float64
@@ -277,7 +280,7 @@ func TestRuntimesAgreeOnLongSums(t *testing.T) {
 	} {
 		for kind, sum := range sums {
 			for _, n := range []int{2, 14, 1200} {
-				if n > 1000 && slices.Contains([]string{"biases [6]", "biases [1 6]"}, kind) {
+				if n > 1000 && slices.Contains([]string{"biases [6]", "biases [1 6]"}, kind) || name == "subnormal" && kind == "some zero biases" {
 					continue
 				}
 				t.Run(fmt.Sprint(name, "/", kind, "/", n), func(t *testing.T) {

@@ -119,25 +119,29 @@ func (b *Builder) Affine(x Float, w *Weights) Float {
 	top, below := b.window(b.sum(times(1, x.exponent), times(1, w.ofRow)), x.Shape, 1, w.leastTop)
 	terms, mayDrop := make([][]tensor.Term, window.Count), number(0)
 	var some, inside []tensor.Term
-	add := func(x Float, below integer, rows *weightRows) {
+	add := func(x Float, digits int, below integer, rows *weightRows) {
 		p := pairing{shape, rows.n, []int{0, 2}, []int{1, 2}}
-		l, near := b.limbs(x, below, w.width, window.Count, append([]int{window.wholeDepth(window.Count + 1 - rows.reach)}, w.depths...)...)
+		whole := window.wholeDepth(window.Count+1-rows.reach) + 24 - digits
+		l, near := b.limbs(x, below, w.width, window.Count, append([]int{whole}, w.depths...)...)
 		var left []integer
 		for i := range terms {
 			left = append(left, b.limb(l, i))
 			terms[i] = append(terms[i], p.crosswise(left, rows.limbs[:i+1])...)
 		}
 		nonzero := b.expand(b.nonzero(x), x.Shape)
-		isCut := b.sum(times(1, rows.isLive, b.sum(times(1, nonzero), times(-1, near[0]))))
-		mayDrop = b.either(mayDrop, b.anyAlong(isCut, x.Shape, 1))
-		if rows.marks != nil {
+		anyLive := func(bits integer) integer { return b.anyAlong(b.sum(times(1, rows.isLive, bits)), x.Shape, 1) }
+		mayDrop = b.either(mayDrop, anyLive(b.sum(times(1, nonzero), times(-1, near[0]))))
+		switch {
+		case rows.marks != nil:
 			some, inside = append(some, p.crosswise([]integer{nonzero}, rows.marks[:1])...), append(inside, p.crosswise(near[1:], rows.marks[1:])...)
+		case w.depths != nil && rows != w.bias:
+			b.raise(b.sum(times(1, anyLive(nonzero), b.not(anyLive(near[1])))))
 		}
 	}
-	add(x, below, &w.weightRows)
+	add(x, 24, below, &w.weightRows)
 	if w.bias != nil {
 		ones := b.powerOfTwo(tensor.Shape{x.Shape[0], w.bias.n}, number(127))
-		add(ones, b.sum(times(1, top), times(-127), times(-1, w.bias.ofRow)), w.bias)
+		add(ones, 1, b.sum(times(1, top), times(-127), times(-1, w.bias.ofRow)), w.bias)
 	}
 	p, sums := pairing{shape: shape}, make([]integer, window.Count)
 	for i := range sums {

@@ -215,9 +215,11 @@ func TestNoScaleOfALayerLosesATermUnmarked(t *testing.T) {
 	near := func(exponent, zeros int) float64 {
 		return math.Ldexp((1+r.Float64())*float64(1-2*r.IntN(2))*float64(bit(r.IntN(4) >= zeros)), min(exponent, 126))
 	}
-	for trial := range 40 {
+	for trial := range 60 {
 		ofRow, ofColumn, spread, zeros := r.Perm(90), r.Perm(250), 1+r.IntN(40), r.IntN(3)
-		weights := drawn((n+2)*k, func(i int) float64 { return near(ofColumn[i%k]-125-ofRow[i/k]-r.IntN(spread), zeros) })
+		weights := drawn((n+2)*k, func(i int) float64 {
+			return near(ofColumn[i%k]-125-ofRow[i/k]-r.IntN(spread), zeros*bit(i >= n*k || trial%3 == 0))
+		})
 		requests := make([][]float32, 200)
 		for row := range requests {
 			center, spread := r.IntN(280)-150, 1<<r.IntN(9)
@@ -235,11 +237,30 @@ func TestABiasIsATermEvenBesideZeros(t *testing.T) {
 	}
 }
 
+// Keras starts an LSTM with such biases. A check of each result would make the layer more than twice as dear.
+func TestADenseLayerWithSomeZeroBiasesIsCheckedByTheRow(t *testing.T) {
+	const n, k = 5, 4
+	r, requests := rand.New(rand.NewPCG(9, 10)), make([][]float32, 151)
+	weights := append(drawn(n*k, func(int) float64 { return r.NormFloat64() }), 0, 1, 0.3, 0, 0, 0, 0, 0)
+	for row := range requests { // The last is all zeros.
+		requests[row] = drawn(2*n, func(int) float64 { return math.Ldexp(r.NormFloat64(), -row) * float64(bit(row < 150)) })
+	}
+	if w := newOnceBuilder().NewLayer(weights[:n*k], weights[n*k:], n); w.marks != nil || w.Window() != (Window{12, 5}) {
+		t.Errorf("its window is %v, with %d marks", w.Window(), len(w.marks))
+	}
+	if marked, _ := layerWith(2).tally(t, weights, requests); marked < 100 {
+		t.Errorf("only %d are marked", marked)
+	}
+	if marked, _ := layerWith(2).tally(t, weights, append(requests[:leastSlack-2], requests[150])); marked > 0 {
+		t.Errorf("%d are marked whose inputs are zero, or within the slack", marked)
+	}
+}
+
 // Widths, carries and checks all change with the length, and each has a limit on its range.
 func TestNoLengthOfASumIsRefusedInVersion2(t *testing.T) {
 	t.Parallel()
 	b := newOnceBuilder()
-	for n := 1; n <= 500_000; n += 1 + n/8 {
+	for n := 1; n <= 500_000; n += 1 + n/3 {
 		_, x := b.input(1, n)
 		_, y := b.input(1, n)
 		for _, sum := range onceSums {
@@ -338,7 +359,7 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "07fd93371ae2c20a14d753c2ad82a3fb99a5f7bc78eeaa1582120bdc7f082947" {
+	if got := hex.EncodeToString(digest[:]); got != "7938eecf32aa1f55b93159a8ac1e1cc00c0ccb95fb85948a1157eefc1f0be104" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -23,7 +23,7 @@ type Weights struct {
 	ofColumn        integer
 	columns         []int32 // ofColumn's values
 	width, leastTop int
-	depths          []int // at which to mark the inputs
+	depths          []int // at which to mark the inputs. With no marks there may be one: the slack of a row's greatest input
 }
 
 // weightRows are the weights of n inputs.
@@ -41,6 +41,9 @@ func (w *Weights) Window() Window { return Window{w.width, len(w.limbs)} }
 
 const (
 	deepestUnchecked, checkedWindow = 34, 72
+	// A column whose bias is zero has only its inputs' terms, and the other biases could push those out of the window. So a dense
+	// layer with such a column marks a row whose inputs are all too far below its biases. They may be leastSlack bits below.
+	leastSlack = 24
 	// fewWeights take so little memory that their checked window is a deep one.
 	fewWeights = 1 << 12
 
@@ -170,6 +173,13 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 		return nil
 	}
 	s, window, checked := newScaling(values, rows, w.k)
+	deepest, isDense := 0, false
+	if checked && rows > n {
+		deepest, isDense = s.denseButForBiases(n)
+	}
+	if isDense {
+		window, checked = 26+deepest+leastSlack, false
+	}
 	window = max(window, onceWindow*bit(b.Once))
 	var limbs [][]int16
 	for bound := int64(math.MaxInt64); bound > maxSum; {
@@ -186,6 +196,9 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 			return nil
 		}
 		limbs, bound = s.cut(w.width, count)
+	}
+	if isDense {
+		w.depths = []int{len(limbs)*w.width - 26 - deepest}
 	}
 	var marks [][]int16
 	if checked {
@@ -204,6 +217,25 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 		w.bias, w.leastTop = new(b.rowsOf(s, w.width, limbs, marks, n, rows)), max(w.leastTop, 127+int(slices.Max(s.ofRow[n:])))
 	}
 	return w
+}
+
+// denseButForBiases reports whether the first n rows would need no check by themselves, and the biases after them need one only
+// because some are zero. It also returns the depth of the deepest weight.
+func (s *scaling) denseButForBiases(n int) (deepest int, ok bool) {
+	topBias := slices.Max(s.ofRow[n:])
+	for j := range s.ofColumn {
+		for i, v := range s.column(j) {
+			switch {
+			case v == 0 && i < n && s.ofRow[i] != DeadRow:
+				return 0, false
+			case v != 0 && i < n:
+				deepest = max(deepest, s.depth(i, j, v))
+			case v != 0 && s.depth(i, j, v)+int(topBias-s.ofRow[i]) > deepestUnchecked:
+				return 0, false
+			}
+		}
+	}
+	return deepest, deepest <= deepestUnchecked
 }
 
 // marks says of each weight whether it is not zero, and then whether it is within each of some depths.
