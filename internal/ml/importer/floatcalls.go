@@ -27,6 +27,12 @@ func (im *importer) checkCall(n *onnx.Node, in []value) error {
 	if err != nil {
 		return err
 	}
+	for _, name := range n.Out {
+		// Such an output would be made of tables, as a quantized file's is, and no function spells those.
+		if y, ok := im.values[name].(*activation); ok && im.isOutput(name) && !im.floats.proved[name] && !y.has(ending) {
+			return errors.New("it gives an output that has not been through the proof: put an Identity node after each input")
+		}
+	}
 	var f *onnx.Function
 	if call.Name != "" {
 		if im.floats.functions[call] == nil {
@@ -42,6 +48,10 @@ func (im *importer) checkCall(n *onnx.Node, in []value) error {
 		return nil
 	}
 	return im.graph.CheckCall(n, f)
+}
+
+func (im *importer) isOutput(name string) bool {
+	return slices.ContainsFunc(im.graph.Outputs, func(v onnx.Value) bool { return v.Name == name })
 }
 
 // oneAnswer lists the operators, besides movesOnly, on which all runtimes agree with the proof and with the card.
@@ -68,7 +78,7 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 		return im.callForLong(n, in)
 	}
 	call := exact.Call{Name: n.Op, Double: typeOf(y) == onnx.Double}
-	isOutput := slices.ContainsFunc(im.graph.Outputs, func(v onnx.Value) bool { return v.Name == n.Out[0] })
+	isOutput := im.isOutput(n.Out[0])
 	switch n.Op {
 	case "Add", "Sub":
 		if isAbout(in[0], 0) || isAbout(in[1], 0) {

@@ -54,6 +54,10 @@ func TestWhatAFileInVersion2OfFloatsMeans(t *testing.T) {
 		"a function of a joined constant": {func(g *testGraph) string {
 			return g.border(g.node("Exp", g.with("Concat", map[string]any{"axis": 1}, g.input(onnx.Float, 1, 1), g.floats([]int{1, 1}, 1))))
 		}, nil, "a constant that was joined"},
+		"a table of bytes": {func(g *testGraph) string {
+			g.Floats = true
+			return g.node("Exp", g.cast(g.input(onnx.Uint8, 1, 1), onnx.Float))
+		}, nil, "has not been through the proof"},
 		"a softmax after the proof": {func(g *testGraph) string { return g.node("Softmax", g.border(g.proved(onnx.Float, 2))) }, nil, "runtimes differ on its result"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,6 +116,7 @@ func TestAFileInFloatsCannotSayTwoThings(t *testing.T) {
 		"a second body":                {func(m *pb.ModelProto) { copied(m, "Gelu") }, "defined twice"},
 		"an overload":                  {func(m *pb.ModelProto) { node(m, "Exp").Overload = new("other") }, "an overload"},
 		"a function in another domain": {func(m *pb.ModelProto) { copied(m, "Other").Domain = nil }, "not in the domain"},
+		"an unused function":           {func(m *pb.ModelProto) { copied(m, "Other") }, "no output needs"},
 		"a missing body":               {func(m *pb.ModelProto) { function(m, "Exp").Name = new("Unused") }, "no such operator"},
 		"another window": {func(m *pb.ModelProto) {
 			name := "Gemm_4_limbs_of_12_bits"

@@ -121,10 +121,15 @@ func (g *Graph) CheckCall(n *Node, f *Function) error {
 // AllCallsChecked returns an error unless every call that an output depends on has passed CheckCall. An importer never sees some
 // nodes, such as a Constant, so a call that is named after one would otherwise keep whatever body its author gave it.
 func (g *Graph) AllCallsChecked() error {
+	unused := maps.Clone(g.functions)
 	for _, n := range g.calls {
 		if !n.isChecked {
 			return fmt.Errorf("a node calls %.80q, which is no function of a file in floats: run sliceproof model exact on the file", n.calls)
 		}
+		delete(unused, n.calls)
+	}
+	if len(unused) > 0 { // A runtime would still expand a call that no output reads, and nothing has checked its body.
+		return fmt.Errorf("no output needs its function %.80q: run sliceproof model exact on the file", slices.Min(slices.Collect(maps.Keys(unused))))
 	}
 	return nil
 }
