@@ -36,6 +36,7 @@ type curve struct {
 type binade struct {
 	offset, scale float64
 	isFixed       bool // whether its results are below 1, and are wanted in fixed point
+	doublings     int  // of its segments, at the least
 }
 
 // segments are a curve's polynomials, binade by binade.
@@ -60,6 +61,15 @@ func binadesOf(least, most int, signs ...float64) (list []binade) {
 	return list
 }
 
+// flattened gives four times the segments to the binades near 1. If a curve bends nowhere else and is never steep, five limbs of
+// its coefficients are then always zero, and no request pays for their products.
+func flattened(binades []binade) []binade {
+	for i, b := range binades {
+		binades[i].doublings = 2 * bit(0x1p-4 <= b.scale && b.scale <= 8)
+	}
+	return binades
+}
+
 // levelled is a curve whose results are all alike below ±2^(least + 1), and all alike from ±2^most on.
 func levelled(name string, f formula.Formula, least, most int) *curve {
 	return newCurve(name, f, binadesOf(least, most, 1, -1), func(sign, e int) (int, int) {
@@ -72,7 +82,7 @@ const tiny = -28
 
 // oddCurve is linear below formula.Tiny, and 1 from 2^most on.
 func oddCurve(name string, f formula.Formula, most int) *curve {
-	return newCurve(name, f, binadesOf(tiny, most, 1), func(_, e int) (int, int) {
+	return newCurve(name, f, flattened(binadesOf(tiny, most, 1)), func(_, e int) (int, int) {
 		return max(tiny, min(e-127, most)) - tiny, min(e-127-tiny, 0) + nan*bit(e == nan)
 	})
 }
@@ -95,7 +105,7 @@ var (
 	tanhCurve, erfCurve      = oddCurve("tanh", formula.Tanh, 4), oddCurve("erf", formula.Erf, 2)
 	geluCurve, geluTanhCurve = gatedCurve("gelu", formula.Gelu), gatedCurve("gelu by tanh", formula.GeluTanh)
 
-	rootCurve = newCurve("root", formula.Root, binadesOf(0, 1, 1), func(sign, e int) (int, int) {
+	rootCurve = newCurve("root", formula.Root, flattened(binadesOf(0, 1, 1)), func(sign, e int) (int, int) {
 		switch {
 		case e == zero || e == infinity && sign == 0:
 			return 0, e
@@ -113,7 +123,8 @@ var (
 			binades[i].offset = 1
 		}
 		binades[2*each-1] = binade{offset: 0.75, scale: -0.25} // It is read only at x = 1/2, and must keep away from 0.
-		return newCurve("log", formula.Log, append(binades, binade{scale: 1, isFixed: true}), func(sign, e int) (int, int) {
+		far := binade{scale: 1, isFixed: true, doublings: 3}   // A segment's one nudge must suit every exponent, so it is short.
+		return newCurve("log", formula.Log, append(binades, far), func(sign, e int) (int, int) {
 			if e >= 127 {
 				return 2 * each, 0
 			}
@@ -144,8 +155,8 @@ func isBeyond(from, to float64) bool { return max(from, to) < 0x1p-151 || min(fr
 
 // doublings says how often a binade's segments must be halved, for no result to grow or shrink by over 1/64 within one.
 func (c *curve) doublings(b binade) (n int) {
-	if b.isFixed { // Each segment serves every exponent, and so has many results that its one nudge must suit.
-		return 3
+	if b.isFixed {
+		return b.doublings
 	}
 	ends := make([]float64, leastSegments+1)
 	for i := range ends {
@@ -160,7 +171,7 @@ func (c *curve) doublings(b binade) (n int) {
 	for ; growth > 1+0x1.04p-6 && n < mostDoublings; n++ {
 		growth = math.Sqrt(growth)
 	}
-	return n
+	return max(n, b.doublings)
 }
 
 // nodes are where a polynomial meets its curve, in a segment that goes from −1 to 1. They are near Chebyshev's.
@@ -262,7 +273,10 @@ func (b *Builder) polynomial(c *curve, x Float) (sums []integer, exponent intege
 	})
 	segment, place := b.split(b.sum(times(1, found[1], b.sum(times(1, b.digits(x)), times(-one)))), placeBits)
 	row := b.columns(c.name+"'s segment", b.sum(times(1, found[0]), times(1, segment)), func(i int) []int { return s.rows[min(i, len(s.rows)-1)] })
-	limbs := append([]integer{b.sum(times(1, place), times(-1<<(placeBits-1)))}, b.columns("basis", place, basisRow)...)
+	limbs := []integer{b.sum(times(1, place), times(-1<<(placeBits-1)))}
+	for _, limb := range b.columns("basis", place, basisRow) {
+		limbs = append(limbs, b.expand(limb, limb.shape)) // A product is priced by its smaller tensor, and a lookup's has every column.
+	}
 
 	terms, coefficients := [4][]term{{times(1, row[1])}, {times(1, row[2])}, nil, {times(1, row[3])}}, row[4:]
 	for _, t := range bases {
@@ -290,7 +304,11 @@ func (b *Builder) along(c *curve, x Float, sign integer) Float {
 	}
 	last, _ := b.split(rest, curveWidth-more)
 	z := b.sum(times(2<<more, sums[0]), times(2, last), times(1))
-	return b.round(result{x.Shape, sign, b.sum(times(1, exponent), times(27-more)), z}, away)
+	r := result{x.Shape, sign, b.sum(times(1, exponent), times(27-more)), z}
+	if c == rootCurve || c == tanhCurve { // No root is subnormal, and a subnormal tanh is its argument.
+		return b.roundNormal(r)
+	}
+	return b.round(r, away)
 }
 
 // Sigmoid is 1 / (1 + e^−x). Only version 2 has it.

@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	everyFloat = flag.Bool("every-float", false, "give each function all 2^32 floats, which takes about two core-hours")
-	findNudges = flag.Bool("find-nudges", false, "print what nudges.go lacks, which takes a few core-minutes")
+	everyFloat = flag.Bool("every-float", false, "give each function all 2^32 floats, which takes three or four core-hours")
+	findNudges = flag.Bool("find-nudges", false, "print what nudges.go lacks, which takes twenty core-minutes")
 )
 
 // rounded lists the functions of version 2 that have one argument.

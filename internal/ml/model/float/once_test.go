@@ -359,7 +359,7 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "7938eecf32aa1f55b93159a8ac1e1cc00c0ccb95fb85948a1157eefc1f0be104" {
+	if got := hex.EncodeToString(digest[:]); got != "58d5213939c2cfc64170c5573cf68c3b751628987b68d60f47cfd2c7f58390fc" {
 		t.Errorf("got %s", got)
 	}
 }
