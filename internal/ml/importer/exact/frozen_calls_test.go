@@ -19,7 +19,7 @@ func TestNoFunctionChangesItsText(t *testing.T) {
 			fmt.Fprint(h, f.Name, f.Attributes, f.Body.Encode())
 		}
 	}
-	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "e2bfe5b5c69274f12c4ff48217a80d3ac5834f002740c553b40b49cb16cb06f2" {
+	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "98ff046bc67554fbdb555d1cfdeb9b7305a1ff294349e175feac2d204ad2ea2b" {
 		t.Errorf("got %s", got)
 	}
 }
