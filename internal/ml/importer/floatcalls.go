@@ -28,9 +28,12 @@ func (im *importer) checkCall(n *onnx.Node, in []value) error {
 		return err
 	}
 	for _, name := range n.Out {
-		// Such an output would be made of tables, as a quantized file's is, and no function spells those.
-		if y, ok := im.values[name].(*activation); ok && im.isOutput(name) && !im.floats.proved[name] && !y.has(ending) {
+		switch y, ok := im.values[name].(*activation); {
+		case !ok || !im.isOutput(name):
+		case !im.floats.proved[name] && !y.has(ending): // It would be made of tables, and no function spells those.
 			return errors.New("it gives an output that has not been through the proof: put an Identity node after each input")
+		case y.typ.IsFloat() && n.Op != "Identity" && n.Op != "Cast": // Only their functions turn −0 into 0, as a receipt does.
+			return errors.New("it gives an output of floats: put an Identity node after it")
 		}
 	}
 	var f *onnx.Function
@@ -69,6 +72,8 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 	isProved := slices.ContainsFunc(n.In, func(name string) bool { return im.floats.proved[name] })
 	isChoice := slices.Contains([]string{"Where", "Max", "Min"}, n.Op)
 	switch {
+	case n.Op == "Cast" && y != nil:
+		return im.callForCast(n, typeOf(in[0]), typeOf(y)), nil
 	case y == nil || !isActivation(y) || !typeOf(y).IsFloat():
 		if slices.Contains(oneAnswer, n.Op) || slices.Contains(movesOnly, n.Op) || isChoice && y != nil && !typeOf(y).IsFloat() {
 			return exact.Call{}, nil
@@ -77,7 +82,7 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 	case isProved && slices.Contains([]string{"MatMul", "Gemm", "ReduceSum", "ReduceMax"}, n.Op):
 		return im.callForLong(n, in)
 	}
-	call := exact.Call{Name: n.Op, Double: typeOf(y) == onnx.Double}
+	call := exact.Call{Name: n.Op, Type: typeOf(y)}
 	isOutput := im.isOutput(n.Out[0])
 	switch n.Op {
 	case "Add", "Sub":
@@ -85,7 +90,7 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 			return call, nil
 		}
 	case "Mul":
-		if call.Double && (isAbout(in[0], 1) || isAbout(in[1], 1)) {
+		if call.Type == onnx.Double && (isAbout(in[0], 1) || isAbout(in[1], 1)) {
 			return call, nil
 		}
 	case "Div":
@@ -95,10 +100,6 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 		return call, nil
 	case "Identity":
 		if isProved || im.floats.proved[n.Out[0]] || isOutput {
-			return call, nil
-		}
-	case "Cast":
-		if isOutput {
 			return call, nil
 		}
 	case "Where", "Sqrt":
@@ -122,9 +123,21 @@ func (im *importer) callFor(n *onnx.Node, in []value) (exact.Call, error) {
 	return exact.Call{}, errNoOneAnswer
 }
 
+// callForCast needs a function for a Cast that may change a value, so that no runtime merges it with the next.
+func (im *importer) callForCast(n *onnx.Node, from, to onnx.Type) exact.Call {
+	switch {
+	case to.IsFloat() && im.isOutput(n.Out[0]):
+		return exact.Call{Name: "Cast_output", Type: to}
+	case from == to || from == onnx.Bool || from == onnx.Float && to == onnx.Double:
+		return exact.Call{}
+	}
+	return exact.Call{Name: "Cast", Type: to}
+}
+
 // callForLong is callFor for a proved product or reduction, whose window the node's operator has noted.
 func (im *importer) callForLong(n *onnx.Node, in []value) (exact.Call, error) {
-	call := exact.Call{Name: n.Op, Window: im.floats.window}
+	call := im.floats.longSum
+	call.Name, call.Type = n.Op, onnx.Float
 	switch right, isConstant := in[1].(*constant); {
 	case n.Op == "Gemm":
 		if dims := dimsOf(in[2]); len(dims) == 2 {

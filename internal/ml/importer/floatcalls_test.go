@@ -16,7 +16,7 @@ import (
 // called returns a file in version 2 of floats, with its calls.
 func called(graph func(g *testGraph) string) ([]byte, error) {
 	g := testGraph{onnx.Graph{Once: true}}
-	return Exact(g.file(graph(&g)))
+	return Exact(g.file(g.cast(graph(&g), onnx.Float)))
 }
 
 func TestWhatAFileInVersion2OfFloatsMeans(t *testing.T) {
@@ -116,6 +116,7 @@ func TestAFileInFloatsCannotSayTwoThings(t *testing.T) {
 		"a second body":                {func(m *pb.ModelProto) { copied(m, "Gelu") }, "defined twice"},
 		"an overload":                  {func(m *pb.ModelProto) { node(m, "Exp").Overload = new("other") }, "an overload"},
 		"a function in another domain": {func(m *pb.ModelProto) { copied(m, "Other").Domain = nil }, "not in the domain"},
+		"the last Cast":                {func(m *pb.ModelProto) { m.Graph.Output[0].Name = &node(m, "Neg").Output[0] }, "an output of floats"},
 		"an unused function":           {func(m *pb.ModelProto) { copied(m, "Other") }, "no output needs"},
 		"a missing body":               {func(m *pb.ModelProto) { function(m, "Exp").Name = new("Unused") }, "no such operator"},
 		"another window": {func(m *pb.ModelProto) {

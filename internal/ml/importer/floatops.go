@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer/exact"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
@@ -141,7 +142,7 @@ func reducingFloats(ofRows func(*float.Builder, float.Float) float.Float) floatO
 			length := onnx.Count(picked(x.dims, axes))
 			rows := &activation{x.dims, x.typ, x.pick(transposed(x.dims, append(otherAxes(len(x.dims), axes), axes...)))}
 			if n.Op == "ReduceSum" {
-				im.floats.window = im.floats.SumWindow(length)
+				im.floats.longSum.Window = im.floats.SumWindow(length)
 			}
 			y := ofRows(im.floats.Builder, im.floatOf(rows, tensor.Shape{x.size / length, length}))
 			return holdFloat(y, reducedDims(x.dims, axes), onnx.Float), nil
@@ -207,7 +208,7 @@ func (im *importer) multiplyFloats(in []value, bias *constant) (value, error) {
 	rows, matrices := onnx.Count(left)/n, onnx.Count(stack)
 	if !isConstant {
 		x, y := im.floatOf(in[0], tensor.Shape{matrices, rows / matrices, n}), im.floatOf(in[1], tensor.Shape{matrices, n, k})
-		im.floats.window = float.ProductWindow(n)
+		im.floats.longSum.Window = float.ProductWindow(n)
 		return holdFloat(im.floats.Product(x, y), dims, onnx.Float), nil
 	}
 	if !im.floats.Once {
@@ -221,7 +222,7 @@ func (im *importer) multiplyFloats(in []value, bias *constant) (value, error) {
 	if w == nil {
 		return nil, im.b.Err()
 	}
-	im.floats.window = w.Window()
+	im.floats.longSum = exact.Call{Window: w.Window(), TwoWindows: w.HasTwoWindows()}
 	return holdFloat(im.floats.Affine(im.floatOf(in[0], tensor.Shape{rows, n}), w), dims, onnx.Float), nil
 }
 

@@ -51,7 +51,8 @@ type floats struct {
 	weights map[layer]*float.Weights
 	joined  map[*activation]*activation // the same values, as one float
 
-	window    float.Window // of the node that is being computed, if that is a long sum
+	// longSum has the window of the node that is being computed, if that is a long sum.
+	longSum   exact.Call
 	functions map[exact.Call]*onnx.Function
 }
 
@@ -78,7 +79,7 @@ var errAcrossBorder = errors.New("it combines a proved float with a value of the
 
 // applyInFloats is the end of apply, for a file in floats.
 func (im *importer) applyInFloats(n *onnx.Node, op operator, in []value) error {
-	im.floats.window = float.Window{}
+	im.floats.longSum = exact.Call{}
 	op, err := im.floatOperator(n, op, in)
 	if err == nil {
 		err = im.compute(n, op, slices.Clone(in))

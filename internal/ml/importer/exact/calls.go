@@ -17,8 +17,10 @@ import (
 // A Call names one function.
 type Call struct {
 	Name   string       // a key of calls
-	Double bool         // whether its values are doubles, and not floats
+	Type   onnx.Type    // of its result
 	Window float.Window // of a long sum
+	// TwoWindows says of a Gemm that some columns have a bias, and others have none.
+	TwoWindows bool
 }
 
 // A definition is a function of so many inputs. A call of it may have some attributes, which the importer has read.
@@ -36,6 +38,7 @@ type caller struct {
 
 var (
 	ofReductions = []string{"keepdims", "noop_with_empty_axes"}
+	ofCast       = []string{"to", "saturate"}
 	ofGemm       = []string{"alpha", "beta", "transA", "transB"}
 )
 
@@ -69,12 +72,14 @@ var calls = map[string]definition{
 	"Div": {2, func(w *caller, x []value) value { return w.do("Neg", w.do("Div", x[0], w.do("Neg", x[1]))) }, nil},
 
 	// A −0 becomes 0 as it enters or leaves the proof.
-	"Identity": {1, func(w *caller, x []value) value { return w.do("Sum", x[0], w.own(0)) }, nil},
-	"Cast":     {1, func(w *caller, x []value) value { return w.do("Sum", w.cast(x[0], w.typ()), w.own(0)) }, []string{"to", "saturate"}},
+	"Identity":    {1, func(w *caller, x []value) value { return w.do("Sum", x[0], w.own(0)) }, nil},
+	"Cast_output": {1, func(w *caller, x []value) value { return w.do("Sum", w.cast(x[0], w.Type), w.own(0)) }, ofCast},
+
+	"Cast": {1, func(w *caller, x []value) value { return w.narrowed(x[0], w.Type) }, ofCast},
 
 	// The card's stages, where they are not the proof's.
 	"Exp_card": {1, (*caller).cardExp, nil},
-	"Log_card": {1, func(w *caller, x []value) value { return w.cast(w.log(w.cast(x[0], onnx.Double)), w.typ()) }, nil},
+	"Log_card": {1, func(w *caller, x []value) value { return w.narrowed(w.log(w.cast(x[0], onnx.Double)), w.Type) }, nil},
 	"Max_card": {2, func(w *caller, x []value) value { return w.secondIf(w.isBelow(x[0], x[1]), x) }, nil},
 	"Min_card": {2, func(w *caller, x []value) value { return w.secondIf(w.isBelow(x[1], x[0]), x) }, nil},
 }
@@ -83,8 +88,11 @@ var calls = map[string]definition{
 func (c Call) Function() *onnx.Function {
 	w, d := &caller{&writer{prefix: "t", made: map[[32]byte]value{}, room: math.MaxInt32}, c}, calls[c.Name]
 	name, in := c.Name, []value{"x", "y", "z"}[:d.inputs]
-	if c.Double {
-		name += "_double"
+	if c.Type != onnx.Float {
+		name += "_" + c.Type.String()
+	}
+	if c.TwoWindows {
+		name += "_twice"
 	}
 	if c.Window.Count > 0 {
 		name += fmt.Sprintf("_%d_limbs_of_%d_bits", c.Window.Count, c.Window.Width)
@@ -93,16 +101,14 @@ func (c Call) Function() *onnx.Function {
 	return &onnx.Function{Name: name, Attributes: d.attributes, Body: w.graph(each(in, declare), []onnx.Value{declare(d.body(w, in))})}
 }
 
-// typ is the type of the function's values.
-func (w *caller) typ() onnx.Type {
-	if w.Double {
-		return onnx.Double
-	}
-	return onnx.Float
+// narrowed is a Cast that no optimizer merges with a Cast after it. ONNX Runtime would turn doubles into bytes without the
+// rounding to floats between the two, whatever its level of optimization. So no function ends in a bare Cast.
+func (w *writer) narrowed(x value, to onnx.Type) value {
+	return w.do("Reshape", w.cast(x, to), w.do("Shape", x))
 }
 
-// own is a number of that type.
-func (w *caller) own(v float64) value { return w.number(w.typ(), v) }
+// own is a number of the result's type.
+func (w *caller) own(v float64) value { return w.number(w.Type, v) }
 
 // sign is 1 or −1, for a zero too.
 func (w *caller) sign(x value) value { return w.do("Sign", w.do("Add", x, w.do("Div", w.own(1), x))) }
@@ -135,8 +141,8 @@ func (w *caller) reduceMax(x []value) value {
 
 // cardExp is the stages that the importer's stageList.exp writes.
 func (w *caller) cardExp(x []value) value {
-	if !w.Double {
-		return w.cast(w.exp(w.cast(x[0], onnx.Double)), onnx.Float)
+	if w.Type == onnx.Float {
+		return w.narrowed(w.exp(w.cast(x[0], onnx.Double)), onnx.Float)
 	}
 	y := w.exp(w.do("Mul", x[0], w.double(0.25)))
 	y = w.do("Mul", y, y)
@@ -146,7 +152,7 @@ func (w *caller) cardExp(x []value) value {
 // byFormula is a function that rounds a formula's result.
 func byFormula(f formula.Formula, attributes ...string) definition {
 	return definition{1, func(w *caller, x []value) value {
-		return w.do("Mul", w.cast(w.formula(f, w.cast(x[0], onnx.Double)), w.typ()), w.nanOrOne(w.do("IsNaN", x[0])))
+		return w.do("Mul", w.cast(w.formula(f, w.cast(x[0], onnx.Double)), w.Type), w.nanOrOne(w.do("IsNaN", x[0])))
 	}, attributes}
 }
 

@@ -242,6 +242,33 @@ func TestRuntimesAgreeOnEachOperatorOfTheCard(t *testing.T) {
 	}
 }
 
+// ONNX Runtime merges two Casts that both lose digits, even with no optimization. Each value here is just below an integer.
+func TestNoRuntimeSkipsARoundingBeforeACast(t *testing.T) {
+	const width = 3
+	j, tenths := exacttest.New(t), func(i int) float64 { return []float64{0.7, 0.1, 0.9}[i] }
+	types := []onnx.Type{onnx.Bool, onnx.Uint8, onnx.Int8, onnx.Int32, onnx.Int64, onnx.Double}
+	for name, f := range map[string]func(g *floatGraph, x string) string{
+		"a product": func(g *floatGraph, x string) string {
+			return g.do("MatMul", x, g.constant(onnx.Float, []int{width, 1}, tenths))
+		},
+		"a sum": func(g *floatGraph, x string) string {
+			return g.do("ReduceSum", g.do("Mul", x, g.constant(onnx.Float, []int{width}, tenths)), g.list(1))
+		},
+	} {
+		for _, first := range types {
+			for _, second := range types {
+				t.Run(fmt.Sprint(name, "/", first, "/", second), func(t *testing.T) {
+					t.Parallel()
+					g := newFloatGraph(onnx.Float, width)
+					y := g.cast(g.cast(g.cast(f(g, g.do("Min", g.do("Identity", "x"), g.do("Identity", "y"))), first), second), onnx.Float)
+					g.Outputs = []onnx.Value{{Name: y, Type: onnx.Float, Dims: []int{onnx.Symbolic, 1}}}
+					judge(t, j, g, g.Encode(), func(r *rand.Rand) float64 { return float64(r.IntN(10)) }, 200, 1)
+				})
+			}
+		}
+	}
+}
+
 func TestRuntimesAgreeOnLongSums(t *testing.T) {
 	const k = 6
 	j := exacttest.New(t)
@@ -280,7 +307,7 @@ func TestRuntimesAgreeOnLongSums(t *testing.T) {
 	} {
 		for kind, sum := range sums {
 			for _, n := range []int{2, 14, 1200} {
-				if n > 1000 && slices.Contains([]string{"biases [6]", "biases [1 6]"}, kind) || name == "subnormal" && kind == "some zero biases" {
+				if n > 1000 && slices.Contains([]string{"biases [6]", "biases [1 6]"}, kind) {
 					continue
 				}
 				t.Run(fmt.Sprint(name, "/", kind, "/", n), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model/float"
 )
 
@@ -14,12 +15,12 @@ import (
 func TestNoFunctionChangesItsText(t *testing.T) {
 	h := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
-		for _, c := range []Call{{name, false, float.Window{Width: 12, Count: 5}}, {name, true, float.Window{Width: 9, Count: 8}}} {
+		for _, c := range []Call{{name, onnx.Float, float.Window{Width: 12, Count: 5}, false}, {name, onnx.Double, float.Window{Width: 9, Count: 8}, true}} {
 			f := c.Function()
 			fmt.Fprint(h, f.Name, f.Attributes, f.Body.Encode())
 		}
 	}
-	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "98ff046bc67554fbdb555d1cfdeb9b7305a1ff294349e175feac2d204ad2ea2b" {
+	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "2e0bd9eb49ff45393f3e97e4737900218f7756f7a8eee8fa9a54931da1c8f95b" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -73,7 +73,7 @@ func (w *writer) total(sums []value, width int, unit value) value {
 		first, unit, left = w.do("Add", w.do("Mul", first, shift), taken), w.do("Div", unit, shift), w.do("Add", left, w.do("Sub", digit, taken))
 	}
 	half := w.scaled(w.cast(w.do("Less", w.double(0), left), onnx.Double), 0.5)
-	return w.cast(w.do("Mul", w.do("Add", first, half), unit), onnx.Float)
+	return w.narrowed(w.do("Mul", w.do("Add", first, half), unit), onnx.Float)
 }
 
 func (w *caller) reduceSum(in []value) value {
@@ -113,7 +113,13 @@ func (w *caller) affine(x, weights value) value {
 	return w.multiply(w.floatLimbs(x, top, w.Window), right, w.do("Mul", top, w.do("Squeeze", ofColumn, w.list(0))))
 }
 
-// layer takes some rows of biases as the weights of inputs that are always 1.
+// layer takes some rows of biases as the weights of inputs that are always 1. With 0 there, a column with no bias gets its own window.
 func (w *caller) layer(x, weights, biases value, rows int) value {
-	return w.affine(w.do("Pad", x, w.list(0, 0, 0, rows), w.own(1)), w.concat(0, weights, biases))
+	with := func(input float64) value {
+		return w.affine(w.do("Pad", x, w.list(0, 0, 0, rows), w.own(input)), w.concat(0, weights, biases))
+	}
+	if !w.TwoWindows {
+		return with(1)
+	}
+	return w.where(w.do("Less", w.own(0), w.do("ReduceMax", w.do("Abs", biases), w.list(0))), with(1), with(0))
 }

@@ -126,6 +126,8 @@ class Graph:
         y = self.values[-1][0]
         if self.r.random() < 0.2:
             y = self("Softmax", self("Identity", y))
+        if self.version == "2":
+            y = self("Identity", y)
         live = {y}  # ONNX Runtime would run the other nodes too, and could refuse a request for an index that no output needs
         for node in reversed(self.nodes):
             live.update(node.input if node.output[0] in live else [])

@@ -109,51 +109,88 @@ func (b *Builder) anyAlong(x integer, shape tensor.Shape, axis int) integer {
 // either is 1 where one of two bits is.
 func (b *Builder) either(x, y integer) integer { return b.positive(b.sum(times(1, x), times(1, y))) }
 
+// A tally is what the terms of some sums add up to in one window.
+type tally struct {
+	top          integer
+	sums         []integer
+	mayDrop      integer // whether a row has a term that may reach below the window
+	some, inside integer // as checkCounts takes them, if the weights have marks
+}
+
+// An operand is the inputs of some rows of weights, and how far each is below the window's top.
+type operand struct {
+	Float
+	digits int // that each input may have
+	below  integer
+	rows   *weightRows
+}
+
 // Affine multiplies a matrix by a layer's weights. Each of the layer's biases is one more term of its column's sums.
+//
+// The biases can raise a window's top, and so push tiny inputs out of it. A column whose biases are zero would then lose all its
+// terms. So such a column's sums are taken again, in the window of the inputs alone.
 func (b *Builder) Affine(x Float, w *Weights) Float {
-	window := w.Window()
+	window, shape := w.Window(), tensor.Shape{x.Shape[0], w.k}
 	if !b.spend(0, (window.Count*(window.Count+1)/2+len(w.marks))*w.n*w.k) { // for the ranges of the products
 		return x
 	}
-	shape := tensor.Shape{x.Shape[0], w.k}
-	top, below := b.window(b.sum(times(1, x.exponent), times(1, w.ofRow)), x.Shape, 1, w.leastTop)
-	terms, mayDrop := make([][]tensor.Term, window.Count), number(0)
+	greatest, depth := b.greatest(b.sum(times(1, x.exponent), times(1, w.ofRow)), x.Shape, 1)
+	var t tally
+	if w.hasBias.Lo == 0 {
+		top, below := b.atLeast(greatest, depth, LeastTop)
+		t = b.tally(shape, w, top, operand{x, 24, below, &w.weightRows})
+	}
+	if w.hasBias.Hi == 1 {
+		top, below := b.atLeast(greatest, depth, w.leastTop)
+		ones := b.powerOfTwo(tensor.Shape{x.Shape[0], w.bias.n}, number(127))
+		biases := operand{ones, 1, b.sum(times(1, top), times(-127), times(-1, w.bias.ofRow)), w.bias}
+		t = b.chooseTally(w.hasBias, b.tally(shape, w, top, operand{x, 24, below, &w.weightRows}, biases), t)
+	}
+	if w.marks != nil {
+		b.checkCounts(t.some, t.inside)
+		t.mayDrop = b.sum(times(1, t.mayDrop, b.positive(t.some)))
+	}
+	exponent := b.sum(times(1, t.top), times(1, w.ofColumn), times(int64(2-2*w.width)))
+	y := b.totalOnce(shape, t.sums, w.width, exponent)
+	b.markCancelled(y, window, exponent, t.mayDrop, window.droppedUnits(w.n+MostBiases), window.keptBits())
+	return y
+}
+
+func (b *Builder) tally(shape tensor.Shape, w *Weights, top integer, operands ...operand) tally {
+	window, t := w.Window(), tally{top: top, mayDrop: number(0)}
+	terms := make([][]tensor.Term, window.Count)
 	var some, inside []tensor.Term
-	add := func(x Float, digits int, below integer, rows *weightRows) {
-		p := pairing{shape, rows.n, []int{0, 2}, []int{1, 2}}
-		whole := window.wholeDepth(window.Count+1-rows.reach) + 24 - digits
-		l, near := b.limbs(x, below, w.width, window.Count, append([]int{whole}, w.depths...)...)
+	for _, x := range operands {
+		p, whole := pairing{shape, x.rows.n, []int{0, 2}, []int{1, 2}}, window.wholeDepth(window.Count+1-x.rows.reach)+24-x.digits
+		l, near := b.limbs(x.Float, x.below, w.width, window.Count, append([]int{whole}, w.depths...)...)
 		var left []integer
 		for i := range terms {
 			left = append(left, b.limb(l, i))
-			terms[i] = append(terms[i], p.crosswise(left, rows.limbs[:i+1])...)
+			terms[i] = append(terms[i], p.crosswise(left, x.rows.limbs[:i+1])...)
 		}
-		nonzero := b.expand(b.nonzero(x), x.Shape)
-		anyLive := func(bits integer) integer { return b.anyAlong(b.sum(times(1, rows.isLive, bits)), x.Shape, 1) }
-		mayDrop = b.either(mayDrop, anyLive(b.sum(times(1, nonzero), times(-1, near[0]))))
-		switch {
-		case rows.marks != nil:
-			some, inside = append(some, p.crosswise([]integer{nonzero}, rows.marks[:1])...), append(inside, p.crosswise(near[1:], rows.marks[1:])...)
-		case w.depths != nil && rows != w.bias:
-			b.raise(b.sum(times(1, anyLive(nonzero), b.not(anyLive(near[1])))))
+		nonzero := b.expand(b.nonzero(x.Float), x.Shape)
+		isCut := b.sum(times(1, x.rows.isLive, b.sum(times(1, nonzero), times(-1, near[0]))))
+		t.mayDrop = b.either(t.mayDrop, b.anyAlong(isCut, x.Shape, 1))
+		if w.marks != nil {
+			some, inside = append(some, p.crosswise([]integer{nonzero}, x.rows.marks[:1])...), append(inside, p.crosswise(near[1:], x.rows.marks[1:])...)
 		}
 	}
-	add(x, 24, below, &w.weightRows)
-	if w.bias != nil {
-		ones := b.powerOfTwo(tensor.Shape{x.Shape[0], w.bias.n}, number(127))
-		add(ones, 1, b.sum(times(1, top), times(-127), times(-1, w.bias.ofRow)), w.bias)
+	p := pairing{shape: shape}
+	for _, list := range terms {
+		t.sums = append(t.sums, b.dot(p, list))
 	}
-	p, sums := pairing{shape: shape}, make([]integer, window.Count)
-	for i := range sums {
-		sums[i] = b.dot(p, terms[i])
+	t.some, t.inside = b.dot(p, some), b.dot(p, inside)
+	return t
+}
+
+// chooseTally is yes in the columns where a bit is 1, and otherwise no (Lemma 2).
+func (b *Builder) chooseTally(bit integer, yes, no tally) tally {
+	if bit.Lo == 1 {
+		return yes
 	}
-	if w.marks != nil {
-		hasTerms := b.dot(p, some)
-		b.checkCounts(hasTerms, b.dot(p, inside))
-		mayDrop = b.sum(times(1, mayDrop, b.positive(hasTerms)))
+	t := tally{b.choose(bit, yes.top, no.top), nil, b.choose(bit, yes.mayDrop, no.mayDrop), b.choose(bit, yes.some, no.some), b.choose(bit, yes.inside, no.inside)}
+	for i := range yes.sums {
+		t.sums = append(t.sums, b.choose(bit, yes.sums[i], no.sums[i]))
 	}
-	exponent := b.sum(times(1, top), times(1, w.ofColumn), times(int64(2-2*w.width)))
-	y := b.totalOnce(shape, sums, w.width, exponent)
-	b.markCancelled(y, window, exponent, mayDrop, window.droppedUnits(w.n+MostBiases), window.keptBits())
-	return y
+	return t
 }

@@ -237,22 +237,22 @@ func TestABiasIsATermEvenBesideZeros(t *testing.T) {
 	}
 }
 
-// Keras starts an LSTM with such biases. A check of each result would make the layer more than twice as dear.
-func TestADenseLayerWithSomeZeroBiasesIsCheckedByTheRow(t *testing.T) {
+// Keras starts an LSTM with such biases, and a saturated sigmoid gives such inputs. A dense layer needs no deep window for that.
+func TestAColumnWithNoBiasKeepsItsTinyInputs(t *testing.T) {
 	const n, k = 5, 4
-	r, requests := rand.New(rand.NewPCG(9, 10)), make([][]float32, 151)
-	weights := append(drawn(n*k, func(int) float64 { return r.NormFloat64() }), 0, 1, 0.3, 0, 0, 0, 0, 0)
-	for row := range requests { // The last is all zeros.
-		requests[row] = drawn(2*n, func(int) float64 { return math.Ldexp(r.NormFloat64(), -row) * float64(bit(row < 150)) })
+	r, requests := rand.New(rand.NewPCG(9, 10)), make([][]float32, 160)
+	weights := append(drawn(n*k, func(int) float64 { return r.NormFloat64() }), 0, 1, 0.3, 0, 0, 0, 0.01, 0)
+	for row := range requests { // The last ones are all zeros.
+		requests[row] = drawn(2*n, func(int) float64 { return math.Ldexp(r.NormFloat64(), -row) })
 	}
 	if w := newOnceBuilder().NewLayer(weights[:n*k], weights[n*k:], n); w.marks != nil || w.Window() != (Window{12, 5}) {
 		t.Errorf("its window is %v, with %d marks", w.Window(), len(w.marks))
 	}
-	if marked, _ := layerWith(2).tally(t, weights, requests); marked < 100 {
-		t.Errorf("only %d are marked", marked)
-	}
-	if marked, _ := layerWith(2).tally(t, weights, append(requests[:leastSlack-2], requests[150])); marked > 0 {
-		t.Errorf("%d are marked whose inputs are zero, or within the slack", marked)
+	for range 2 {
+		if marked, _ := layerWith(2).tally(t, weights, requests); marked > 0 {
+			t.Errorf("%d are marked", marked)
+		}
+		weights[1] = 0 // which has the window checked
 	}
 }
 
@@ -354,12 +354,12 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 			x = f.got(b, x, y)
 		}
 		x = b.Pow(b.Sigmoid(b.GeluTanh(b.Gelu(x))), y)
-		x = b.Affine(b.Affine(x, b.NewLayer([]float32{0.1, -0.7, 3, 1e-3}, []float32{1, -3}, 2)), b.NewLayer([]float32{0.1, 0, 3, 1e-40}, []float32{0, 1, 2, 3}, 2))
+		x = b.Affine(b.Affine(x, b.NewLayer([]float32{0.1, -0.7, 3, 1e-3}, []float32{1, -3}, 2)), b.NewLayer([]float32{0.1, 0, 3, 1e-40}, []float32{0, 1, 0, 3}, 2))
 		x = b.Add(b.ReduceSum(x), b.ReduceMax(x))
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "58d5213939c2cfc64170c5573cf68c3b751628987b68d60f47cfd2c7f58390fc" {
+	if got := hex.EncodeToString(digest[:]); got != "886bfadd3e4e4aae43c2a197b1c5a1b1cfbb8f0b1b39496c7ae47d74c04e1319" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -46,6 +46,11 @@ func (b *Builder) limb(l limbs, i int) integer {
 // that its window holds nothing.
 func (b *Builder) window(exponent integer, shape tensor.Shape, axis, least int) (top, below integer) {
 	top, below = b.greatest(exponent, shape, axis)
+	return b.atLeast(top, below, least)
+}
+
+// atLeast is window, given a row's greatest exponent and how far each is below that.
+func (b *Builder) atLeast(top, below integer, least int) (integer, integer) {
 	c := b.columns(fmt.Sprint("top ", least), top.widened(), func(e int) []int {
 		if e > 600 {
 			return []int{4000, 0, bit(e < 2000)}

@@ -19,11 +19,12 @@ import (
 type Weights struct {
 	weightRows
 	bias            *weightRows // a layer's biases, as the weights of inputs that are always 1; nil if it has none
+	hasBias         integer     // whether a column has a bias other than zero; only in version 2
 	k               int
 	ofColumn        integer
 	columns         []int32 // ofColumn's values
 	width, leastTop int
-	depths          []int // at which to mark the inputs. With no marks there may be one: the slack of a row's greatest input
+	depths          []int // at which to mark the inputs
 }
 
 // weightRows are the weights of n inputs.
@@ -36,14 +37,14 @@ type weightRows struct {
 	reach  int       // how many limbs hold all the bits of every weight, or one more than there are if none do
 }
 
+// HasTwoWindows reports whether some columns have a bias, and others have none.
+func (w *Weights) HasTwoWindows() bool { return w.hasBias.Len() == 2 }
+
 // Window says how the weights are cut.
 func (w *Weights) Window() Window { return Window{w.width, len(w.limbs)} }
 
 const (
 	deepestUnchecked, checkedWindow = 34, 72
-	// A column whose bias is zero has only its inputs' terms, and the other biases could push those out of the window. So a dense
-	// layer with such a column marks a row whose inputs are all too far below its biases. They may be leastSlack bits below.
-	leastSlack = 24
 	// fewWeights take so little memory that their checked window is a deep one.
 	fewWeights = 1 << 12
 
@@ -173,12 +174,8 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 		return nil
 	}
 	s, window, checked := newScaling(values, rows, w.k)
-	deepest, isDense := 0, false
-	if checked && rows > n {
-		deepest, isDense = s.denseButForBiases(n)
-	}
-	if isDense {
-		window, checked = 26+deepest+leastSlack, false
+	if checked && rows > n && s.isDenseButForBiases(n) {
+		window, checked = 26+deepestUnchecked, false
 	}
 	window = max(window, onceWindow*bit(b.Once))
 	var limbs [][]int16
@@ -197,9 +194,6 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 		}
 		limbs, bound = s.cut(w.width, count)
 	}
-	if isDense {
-		w.depths = []int{len(limbs)*w.width - 26 - deepest}
-	}
 	var marks [][]int16
 	if checked {
 		w.depths = checkedDepths(len(limbs) * w.width)
@@ -211,7 +205,7 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 		w.leastTop = min(w.leastTop, leastExponent+int(e)*bit(e != DeadRow))
 	}
 	if b.Once {
-		w.leastTop = LeastTop
+		w.leastTop, w.hasBias = LeastTop, b.constant(tensor.Shape{1, w.k}, s.hasBias(n))
 	}
 	if rows > n {
 		w.bias, w.leastTop = new(b.rowsOf(s, w.width, limbs, marks, n, rows)), max(w.leastTop, 127+int(slices.Max(s.ofRow[n:])))
@@ -219,23 +213,28 @@ func (b *Builder) NewLayer(values, biases []float32, n int) *Weights {
 	return w
 }
 
-// denseButForBiases reports whether the first n rows would need no check by themselves, and the biases after them need one only
-// because some are zero. It also returns the depth of the deepest weight.
-func (s *scaling) denseButForBiases(n int) (deepest int, ok bool) {
+// isDenseButForBiases reports whether the first n rows need no check, and the biases after them need none but for their zeros.
+// Affine gives a column with no bias a window of its own.
+func (s *scaling) isDenseButForBiases(n int) bool {
 	topBias := slices.Max(s.ofRow[n:])
 	for j := range s.ofColumn {
 		for i, v := range s.column(j) {
-			switch {
-			case v == 0 && i < n && s.ofRow[i] != DeadRow:
-				return 0, false
-			case v != 0 && i < n:
-				deepest = max(deepest, s.depth(i, j, v))
-			case v != 0 && s.depth(i, j, v)+int(topBias-s.ofRow[i]) > deepestUnchecked:
-				return 0, false
+			isGap := v == 0 && i < n && s.ofRow[i] != DeadRow
+			if isGap || v != 0 && s.depth(i, j, v)+int(topBias-s.ofRow[i])*bit(i >= n) > deepestUnchecked {
+				return false
 			}
 		}
 	}
-	return deepest, deepest <= deepestUnchecked
+	return true
+}
+
+// hasBias says of each column whether it has a value other than zero after the first n rows.
+func (s *scaling) hasBias(n int) []int32 {
+	bits := make([]int32, len(s.ofColumn))
+	for j := range bits {
+		bits[j] = int32(bit(slices.ContainsFunc(s.column(j)[n:], func(v float32) bool { return v != 0 })))
+	}
+	return bits
 }
 
 // marks says of each weight whether it is not zero, and then whether it is within each of some depths.
