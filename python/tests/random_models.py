@@ -1,7 +1,7 @@
 """Random small models whose outputs are integers, with requests that lie near their jumps.
 
 Each result of the prepared model must be ONNX Runtime's, or be marked as saturated, unless the model is refused, or the order
-of a sum of floats decides it. test_fidelity.py tries a few seeds. To try more: random_models.py FIRST LAST
+of a sum of floats decides it. Each must be ONNX Runtime's for the prepared file in any case. test_fidelity.py tries a few seeds. To try more: random_models.py FIRST LAST
 """
 
 import json
@@ -16,9 +16,10 @@ import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
+import one_answer
 import sliceproof
 from sliceproof._prepare.writer import session
-from sliceproof._tensors import to_tensors
+from sliceproof._tensors import from_tensors, to_tensors
 
 SAMPLES, CENTERS, AROUND = 300, 3, 60  # The requests lie around a few centers, from whose values the constants are drawn.
 COMPARISONS = ["Less", "Greater", "LessOrEqual", "GreaterOrEqual", "Equal"]
@@ -155,6 +156,8 @@ def verdict(seed, folder):
     results = answer["results"]
     proved = np.array([result["outputs"][0]["data"] for result in results])
     marked = np.array(["saturated" in result for result in results])
+    unmarked = np.flatnonzero(~marked)
+    one_answer.check(out, [{name: x[row : row + 1] for name, x in m.inputs.items()} for row in unmarked], [from_tensors(results[row]["outputs"]) for row in unmarked])
     wrong = np.flatnonzero(~marked & (proved != m.values[m.output]).any(1))
     if wrong.size and any(node.op_type in SUMS | {"Pow"} and m.values[node.output[0]].dtype.kind == "f" for node in m.nodes):
         return "decided by rounding"

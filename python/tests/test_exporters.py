@@ -1,6 +1,6 @@
 """Holds real exporters' pipelines to ONNX Runtime, on requests that are far from the samples or lie on an edge.
 
-A score with no mark must be right, and under 1% of ordinary claims may be marked. SLICEPROOF_SEED draws other claims.
+A score with no mark must be right, in float32 or on an edge in doubles, and under 1% of ordinary claims may be marked. SLICEPROOF_SEED draws other claims.
 """
 
 import os
@@ -75,7 +75,9 @@ class ExportersTest(test_fidelity.FidelityTest):
     def check(self, graph: onnx.ModelProto, atol: float = 0.002) -> None:
         self.prepare(graph, {"X": claims(2)}, tolerance=np.inf)
         self.assertLess(self.right_or_marked({"X": claims(400)}, atol).mean(), 0.01)
-        self.right_or_marked({"X": edges(self.x)}, atol)
+        rows = edges(self.x)
+        unmarked = rows[[not test_fidelity.is_marked(result) for result in self.results(test_fidelity.one_by_one({"X": rows}))]]
+        self.assertLess(self.disputed({"X": unmarked}, atol).mean(), 0.01)
 
     def exported(self, *steps: Any) -> onnx.ModelProto:
         pipeline = make_pipeline(*steps).fit(self.x, self.y)

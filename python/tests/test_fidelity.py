@@ -25,16 +25,28 @@ from sklearn.linear_model import LinearRegression
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder
 
+import one_answer
 import random_models
 import sliceproof
 from cases import CASES, Array, Rows, f32, model, normal, random, reseed
+from sliceproof._prepare import doubles, floats
 from sliceproof._prepare.ports import as_array
+from sliceproof._prepare.preparation import Preparation
 from sliceproof._prepare.writer import session
 from sliceproof._tensors import from_tensors, to_tensors
 
 THOROUGH = bool(os.environ.get("SLICEPROOF_THOROUGH"))
 ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
 Failure = onnxruntime.capi.onnxruntime_pybind11_state
+
+
+def one_by_one(rows: Rows) -> list[Rows]:
+    return [{name: x[i : i + 1] for name, x in rows.items()} for i in range(len(next(iter(rows.values()))))]
+
+
+def is_marked(result: dict[str, Any]) -> bool:
+    """An unknown category is no mark."""
+    return any(not value.get("unknown") for value in result.get("saturated", []))
 
 
 class FidelityTest(unittest.TestCase):
@@ -48,15 +60,19 @@ class FidelityTest(unittest.TestCase):
         return sliceproof.prepare(self.source, samples, self.out, quiet=True, **options)
 
     def results(self, requests: list[Rows]) -> list[dict[str, Any]]:
+        """Runs the new file. If that is in floats, each result that is not marked must be ONNX Runtime's for the same file, in every bit."""
         file = self.folder / "requests.jsonl"
         file.write_text("".join(json.dumps({"inputs": to_tensors(request)}) + "\n" for request in requests))
         answer = sliceproof._program.run(["model", "run", str(self.out), "--requests", str(file)], {})
         self.assertNotIn("error", answer)
+        if one_answer.is_in_floats(self.out):
+            unmarked = [(request, result) for request, result in zip(requests, answer["results"], strict=True) if not is_marked(result)]
+            one_answer.check(self.out, [request for request, _ in unmarked], [from_tensors(result["outputs"]) for _, result in unmarked])
         return list(answer["results"])
 
     def agrees(self, rows: Rows, rtol: float = 1e-5, atol: float = 0, of_spread: float = 0) -> None:
         """A result must be marked if ONNX Runtime refuses its request or gives what no result can hold, and must otherwise be the same."""
-        requests = [{name: x[i : i + 1] for name, x in rows.items()} for i in range(len(next(iter(rows.values()))))]
+        requests = one_by_one(rows)
         runtime, pairs = session(onnx.load(self.source), 1), []
         for request, result in zip(requests, self.results(requests), strict=True):
             try:
@@ -76,13 +92,41 @@ class FidelityTest(unittest.TestCase):
 
     def right_or_marked(self, rows: Rows, atol: float) -> Array:
         """Holds the last output of each result that is not marked to ONNX Runtime's, and says which are marked. An unknown category excuses nothing."""
-        requests = [{name: x[i : i + 1] for name, x in rows.items()} for i in range(len(next(iter(rows.values()))))]
+        requests = one_by_one(rows)
         runtime, results = session(onnx.load(self.source), 1), self.results(requests)
-        marked = np.array([any(not value.get("unknown") for value in result.get("saturated", [])) for result in results])
+        marked = np.array([is_marked(result) for result in results])
         for i in np.flatnonzero(~marked):
             got, expected = list(from_tensors(results[i]["outputs"]).values())[-1], as_array(runtime.run(None, requests[i])[-1])
             np.testing.assert_allclose(got.ravel(), expected.ravel(), 1e-5, atol, err_msg=str(requests[i]))
         return marked
+
+    def last_outputs(self, rows: Rows) -> Array:
+        """Returns the last output of each request. No result may be marked."""
+        results = self.results(one_by_one(rows))
+        self.assertEqual([i for i, result in enumerate(results) if is_marked(result)], [])
+        return np.stack([list(from_tensors(result["outputs"]).values())[-1].ravel() for result in results])
+
+    def of_original(self, runtime: Any, rows: Rows) -> Array:
+        return np.stack([as_array(runtime.run(None, request)[-1]).ravel() for request in one_by_one(rows)])
+
+    def in_doubles(self, rows: Rows, is_shaken: bool = False) -> doubles.InDoubles:
+        return doubles.InDoubles(onnx.load(self.source), one_by_one(rows)[0], is_shaken)
+
+    def rounded_once(self, rows: Rows) -> None:
+        """No result may be marked, and each must equal the original's when each node of that computes in doubles and rounds once."""
+        np.testing.assert_array_equal(self.last_outputs(rows), self.of_original(self.in_doubles(rows), rows))
+
+    def disputed(self, rows: Rows, atol: float) -> Array:
+        """Says which results are neither the original's in float32 nor the original's in doubles. No result may be marked.
+
+        A result may be disputed only if other last bits move the original's own."""
+        ours, shaken = self.last_outputs(rows), self.in_doubles(rows, is_shaken=True)
+        single, double = (self.of_original(runtime, rows) for runtime in (session(onnx.load(self.source), 1), self.in_doubles(rows)))
+        is_disputed = ~np.isclose(ours, single, 1e-5, atol).all(1) & ~np.isclose(ours, double, 1e-5, atol).all(1)
+        for i in np.flatnonzero(is_disputed):
+            again = self.of_original(shaken, {name: x[[i] * 100] for name, x in rows.items()})
+            self.assertGreaterEqual(2 * np.abs(again - single[i]).max(), np.abs(ours[i] - single[i]).max(), f"row {i} gives {ours[i]} for {single[i]}")
+        return is_disputed
 
     def faithful(self, graph: onnx.ModelProto, rows: Rows, **tolerance: float) -> None:
         """Prepares a model on its first two rows, and tries it on all."""
@@ -308,6 +352,8 @@ class WholeModelsTest(FidelityTest):
                 report = sliceproof.prepare(path, np.load(path.with_suffix(".npz")), self.out, tolerance=5e-4, quiet=True)
                 self.assertEqual((report.bits, report.saturated), (None, 0))
                 onnx.checker.check_model(self.out, full_check=True)
+                p = Preparation(onnx.load(path), np.load(path.with_suffix(".npz")), floats.lower)
+                self.assertFalse(any(map(is_marked, self.results([p.feeds(row) for row in range(p.rows if THOROUGH else 4)]))))
 
     def test_proved_outputs_are_those_that_were_run(self) -> None:
         for name in ["columns-sklearn"] + ["gru-dynamo", "cnn-keras", "encoder-keras"] * THOROUGH:
@@ -316,7 +362,9 @@ class WholeModelsTest(FidelityTest):
                 sliceproof.prepare(ZOO / f"{name}.onnx", samples, self.out, quiet=True)
                 rows = {key: x[:1] for key, x in samples.items()}
                 proofs = sliceproof.prove(self.out, rows, self.folder / name, slices=1)
-                np.testing.assert_equal(sliceproof.verify(proofs.receipts[0], proofs.commitment).outputs, sliceproof.run(self.out, rows))
+                verified = sliceproof.verify(proofs.receipts[0], proofs.commitment).outputs
+                np.testing.assert_equal(verified, sliceproof.run(self.out, rows))
+                one_answer.check(self.out, [{key: x.astype(object) if x.dtype.kind == "U" else x for key, x in rows.items()}], [verified])
 
     def test_the_report_gives_the_difference_and_names_bits_if_a_row_is_dear(self) -> None:
         for tokens, is_dear in ((1, False), (200, True)):

@@ -1,6 +1,6 @@
 """Jumps after functions on whose last bits engines don't agree."""
 
-import warnings
+import math
 
 import numpy as np
 import onnx
@@ -11,14 +11,14 @@ import test_fidelity
 from cases import f32, model, normal
 
 TAIL = {"x": f32(np.linspace(-9, 3, 121)).reshape(-1, 1)}
+GELU = f32([[x * math.erfc(-x / math.sqrt(2)) / 2] for (x,) in TAIL["x"].tolist()])
 
 
 class LastBitsTest(test_fidelity.FidelityTest):
-    def test_prepare_guards_a_cast_of_a_gelu(self) -> None:
+    def test_a_cast_of_a_gelu(self) -> None:
         graph = model("(float[N, 1] x) => (float[N, 1] y) { g = Gelu(x) b = Cast<to = 9>(g) y = Cast<to = 1>(b) }")
-        with warnings.catch_warnings(action="ignore"):
-            self.prepare(graph, {"x": normal(9, 1)})
-        self.assertFalse(self.right_or_marked(TAIL, 0)[-20:].any())
+        self.prepare(graph, {"x": normal(9, 1)})
+        np.testing.assert_array_equal(self.last_outputs(TAIL), GELU != 0)
 
     def take_unprepared(self, graph: onnx.ModelProto) -> None:
         onnx.save(graph, self.source)
@@ -32,4 +32,4 @@ class LastBitsTest(test_fidelity.FidelityTest):
             sliceproof.run(self.out, TAIL)
         self.out = self.folder / "prepared.onnx"
         self.prepare(graph, {"x": normal(9, 1)})
-        self.assertFalse(self.right_or_marked(TAIL, 0)[-20:].any())
+        np.testing.assert_array_equal(self.last_outputs(TAIL), np.floor(GELU))

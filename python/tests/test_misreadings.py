@@ -23,6 +23,10 @@ class MisreadingsTest(test_fidelity.FidelityTest):
         self.prepare(graph, {name: x[:2] for name, x in rows.items()})
         return np.flatnonzero(self.right_or_marked(rows, atol)).tolist()
 
+    def in_one_rounding(self, graph: onnx.ModelProto, **rows: Any) -> None:
+        self.prepare(graph, {name: x[:2] for name, x in rows.items()})
+        self.rounded_once(rows)
+
     def test_each_limit_marks_though_a_later_node_hides_it(self) -> None:
         for nodes, beyond in [
             ("h = Cast<to = 10>(x) z = Cast<to = 1>(h)", 65520),
@@ -44,19 +48,31 @@ class MisreadingsTest(test_fidelity.FidelityTest):
         hard = column(1.0000001, 1.0000004, 3.9999998, 1.9692776, 3.419936, *range(0, 100_000, 50))
         self.faithful(model(ONE % "y = Sqrt(x)"), {"x": np.r_[hard, abs(test_fidelity.spread_out(500, -30, 38))]}, rtol=0)
 
-    def test_only_a_jump_that_a_last_bit_decides_is_marked(self) -> None:
+    def test_a_jump_that_a_last_bit_decides_is_not_marked(self) -> None:
         for jump in ["y = Floor(e)", "c = GreaterOrEqual(e, k) y = Cast<to = 1>(c)", "c = Equal(e, k) y = Cast<to = 1>(c)", "y = Mod<fmod = 1>(e, k)",
                      "i = Cast<to = 7>(e) y = Cast<to = 1>(i)", "y = ai.onnx.ml.LabelEncoder<keys_floats = [4.0], values_floats = [1.0]>(e)"]:  # fmt: skip
             with self.subTest(jump):
                 graph = model(ONE % f"l = Log(x) e = Div(l, ln) {jump}", ln=float(np.log(10)), k=4.0)
-                self.assertEqual(self.marks(graph, x=column(20, 10_000, 1, 9999.5, 10_000.5)), [1])
+                self.in_one_rounding(graph, x=column(20, 10_000, 1, 9999.5, 10_000.5))
 
-    def test_so_is_one_of_doubles(self) -> None:
+    def test_nor_is_one_of_doubles(self) -> None:
         x, digits = np.array([[23.0], [34], [1e6], [1e6 + 1e-4], [1e6 - 1e-4]]), "l = Log(x) e = Div(l, ln)"
         for nodes in [f"{digits} y = Floor(e)", "e = Pow(x, third) y = Floor(e)", f"{digits} d = Floor(e) u = Pow(ten, d) q = Div(x, u) y = Floor(q)"]:
             with self.subTest(nodes):
                 constants = {"ln": np.log(10), "third": np.float64(1 / 3), "ten": np.float64(10)}
-                self.assertEqual(self.marks(model((ONE % nodes).replace("float", "double"), **constants), x=x), [2])
+                self.prepare(model((ONE % nodes).replace("float", "double"), **constants), {"x": x[:2]})
+                self.assertLessEqual(set(np.flatnonzero(self.disputed({"x": x}, 0))), {2})
+
+    def test_a_whole_root_of_a_double_is_exact(self) -> None:
+        graph = model((ONE % "e = Pow(x, p) y = Floor(e)").replace("float", "double"), p=np.float64(0.25))
+        self.faithful(graph, {"x": np.arange(1.0, 200)[:, None] ** 4}, rtol=0)
+
+    def test_a_power_and_a_sigmoid_are_rounded_once_in_the_proof_and_in_the_card(self) -> None:
+        self.in_one_rounding(model(ONE % "e = Pow(x, third) y = Ceil(e)", third=1 / 3), x=column(*np.arange(1, 200) ** 3))
+        for node in ("Pow(x, p)", "Pow(p, x)", "Sigmoid(x)"):
+            for rest in ("y = Identity(e)", "d = Cast<to = 11>(e) s = Sub(d, k) r = Floor(s) t = Sub(s, r) y = Cast<to = 1>(t)"):
+                with self.subTest(node, rest=rest):
+                    self.in_one_rounding(model(ONE % f"e = {node} {rest}", p=0.37, k=np.float64(0.1)), x=abs(3 * normal(300, 1)))
 
     def test_a_scaled_double_is_rounded_once(self) -> None:
         for kind, x in [("float", 100 * normal(500, 3)), ("double", random.normal(0, 100, (500, 3)))]:
@@ -100,6 +116,11 @@ class MisreadingsTest(test_fidelity.FidelityTest):
         ]:
             with self.subTest(nodes), self.assertRaisesRegex(sliceproof.Refused, reason):
                 self.prepare(model(f"(float[N, 3, 3] x, int64[N] k) => (float[N, 3, 3] y) {{ {nodes} }}", 25), samples)
+
+    def test_a_shape_that_depends_on_the_request_is_refused_by_name(self) -> None:
+        text = "(float[1, 4] x) => (float[1] y) { n = NonZero(x) t = Transpose(n) g = GatherND(x, t) y = Gather(g, last) }"
+        with self.assertRaisesRegex(sliceproof.Refused, r"node 'n' \(NonZero\)"):
+            self.prepare(model(text, last=[-1]), {"x": normal(2, 4)})
 
     def test_a_remainder_of_floats_has_the_sign_of_its_divisor(self) -> None:
         for day in (24.0, -24.0):
@@ -182,14 +203,13 @@ class MisreadingsTest(test_fidelity.FidelityTest):
             graph = model(f"(float[N, 4] x) => (float[N, 4] y) {{ s = Sigmoid(x) {nodes} }}", last=[1], tiny=1e-7)
             self.assertEqual(self.marks(graph, x=gain * normal(100, 4)), [])
 
-    def test_equal_results_of_unequal_values_are_right_or_marked(self) -> None:
+    def test_equal_results_of_unequal_values_are_rounded_once(self) -> None:
         a, b = f32(random.uniform(8, 18, (2, 300, 1)))
         a[:9] = b[:9] = normal(9, 1)
         for nodes in ["p = Sigmoid(a) q = Sigmoid(b)", "p = Tanh(a) q = Tanh(b)", "l = Log(a) m = Log(b) p = Neg(l) q = Neg(m)"]:
             for test in ("Greater", "Equal"):
                 with self.subTest(nodes, test=test):
-                    marked = self.marks(model(TWO % f"{nodes} c = {test}(p, q) y = Cast<to = 1>(c)"), a=a, b=b)
-                    self.assertGreaterEqual(min(marked, default=9), 9)
+                    self.in_one_rounding(model(TWO % f"{nodes} c = {test}(p, q) y = Cast<to = 1>(c)"), a=a, b=b)
 
     def test_a_small_column_of_a_layer_has_an_error_of_its_own(self) -> None:
         text = "(float[N, 2] x) => (float[N, 2] y) { s = MatMul(x, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
@@ -200,12 +220,12 @@ class MisreadingsTest(test_fidelity.FidelityTest):
         graph = model("(double[N, 17] x) => (double[N, 17] y) { l = Log(x) c = Equal(l, k) y = Cast<to = 11>(c) }", k=np.log(powers))
         self.faithful(graph, {"x": np.tile(powers, (2, 1))})
 
-    def test_a_jump_in_the_tail_of_a_function_is_right_or_marked(self) -> None:
+    def test_a_jump_in_the_tail_of_a_function_is_rounded_once(self) -> None:
         for nodes in ["s = Sigmoid(x) c = Less(s, tiny)", "s = Sigmoid(x) c = Greater(s, one)", "s = Tanh(x) c = Greater(s, one)"]:
             with self.subTest(nodes):
-                self.marks(model(ONE % f"{nodes} y = Cast<to = 1>(c)", tiny=1e-7, one=1.0), x=column(0, 1, *np.linspace(-19, 19, 2000)))
+                self.in_one_rounding(model(ONE % f"{nodes} y = Cast<to = 1>(c)", tiny=1e-7, one=1.0), x=column(0, 1, *np.linspace(-19, 19, 2000)))
 
-    def test_the_greatest_of_sigmoids_that_are_nearly_1_is_right_or_marked(self) -> None:
+    def test_the_greatest_of_sigmoids_that_are_nearly_1_is_rounded_once(self) -> None:
         graph = model("(float[N, 4] x) => (int64[N, 1] y) { s = Sigmoid(x) y = ArgMax<axis = 1>(s) }")
-        self.marks(graph, x=np.r_[normal(2, 4), f32(random.uniform(8, 20, (300, 4)))])
+        self.in_one_rounding(graph, x=np.r_[normal(2, 4), f32(random.uniform(8, 20, (300, 4)))])
         self.assertEqual(self.marks(graph, x=np.r_[4 * normal(100, 4), f32([[0, 3, 3, 1], [5, 30, 40, 20]])]), [])

@@ -1,7 +1,6 @@
 """Ordinary models and samples, which prepare must take."""
 
 import unittest
-import warnings
 
 import numpy as np
 import onnx
@@ -72,17 +71,17 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         self.assertEqual(self.prepare(to_onnx(fitted, x[:1]), {"X": x[400:]}).saturated, 0)
 
     def forest_after_pca(self, x: np.ndarray, *steps: object) -> float:
-        """Holds new rows to be right or marked, and returns the share that is marked."""
+        """Returns the share of new rows whose results are not the original's, in float32 or in doubles."""
         steps = steps or (StandardScaler(), PCA())
         fitted = make_pipeline(*steps, RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
-        self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]}, tolerance=1)
-        return self.right_or_marked({"X": x[400:]}, 1e-5).mean()
+        self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]})
+        return self.disputed({"X": x[400:]}, 1e-5).mean()
 
-    def test_trees_after_two_projections_are_right_or_marked(self) -> None:
+    def test_trees_after_two_projections_are_right(self) -> None:
         for _ in range(3):
-            self.forest_after_pca(f32(random.integers(0, 10, (1400, 3))), TruncatedSVD(2, random_state=0), PCA())
+            self.assertLess(self.forest_after_pca(f32(random.integers(0, 10, (1400, 3))), TruncatedSVD(2, random_state=0), PCA()), 0.05)
 
-    def test_years_before_a_projection_mark_few_requests(self) -> None:
+    def test_years_before_a_projection_mark_no_request(self) -> None:
         x = np.c_[2000 + random.integers(0, 25, 1400), random.integers(0, 10, (1400, 9))]
         self.assertLess(self.forest_after_pca(f32(x), TruncatedSVD(5, random_state=0)), 0.01)
 
@@ -91,9 +90,8 @@ class OrdinaryTest(test_fidelity.FidelityTest):
             with self.subTest(columns):
                 self.assertLess(self.forest_after_pca(f32(random.integers(0, values, (1000, columns)))), 0.01)
 
-    def test_a_split_on_a_component_that_is_only_rounding_is_marked(self) -> None:
-        with warnings.catch_warnings(action="ignore"):
-            self.forest_after_pca(f32(np.eye(10)[random.integers(0, 10, (1000, 3))].reshape(-1, 30)))
+    def test_a_split_on_a_component_that_is_only_rounding_is_not_marked(self) -> None:
+        self.forest_after_pca(f32(np.eye(10)[random.integers(0, 10, (1000, 3))].reshape(-1, 30)))
 
     def test_a_file_grows_with_its_categories_and_not_their_square(self) -> None:
         text = f"(int64[N] x) => (float[N, 1] y) {{ h = ai.onnx.ml.OneHotEncoder<cats_int64s = {list(range(500))}>(x) y = MatMul(h, w) }}"

@@ -27,7 +27,9 @@ from skl2onnx import to_onnx
 from sklearn.datasets import load_digits
 from sklearn.naive_bayes import BernoulliNB
 
+import one_answer
 import sliceproof
+from sliceproof._prepare.doubles import InDoubles
 from sliceproof._tensors import from_tensors, to_tensors
 
 ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
@@ -85,16 +87,29 @@ class PrepareTest(unittest.TestCase):
         with contextlib.suppress(UserWarning):
             self.agrees(model, inputs, **tolerance)
 
-    def marked_unless_right(self, model, inputs, **tolerance):
-        """Holds each row that is not marked as saturated to the float model's. Returns the share of those that are."""
+    def marked_unless_right(self, model, inputs, expected=None, **tolerance):
+        """Holds each row that is not marked as saturated to the float model's. Returns the share of those that are.
+
+        A file in floats must also give those rows in ONNX Runtime, in every bit."""
         rows = range(len(next(iter(inputs.values()))))
         requests = [{"id": f"row-{i}", "inputs": to_tensors({name: x[i : i + 1] for name, x in inputs.items()})} for i in rows]
         (self.folder / "rows.jsonl").write_text("".join(json.dumps(request) + "\n" for request in requests))
         results = sliceproof._program.run(["model", "run", str(self.out), "--requests", str(self.folder / "rows.jsonl")], {})["results"]
         proved = np.concatenate([y for result in results for y in from_tensors(result["outputs"]).values()])
         marked = np.array([any(not value.get("unknown") for value in result.get("saturated", [])) for result in results])
-        np.testing.assert_allclose(proved[~marked], self.run_all(model, inputs)[~marked], **tolerance)
+        np.testing.assert_allclose(proved[~marked], (self.run_all(model, inputs) if expected is None else expected)[~marked], **tolerance)
+        if one_answer.is_in_floats(self.out):
+            unmarked = np.flatnonzero(~marked)
+            one_answer.check(self.out, [{name: x[i : i + 1] for name, x in inputs.items()} for i in unmarked], [from_tensors(results[i]["outputs"]) for i in unmarked])
         return marked.mean()
+
+    def on_ties(self, model, inputs, **tolerance):
+        """Is marked_unless_right for rows that last bits decide. A file in floats must mark none, and give what each node's doubles give."""
+        if not one_answer.is_in_floats(self.out):
+            return PrepareTest.marked_unless_right(self, model, inputs, **tolerance)
+        expected = InDoubles(onnx.load(model), inputs).run(None, inputs)[-1]
+        self.assertEqual(PrepareTest.marked_unless_right(self, model, inputs, expected, **tolerance), 0)
+        return 0
 
     def run_all(self, path, samples):
         """Returns the last output, for all the samples as one batch."""
@@ -328,10 +343,10 @@ class FloatTest(UnmarkedTest):
                 self.assertEqual(self.marked_unless_right(model, {"x": x}, atol=0.1), 0)
                 self.marked_unless_right(model, {"x": np.r_[edges, math.e + np.arange(-9, 9)[:, None] * 2.0**-51]}, atol=0.1)
 
-    def test_an_exponential_of_doubles_that_is_just_below_1_is_right_or_marked(self):
+    def test_an_exponential_of_doubles_that_is_just_below_1_is_right(self):
         model = self.model("(double[N, 1] x) => (double[N, 1] y) { n = Neg(x) e = Exp(n) c = Less(e, one) y = Cast<to = 11>(c) }", one=np.float64(1))
         self.accurate(model, {"x": random.uniform(0, 10, (400, 1)) * (random.random((400, 1)) < 0.7)})
-        PrepareTest.marked_unless_right(self, model, {"x": np.r_[3e-16, np.geomspace(1e-18, 1e-11, 99)][:, None]}, atol=0.1)
+        self.marked_unless_right(model, {"x": np.r_[3e-16, np.geomspace(1e-18, 1e-11, 99)][:, None]}, atol=0.1)
 
     def test_a_jump_of_a_logarithm_whose_columns_were_moved_is_not_marked(self):
         text = "(double[N, 2] x) => (double[N, 2] y) { l = Log(x) t = Gather<axis = 1>(l, swap) c = Greater(t, one) y = Cast<to = 11>(c) }"
@@ -455,7 +470,7 @@ class HardRequestsTest(UnmarkedTest):
         model = self.model(text, w=(w := 8 * normal(4, 3)))
         self.prepare(model, {"x": normal(1000, 4)}, self.out, quiet=True)
         scores = (x := normal(2000, 4)) @ w
-        self.assertLess(PrepareTest.marked_unless_right(self, model, {"x": x}), 0.1)
+        self.assertLess(self.on_ties(model, {"x": x}), 0.1)
         # Only where two sigmoids are a few steps apart can a library's last digits decide which is greater. From 20 on both are 1.
         second, first = np.sort(1 / (1 + np.exp(-np.float64(scores))))[:, 1:].T
         self.marked_unless_right(model, {"x": x[(first - second > 1e-6) | (np.abs(scores - 17) > 3).all(1) & (scores > 20).any(1)]})
@@ -496,7 +511,9 @@ class HardRequestsTest(UnmarkedTest):
                 self.marked_unless_right(model, {"x": x}, atol=0.01)
                 self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
                 x[:, :1] = np.arctanh((tie + ON_TIES[:, :1] - np.tanh(x[:, 1:]) @ w[1:]) / 3)
-                PrepareTest.marked_unless_right(self, model, {"x": x}, atol=0.01)
+                if one_answer.is_in_floats(self.out):  # A constant that is added next is a term of the sum.
+                    model = self.model(text % nodes.replace("Sub(s, k)", "Gemm<beta = -1.0>(h, w, k)"), w=w, k=np.float32(0.7), tiny=np.float32(1e-5))
+                self.on_ties(model, {"x": x}, atol=0.01)
 
     def test_a_class_is_reported_if_it_nearly_ties(self):
         text = "(float[N, 4] x) => (%s y) { h = Tanh(x) s = MatMul(h, w) %s }"
@@ -512,7 +529,7 @@ class HardRequestsTest(UnmarkedTest):
                 near = 0.3 + self.offsets(3)
                 self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
                 self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01)
-                PrepareTest.marked_unless_right(self, model, {"x": np.float32(np.arctanh((0.3 + ON_TIES) @ np.linalg.pinv(w)))}, atol=0.01)
+                self.on_ties(model, {"x": np.float32(np.arctanh((0.3 + ON_TIES) @ np.linalg.pinv(w)))}, atol=0.01)
 
     def test_a_jump_that_is_small_beside_the_samples_is_reported(self):
         text = "(float[N, 3] x) => (float[N, 1] y) { s = ReduceSum(x, axis) c = Greater(s, k) y = Where(c, s, zero) }"

@@ -67,10 +67,10 @@ class JumpsTest(test_prepare.PrepareTest):
         self.prepare(model, x, self.out, bits="auto", quiet=True)
         self.assertLess(self.marked_unless_right(model, x), 0.01)
 
-    def test_a_band_that_the_card_computes_is_marked_on_its_edge(self) -> None:
+    def test_a_band_that_the_card_computes_is_right_on_its_edge(self) -> None:
         model = self.model("(float[N, 1] x) => (float[N, 1] y) { l = Log(x) e = Div(l, ln) y = Floor(e) }", ln=np.float32(np.log(10)))
         self.assertEqual(self.prepare(model, {"x": np.exp(8 + 2 * normal(200, 1))}, self.out, bits=16, quiet=True).bits, 16)
-        self.assertEqual([self.marked_unless_right(model, {"x": np.float32([[x]])}) for x in (9999, 10_000, 10_001)], [0, 1, 0])
+        self.assertEqual([self.marked_unless_right(model, {"x": np.float32([[x]])}) for x in (9999, 10_000, 10_001)], [0, 0, 0])
 
 
 class LargeModelsTest(test_prepare.PrepareTest):

@@ -1,7 +1,5 @@
-"""Jumps after sums, whose terms each engine adds in an order of its own."""
+"""Jumps after sums, whose terms each engine adds in an order of its own. The new file has one answer, so nothing is marked."""
 
-import unittest
-import warnings
 from typing import Any
 
 import numpy as np
@@ -29,12 +27,11 @@ def years(columns: int) -> Array:
 
 class PipelinesTest(test_fidelity.FidelityTest):
     def ordinary(self, x: Array, *steps: Any, y: Array | None = None, trained: int = 400, atol: float = 1e-5, **options: Any) -> None:
-        """Holds new rows to be right or marked, and few to be marked."""
+        """Holds all but a few new rows to the original, in float32 or in doubles."""
         x = f32(x)
         fitted = make_pipeline(*steps).fit(x[:trained], normal(trained) if y is None else y[:trained])
-        with warnings.catch_warnings(action="ignore"):
-            self.prepare(to_onnx(fitted, x[:1], options=options or None), {"X": x[:100]}, tolerance=1)
-        self.assertLess(self.right_or_marked({"X": x[trained:]}, atol).mean(), 0.01)
+        self.prepare(to_onnx(fitted, x[:1], options=options or None), {"X": x[:100]})
+        self.assertLess(self.disputed({"X": x[trained:]}, atol).mean(), 0.01)
 
     def test_trees_after_four_projections(self) -> None:
         self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), StandardScaler(), PCA(), TruncatedSVD(2, random_state=0), PCA(), forest())
@@ -42,7 +39,6 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_bins_between_two_layers(self) -> None:
         self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), KBinsDiscretizer(30, encode="onehot-dense", quantile_method="linear"), Ridge())
 
-    @unittest.expectedFailure  # FM3
     def test_bins_after_a_power_transformer(self) -> None:
         x = np.c_[random.poisson(2, 500), normal(500)]
         self.ordinary(x, PowerTransformer(), KBinsDiscretizer(2, encode="onehot-dense", quantile_method="linear"), Ridge())
@@ -63,6 +59,17 @@ class PipelinesTest(test_fidelity.FidelityTest):
         self.ordinary(x, KNeighborsRegressor(p=3), trained=60)
         self.ordinary(x, BaggingClassifier(KNeighborsClassifier(), n_estimators=4, random_state=0), y=y, trained=30, zipmap=False)
 
+    def test_manhattans_distance(self) -> None:
+        self.ordinary(random.poisson(2, (1100, 10)), StandardScaler(), KNeighborsRegressor(p=1), trained=100)
+
+    def test_neighbours_in_three_hundred_columns(self) -> None:
+        """Many distances tie, so the float32 run differs from one of ONNX Runtime's settings to another. The judge is NumPy's."""
+        x, y = f32(random.poisson(0.3, (160, 300)) / 10), normal(60)
+        self.prepare(to_onnx(KNeighborsRegressor().fit(x[:60], y), x[:1]), {"X": x[60:]})
+        distances = np.sqrt(f32(np.square(x[60:, None] - x[:60]).sum(2, np.float64)))
+        nearest = distances.argsort(1, kind="stable")[:, :5]
+        np.testing.assert_allclose(self.last_outputs({"X": x[60:]}).ravel(), y[nearest].mean(1), 1e-5, 1e-6)
+
     def test_clusters_of_years(self) -> None:
         self.ordinary(years(4), KMeans(5, random_state=0), atol=1e-3)
 
@@ -73,7 +80,7 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_auto_keeps_in_floats_what_no_precision_can_hold(self) -> None:
         x = f32(years(4))
         self.assertIsNone(self.prepare(to_onnx(KMeans(5, random_state=0).fit(x), x[:1]), {"X": x[:100]}, bits="auto").bits)
-        self.assertFalse(self.right_or_marked({"X": x[100:200]}, 1e-3).any())
+        self.assertFalse(self.disputed({"X": x[100:200]}, 1e-3).any())
 
     def test_a_year_before_a_wide_projection(self) -> None:
         self.ordinary(years(30), TruncatedSVD(10, random_state=0), forest())
@@ -81,7 +88,6 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_a_year_beside_inexact_columns(self) -> None:
         self.ordinary(years(10), make_column_transformer((PowerTransformer(), list(range(1, 10))), remainder="passthrough"), TruncatedSVD(5, random_state=0), forest())
 
-    @unittest.expectedFailure  # ZM3
     def test_a_year_among_three_hundred_columns(self) -> None:
         self.ordinary(years(300), TruncatedSVD(5, random_state=0), forest())
 
@@ -92,8 +98,10 @@ class PipelinesTest(test_fidelity.FidelityTest):
 
 
 class DepthTest(test_fidelity.FidelityTest):
-    def at_the_jump(self, nodes: str, shape: tuple[int, ...], **constants: Any) -> None:
-        """The nodes give one value v, which is compared. Tries requests that are as near that jump as bisection gets them."""
+    def at_the_jump(self, nodes: str, shape: tuple[int, ...], is_rounded_once: bool = True, **constants: Any) -> None:
+        """The nodes give one value v, which is compared. Tries requests that are as near that jump as bisection gets them.
+
+        If the proof rounds each node once, they must all fall as they do in doubles."""
         ports = f"(float[N, {', '.join(map(str, shape))}] x) => (float[N, 1] y)"
         value = test_fidelity.session(model(f"{ports} {{ {nodes} y = Identity(v) }}", **constants), 1)
 
@@ -107,8 +115,12 @@ class DepthTest(test_fidelity.FidelityTest):
             is_below = of(middle := (low + high) / 2) <= limit
             low, high = np.where(is_below, middle, low), np.where(is_below, high, middle)
         self.prepare(model(f"{ports} {{ {nodes} b = Greater(v, limit) y = Cast<to = 1>(b) }}", limit=f32(limit), **constants), {"x": x[::10]})
-        self.right_or_marked({"x": np.concatenate([low, high])}, 0)
-        self.assertLess(self.right_or_marked({"x": x}, 0).mean(), 0.05)  # Two of them define the limit, and their mean is 1,000 times their spread.
+        near = {"x": np.concatenate([low, high])}
+        if is_rounded_once:
+            self.rounded_once(near)
+        else:
+            self.disputed(near, 0)
+        self.assertLess(self.disputed({"x": x}, 0).mean(), 0.05)  # Two of them define the limit, and their mean is 1,000 times their spread.
 
     def test_layers(self) -> None:
         w = normal(20, 20)
@@ -117,12 +129,11 @@ class DepthTest(test_fidelity.FidelityTest):
 
     def test_a_batch_normalization(self) -> None:
         constants = {"g": normal(12), "bias": normal(12), "mean": 1000 + normal(12), "var": 9 + normal(12), "z": normal(12, 1)}
-        self.at_the_jump("q = BatchNormalization(x, g, bias, mean, var) v = MatMul(q, z)", (12,), **constants)
+        self.at_the_jump("q = BatchNormalization(x, g, bias, mean, var) v = MatMul(q, z)", (12,), is_rounded_once=False, **constants)
 
     def test_weights_that_onnx_runtime_does_not_pack(self) -> None:
         self.at_the_jump("z = Transpose(w) v = MatMul(x, z)", (12,), w=normal(1, 12))
 
-    @unittest.expectedFailure  # EM2
     def test_a_wide_network(self) -> None:
         w = normal(20, 1100)
         self.at_the_jump("h = Gemm(x, w, c) r = Relu(h) v = MatMul(r, z)", (20,), w=w, c=-1000 * w.sum(0), z=normal(1100, 1))
@@ -135,12 +146,12 @@ class DepthTest(test_fidelity.FidelityTest):
 
     def test_a_normalization(self) -> None:
         w = normal(12, 12)
-        self.at_the_jump("h = Gemm(x, w, c) n = LayerNormalization(h, g) v = MatMul(n, z)", (12,), w=w, c=-1000 * w.sum(0), g=normal(12), z=normal(12, 1))
+        self.at_the_jump("h = Gemm(x, w, c) n = LayerNormalization(h, g) v = MatMul(n, z)", (12,), is_rounded_once=False, w=w, c=-1000 * w.sum(0), g=normal(12), z=normal(12, 1))
 
     def test_a_convolution(self) -> None:
         w = normal(3, 2, 3)
         nodes = "h = Conv(x, w, c) p = MaxPool<kernel_shape = [2]>(h) a = AveragePool<kernel_shape = [3]>(p) f = Flatten(a) v = MatMul(f, z)"
-        self.at_the_jump(nodes, (2, 6), w=w, c=-1000 * w.sum((1, 2)), z=normal(3, 1))
+        self.at_the_jump(nodes, (2, 6), is_rounded_once=False, w=w, c=-1000 * w.sum((1, 2)), z=normal(3, 1))
 
     def test_a_product_of_two_activations(self) -> None:
         self.at_the_jump("r = Unsqueeze(x, one) k = Unsqueeze(x, two) p = MatMul(r, k) v = Flatten(p)", (10,), one=[1], two=[2])

@@ -1,4 +1,4 @@
-"""Prepares two of scikit-learn's models on data frames, and has a cluster score them by name: python from_a_frame.py CLUSTER"""
+"""Prepares three of scikit-learn's models on data frames, and has a cluster score them by name: python from_a_frame.py CLUSTER"""
 
 import json
 import os
@@ -12,13 +12,15 @@ from typing import Any
 
 import numpy as np
 import onnx
+import onnxruntime
 import pandas
 from skl2onnx import to_onnx
 from sklearn.compose import make_column_transformer
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression
+from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder
+from sklearn.preprocessing import OneHotEncoder, PowerTransformer
 
 import sliceproof
 
@@ -85,5 +87,16 @@ def a_pipeline() -> None:
     assert answer["parameters"]["saturated"] == '"deductible"[0] (unknown)', answer
 
 
+def in_every_bit() -> None:
+    """Verified receipts must equal ONNX Runtime's run of the published file."""
+    frame = pandas.DataFrame(random.lognormal(size=(200, 3)).astype(np.float32), columns=["amount", "age", "days"])
+    fitted = make_pipeline(PowerTransformer(), MLPClassifier((8,), activation="tanh", solver="lbfgs", tol=0.05, random_state=0))
+    fitted.fit(x := frame.to_numpy(), x[:, 0] > x[:, 1])
+    _, client = publish("network", to_onnx(fitted, x[:1], options={"zipmap": False}), frame)
+    (expected,) = onnxruntime.InferenceSession("model.onnx").run(["probabilities"], {"X": x[:16]})
+    assert client.score(frame[:16])["probabilities"].tobytes() == expected.tobytes()
+
+
 one_wide_input()
 a_pipeline()
+in_every_bit()

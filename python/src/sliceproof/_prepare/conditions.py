@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from . import graph as g
-from . import sums, ties, zeros
+from . import zeros
 from .convert import Plain, Range
 from .functions import HALF_LIMIT, MAX_ANGLE, is_nan, less
 from .graph import Tensor, Unsupported, Value, mul, sub, where
@@ -27,10 +27,11 @@ def limits(plain: Plain) -> list[Tensor]:
     return guards + [guard for t in g.ancestors(plain.results + guards) for guard in _limits(t)]
 
 
-def doubts(plain: Plain, how: sums.Plan, margin: float) -> tuple[list[Tensor], list[Tensor]]:
+def doubts(plain: Plain) -> tuple[list[Tensor], list[Tensor]]:
     """Returns the guards of what two engines may compute differently, and the values of the request in which a -0 would matter."""
     tensors = g.ancestors(plain.results)
-    uses, signs, guards = _Uses(tensors, plain.results), zeros.Signs(g.ancestors(filter(None, map(zeros.divisor, tensors)))), ties.guards(plain.results, how, margin)
+    guards: list[Tensor] = []
+    uses, signs = _Uses(tensors, plain.results), zeros.Signs(g.ancestors(filter(None, map(zeros.divisor, tensors))))
     signed: set[Tensor] = set()
 
     def unless(fault: Callable[[Tensor], Value], x: Tensor, t: Tensor, what: str) -> None:

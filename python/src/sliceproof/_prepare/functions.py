@@ -1,4 +1,4 @@
-"""ONNX's functions of one value, and Pow, in the arithmetic and the five functions that a proof of floats has."""
+"""ONNX's functions of one value, and Pow, in the arithmetic and the few functions that a proof of floats has."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -53,29 +53,23 @@ def _whole_power(x: Value, n: int) -> Value:
     return mul(mul(half, half), x if n % 2 else 1)
 
 
-def _whole_powers(x: Value, n: Value) -> Value:
-    """Squares and multiplies, for whole exponents up to MAX_PRODUCTS in size that differ or vary."""
-    y: Value = np.ones(())
-    rest = apply("Abs", n)
-    for _ in range(MAX_PRODUCTS.bit_length()):
-        y, x, rest = mul(y, where(_is_odd(rest), x, 1)), mul(x, x), apply("Floor", mul(rest, 0.5))
-    return where(less(n, 0), div(1, y), y)
-
-
 def power(x: Value, p: Value, double: bool) -> Value:
+    """Multiplies out a small constant power, since the proof's Pow is dear."""
     if not isinstance(p, Tensor) and p.size == 1 and 0 < abs(n := p.item()) <= MAX_PRODUCTS and 2 * n % 1 == 0:
         x = _base(x) if n % 1 else x
         y = mul(_whole_power(x, int(abs(n))) if abs(n) >= 1 else 1, apply("Sqrt", x) if n % 1 else 1)
         return y if n > 0 else div(1, y)
+    return _power_of_doubles(x, p) if double else apply("Pow", x, p)
+
+
+def _power_of_doubles(x: Value, p: Value) -> Value:
     # Only a whole power of a negative number is defined. Any other leaves the logarithm a NaN.
-    whole, magnitude = is_whole(p), apply("Abs", x)
+    whole = is_whole(p)
     with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
-        size = apply("Exp", mul(p, apply("Log", where(whole, magnitude, _base(x)))))
-        # A round number, such as 10^5, must come out exactly. The card has room for few operations, and digits to spare.
-        if double:
-            size = where(mul(mul(whole, is_whole(x)), less(0, p)), apply("Round", size), size)
-        else:
-            size = where(mul(whole, less(apply("Abs", p), MAX_PRODUCTS + 1)), _whole_powers(magnitude, p), size)
+        size = apply("Exp", mul(p, apply("Log", where(whole, apply("Abs", x), _base(x)))))
+        # A round number, such as 10^5 or 16^0.25, must come out exactly, and the card's Exp has only some 42 bits.
+        nearest = apply("Round", size)
+        size = where(less(apply("Abs", sub(size, nearest)), mul(size, 2.0**-40)), nearest, size)
     is_one = less(0, add(apply("Equal", p, 0), apply("Equal", x, 1)))
     return where(is_one, 1, where(mul(whole, _is_odd(p)), mul(size, g.sign(x)), size))
 
@@ -162,3 +156,5 @@ FUNCTIONS: dict[str, Callable[..., Value]] = {
     "Tan": lambda x: div(_sine(x), _sine(x, 1)),
     "ThresholdedRelu": lambda x, alpha=1: where(less(alpha, x), x, 0),
 }
+# The proof has these functions of float32, and a card must spell them.
+IN_CARD: dict[str, Callable[..., Value]] = {"Pow": _power_of_doubles, "Sigmoid": FUNCTIONS["Sigmoid"]}

@@ -99,7 +99,7 @@ def _normalizer(n: Node) -> Value:
     if kind == "L1" and n.x.op == "Softmax":
         return g.reshape(n.x, n.x.shape)
     # ONNX Runtime's maximum passes over a NaN.
-    size = Tensor("SumInOrder", [apply("Abs", n.x)], (*n.x.shape[:-1], 1)) if kind == "L1" else reduction("Max", apply("Present", n.x), [-1])
+    size = reduction("L1", n.x, [-1]) if kind == "L1" else reduction("Max", apply("Present", n.x), [-1])
     return apply("Div", n.x, apply("Nonzero", size))
 
 

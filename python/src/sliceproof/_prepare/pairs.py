@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from .functions import div, less
-from .graph import Array, Tensor, Value, add, mul, sub, take, where
+from .graph import Array, Tensor, Value, add, mul, sub, where
 from .graph import elementwise as apply
 
 Pair = tuple[Value, Value]
@@ -66,25 +66,3 @@ def product(x: Pair, gain: Pair) -> Pair:
     high, low = gain
     rough, rest = _two_product(x[0], high)
     return _corrected(rough, add(add(mul(x[0], low), mul(x[1], high)), rest))
-
-
-def fused_sum(x: Value, weights: Array) -> Value:
-    """Adds the products along the last axis in order, with one rounding for each, as a fused multiply-add has."""
-    products = _two_product(x, weights)
-    y = take(products[0], [0], -1)
-    for i in range(1, weights.shape[-1]):
-        rough, rest = (take(part, [i], -1) for part in products)
-        y, dropped = _two_sum(y, rough)
-        y = _corrected(y, add(dropped, rest))[0]
-    return y
-
-
-def root(x: Value) -> Value:
-    """Is IEEE 754's square root, from 2^-100 on. The proof's own may be a unit off, and one step of Newton's method mends that."""
-    rough = apply("Sqrt", x)
-    square, rest = _two_product(rough, rough)
-    missing, slope = sub(sub(x, square), rest), add(rough, rough)
-    # The step may end on a midpoint of two floats, which the root is then just below. The second term takes it off that.
-    step = div(missing, slope)
-    step = div(sub(missing, mul(add(step, step), step)), slope)
-    return _corrected(rough, where(less(2.0**-100, x), step, 0))[0]

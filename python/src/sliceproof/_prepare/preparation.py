@@ -41,7 +41,7 @@ class Preparation:
 
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, ArrayLike], lower: Lowering, labels: ArrayLike | None = None) -> None:
         model = inliner.inline_local_functions(model) if model.functions else model
-        values = ports.declared_inputs(model)
+        self.model, values = model, ports.declared_inputs(model)
         choices = [ports.read_input(value, samples) for value in values]
         self.inputs = [ways[0] for ways in choices]
         if not self.inputs:
@@ -79,15 +79,15 @@ class Preparation:
         other.inputs = [replace(x, samples=np.stack(rows)) for x, rows in zip(self.inputs, zip(*requests, strict=True), strict=True)]
         return other
 
-    def feeds(self, row: int) -> dict[str, Array]:
-        return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
+    def feeds(self, row: int, copies: int = 1) -> dict[str, Array]:
+        request = {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
+        return {name: np.repeat(x, copies, 0) for name, x in request.items()} if copies > 1 else request
 
     def run(self, runner: Any, rows: Array, copies: int = 1) -> list[Array]:
         """Runs a file in ONNX Runtime, one request at a time. A fixed batch is filled with copies of it."""
         outputs = []
         for row in rows:
-            feeds = {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in self.feeds(row).items()}
-            ys = map(ports.as_array, runner.run(None, feeds), self.results)
+            ys = map(ports.as_array, runner.run(None, self.feeds(row, copies)), self.results)
             outputs.append(
                 [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes, strict=True)]
             )

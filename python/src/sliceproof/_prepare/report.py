@@ -78,6 +78,8 @@ class Report:
     """The held-out samples whose results are marked as saturated."""
     row_cost: float = 0
     """An estimate of the core-seconds that each row adds to the proof of a batch."""
+    differing: int = 0
+    """In floats, the samples to which the original's float32 run gives another label, or a score that is a tenth of its spread away."""
 
     @property
     def misses(self) -> list[str]:

@@ -162,6 +162,9 @@ class Writer:
                 )
             case "Mul" if t.divisor is not None:  # The product may be a bit off the quotient, which Floor or Less would show.
                 return self.node("Div", x, _floats(t.divisor, dtype))
+            case "Exp" if dtype is np.float64:  # The card's Exp has some 42 bits, and would take a small operand to 1 itself.
+                is_small = self.node("Less", self.node("Abs", x), np.array(2.0**-26))
+                return self.node("Where", is_small, self.node("Add", x, np.ones(())), self.node("Exp", x))
             case "Where":
                 condition = self.node("Cast", args[0], to=TensorProto.FLOAT) if dtype is np.float64 else args[0]
                 return self.node("Where", self.node("Cast", condition, to=TensorProto.BOOL), *args[1:])
