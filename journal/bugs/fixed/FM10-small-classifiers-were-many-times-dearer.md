@@ -10,4 +10,4 @@
 
 **Test.** `test_a_larger_network_is_no_dearer_for_ending_in_a_jump`.
 
-**Cost.** More networks are part of [EM2](../EM2-some-sums-have-no-error.md).
+**Cost.** More networks are part of [EM2](EM2-some-sums-have-no-error.md).

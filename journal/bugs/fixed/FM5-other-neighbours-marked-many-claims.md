@@ -10,4 +10,4 @@
 
 **Test.** `test_other_neighbours_that_tie`.
 
-**Cost.** Such distances are part of [EM2](../EM2-some-sums-have-no-error.md).
+**Cost.** Such distances are part of [EM2](EM2-some-sums-have-no-error.md).

@@ -23,11 +23,11 @@ What failed:
 
 - *Intervals around each hidden value* made classifiers of one and three hidden layers 4.6 and 12 times dearer. Passing a variance through biases and clips left 1.8 and 2.8.
 - *A limit of 2,048 that counted only sums* made a small encoder's row 0.125 core-seconds, in place of 0.010.
-- *The order for every layer of up to 4,096 weights* made PCA of 64 columns 14 times dearer, though it marked nothing. See [ZM3](../ZM3-a-year-before-a-projection-marks-many-requests.md).
+- *The order for every layer of up to 4,096 weights* made PCA of 64 columns 14 times dearer, though it marked nothing. See [ZM3](ZM3-a-year-before-a-projection-marks-many-requests.md).
 - *`Tanh`'s error of 10 units,* once carried through a layer, marked requests that a test requires to be answered. Over all floats from 2^-30 to 16, ONNX Runtime's is within 2.8 and ours within 1.5, so it is now 5.
 
 **Test.** `test_sums.py`, and `test_trees_after_two_projections_are_right_or_marked`. They failed before, except for three that hold costs and exact ties as they were.
 
 **Cost.** A small classifier of plain layers is 2 to 3 times dearer, and a tiny one with other functions up to ten times. That adds some thousandths of a core-second to a row. A forest after `PowerTransformer` and PCA marks up to 1%.
 In a network of over 16 layers or some hundreds of hidden values (some thousands before trees), still only the last layer has an error. Bounds would cost too much there, and outgrow the scores.
-That is [EM2](../EM2-some-sums-have-no-error.md). An independent test of the first fix found FM4 to FM7, and FM10.
+That is [EM2](EM2-some-sums-have-no-error.md). An independent test of the first fix found FM4 to FM7, and FM10.

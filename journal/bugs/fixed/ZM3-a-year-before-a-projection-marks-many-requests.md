@@ -1,6 +1,6 @@
 # ZM3. A year before a projection marks many requests
 
-**Found by** an independent test of the fixes to `prepare` and the importer. **Part of it is open.**
+**Found by** an independent test of the fixes to `prepare` and the importer.
 
 **How it showed.** With a year and nine counts, `TruncatedSVD(5)` and a forest, 11 to 18% of ordinary requests were marked. 0.2.0 marked none, and got 1% wrong. `KMeans` with a year marked 11%.
 
@@ -19,6 +19,8 @@ If the layer's operands are inexact, it is run in order on their bounds too.
 
 **What is left.** A larger layer would cost over 0.07 core-seconds a row. Beyond 256 terms ONNX Runtime adds in blocks, and has no one answer.
 
-**Test.** `test_years_before_a_projection_mark_few_requests`, and three in `test_sums.py`. `test_a_year_among_three_hundred_columns` is expected to fail.
+**Test.** `test_years_before_a_projection_mark_few_requests`, and three in `test_sums.py`. `test_a_year_among_three_hundred_columns` was expected to fail.
 
 **Cost.** The table's. Whether a file uses the order can depend on its samples.
+
+**The cure, in 0.3.0.** The prepared file has one answer, so nothing is marked for last bits, and no layer is added in order. `test_a_year_among_three_hundred_columns` passes. [The journal](../../prepare-without-guards.md) has the figures.
