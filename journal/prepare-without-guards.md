@@ -21,7 +21,7 @@ One sample on a tree's split is a whole leaf away from the original, and that al
 
 | Option | What came of it |
 |---|---|
-| Compare with the float32 run, as before | Refuses ordinary pipelines: 6 of the sweep below, of which 0.2.1 takes 5 |
+| Compare with the float32 run, as before | Refuses ordinary pipelines: 5 files of the sweep below that 0.2.1 takes, at least |
 | Compare with the original in real numbers | Float32's roundings are part of a trained model: a quarter of XGBoost's labels after a scaler change |
 | Compare with the original, each node in doubles and rounded once | Equal where a node is one rounding. Not for a bias that we take into a sum, a sum of squares, or a softmax: 2.6% of counts after two projections match neither run |
 | Excuse a fixed share of the samples | Hides a misreading that one sample shows |
@@ -32,7 +32,8 @@ It can't see a misreading that only shows on a tie after a sum, such as `<` for 
 
 **How large a share is refused.** We expected FM3 to differ in 15% of its samples, and to be refused. With `Pow` rounded once it differs in none, so it is taken. Bins after an L1 `Normalizer` of tenths differ in 17%, and 0.2.1 took that file. So the limit is a quarter. Bins on PCA's components of no variance pass it.
 
-**The sweep** had 28 scikit-learn pipelines on five kinds of table, nine of the open cases and the zoo: 187 files, with up to 500 samples each.
+**The sweep** had 28 scikit-learn pipelines on five kinds of table, nine of the open cases and the zoo: 187 files, with up to 500 samples each. None that 0.2.1 takes is refused, and five that it refuses are taken. 0.2.1 marked samples of 14, and now no sample is marked. By the cost model the median row costs 0.6 times what it did.
+Of 471 random models none is newly refused. At first a model of 3,000 neighbours was: each distance had become a node of its own, and those were too many to import. `spell.py` joins such sums again.
 
 **What it costs.** Where 0.2.1 copied ONNX Runtime's order, a few results now differ from that run: 1.6% of the labels of `KMeans` on years, 0.8% of boosted trees after an SVD of years, and the 17% above. The report counts them.
 

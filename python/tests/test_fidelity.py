@@ -352,8 +352,9 @@ class WholeModelsTest(FidelityTest):
                 report = sliceproof.prepare(path, np.load(path.with_suffix(".npz")), self.out, tolerance=5e-4, quiet=True)
                 self.assertEqual((report.bits, report.saturated), (None, 0))
                 onnx.checker.check_model(self.out, full_check=True)
-                p = Preparation(onnx.load(path), np.load(path.with_suffix(".npz")), floats.lower)
-                self.assertFalse(any(map(is_marked, self.results([p.feeds(row) for row in range(p.rows if THOROUGH else 4)]))))
+                if THOROUGH or path in paths[::4]:  # ONNX Runtime takes seconds to load a network's new file.
+                    p = Preparation(onnx.load(path), np.load(path.with_suffix(".npz")), floats.lower)
+                    self.assertFalse(any(map(is_marked, self.results([p.feeds(row) for row in range(p.rows if THOROUGH else 4)]))))
 
     def test_proved_outputs_are_those_that_were_run(self) -> None:
         for name in ["columns-sklearn"] + ["gru-dynamo", "cnn-keras", "encoder-keras"] * THOROUGH:

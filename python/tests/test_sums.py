@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+import onnx
 from skl2onnx import to_onnx
 from sklearn.cluster import KMeans
 from sklearn.compose import make_column_transformer
@@ -53,6 +54,7 @@ class PipelinesTest(test_fidelity.FidelityTest):
 
     def test_many_neighbours(self) -> None:
         self.ordinary(random.poisson(2, (830, 10)), StandardScaler(), KNeighborsRegressor(), trained=800)
+        self.assertLess(sum(node.op_type.startswith("ReduceSum") for node in onnx.load(self.out).graph.node), 10)
 
     def test_other_neighbours_that_tie(self) -> None:
         x, y = random.poisson(2, (200, 5)), random.integers(0, 2, 200)

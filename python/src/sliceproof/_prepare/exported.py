@@ -1,5 +1,6 @@
 """Preparing trees or a quantized model that sliceproof takes as it was exported. The new file is that model's exact form."""
 
+import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -36,7 +37,7 @@ def make_exact(path: Path) -> None:
     try:
         _models.exact(path, path)
     except _program.Refused as reason:
-        raise Unsupported(str(reason).removeprefix(f"{path}: ")) from None
+        raise Unsupported(str(reason).removeprefix(f"{os.path.abspath(path)}: ")) from None
 
 
 def prepare(
