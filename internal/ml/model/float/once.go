@@ -68,7 +68,7 @@ func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, expon
 		return []int{shift, 1 << shift, 1 << (shift - width), 0, 1 << (shift - width), 0}
 	})
 	tail, lost := b.split(b.sum(times(1, next[0], c[3]), times(1, next[1], c[4])), width)
-	sticky := b.positive(b.sum(append(behind, times(1, lost), times(1, next[1], c[5]))...).widened())
+	sticky := b.reached(b.sum(append(behind, times(1, lost), times(1, next[1], c[5]))...), 1)
 	z := b.sum(times(2, x, c[1]), times(2, next[0], c[2]), times(2, tail), times(1, sticky))
 	exponent = b.sum(times(1, exponent), times(27), times(int64(-2*width), b.count(taken)), times(-1, c[0]))
 	return b.round(result{shape, number(0), exponent, z}, toEven)
@@ -79,12 +79,11 @@ func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, expon
 func (b *Builder) markCancelled(y Float, w Window, exponent, mayDrop integer, units, kept int) {
 	// With the gap g, the dropped bits are below 2^(g + above) times the result.
 	above := bits.Len(uint(units-1)) + 1 - (w.Count-1)*w.Width
-	isCancelled := b.apply(b.sum(times(1, exponent), times(-1, y.exponent)).widened(), func(gap int) int {
-		// A NaN has a gap of over 800. For a zero, the gap tells whether the dropped bits are below the least float.
-		isNaN, isZero := gap > 800, gap+above > 64
-		return bit(!isNaN && gap+above > -kept && (!isZero || gap+above+zero >= leastExponent))
-	})
-	b.raise(b.sum(times(1, isCancelled, mayDrop)))
+	// A result that is not zero is cancelled from the first edge to the second. From there on the result is zero, and from the
+	// third edge on its dropped bits could be the least float. From the fourth on it is NaN.
+	edges := []int64{int64(1 - kept - above), int64(65 - above), int64(leastExponent - zero - above), 801}
+	_, c := b.bands(b.sum(times(1, exponent), times(-1, y.exponent)), edges, func(band int) []int { return []int{band % 2} })
+	b.raise(b.sum(times(1, c[0], mayDrop)))
 }
 
 // keptBits is how many bits of a product's result the dropped ones must leave alone. Chance alone brings a result near zero,

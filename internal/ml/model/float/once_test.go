@@ -359,7 +359,19 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "886bfadd3e4e4aae43c2a197b1c5a1b1cfbb8f0b1b39496c7ae47d74c04e1319" {
+	if got := hex.EncodeToString(digest[:]); got != "673db1b5ad5abe34adb2c77a3e55f5f9a3e87f1c57061d9d9fdae052d8490653" {
 		t.Errorf("got %s", got)
+	}
+}
+
+// An unrolled LSTM has a sum for each of hundreds of steps. With two tables of its own in each, it ran out of an import's memory.
+func TestEachFurtherSumKeepsNoTableOfItsOwn(t *testing.T) {
+	b := newOnceBuilder()
+	_, x := b.input(1, 2)
+	w := b.NewLayer([]float32{0.1, -0.7, 3, 1e-3}, []float32{1, -3}, 2)
+	b.Affine(x, w)
+	before := b.ops.Bytes()
+	if b.Affine(x, w); b.ops.Bytes()-before > 150<<10 {
+		t.Errorf("it keeps %d bytes", b.ops.Bytes()-before)
 	}
 }
