@@ -160,7 +160,7 @@ func (c *curve) doublings(b binade) (n int) {
 	}
 	ends := make([]float64, leastSegments+1)
 	for i := range ends {
-		ends[i] = 1 + float64(i)/leastSegments
+		ends[i] = 1 + float64(float64(i)/leastSegments)
 	}
 	y, growth := c.sample(b, ends), 1.0
 	for i := range leastSegments {
@@ -189,7 +189,7 @@ func (c *curve) fit() *segments {
 		var places []float64
 		for segment := range n {
 			for _, node := range nodes {
-				places = append(places, 1+(float64(segment)+(1+node)/2)/float64(n))
+				places = append(places, 1+(float64(segment)+float64((1+node)/2))/float64(n))
 			}
 		}
 		s.first[i] = len(s.rows)
@@ -253,8 +253,8 @@ func polynomialRow(y []float64, isFixed bool, nudge int) []int {
 // basisRow returns the limbs of T2, T3 and T4 at a place in a segment.
 func basisRow(place int) (row []int) {
 	u := math.Ldexp(float64(place), 1-placeBits) - 1
-	square := float64(u * u) // These products are all exact.
-	for k, t := range []float64{2*square - 1, (4*square - 3) * u, 8*square*(square-1) + 1} {
+	square := float64(u * u)
+	for k, t := range []float64{float64(2*square) - 1, (float64(4*square) - 3) * u, float64(8*square*(square-1)) + 1} {
 		row = append(row, inLimbs(math.Ldexp(t, bases[k+1].bits), curveWidth, bases[k+1].limbs)...)
 	}
 	return row
