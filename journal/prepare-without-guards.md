@@ -33,7 +33,7 @@ It can't see a misreading that only shows on a tie after a sum, such as `<` for 
 **How large a share is refused.** We expected FM3 to differ in 15% of its samples, and to be refused. With `Pow` rounded once it differs in none, so it is taken. Bins after an L1 `Normalizer` of tenths differ in 17%, and 0.2.1 took that file. So the limit is a quarter. Bins on PCA's components of no variance pass it.
 
 **The sweep** had 28 scikit-learn pipelines on five kinds of table, nine of the open cases and the zoo: 187 files, with up to 500 samples each. None that 0.2.1 takes is refused, and five that it refuses are taken. 0.2.1 marked samples of 14, and now no sample is marked. By the cost model the median row costs 0.6 times what it did.
-Of 471 random models none is newly refused. At first a model of 3,000 neighbours was: each distance had become a node of its own, and those were too many to import. `spell.py` joins such sums again.
+Nor is any of 500 random models newly refused, or of 49 networks from PyTorch and in float16. At first a model of 3,000 neighbours was: each distance had become a node of its own, and those were too many to import. `spell.py` joins such sums again.
 
 **What it costs.** Where 0.2.1 copied ONNX Runtime's order, a few results now differ from that run: 1.6% of the labels of `KMeans` on years, 0.8% of boosted trees after an SVD of years, and the 17% above. The report counts them.
 
