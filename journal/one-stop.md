@@ -28,7 +28,7 @@ That go-on can't tell an old bucket from a migrated one. Nothing is lost by that
 That replaced [the fences](older-programs.md) that depended on the keyring, the open requests and the last segment.
 A first test killed the migration and found a lagging store with no fence. It could form no quorum, but the migration now fences each folder that it runs.
 
-An old program's go-on, on an old dump, can still write to a migrated bucket. Nothing there is read by those programs before they write.
+The bucket has no fence. So an operator who loads a dump of before the migration, and runs an old program's go-on, can still write there.
 
 ## Preparing
 
@@ -43,6 +43,9 @@ A version that is retired between the two runs would have left its weights under
 
 The migration from 0.1.0 imported each ONNX file again. That would change a version that 0.2.0 had read otherwise, and tie every later importer to the old ones. It now decodes the stored compiled model, whose hash the card has. No released program could then compute the new commitment of such a version, so `model commit` has `--uncorrected`.
 It also dropped canaries and targets, which 0.1.0 did not have. A switch for all tenants ends the canaries, so they are saved before it. A test kills that at every write.
+
+A random history went on from a dump of before the migration, with a bucket in which the successor had since been retired. The switch failed, and left the storage closed to every release. We had seen that case, and thought it unreachable.
+Now no single version can hold up the last step: it is reported, and the operator activates another.
 
 ## Open work
 
@@ -61,3 +64,17 @@ Work whose version keeps its commitment just stays open.
 
 The earlier migration read every segment's heading, in case 0.1.0 had written after it. It also read every model's files, and on PostgreSQL listed the bucket and rewrote the tables.
 Now those run only where 0.1.0 has written, and `--prepare` reads the headings ahead. Each switch also logged a segment of its own, in turn. They now share one, and 16 names switch at a time.
+
+## The stop, measured
+
+`TestTimeTheStop` restores a backup of 0.2.1 with 200 small versions under 100 names, and migrates it with a program whose protocol is one higher. So every version changes. The backup's log was replaced by that of `BenchmarkHistory`, with 4,096 results a segment.
+The stop runs from the first signal to the first new result. Each figure is one run, on four cores of a shared EPYC. The two larger ones ran beside other tests on those cores, and the two smaller did not.
+
+| Storage | Results | `store migrate` | The whole stop |
+|---|---|---|---|
+| Three stores with a cold tier | 1 million | 3.4 s | 7.1 s |
+| | 100 million | 6.0 s | 10.5 s |
+| PostgreSQL and S3 | 1 million | 1.9 s | 6.9 s |
+| | 10 million | 5.4 s | 10.8 s |
+
+`--prepare` took 87 s. Large models, round trips between regions, and logs of many small segments were not measured. A large model adds its provers' loading to the start, and to the migration one look for each 4 MiB of its files.

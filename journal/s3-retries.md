@@ -23,4 +23,4 @@ Every caller was read. A repair takes the next counter, a marker is read back, a
 
 ## Other commands
 
-We read each warning and each interrupted loop of the commands, and found no other that stops short and exits 0 without saying so. `store migrate` does exit 0, with a warning, if a version that is not active can't be compiled.
+We searched the commands for warnings and for loops that an interruption ends, and found no other that stops short and exits 0 without saying so. `store migrate` does exit 0, with a warning, if a version that is not active can't be compiled.
