@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -131,7 +131,7 @@ SEED ?= 1
 ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
-	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-external check-cold check-kubernetes \
+	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes \
 		check-faults check-drills check-stalls check-noise check-promises check-histories
 
 # What clients feel when one node fails, on one site and across three regions. It needs five idle processors.
@@ -225,7 +225,11 @@ check-floods: build .venv/installed iproute2
 
 # The planner in simulated clusters. No margin was tuned on these seeds, and none may be: see journal/bugs/K9-*.md.
 check-worlds:
-	go test -timeout 2h ./internal/role/scheduler/plan -run 'TestWorlds$$|TestWorldsWithClasses' -first-world 31000 -worlds 1000
+	go test -timeout 2h ./internal/role/scheduler/plan -run 'TestWorlds$$|TestWorldsWithClasses|TestAnAutoscaler' -first-world 31000 -worlds 1000 -all-scenes
+
+# Real clusters under an autoscaler, with the parts that wait for minutes.
+check-autoscale: servers
+	go test -v -count 1 -timeout 1h ./test/autoscale -slow
 
 # Flipped bits, and files cut or deleted, anywhere in a store's folder.
 check-damage:

@@ -152,6 +152,19 @@ tests:
         eval_time: 1m
         exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
 
+  - name: SliceproofProversMissing
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_scheduler_state{of="missing_provers",namespace="bad"}', values: 4x9}
+      - {series: 'sliceproof_scheduler_state{of="missing_provers",namespace="good"}', values: 4 0x8}
+    promql_expr_test:
+      - expr: &proversMissing count by (namespace, severity) (ALERTS{alertname="SliceproofProversMissing",alertstate="firing"})
+        eval_time: 0m
+        exp_samples: []
+      - expr: *proversMissing
+        eval_time: 1m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
+
   - name: SliceproofRoleIsShort
     interval: 1m
     input_series:

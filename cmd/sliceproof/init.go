@@ -26,20 +26,21 @@ func init() {
 }
 
 type initCmd struct {
-	Dir           string         `required:"" type:"path" help:"The cluster's folder."`
-	Stores        *int           `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
-	Gateways      int            `default:"2" help:"Number of gateways."`
-	Schedulers    int            `placeholder:"N" help:"Number of schedulers, of which one is elected. Default: as many as gateways."`
-	Sealers       int            `placeholder:"N" help:"Number of sealers. Default: as many as gateways."`
-	Provers       int            `default:"8" help:"Number of provers."`
-	MaxReplicas   int            `default:"128" help:"How many provers that enrol with the token may be connected at once."`
-	Tenants       int            `default:"40" help:"Number of tenants, named insurer-01 and so on."`
-	BasePort      int            `default:"8440" help:"Ports run upward from here on each host. 0 takes free ports of this machine."`
-	Deadline      time.Duration  `default:"90s" help:"The time in which an accepted request should have its result."`
-	TargetLatency time.Duration  `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
-	Retention     *time.Duration `placeholder:"D" help:"Delete outcomes once they are this old, from 1s to 3650d. Their IDs are then free. Default: keep them all."`
-	From          string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key. It keeps its master key, unless you name another."`
-	MasterKey     string         `type:"path" placeholder:"FILE" help:"32 random bytes in hex. No store, database, bucket or backup can then be read without them, so keep a copy."`
+	Dir            string         `required:"" type:"path" help:"The cluster's folder."`
+	Stores         *int           `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
+	Gateways       int            `default:"2" help:"Number of gateways."`
+	Schedulers     int            `placeholder:"N" help:"Number of schedulers, of which one is elected. Default: as many as gateways."`
+	Sealers        int            `placeholder:"N" help:"Number of sealers. Default: as many as gateways."`
+	Provers        int            `default:"8" help:"Number of provers."`
+	MaxReplicas    int            `default:"128" help:"How many provers that enrol with the token may be connected at once."`
+	MaxProverCores int            `placeholder:"N" help:"The most cores of provers that your autoscaler will buy. Bulk work is admitted against it. Default: only the present provers count."`
+	Tenants        int            `default:"40" help:"Number of tenants, named insurer-01 and so on."`
+	BasePort       int            `default:"8440" help:"Ports run upward from here on each host. 0 takes free ports of this machine."`
+	Deadline       time.Duration  `default:"90s" help:"The time in which an accepted request should have its result."`
+	TargetLatency  time.Duration  `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
+	Retention      *time.Duration `placeholder:"D" help:"Delete outcomes once they are this old, from 1s to 3650d. Their IDs are then free. Default: keep them all."`
+	From           string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key. It keeps its master key, unless you name another."`
+	MasterKey      string         `type:"path" placeholder:"FILE" help:"32 random bytes in hex. No store, database, bucket or backup can then be read without them, so keep a copy."`
 
 	externalFlags
 
@@ -83,7 +84,7 @@ func (c *initCmd) Run(ctx context.Context, con *console) error {
 
 func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, error) {
 	plan := deploy.Plan{
-		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, Tenants: c.Tenants,
+		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, MaxProverCores: c.MaxProverCores, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts, Zones: c.Zones,
 		Schedulers: c.Schedulers, Sealers: c.Sealers, SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts,

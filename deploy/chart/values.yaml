@@ -71,11 +71,14 @@ prover:
     # refused or late. It is off because few clusters have that adapter. Turn it on if yours has, and the load varies. See
     # journal/kubernetes.md.
     enabled: false
-    # With no prover nothing is accepted, so nothing would ever ask for one.
+    # Raise this for the bursts that you must not refuse, since a new prover takes a minute to come.
     min: 2
     max: 32
-    # A new prover has to load the models, so keep provers for this long after they were last wanted.
-    scaleDownSeconds: 300
+    # The most cores that the autoscaler will buy, in place of max. Bulk jobs are admitted against them, so your cluster must be able
+    # to supply them. At 0 the schedulers go by `sliceproof init --max-prover-cores`, or else count only the present provers.
+    maxCores: 0
+    # The metric falls only after 90 s of less work. Provers are kept for this much longer.
+    scaleDownSeconds: 0
   # How many provers may be evicted at once. The others must absorb their work.
   maxUnavailable: 10%
   nodeSelector: {}

@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/tool/rig"
 )
@@ -75,6 +76,22 @@ func (n *Network) StartAll(t *testing.T) {
 		Check(t, n.Start(node.Name))
 	}
 	n.AwaitProvers(t, 3)
+}
+
+// FreeAddr is a free port of loopback.
+func FreeAddr() string { return fmt.Sprint("127.0.0.1:", Must(deploy.FreePort())) }
+
+// StartReplica runs a prover from a folder of replicas. The rig knows it by the given name.
+func (n *Network) StartReplica(t *testing.T, name, folder string) deploy.Node {
+	metrics := FreeAddr()
+	node := deploy.Node{
+		Name: name, Role: cluster.Prover, Config: n.Path(name + "/node.json"), Metrics: "http://" + metrics + "/metrics",
+		Argv: []string{Binary(), "node", "--config", n.Path(folder + "/node.json"), "--addr", FreeAddr(), "--metrics-listen", metrics},
+	}
+	Check(t, os.Mkdir(n.Path(name), 0o700)) // for its log
+	n.Layout.Nodes = append(n.Layout.Nodes, node)
+	Check(t, n.Start(name))
+	return node
 }
 
 // AwaitProvers waits until every gateway sees sound stores, a scheduler, a sealer and so many provers.

@@ -59,7 +59,7 @@ func replaceKeysUnderLoad(t *testing.T, n *e2e.Network) {
 	var published struct{ Commitment receipt.Digest }
 	n.Run(t, 0, &published, "model publish v1.onnx --name fraud --slices 3 --activate --dir operator")
 	r.model = published.Commitment
-	startReplica(t, n, "first", "cluster/replica")
+	n.StartReplica(t, "first", "cluster/replica")
 	n.AwaitProvers(t, 4)
 	r.submit(t, "", "claims.jsonl", n.Layout.LogKey)
 
@@ -187,9 +187,9 @@ func (r *rotation) adminToken(t *testing.T) {
 
 func (r *rotation) enrolmentToken(t *testing.T) {
 	r.Run(t, 0, nil, "keys replace enrolment-token --dir operator")
-	r.Run(t, 1, nil, "node --config cluster/replica/node.json --addr", freeAddr())
+	r.Run(t, 1, nil, "node --config cluster/replica/node.json --addr", e2e.FreeAddr())
 	// This one has the new token, and the other stays for as long as its certificate is good.
-	startReplica(t, r.Network, "second", "operator/replica")
+	r.Network.StartReplica(t, "second", "operator/replica")
 	r.AwaitProvers(t, 5)
 }
 

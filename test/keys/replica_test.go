@@ -10,25 +10,9 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
-
-func freeAddr() string { return fmt.Sprint("127.0.0.1:", e2e.Must(deploy.FreePort())) }
-
-// startReplica runs a prover from a folder of replicas. The rig knows it by the given name.
-func startReplica(t *testing.T, n *e2e.Network, name, folder string) deploy.Node {
-	metrics := freeAddr()
-	node := deploy.Node{
-		Name: name, Role: cluster.Prover, Config: n.Path(name + "/node.json"), Metrics: "http://" + metrics + "/metrics",
-		Argv: []string{e2e.Binary(), "node", "--config", n.Path(folder + "/node.json"), "--addr", freeAddr(), "--metrics-listen", metrics},
-	}
-	e2e.Check(t, os.Mkdir(n.Path(name), 0o700)) // for its log
-	n.Layout.Nodes = append(n.Layout.Nodes, node)
-	e2e.Check(t, n.Start(name))
-	return node
-}
 
 // replicaNames returns the names of those that the scheduler has.
 func replicaNames(t *testing.T, n *e2e.Network) (names []string) {
@@ -55,7 +39,7 @@ func TestReplicasEnrolWithAToken(t *testing.T) {
 	if strings.Contains(string(folder), "PRIVATE") {
 		t.Error("the replicas' folder holds a key")
 	}
-	first, second := startReplica(t, n, "first", "cluster/replica"), startReplica(t, n, "second", "cluster/replica")
+	first, second := n.StartReplica(t, "first", "cluster/replica"), n.StartReplica(t, "second", "cluster/replica")
 	n.AwaitProvers(t, 5)
 	names := replicaNames(t, n)
 	if len(names) != 2 {
@@ -78,7 +62,7 @@ func TestReplicasEnrolWithAToken(t *testing.T) {
 
 	e2e.Check(t, os.CopyFS(n.Path("wrong"), os.DirFS(n.Path("cluster/replica"))))
 	e2e.Check(t, os.WriteFile(n.Path("wrong/keys.json"), []byte(strings.Replace(string(folder), n.Layout.EnrolmentToken, "wrong", 1)), 0o600))
-	out, _ := n.Command(t.Context(), "node --config wrong/node.json --addr", freeAddr()).Output()
+	out, _ := n.Command(t.Context(), "node --config wrong/node.json --addr", e2e.FreeAddr()).Output()
 	if want := fmt.Sprintf("{%q:%q}\n", "error", "the gateways do not accept this enrolment token"); string(out) != want {
 		t.Errorf("with a wrong token: %s", out)
 	}
@@ -99,7 +83,7 @@ func TestLoadCountsTheCostOfReplicasThatComeAndGo(t *testing.T) {
 	}
 	e2e.Eventually(t, func() bool { return results() > 0 })
 
-	replica := startReplica(t, n, "passing", "cluster/replica")
+	replica := n.StartReplica(t, "passing", "cluster/replica")
 	e2e.Eventually(t, func() bool { return n.Probe(replica, "/readyz") == 200 })
 	spent := n.Metric(replica, "process_cpu_seconds_total")
 	e2e.Check(t, n.Stop(replica.Name))

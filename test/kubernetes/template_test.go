@@ -45,6 +45,18 @@ func TestARolloutPausesWhereMinReadySecondsIsIgnored(t *testing.T) {
 	}
 }
 
+func TestTheSchedulersAreToldTheCoresThatTheAutoscalerMayBuy(t *testing.T) {
+	const declared = "--set prover.autoscaling.maxCores=202"
+	if out := render(t, declared+",prover.autoscaling.enabled=true"); strings.Count(out, "--max-prover-cores=202") != 1 || !strings.Contains(out, "maxReplicas: 50\n") {
+		t.Errorf("202 cores are not 50 provers to the autoscaler, and 202 to the schedulers:\n%s", out)
+	}
+	for _, flags := range []string{declared, "--set prover.autoscaling.enabled=true"} {
+		if strings.Contains(render(t, flags), "--max-prover-cores") {
+			t.Errorf("with %s, the schedulers count on cores that nobody has promised", flags)
+		}
+	}
+}
+
 // group and resources are parts of an API server's answers to discovery.
 func group(name, version string) string {
 	return fmt.Sprintf(`{"name": %[1]q, "versions": [{"groupVersion": "%[1]s/%[2]s", "version": %[2]q}]}`, name, version)

@@ -68,6 +68,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The scheduler hears no sealer, so no result is finished and new requests are refused.
+      - alert: SliceproofProversMissing
+        expr: sliceproof_scheduler_state{of="missing_provers"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The autoscaler has not brought the cores that were declared, so bulk jobs may be late. Check its limits and your quota.
       - alert: SliceproofRoleIsShort
         expr: sum by (namespace, role) (sliceproof_nodes_wanted) > sum by (namespace, role) (max by (namespace, role, zone) (sliceproof_nodes_up))
         for: 15m

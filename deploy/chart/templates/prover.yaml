@@ -72,16 +72,19 @@ metadata:
 spec:
   scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: {{ $name }}}
   minReplicas: {{ $scaling.min }}
-  maxReplicas: {{ $scaling.max }}
+  {{- $max := div ($scaling.maxCores | default 0) .Values.prover.cores }}
+  {{- if and $scaling.maxCores (lt $max (int64 $scaling.min)) }}{{ fail "prover.autoscaling.maxCores is less than the cores of min provers" }}{{ end }}
+  maxReplicas: {{ $max | default $scaling.max }}
   metrics:
     - type: External
       external:
         metric: {name: sliceproof_scheduler_provers_wanted}
         target: {type: AverageValue, averageValue: 1}
   behavior:
+    # Bulk jobs are admitted on the word that all the wanted provers come at once. By default Kubernetes only doubles them.
+    scaleUp:
+      policies:
+        - {type: Pods, value: {{ $max | default $scaling.max }}, periodSeconds: 15}
     scaleDown:
       stabilizationWindowSeconds: {{ $scaling.scaleDownSeconds }}
-      # Go down by steps, so that the provers that stay can finish what was accepted.
-      policies:
-        - {type: Percent, value: 25, periodSeconds: 30}
 {{- end }}

@@ -36,6 +36,9 @@ spec:
             - --data=/var/lib/sliceproof
             - --metrics-listen=:8442
             - --log-level={{ $.Values.logLevel }}
+            {{- if and $storage $.Values.prover.autoscaling.enabled $.Values.prover.autoscaling.maxCores }}
+            - --max-prover-cores={{ int $.Values.prover.autoscaling.maxCores }}
+            {{- end }}
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
             - {name: GOMAXPROCS, value: {{ quote $values.cores }}}

@@ -119,6 +119,9 @@ type Config struct {
 
 	// MaxReplicas is how many replicas the node lets connect at once. Zero means DefaultMaxReplicas.
 	MaxReplicas int `json:"max_replicas,omitempty"`
+	// MaxProverCores is the most that the operator's autoscaler will buy. A scheduler admits bulk work against it.
+	// Zero means that only the present provers count.
+	MaxProverCores int `json:"max_prover_cores,omitempty"`
 
 	// Deadline is the time in which an accepted request should have its result.
 	Deadline Duration `json:"deadline,omitzero"`

@@ -35,8 +35,8 @@ type Plan struct {
 	TargetLatency time.Duration
 	// Retention is zero if nothing is to be deleted.
 	Retention time.Duration
-	// MaxReplicas is as in cluster.Config.
-	MaxReplicas int
+	// MaxReplicas and MaxProverCores are as in cluster.Config.
+	MaxReplicas, MaxProverCores int
 	// BasePort is the first port used on each host. Zero takes free ports of this
 	// machine instead.
 	BasePort int
@@ -174,8 +174,8 @@ func (p Plan) Check() error {
 		return errRetiredMasterKey
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
-	case min(p.Schedulers, p.Sealers, p.Provers, p.Tenants, p.MaxReplicas) < 0:
-		return errors.New("the numbers of nodes, replicas and tenants can't be negative")
+	case min(p.Schedulers, p.Sealers, p.Provers, p.Tenants, p.MaxReplicas, p.MaxProverCores) < 0:
+		return errors.New("the numbers of nodes, replicas, cores and tenants can't be negative")
 	case slices.Contains(p.Zones, "") || len(slices.Compact(slices.Sorted(slices.Values(p.Zones)))) < len(p.Zones):
 		return errors.New("each zone needs a name of its own")
 	case p.Deadline <= 0:
@@ -338,6 +338,9 @@ func (p Plan) place(identity string) ([]*cluster.Config, error) {
 		if c.Role == cluster.Gateway || c.Role == cluster.Scheduler {
 			c.TargetLatency = cluster.Duration{Duration: cmp.Or(p.TargetLatency, DefaultTargetLatency)}
 			c.Retention.Duration = p.Retention
+		}
+		if c.Role == cluster.Scheduler {
+			c.MaxProverCores = p.MaxProverCores
 		}
 	}
 	return configs, ports.err

@@ -24,6 +24,7 @@ func describeMachine(b budget) duty.Offer {
 		PairMemory:    b.pair,
 		HostMemory:    b.hostTasks,
 		Host:          hostID(),
+		Cores:         cores,
 		Share:         min(1, float64(cores)/float64(runtime.NumCPU())),
 	}
 }

@@ -26,9 +26,11 @@ import (
 func (t *term) grant(_ context.Context, from pki.Identity, request *remote.GrantRequest) (*remote.GrantReply, error) {
 	var reply remote.GrantReply
 	t.step(func(p *plan.Planner, now time.Time) {
-		for _, model := range request.Models {
-			t.library.version(model)
-			p.Want(now, model)
+		for _, asked := range request.Models {
+			t.library.version(asked.Model)
+			if p.Want(now, asked.Model); asked.Refused > 0 {
+				p.Refused(now, asked.Model, asked.Refused)
+			}
 		}
 		t.gateways[from.Name] = now
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })

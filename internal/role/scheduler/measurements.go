@@ -15,7 +15,9 @@ import (
 // can admit requests at once. Each version has one for its costs.
 type measurements struct {
 	*tenure
-	speedsSaved time.Time // belongs to the term's lock
+	// These belong to the term's lock.
+	speedsSaved time.Time
+	scaling     capacity.Scaling // as it was last saved
 }
 
 const (
@@ -51,6 +53,19 @@ func (m *measurements) update(p *plan.Planner, v *version, costs capacity.Costs)
 	if time.Since(m.speedsSaved) > saveEvery {
 		m.speedsSaved = time.Now()
 		go m.save(m.ctx, fleetKey, speedsName, p.Record())
+	}
+}
+
+// updateScaling saves the provers' record as soon as an autoscaler is asked for something new, since the next scheduler
+// must not ask for less. It needs the term's lock.
+func (m *measurements) updateScaling(record capacity.Record) {
+	saved := m.scaling
+	if saved.Speed > 0 {
+		saved.Speed = record.Scaling.Speed // which changes all the time, and is saved with the provers' own
+	}
+	if saved != record.Scaling {
+		m.scaling, m.speedsSaved = record.Scaling, time.Now()
+		go m.save(m.ctx, fleetKey, speedsName, record)
 	}
 }
 

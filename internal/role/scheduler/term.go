@@ -27,6 +27,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/remote"
@@ -209,8 +210,10 @@ func (t *term) takeOver(change store.Change) bool {
 	}
 	var record capacity.Record
 	t.measurements.load(fleetKey, speedsName, &record)
+	t.measurements.scaling = record.Scaling
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
+	config.Limits = demand.Limits{Cores: t.Node.MaxProverCores, Replicas: t.Node.ReplicaLimit()}
 	t.planner = plan.New(time.Now(), config, record)
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, v := range known {
@@ -369,6 +372,9 @@ func (t *term) tick() {
 				t.halted.Store(p.Halted())
 				snapshot := t.describe(p)
 				t.metrics.observe(snapshot, len(t.requests), len(t.seals.Live()), t.Node.Deadline.Duration, t.Node.TargetLatency.Duration)
+				if p.Warm() {
+					t.measurements.updateScaling(p.Record())
+				}
 				t.gate.forgetIdle(now)
 				t.library.readAgain(t.requests, t.feeder.jobs)
 				t.library.dropIdleWeights(now)

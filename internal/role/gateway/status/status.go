@@ -139,6 +139,7 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 	network := h.Scheduler.Status()
 	s := api.Status{Gateway: h.Node.Name, Scheduler: network.Scheduler, Sealers: len(network.Sealers), Provers: network.Provers, BytesPerDay: network.BytesPerDay}
 	s.TargetLatency, s.Deadline, s.Waiting = h.Node.TargetLatency.Seconds(), h.Node.Deadline.Seconds(), []api.Wait{}
+	s.ProversMissing = network.ProversMissing
 	for _, w := range network.Waiting {
 		s.Waiting = append(s.Waiting, api.Wait(w))
 	}

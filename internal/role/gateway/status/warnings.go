@@ -32,6 +32,9 @@ func warnings(s api.Status, now time.Time) []api.Warning {
 	if s.Scheduler != "" && s.Provers == 0 {
 		add("provers", "none is live")
 	}
+	if s.ProversMissing > 0 {
+		add("provers", fmt.Sprintf("the autoscaler has not brought %d that the declared cores allow, so bulk jobs may be late", s.ProversMissing))
+	}
 	for _, store := range s.Stores {
 		add(store.Name, storeTrouble(store))
 	}

@@ -26,6 +26,7 @@ func (p *Planner) Tick(now time.Time) {
 		p.expire()
 		p.forgetReplicas()
 		p.requests.Share(p.batcher.Waits())
+		p.demand.Revise()
 		p.headroom.FindUrgent()
 		p.batcher.SetFrugal(p.headroom.BulkIsShort())
 	}
@@ -54,6 +55,7 @@ func (p *Planner) Accept(now time.Time, requests ...queue.Request) {
 		}
 		r.Expires = p.expiry(r.Class, r.Expires)
 		p.requests.Add(now, r, wait)
+		p.demand.Accepted(r)
 	}
 }
 
@@ -119,6 +121,12 @@ func (p *Planner) Describe(now time.Time, model shape.Digest, shape *shape.Model
 func (p *Planner) Want(now time.Time, model shape.Digest) {
 	p.clock.Advance(now)
 	p.catalog.Want(model)
+}
+
+// Refused says that a gateway had no room for so many lone requests for a version.
+func (p *Planner) Refused(now time.Time, model shape.Digest, requests int) {
+	p.clock.Advance(now)
+	p.demand.Refused(p.catalog.Version(model), requests)
 }
 
 // Try starts a trial of a version that has been described, unless one is under

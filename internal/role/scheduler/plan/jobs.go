@@ -17,7 +17,11 @@ func (p *Planner) AdmitJob(now time.Time, ask service.Ask) *admission.Verdict {
 	key := queue.Key{Tenant: ask.Tenant, ID: ask.Job}
 	p.requests.Release(key)
 	p.batcher.Measure()
-	if verdict := p.headroom.AdmitJob(ask); verdict == nil || !verdict.Admitted {
+	if verdict := p.headroom.AdmitJob(ask); verdict == nil {
+		return nil
+	} else if !verdict.Admitted {
+		p.catalog.RefuseJob(ask.Model)
+		p.demand.RefusedJob(ask)
 		return verdict
 	}
 	p.requests.Reserve(queue.Job{

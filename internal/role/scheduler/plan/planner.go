@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispatch"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/headroom"
@@ -49,6 +50,8 @@ type Config struct {
 	Stacks shape.StackSizes
 	// Provers is how many are known to be looking for this scheduler, or 0. Its warm-up ends once they have all found it.
 	Provers int
+	// Limits bound what an autoscaler can buy.
+	Limits demand.Limits
 }
 
 // A Planner is one term's scheduler. It is not safe for concurrent use. Every
@@ -68,6 +71,7 @@ type Planner struct {
 	judge      *judge.Judge
 	dispatcher *dispatch.Dispatcher
 	batcher    *batcher.Batcher
+	demand     *demand.Demand
 	headroom   *headroom.Headroom
 	reporter   *report.Reporter
 
@@ -96,8 +100,9 @@ func New(now time.Time, config Config, record capacity.Record) *Planner {
 	p.dispatcher = dispatch.New(p.clock, p.out, p.fleet, p.meter, p.catalog, p.work, p.judge)
 	p.batcher = batcher.New(p.clock, p.requests, p.meter, p.catalog, p.work, p.dispatcher)
 	p.requests.Share(p.batcher.Waits())
-	p.headroom = headroom.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher)
-	p.reporter = report.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher, p.headroom)
+	p.demand = demand.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, config.Limits, record.Scaling)
+	p.headroom = headroom.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher, p.demand)
+	p.reporter = report.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher, p.headroom, p.demand)
 	return p
 }
 
@@ -157,7 +162,7 @@ func (p *Planner) Grant(gateways int) admission.Grant {
 // Record is what has been measured of the provers, for the next scheduler.
 func (p *Planner) Record() capacity.Record {
 	record := p.meter.Record()
-	record.Known = nil
+	record.Known, record.Scaling = nil, p.demand.Record()
 	for _, prover := range p.fleet.Live() {
 		if prover.Known {
 			record.Known = append(record.Known, prover.Name)

@@ -106,7 +106,7 @@ func idOf(a *command.Attempt) duty.TaskID {
 
 func (p *simProver) offer() fleet.Offer {
 	o := fleet.Offer{
-		Session: p.session, Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Loaded: p.loaded,
+		Session: p.session, Cores: int(p.cores), Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Loaded: p.loaded,
 		Memory: p.memory, VersionMemory: p.memory / 5 * 2,
 		Zone: p.zone, Host: p.host.name, HostMemory: max(4*p.memory, int64(p.host.cores)<<31), Share: p.cores / p.host.cores,
 	}

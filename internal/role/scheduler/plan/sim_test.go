@@ -262,7 +262,9 @@ func (s *sim) submitAs(tenant int, m *simModel, class service.Class, within time
 	s.wanted[m.digest] = true
 	permit, _ := s.controllers[s.rand.IntN(2)].Admit(s.now, service.Ask{Tenant: strconv.Itoa(tenant), Model: m.digest, Class: class, Count: 1, Within: within})
 	if permit == nil {
-		s.refuse(tenant, m, class, 1)
+		if s.refuse(tenant, m, class, 1); s.planner != nil {
+			s.planner.Refused(s.now, m.digest, 1)
+		}
 		return nil
 	}
 	permit.Settle(s.now, 1)

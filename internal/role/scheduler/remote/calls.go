@@ -25,7 +25,13 @@ var (
 var ErrTrial = &rpc.Error{Code: "trial", Message: "the trial batch could not be proved"}
 
 // A GrantRequest lists the models that clients have asked for since the last.
-type GrantRequest struct{ Models [][32]byte }
+type GrantRequest struct{ Models []Asked }
+
+// Asked is one of those models, and how many lone requests for it the gateway had no room for.
+type Asked struct {
+	Model   [32]byte
+	Refused int
+}
 
 // A GrantReply has no Grant while a new scheduler is still learning what there is to do, or if it has long not heard the stores.
 type GrantReply struct {

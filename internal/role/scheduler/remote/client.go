@@ -8,8 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -43,15 +41,15 @@ type Client struct {
 	mu      sync.Mutex
 	status  Status
 	heard   time.Time
-	wanted  map[[32]byte]bool // models asked for since the last grant
-	renewed chan struct{}     // closed when the next grant to be asked for is in
+	wanted  map[[32]byte]int // the models asked for since the last grant, and the refused requests of each
+	renewed chan struct{}    // closed when the next grant to be asked for is in
 }
 
 // New returns a client that has no grant until it is Run.
 func New(credentials *rpc.Credentials, schedulers proverapi.Schedulers) *Client {
 	return &Client{
 		credentials: credentials, schedulers: schedulers,
-		renewNow: make(chan struct{}, 1), wanted: map[[32]byte]bool{}, renewed: make(chan struct{}),
+		renewNow: make(chan struct{}, 1), wanted: map[[32]byte]int{}, renewed: make(chan struct{}),
 	}
 }
 
@@ -86,10 +84,7 @@ func (c *Client) Admit(ctx context.Context, ask service.Ask) (service.Permit, se
 		return c.admitJob(ctx, ask)
 	}
 	for start := time.Now(); ; {
-		c.mu.Lock()
-		c.wanted[ask.Model] = true
-		renewed := c.renewed
-		c.mu.Unlock()
+		renewed := c.want(ask.Model, 0)
 		if c.admission.Covers(start, ask.Model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
 			break
 		}
@@ -102,11 +97,20 @@ func (c *Client) Admit(ctx context.Context, ask service.Ask) (service.Permit, se
 	}
 	given, busy := c.admission.Admit(time.Now(), ask)
 	if given == nil {
+		c.want(ask.Model, ask.Count)
 		// Another gateway's share may be going unspent.
 		c.renewSoon()
 		return nil, busy
 	}
 	return permit{given}, busy
+}
+
+// want has the next call for a grant name a model, with so many more refused requests. The channel is closed once that call has ended.
+func (c *Client) want(model [32]byte, refused int) <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wanted[model] += refused
+	return c.renewed
 }
 
 // A jobPermit is the room that the scheduler keeps for a job.
@@ -180,7 +184,10 @@ func (c *Client) renew(ctx context.Context, scheduler cluster.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	c.mu.Lock()
-	request := GrantRequest{Models: slices.Collect(maps.Keys(c.wanted))}
+	var request GrantRequest
+	for model, refused := range c.wanted {
+		request.Models = append(request.Models, Asked{model, refused})
+	}
 	clear(c.wanted)
 	defer close(c.renewed)
 	c.renewed = make(chan struct{})

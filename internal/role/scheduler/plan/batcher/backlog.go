@@ -213,8 +213,10 @@ func (c *Batcher) LeftForBulk(kept float64) float64 {
 }
 
 // PeakLiveLoad is about the highest that the live lane's has been in the last peakFades. A flood holds it down for a while.
+// The same work is a smaller part of a fleet that has grown since.
 func (c *Batcher) PeakLiveLoad() float64 {
-	return c.peakLive * math.Exp(-c.clock.Since(c.peaked).Seconds()/peakFades.Seconds())
+	grown := max(1, float64(c.meter.Provers())/float64(max(1, c.peakProvers)))
+	return c.peakLive / grown * math.Exp(-c.clock.Since(c.peaked).Seconds()/peakFades.Seconds())
 }
 
 const peakFades = 30 * time.Minute

@@ -61,6 +61,8 @@ type Batcher struct {
 	liveRows queue.Rate              // the part of the live lane's that is no overhead
 	peakLive float64
 	peaked   time.Time
+	// peakProvers is how many provers peakLive was a fraction of.
+	peakProvers int
 	// awaited says that a batch waits for the provers before it closes.
 	awaited bool
 	// waiting is why each lane is not a batch yet, and notice is when the gateways were last told that it is about to be.
@@ -89,7 +91,7 @@ func (c *Batcher) CloseBatches() {
 	c.dispatcher.SetBacklog(backlog)
 	live := c.Load(queue.Overflow)
 	if c.dispatcher.SetLiveLoad(live); live > c.PeakLiveLoad() {
-		c.peakLive, c.peaked = live, c.clock.Now
+		c.peakLive, c.peaked, c.peakProvers = live, c.clock.Now, c.meter.Provers()
 	}
 	switch {
 	case !c.clock.Warm():

@@ -48,6 +48,17 @@ func (f *Forecast) spent() float64 { return f.Work/f.Pool.Capacity + f.Storing }
 // cost is what a queue that can't wait minimizes: the time at the bottleneck, and among equals the rest.
 func (f *Forecast) cost() float64 { return f.Busy + f.spent()/10 }
 
+// Work is that of a full batch of a class, with its share of a stack. Unlike a Forecast, it needs no provers.
+func (m *Meter) Work(c *shape.Class, rates *Rates) float64 {
+	work := m.MemberWork(c.Units)
+	for _, s := range c.Stages {
+		if s.Kind != shape.Stack {
+			work += rates.Work(s.Kind, s.Total)
+		}
+	}
+	return work
+}
+
 // Forecast takes the levels of a class's tree one after another. In truth they overlap, so this errs
 // on the safe side. At most inFlight batches are proved at once.
 func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int) Forecast {

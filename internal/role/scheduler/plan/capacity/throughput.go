@@ -86,6 +86,8 @@ func (m *Meter) delivered() float64 { return 1 - max(m.shortfall, 0) }
 type Pool struct {
 	// Measured says that the provers have been seen to deliver. If not, the rest is a guess.
 	Measured bool
+	// Untried says that much of the provers' speed is left out of Capacity, because they have never been seen to deliver it together.
+	Untried bool
 	// Capacity is the work that the pool can be counted on to do in a second.
 	Capacity float64
 	// Spare is the fraction of that which would be left without the zone that adds most. If there is one zone
@@ -131,7 +133,7 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 	if pool.Capacity == 0 && slices.ContainsFunc(m.live, func(p Prover) bool { return m.record.Provers[p.Name].Shown > 0 }) {
 		pool.Capacity = one
 	}
-	pool.Measured = pool.Capacity > 0
+	pool.Measured, pool.Untried = pool.Capacity > 0, pool.Capacity < 0.75*pool.total
 	if !pool.Measured {
 		pool.Capacity = pool.total
 	}

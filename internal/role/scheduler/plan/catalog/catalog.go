@@ -27,6 +27,8 @@ type Version struct {
 	// Wanted is when a client last asked for it, and Batches how many it has had.
 	Wanted  time.Time
 	Batches int
+	// JobRefused is when there was last no room for one of its jobs.
+	JobRefused time.Time
 	// OnTime says that its last live batch was proved before it was due.
 	OnTime bool
 	// Forgotten says that it has left the catalog for good. If its model comes back, that is a new Version.
@@ -76,6 +78,8 @@ type Catalog struct {
 	Allowance float64
 	// Crowded says that accepted requests wait for a version which there is no room to load.
 	Crowded bool
+	// ManyQuiet says that the quiet versions are so many that they would give way on any number of provers.
+	ManyQuiet bool
 
 	clock    *clock.Clock
 	out      *command.Outbox
@@ -133,6 +137,9 @@ func (c *Catalog) Describe(model shape.Digest, shape *shape.Model, costs capacit
 
 // Want says that a client has asked for a version.
 func (c *Catalog) Want(model shape.Digest) { c.Version(model).Wanted = c.clock.Now }
+
+// RefuseJob says that there was no room for one of a version's jobs.
+func (c *Catalog) RefuseJob(model shape.Digest) { c.Version(model).JobRefused = c.clock.Now }
 
 // Remeasure makes a version's next tasks count for more than all before them. While no request is open, nothing
 // else corrects the stacks' costs, so the same goes for those.

@@ -60,8 +60,9 @@ func (c *Catalog) findQuiet() {
 	for _, v := range versions {
 		members += batches(v, 0.5)
 	}
+	c.ManyQuiet = members > fewMembers
 	for _, v := range versions {
-		if max(provers/capacity.MaxFixedShare, stores/capacity.MaxStoringShare) <= affordable && members <= fewMembers {
+		if max(provers/capacity.MaxFixedShare, stores/capacity.MaxStoringShare) <= affordable && !c.ManyQuiet {
 			return
 		}
 		v.Quiet = true

@@ -1,7 +1,7 @@
 // Package headroom works out how much more work may be admitted, and at what price.
 //
 // It promises that what it grants should be done within the deadline, by the forecasts as of the last tick, and fits in
-// the bound on open requests' bytes. It may import batcher, catalog and the packages below those.
+// the bound on open requests' bytes. It may import batcher, demand, catalog and the packages below those.
 package headroom
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -31,11 +32,12 @@ type Headroom struct {
 	catalog  *catalog.Catalog
 	work     *workload.Workload
 	batcher  *batcher.Batcher
+	demand   *demand.Demand
 }
 
 // New returns the headroom above a batcher's backlog.
-func New(clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter, catalog *catalog.Catalog, work *workload.Workload, batcher *batcher.Batcher) *Headroom {
-	return &Headroom{clock, requests, fleet, meter, catalog, work, batcher}
+func New(clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter, catalog *catalog.Catalog, work *workload.Workload, batcher *batcher.Batcher, demand *demand.Demand) *Headroom {
+	return &Headroom{clock, requests, fleet, meter, catalog, work, batcher, demand}
 }
 
 // Grant says how much more work could be finished in time, for so many gateways to share.

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
 )
@@ -24,7 +25,9 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	if !known || !h.clock.Warm() {
 		return nil
 	}
-	if ask.Class == service.Bulk && terms.Price > 0 && !h.shut(v) {
+	served := terms.Price > 0 && !h.shut(v)
+	lacksOnlyProvers := len(h.fleet.Live()) == 0 && h.meter.Sealers() > 0
+	if ask.Class == service.Bulk && (served || lacksOnlyProvers) {
 		return h.admitBulk(v, ask)
 	}
 	var all admission.Controller
@@ -52,10 +55,7 @@ func (h *Headroom) hasRoomForJob(tenant string) bool {
 // kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
 func kept(menu *capacity.Menu) float64 { return max(menu.Bulk.Pool.Spare, 1.0/9) }
 
-// liveReserve is the part of the cluster's time that is never promised to bulk jobs, since live work may yet come.
-const liveReserve = 0.5
-
-// admitBulk counts only on the provers that would outlast the largest zone or prover, and leaves the liveReserve.
+// admitBulk admits a job if either the present provers or the declared ones have the room for it.
 // It leaves the last of the room to the tenants that have no bulk work yet.
 func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Verdict {
 	mark, due := clock.DueMark, h.clock.Now.Add(ask.Within)
@@ -64,8 +64,26 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 			mark = clock.AdmitMark
 		}
 	}
+	busy := service.Busy{Fit: h.demand.BulkRoom(v, due, mark), RetryAfter: 5 * time.Second}
+	if busy.Fit >= ask.Count {
+		return &admission.Verdict{Admitted: true}
+	}
+	if h.price(v) > 0 {
+		work, room := v.Menu.Short().Closed(ask.Count), h.presentRoom(v, ask.Count, due, mark)
+		if work <= room {
+			return &admission.Verdict{Admitted: true}
+		}
+		busy.Fit = max(busy.Fit, int(float64(ask.Count)*max(0, room)/work))
+		busy.RetryAfter = min(max(clock.Duration(work-room), time.Second), time.Minute)
+	}
+	return &admission.Verdict{Busy: busy}
+}
+
+// presentRoom is the seconds that the present provers have for a bulk job of so many lines. It counts only on those
+// that would outlast the largest zone or prover, and on no more than demand.BulkShare of the cluster's time.
+func (h *Headroom) presentRoom(v *catalog.Version, lines int, due time.Time, mark float64) float64 {
 	menu := v.Menu.Short()
-	ahead, behind, share := h.batcher.Backlog(v).Total, math.Inf(1), min(h.batcher.LeftForBulk(kept(menu)), (1-liveReserve)/clock.DueMark)
+	ahead, behind, share := h.batcher.Backlog(v).Total, math.Inf(1), min(h.batcher.LeftForBulk(kept(menu)), demand.BulkShare/clock.DueMark)
 	h.eachBulk(v.Team, true, func(j *queue.OpenJob, work float64) {
 		if j.Due.After(due) {
 			behind = min(behind, h.spare(clock.DueMark, j.Due, share)-work)
@@ -74,13 +92,8 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 		}
 	})
 	// Its last batch may stall, and then wait for others to share a stack. The mark leaves no time for that before a near deadline.
-	last := menu.Cover(ask.Count)
-	room := min(h.spare(mark, due.Add(-timetable.MaxWait-clock.Duration(last.Stall)), share)-ahead-last.Tail, behind)
-	if work := menu.Closed(ask.Count); work > room {
-		wait := min(max(clock.Duration(work-room), time.Second), time.Minute)
-		return &admission.Verdict{Busy: service.Busy{Fit: int(float64(ask.Count) * max(0, room) / work), RetryAfter: wait}}
-	}
-	return &admission.Verdict{Admitted: true}
+	last := menu.Cover(lines)
+	return min(h.spare(mark, due.Add(-timetable.MaxWait-clock.Duration(last.Stall)), share)-ahead-last.Tail, behind)
 }
 
 // spare is the seconds that bulk work has in a fraction of the time until it is due, with a share of the cluster.
@@ -102,6 +115,7 @@ type bulkSlack struct {
 func (h *Headroom) BulkIsShort() bool { return h.bulkSlack(false).short }
 
 // bulkSlack leaves out the jobs that the whole cluster could no longer finish in time, so nothing is refused for their sake.
+// It counts on the declared provers, or a job that was admitted against those would shut out other work until they came.
 func (h *Headroom) bulkSlack(forJob bool) bulkSlack {
 	slack, notLive := bulkSlack{besideLive: math.Inf(1), afterLoss: math.Inf(1), alone: math.Inf(1), aloneHeavy: math.Inf(1)}, 1-h.batcher.PeakLiveLoad()
 	h.eachBulk(h.catalog.Fleet(), false, func(j *queue.OpenJob, work float64) {
@@ -111,13 +125,14 @@ func (h *Headroom) bulkSlack(forJob bool) bulkSlack {
 		}
 		menu := v.Menu.Short()
 		unloaded, loaded := j.Left()
-		if work-menu.Price()*float64(loaded) >= left || left <= 0 { // its loaded lines may be nearly done
+		coming := h.demand.Coming(menu.Bulk.Pool, j.Due)
+		if work-menu.Price()*float64(loaded) >= left+coming || left <= 0 { // its loaded lines may be nearly done
 			return
 		}
 		// A mark's slack shrinks with the time that is left. So a job also keeps, to its end, as much as a request is admitted with.
 		cushion := (1 - clock.LateMark) * min(j.Due.Sub(j.Accepted), h.clock.Deadline).Seconds()
 		needs := work + menu.Cover(unloaded+loaded).Tail + cushion
-		with := func(share float64) float64 { return clock.LateMark*share*left - needs }
+		with := func(share float64) float64 { return clock.LateMark*(share*left+coming) - needs }
 		slack.besideLive = min(slack.besideLive, with(notLive))
 		slack.afterLoss = min(slack.afterLoss, with(min(notLive, kept(menu))))
 		if forJob || j.Guarded {

@@ -72,6 +72,9 @@ func (j *OpenJob) Awaited(now time.Time) int {
 	return 0
 }
 
+// Reserved reports whether the job has been admitted, and the stores have yet to tell of it.
+func (j *OpenJob) Reserved() bool { return !j.reserved.IsZero() }
+
 // Press sets Pressing, for good.
 func (j *OpenJob) Press() { j.Pressing = true }
 

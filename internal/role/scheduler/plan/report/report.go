@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/headroom"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
@@ -27,6 +28,7 @@ type Reporter struct {
 	work     *workload.Workload
 	batcher  *batcher.Batcher
 	headroom *headroom.Headroom
+	demand   *demand.Demand
 
 	history history
 	growth  growth
@@ -35,9 +37,9 @@ type Reporter struct {
 // New returns a reporter with no statistics.
 func New(
 	clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter,
-	catalog *catalog.Catalog, work *workload.Workload, batcher *batcher.Batcher, headroom *headroom.Headroom,
+	catalog *catalog.Catalog, work *workload.Workload, batcher *batcher.Batcher, headroom *headroom.Headroom, demand *demand.Demand,
 ) *Reporter {
-	return &Reporter{clock: clock, requests: requests, fleet: fleet, meter: meter, catalog: catalog, work: work, batcher: batcher, headroom: headroom}
+	return &Reporter{clock: clock, requests: requests, fleet: fleet, meter: meter, catalog: catalog, work: work, batcher: batcher, headroom: headroom, demand: demand}
 }
 
 // Decided takes some requests that now have their outcomes.
@@ -56,6 +58,8 @@ func (r *Reporter) Stored(bytes int) { r.growth.add(r.clock.Now, bytes) }
 type Summary struct {
 	// Provers counts the live provers.
 	Provers int
+	// ProversMissing is how many the autoscaler has long failed to bring, within the declared cores.
+	ProversMissing int
 	// BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
 	BytesPerDay int64
 	// Waiting says what the open requests are waiting for.
@@ -66,7 +70,7 @@ type Summary struct {
 
 // Summary describes the planner as of its last event.
 func (r *Reporter) Summary() Summary {
-	s := Summary{Provers: len(r.fleet.Live()), BytesPerDay: r.growth.perDay(r.clock.Now), Waiting: r.batcher.Waiting()}
+	s := Summary{Provers: len(r.fleet.Live()), ProversMissing: r.demand.Missing(), BytesPerDay: r.growth.perDay(r.clock.Now), Waiting: r.batcher.Waiting()}
 	for _, v := range r.catalog.Versions {
 		if v.Refusal != "" {
 			s.Refusals = append(s.Refusals, command.Refusal{Model: v.Model, Why: v.Refusal})

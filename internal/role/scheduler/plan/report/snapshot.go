@@ -19,6 +19,8 @@ type Snapshot struct {
 
 	// ProversWanted is for an autoscaler.
 	ProversWanted int `json:"provers_wanted"`
+	// ProversMissing is how many of those it has long failed to bring, within the declared cores.
+	ProversMissing int `json:"provers_missing"`
 
 	// Open counts the requests with no outcome, and Oldest is the age of the first that is not bulk.
 	Open        int            `json:"open"`
@@ -90,7 +92,7 @@ func (r *Reporter) Snapshot() Snapshot {
 		}
 		s.OpenByClass[class.String()] = open
 	}
-	s.ProversWanted = r.proversWanted()
+	s.ProversWanted, s.ProversMissing = r.demand.Wanted(), r.demand.Missing()
 	grant := r.headroom.Grant(1)
 	for _, v := range r.catalog.Versions {
 		view := ModelView{Commitment: hex.EncodeToString(v.Model[:]), Queued: v.Queue.Len(), Refused: v.Refusal}

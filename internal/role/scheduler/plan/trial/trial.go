@@ -142,7 +142,9 @@ func (r *Runner) needsTrial(v *catalog.Version) (needed, ofCosts bool) {
 	}
 	wanted, quickest := r.clock.Since(v.Wanted) < retrialEvery, v.Menu.Quickest
 	ofCosts = wanted && (!v.Costs.Proved || quickest.Latency() > r.clock.Mark(clock.AdmitMark-clock.GrowthMark))
-	return ofCosts || v.Costs.Proved && !quickest.Pool.Measured && r.work.Idle(), ofCosts
+	// An autoscaler brings provers for a job that was refused. On an idle cluster no task would time them, so the job would be refused for ever.
+	awaitsProvers := r.clock.Since(v.JobRefused) < retrialEvery && quickest.Pool.Untried
+	return ofCosts || v.Costs.Proved && (!quickest.Pool.Measured || awaitsProvers) && r.work.Idle(), ofCosts
 }
 
 func (r *Runner) advance(v *catalog.Version, t *trial) {
