@@ -84,4 +84,6 @@ type Usage struct {
 	ServiceClass service.Class `json:"service_class"`
 	Done         int64         `json:"done"`
 	Failed       int64         `json:"failed"`
+	// CoreSeconds is the results' share of the processor time of all the cluster's nodes.
+	CoreSeconds float64 `json:"core_seconds"`
 }

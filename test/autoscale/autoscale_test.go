@@ -109,8 +109,8 @@ func play(t *testing.T, storage string) {
 
 func (a *autoscaler) bulk(t *testing.T) {
 	var summary struct{ Verified int }
-	ended := start(t, a.Command(t.Context(), "submit claims.jsonl --service-class bulk --no-salt --name m --model", a.model, "--tenant insurer-01 --dir cluster --out night"), &summary)
-	e2e.Eventually(t, func() bool { return a.highest(`of="open_jobs"`) > 0 })
+	ended := start(t, a.Command(t.Context(), "submit claims.jsonl --job night --service-class bulk --no-salt --name m --model", a.model, "--tenant insurer-01 --dir cluster --out night"), &summary)
+	e2e.Eventually(t, func() bool { return ended() || a.highest(`of="open_jobs"`) > 0 })
 	if a.followUntil(t, ended); summary.Verified != 200 {
 		t.Errorf("%d lines of 200 were verified", summary.Verified)
 	}

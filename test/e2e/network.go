@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/tool/rig"
@@ -171,6 +172,16 @@ func (n *Network) Request(t *testing.T, gateway, want int, method, path, body st
 		t.Fatalf("%s %s: got %d %s, want %d", method, path, code, answer, want)
 	}
 	return answer
+}
+
+// Usage returns every tenant's, of all days.
+func (n *Network) Usage(t *testing.T) []api.Usage {
+	var usage struct{ Data []api.Usage }
+	Eventually(t, func() bool {
+		code, body := n.Call(n.Layout.AdminToken, "GET", n.Layout.Gateways[0]+"/v1/usage?from=2020-01-01&to=2100-01-01", "")
+		return code == 200 && json.Unmarshal(body, &usage) == nil
+	})
+	return usage.Data
 }
 
 // Probe returns the code of a node's /livez or /readyz.

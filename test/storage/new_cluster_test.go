@@ -67,6 +67,7 @@ func move(t *testing.T, from, to string) (old, next history) {
 	old.Run(t, 0, nil, submit, "--dir cluster")
 	done, receipt := old.outcome(t, 0), old.Request(t, 0, 200, "GET", "claim-0/receipt", "")
 	e2e.Check(t, os.WriteFile(old.Path("inclusion"), old.Request(t, 0, 200, "GET", "claim-0/inclusion", ""), 0o666))
+	billed := old.Usage(t)[0]
 	old.Run(t, 0, nil, "backup --dir cluster --out early")
 	var guest struct{ Token string }
 	old.Run(t, 0, &guest, "tenant add guest --models other --dir cluster")
@@ -87,6 +88,10 @@ func move(t *testing.T, from, to string) (old, next history) {
 	next.Run(t, 0, nil, "restore last --dir new") // as after an interruption
 	next.StartAll(t)
 
+	// The request that was open may have been added since.
+	if now := next.Usage(t)[0]; billed.CoreSeconds <= 0 || now.CoreSeconds < billed.CoreSeconds || now.Done == billed.Done && now != billed {
+		t.Errorf("the usage was %+v, and is %+v", billed, now)
+	}
 	if !bytes.Equal(next.Request(t, 0, 200, "PUT", "claim-0", next.body(0)), done) || !bytes.Equal(next.Request(t, 1, 200, "GET", "claim-0/receipt", ""), receipt) {
 		t.Error("an outcome or a receipt has changed")
 	}

@@ -42,8 +42,9 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 		if last != nil && !offer.Draining && time.Since(offered) < offerEvery && reflect.DeepEqual(poll.Offer, offer) {
 			poll.Offer, poll.Brief = duty.Offer{}, true
 		} else {
-			offer, offered, poll.Spent = poll.Offer, time.Now(), n.unreported()
+			offer, offered = poll.Offer, time.Now()
 		}
+		poll.Spent = n.unreported()
 
 		orders, err := proverapi.PollCall.Call(ctx, n.credentials, scheduler, &poll)
 		cut := errors.Is(ctx.Err(), context.Canceled)

@@ -65,12 +65,12 @@ type Poll struct {
 	Leaving    bool
 	// Brief says that it has no Offer, and is no heartbeat. An offer lists hundreds of versions, and orders change with every task.
 	Brief bool
-	// Spent is what the prover's process has spent since its last poll that said so.
+	// Spent is what the prover's process has spent since its last poll.
 	Spent Spending
 }
 
 // Spending is a prover's own word on its costs. Nobody has a list of the replicas' addresses, and a replica may be gone
-// before its metrics are read, so the scheduler adds these up for its own metrics. No decision depends on them.
+// before its metrics are read, so the scheduler adds these up for its own metrics and the tenants' bills. No decision depends on them.
 type Spending struct {
 	CPU       time.Duration
 	BytesSent int64

@@ -32,7 +32,12 @@ func (t *term) finish(s *command.Stack) {
 		}
 		return
 	}
-	t.step(func(p *plan.Planner, now time.Time) { p.Sealed(now, s, took) })
+	var costs []time.Duration
+	t.billOwnTime()
+	t.step(func(p *plan.Planner, now time.Time) {
+		costs = t.bill.charge(p.Shares(s)) // a trial's cost is nobody's
+		p.Sealed(now, s, took)
+	})
 	var draft body.Draft
 	var recorded []string
 	for i, proved := range s.Batches {
@@ -41,7 +46,7 @@ func (t *term) finish(s *command.Stack) {
 			"trial", b.Trial(), "took", proved.Took.Round(time.Millisecond), "forecast", proved.Forecast.Round(time.Millisecond), "stack_units", s.Units,
 			"live", proved.Live, "open", proved.Open.Round(time.Millisecond), "stacking", proved.Stacking.Round(time.Millisecond), "sealing", sealedAt.Sub(provedAt).Round(time.Millisecond))
 		if !b.Trial() {
-			draft.Members = append(draft.Members, body.Member{Card: b.version.manifest.Card(), Batch: sealed[i], Requests: b.members()})
+			draft.Members = append(draft.Members, body.Member{Card: b.version.manifest.Card(), Batch: sealed[i], Requests: b.members(), Cost: costs[i]})
 			recorded = append(recorded, b.ID)
 		}
 	}

@@ -38,6 +38,9 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		t.pollers.end(from.Name, time.Now())
 	}()
 	t.step(func(p *plan.Planner, now time.Time) {
+		if cores := p.Cores(from.Name); cores > 0 {
+			t.bill.hearProver(now, from.Name, poll.Spent.CPU, cores)
+		}
 		if t.pollers.begin(from.Name, now); poll.Leaving {
 			p.Leave(now, from.Name, offer.Session)
 			return

@@ -91,6 +91,9 @@ func (c *Candidate) offer(ctx context.Context, from pki.Identity, o *sealerapi.O
 			return &proverapi.None{}, nil
 		}
 	}
+	if t := c.serving.Load(); t != nil {
+		t.bill.hearTotal(from.Name, o.CoreSeconds)
+	}
 	c.seals.Hear(peer, o.Slots)
 	c.disputes.Hear(peer, min(o.Slots, 1))
 	return &proverapi.None{}, nil

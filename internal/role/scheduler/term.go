@@ -59,7 +59,7 @@ func (t *tenure) agreedTime() (_ time.Time, ok bool) {
 //
 // Events reach the planner one at a time, through step. Whatever takes longer
 // than a map lookup, such as verifying or calling the stores, happens outside. The term itself carries out the planner's
-// commands and answers calls. Each other job has a part: the gate, the library, the measurements, the referee, the feeder and the recorder.
+// commands and answers calls. Each other job has a part: the gate, the library, the measurements, the referee, the feeder, the recorder and the bill.
 type term struct {
 	*tenure
 	number int64
@@ -81,6 +81,7 @@ type term struct {
 	referee      *referee
 	recorder     *recorder
 	feeder       *feeder
+	bill         *bill
 
 	mu       sync.Mutex
 	planner  *plan.Planner
@@ -101,7 +102,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int
 	t := &term{
 		tenure: shared, number: number, served: served, mux: http.NewServeMux(), verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		measurements: &measurements{tenure: shared}, recorder: &recorder{tenure: shared, wide: semaphore.NewWeighted(shape.MaxStackBytes)},
-		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{}, pollers: pollers{},
+		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{}, pollers: pollers{}, bill: newBill(),
 	}
 	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), t.resultWanted)
 	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}}
@@ -154,6 +155,7 @@ func (t *term) run() error {
 					t.notice.serve(t.number)
 					ticking.Go(t.tick)
 					go t.recorder.watchBucket(t.step)
+					go t.billStores()
 					tookOver()
 				}
 				return
@@ -375,6 +377,8 @@ func (t *term) tick() {
 				if p.Warm() {
 					t.measurements.updateScaling(p.Record())
 				}
+				t.billOwnTime()
+				t.bill.passSecond(now, snapshot.Open == 0 || t.halted.Load())
 				t.gate.forgetIdle(now)
 				t.library.readAgain(t.requests, t.feeder.jobs)
 				t.library.dropIdleWeights(now)

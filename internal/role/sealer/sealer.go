@@ -23,6 +23,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
@@ -89,7 +90,8 @@ func (n *node) handler() http.Handler {
 // offer greets the schedulers until ctx ends.
 func (n *node) offer(ctx context.Context, slots int) {
 	proverapi.Greet(ctx, n.credentials.Schedulers, func(ctx context.Context, scheduler cluster.Peer) {
-		if _, err := sealerapi.OfferCall.Call(ctx, n.credentials, scheduler, &sealerapi.Offer{Addr: n.config.Addr, Slots: slots}); err == nil {
+		offer := sealerapi.Offer{Addr: n.config.Addr, Slots: slots, CoreSeconds: telemetry.CoreSeconds()}
+		if _, err := sealerapi.OfferCall.Call(ctx, n.credentials, scheduler, &offer); err == nil {
 			n.heard.Store(time.Now().UnixNano())
 		}
 	})

@@ -19,6 +19,8 @@ var OfferCall = rpc.Method[Offer, proverapi.None]{Path: "/scheduler/offer", Call
 type Offer struct {
 	Addr  string
 	Slots int
+	// CoreSeconds is the processor time that its process has used, for the tenants' bills.
+	CoreSeconds float64
 }
 
 var schedulers = []cluster.Role{cluster.Scheduler}

@@ -57,7 +57,7 @@ func member(rows, outputs int, seal []byte, requests ...*store.Request) Member {
 		h.Model = card.Commitment()
 		b.Entries = append(b.Entries, receipt.Entry{Tenant: h.Key.Tenant, ID: h.Key.ID, InputCommitment: h.InputCommitment, Output: random(outputs)})
 	}
-	return Member{card, b, requests}
+	return Member{Card: card, Batch: b, Requests: requests}
 }
 
 // stored returns a draft's segment, as a vault and a store make it, if the outcomes with some indexes have been overtaken.

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -27,6 +28,8 @@ type Member struct {
 	Card     *receipt.Card
 	Batch    *receipt.Batch
 	Requests []*store.Request // one for each of the batch's entries
+	// Cost is the processor time that the batch took, which its requests share equally.
+	Cost time.Duration
 }
 
 // A Failure ends a request with no result.

@@ -102,7 +102,7 @@ func (d Draft) rows() map[string][]*Row {
 	for i, m := range d.Members {
 		for slot, request := range m.Requests {
 			secret := m.Batch.Secret(request.Header.Key.Tenant)
-			add(request, &Row{Outcome: store.Outcome{Row: slot}, Batch: i, Output: m.Batch.Entries[slot].Output, secret: secret})
+			add(request, &Row{Outcome: store.Outcome{Row: slot, Cost: m.Cost / time.Duration(len(m.Requests))}, Batch: i, Output: m.Batch.Entries[slot].Output, secret: secret})
 		}
 	}
 	for _, f := range d.Failures {

@@ -4,6 +4,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -16,6 +17,8 @@ type list struct {
 	Runs    []outcomeRun
 	Notices [][]byte `cbor:",omitempty"`
 	Dense   []Digest `cbor:",omitempty"`
+	// Costs has that of one outcome of each of the Kinds, or is empty if all are zero. Two kinds may differ only in their costs.
+	Costs []time.Duration `cbor:",omitempty"`
 }
 
 // An outcomeKind is what many outcomes have in common.
@@ -64,21 +67,25 @@ func (s *Segment) parts() parts {
 }
 
 func (s *Segment) list() (l list, names []runNames) {
+	type pricedKind struct {
+		outcomeKind
+		cost time.Duration
+	}
 	type alike struct {
-		kind outcomeKind
+		kind pricedKind
 		key  Key // with no ID, unless it is a job's
 	}
 	l = list{Seed: s.Seed, Notices: s.Notices, Dense: s.Dense}
-	kinds, last := map[outcomeKind]uint{}, alike{}
+	kinds, last := map[pricedKind]uint{}, alike{}
 	for i, o := range s.Listed() {
 		h := o.Header
-		this := alike{outcomeKind{ModelName: h.ModelName, Model: h.Model, Class: uint8(o.Class), Failure: o.Failure}, h.Key}
+		this := alike{pricedKind{outcomeKind{ModelName: h.ModelName, Model: h.Model, Class: uint8(o.Class), Failure: o.Failure}, o.Cost}, h.Key}
 		if o.Line == 0 {
 			this.key.ID = ""
 		}
 		if i == 0 || this != last || s.runStarts[i] {
 			if _, known := kinds[this.kind]; !known {
-				kinds[this.kind], l.Kinds = uint(len(l.Kinds)), append(l.Kinds, this.kind)
+				kinds[this.kind], l.Kinds, l.Costs = uint(len(l.Kinds)), append(l.Kinds, this.kind.outcomeKind), append(l.Costs, o.Cost)
 			}
 			l.Runs, names, last = append(l.Runs, outcomeRun{Tenant: h.Key.Tenant, Kind: kinds[this.kind]}), append(names, runNames{}), this
 		}
@@ -92,6 +99,9 @@ func (s *Segment) list() (l list, names []runNames) {
 			named.Fingerprints = append(named.Fingerprints, h.Fingerprint[:shownFingerprint]...)
 		}
 		run.Leaves = append(run.Leaves, o.Leaf[:]...)
+	}
+	if !slices.ContainsFunc(l.Costs, func(cost time.Duration) bool { return cost != 0 }) {
+		l.Costs = nil
 	}
 	return l, names
 }
@@ -127,12 +137,15 @@ func (s *Segment) parseBody(data []byte) error {
 
 func (s *Segment) parseRuns(l *list, names []runNames) error {
 	const leafSize = len(Digest{})
+	if len(l.Costs) == 0 {
+		l.Costs = make([]time.Duration, len(l.Kinds))
+	}
 	count := len(l.Notices)
 	for i, run := range l.Runs {
 		n, named := len(run.Leaves)/leafSize, names[i]
 		lone := len(named.Lines) == 0 && len(named.IDs) == n && len(named.Fingerprints) == n*shownFingerprint
 		fits := lone || len(named.Lines) == n && len(named.IDs) == 1 || s.Expired()
-		if count += n; !fits || n == 0 || run.Kind >= uint(len(l.Kinds)) || len(run.Leaves) != n*leafSize || count > MaxOutcomes {
+		if count += n; !fits || n == 0 || run.Kind >= uint(min(len(l.Kinds), len(l.Costs))) || len(run.Leaves) != n*leafSize || count > MaxOutcomes {
 			return errMalformedBody
 		}
 	}
@@ -146,6 +159,7 @@ func (s *Segment) parseRuns(l *list, names []runNames) error {
 		}
 		kind, named := l.Kinds[run.Kind], names[r]
 		o := Outcome{Header: Header{Key: Key{Tenant: run.Tenant}, ModelName: kind.ModelName, Model: kind.Model}, Class: service.Class(kind.Class), Failure: kind.Failure}
+		o.Cost = l.Costs[run.Kind]
 		for i := range len(run.Leaves) / leafSize {
 			if o.Leaf = Digest(run.Leaves[i*leafSize:]); len(named.Lines) > 0 {
 				o.Header.Key.ID, o.Line = named.IDs[0], named.Lines[i]

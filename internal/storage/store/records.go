@@ -143,6 +143,8 @@ type Outcome struct {
 	Failure string
 	// Leaf is the hash of its record in the transparency log.
 	Leaf Digest
+	// Cost is a result's share of its batch's processor time.
+	Cost time.Duration
 	// Row is a result's slot in its batch. Only a segment of format 1 shows it.
 	Row int `cbor:"-"`
 	// Generation is that of its request's Period, for package vault.

@@ -49,7 +49,10 @@ func (r Remains) StandIn() *Segment {
 		result := Outcome{Header: Header{Key: Key{Tenant: u.Tenant}, ModelName: u.ModelName}, Class: u.Class}
 		failure := result
 		failure.Failure = "lost"
-		for _, o := range append(slices.Repeat([]Outcome{result}, int(u.Done)), slices.Repeat([]Outcome{failure}, int(u.Failed))...) {
+		for i, o := range append(slices.Repeat([]Outcome{result}, int(u.Done)), slices.Repeat([]Outcome{failure}, int(u.Failed))...) {
+			if i == 0 {
+				o.Cost = u.Cost // only the sum is known
+			}
 			if left := ids[u.Tenant]; len(left) > 0 {
 				o.Header.Key.ID, ids[u.Tenant] = left[0], left[1:]
 			}

@@ -3,10 +3,14 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
@@ -62,9 +66,45 @@ type Account struct {
 
 // Usage counts an account's results and failures.
 type Usage struct {
-	_ struct{} `cbor:",toarray"`
 	Account
 	Done, Failed int64
+	// Cost is the processor time of the results.
+	Cost time.Duration
+}
+
+// Plus adds another count of the same account.
+func (u Usage) Plus(other Usage) Usage {
+	return Usage{u.Account, u.Done + other.Done, u.Failed + other.Failed, u.Cost + other.Cost}
+}
+
+// A Usage is stored as an array of its fields. Those that were stored with no cost lack the last, and must keep their bytes.
+func (u *Usage) fields() []any {
+	return []any{&u.Day, &u.Tenant, &u.ModelName, &u.Class, &u.Done, &u.Failed, &u.Cost}
+}
+
+// MarshalCBOR leaves out a cost of zero.
+func (u Usage) MarshalCBOR() ([]byte, error) {
+	fields := u.fields()
+	if u.Cost == 0 {
+		fields = fields[:len(fields)-1]
+	}
+	return codec.Marshal(fields), nil
+}
+
+// UnmarshalCBOR undoes MarshalCBOR.
+func (u *Usage) UnmarshalCBOR(data []byte) error {
+	*u = Usage{}
+	var stored []cbor.RawMessage
+	fields := u.fields()
+	if err := codec.Unmarshal(data, &stored); err != nil || len(stored) < len(fields)-1 || len(stored) > len(fields) {
+		return cmp.Or(err, errors.New("a count of usage has the wrong number of fields"))
+	}
+	for i, field := range stored {
+		if err := codec.Unmarshal(field, fields[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Usage counts the outcomes that the segment decides.
@@ -76,7 +116,7 @@ func (s *Segment) Usage() (counts []Usage) {
 		if !seen {
 			i, index[account], counts = len(counts), len(counts), append(counts, Usage{Account: account})
 		}
-		if o.Failure == "" {
+		if counts[i].Cost += o.Cost; o.Failure == "" {
 			counts[i].Done++
 		} else {
 			counts[i].Failed++

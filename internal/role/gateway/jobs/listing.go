@@ -188,7 +188,9 @@ func (h *Handler) Usage(c *call.Call) error {
 		}
 		data := make([]api.Usage, len(counts))
 		for i, u := range counts {
-			data[i] = api.Usage{Day: u.Day.String(), Tenant: u.Tenant, Model: u.ModelName, ServiceClass: u.Class, Done: u.Done, Failed: u.Failed}
+			data[i] = api.Usage{
+				Day: u.Day.String(), Tenant: u.Tenant, Model: u.ModelName, ServiceClass: u.Class, Done: u.Done, Failed: u.Failed, CoreSeconds: u.Cost.Seconds(),
+			}
 		}
 		answer = call.Encode(map[string]any{"data": data})
 		return err

@@ -77,6 +77,9 @@ func (p *Planner) Recover(now time.Time, record command.Batch) *command.Batch {
 // SetSealers says how many seals can be made at once. At first one is taken to.
 func (p *Planner) SetSealers(slots float64) { p.meter.SetSealers(slots) }
 
+// Shares returns the fraction of the unbilled work that each batch of a stack has. It must come before Sealed.
+func (p *Planner) Shares(s *command.Stack) []float64 { return p.work.Shares(s) }
+
 // Sealed answers the command Finish: a sealer has sealed the stack, in so much time. The driver must now store it.
 func (p *Planner) Sealed(now time.Time, s *command.Stack, took time.Duration) {
 	p.clock.Advance(now)

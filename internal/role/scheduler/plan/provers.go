@@ -76,6 +76,14 @@ func (p *Planner) Excuse(now time.Time) {
 	p.work.SetAllAtypical()
 }
 
+// Cores is the most that a prover is believed to use: what it says, up to four times what the typical prover does.
+func (p *Planner) Cores(name string) int {
+	if prover := p.fleet.Prover(name); prover != nil {
+		return max(0, min(prover.Cores, 4*p.demand.Record().Cores))
+	}
+	return 0
+}
+
 // Leave says that a prover is stopping, and which session that ends, unless it is 0.
 func (p *Planner) Leave(now time.Time, name string, session uint64) {
 	p.clock.Advance(now)

@@ -25,7 +25,11 @@ var (
 var ErrTrial = &rpc.Error{Code: "trial", Message: "the trial batch could not be proved"}
 
 // A GrantRequest lists the models that clients have asked for since the last.
-type GrantRequest struct{ Models []Asked }
+type GrantRequest struct {
+	Models []Asked
+	// CoreSeconds is the processor time that the gateway's process has used, for the tenants' bills.
+	CoreSeconds float64
+}
 
 // Asked is one of those models, and how many lone requests for it the gateway had no room for.
 type Asked struct {

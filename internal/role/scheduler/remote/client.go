@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
@@ -183,8 +184,8 @@ func (c *Client) renewGrants(ctx context.Context) {
 func (c *Client) renew(ctx context.Context, scheduler cluster.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
+	request := GrantRequest{CoreSeconds: telemetry.CoreSeconds()}
 	c.mu.Lock()
-	var request GrantRequest
 	for model, refused := range c.wanted {
 		request.Models = append(request.Models, Asked{model, refused})
 	}

@@ -37,6 +37,8 @@ var (
 	ConfirmCall   = call[uint64, Confirmation]("confirm", 0, store.MaxSegment)
 	ElectCall     = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
 	HealthCall    = call[HealthQuery, store.StoreHealth]("health", 0, 0)
+	// SpentCall returns the core-seconds that the store's process has used, for the tenants' bills.
+	SpentCall = call[None, float64]("spent", 0, 0)
 )
 
 func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Method[Request, Reply] {

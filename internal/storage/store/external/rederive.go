@@ -169,8 +169,7 @@ func (r *repair) mendUsage(ctx context.Context) error {
 	_, err := r.readEach(ctx, expired, func(segments []*store.Segment) error {
 		for _, segment := range segments {
 			for _, u := range segment.Usage() {
-				u.Done, u.Failed = u.Done+sums[u.Account].Done, u.Failed+sums[u.Account].Failed
-				sums[u.Account] = u
+				sums[u.Account] = u.Plus(sums[u.Account])
 			}
 		}
 		return nil
@@ -181,7 +180,8 @@ func (r *repair) mendUsage(ctx context.Context) error {
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		t.Queue(`DELETE FROM usage`)
 		for _, u := range sums {
-			t.Queue(`INSERT INTO usage VALUES ($1, $2, $3, $4, $5, $6)`, int(u.Day), []byte(u.Tenant), []byte(u.ModelName), int(u.Class), u.Done, u.Failed)
+			t.Queue(`INSERT INTO usage VALUES ($1, $2, $3, $4, $5, $6, $7)`,
+				int(u.Day), []byte(u.Tenant), []byte(u.ModelName), int(u.Class), u.Done, u.Failed, int64(u.Cost))
 		}
 		t.Queue(`WITH changed AS (SELECT *, 1 AS sign FROM tallies WHERE segment > $1)`+addUsage, t.Expired.Segment)
 		return nil

@@ -15,8 +15,8 @@ import (
 )
 
 // addUsage ends a statement whose table changed has rows of tallies, with the sign that they are to be added with.
-const addUsage = ` INSERT INTO usage AS u SELECT day, tenant, model, class, sum(sign * done), sum(sign * failed) FROM changed GROUP BY 1, 2, 3, 4
-	ON CONFLICT (day, tenant, model, class) DO UPDATE SET done = u.done + excluded.done, failed = u.failed + excluded.failed`
+const addUsage = ` INSERT INTO usage AS u SELECT day, tenant, model, class, sum(sign * done), sum(sign * failed), sum(sign * cost) FROM changed GROUP BY 1, 2, 3, 4
+	ON CONFLICT (day, tenant, model, class) DO UPDATE SET done = u.done + excluded.done, failed = u.failed + excluded.failed, cost = u.cost + excluded.cost`
 
 // countNext counts the segment that is to follow the head.
 func (t *txn) countNext(segment *store.Segment) {
@@ -50,7 +50,7 @@ func readUsageIsShort(into *bool) read {
 }
 
 const insertTallies = `INSERT INTO tallies SELECT $1::bigint, $2::bigint, $3::integer, *
-	FROM unnest($4::integer[], $5::integer[], $6::smallint[], $7::bytea[], $8::bytea[])`
+	FROM unnest($4::integer[], $5::integer[], $6::smallint[], $7::bytea[], $8::bytea[], $9::bigint[])`
 
 func (t *txn) count(segment *store.Segment) {
 	t.Queue(`WITH changed AS (`+insertTallies+` RETURNING *, 1 AS sign)`+addUsage, talliesOf(segment)...)
@@ -58,15 +58,15 @@ func (t *txn) count(segment *store.Segment) {
 
 // talliesOf returns the arguments of insertTallies.
 func talliesOf(segment *store.Segment) []any {
-	var done, failed []int64
+	var done, failed, costs []int64
 	var classes []int
 	var tenants, models [][]byte
 	for _, u := range segment.Usage() {
 		done, failed, classes = append(done, u.Done), append(failed, u.Failed), append(classes, int(u.Class))
-		tenants, models = append(tenants, []byte(u.Tenant)), append(models, []byte(u.ModelName))
+		tenants, models, costs = append(tenants, []byte(u.Tenant)), append(models, []byte(u.ModelName)), append(costs, int64(u.Cost))
 	}
 	at := store.PositionAt(segment.Time, segment.Number)
-	return []any{at.Time, at.Segment, int(store.DayOf(segment.Time)), done, failed, classes, tenants, models}
+	return []any{at.Time, at.Segment, int(store.DayOf(segment.Time)), done, failed, classes, tenants, models, costs}
 }
 
 // ofSegment selects a segment's tallies by their index.
@@ -151,7 +151,7 @@ func (s *outcomes) Usage(ctx context.Context, q store.UsageQuery) (counts []stor
 		var u store.Usage
 		var tenant, model []byte
 		each(b, `SELECT * FROM usage WHERE day BETWEEN $1 AND $2 `+whose+` LIMIT $3`, args,
-			[]any{(*uint32)(&u.Day), &tenant, &model, (*uint8)(&u.Class), &u.Done, &u.Failed}, func() error {
+			[]any{(*uint32)(&u.Day), &tenant, &model, (*uint8)(&u.Class), &u.Done, &u.Failed, (*int64)(&u.Cost)}, func() error {
 				u.Tenant, u.ModelName = string(tenant), string(model)
 				counts = append(counts, u)
 				return nil

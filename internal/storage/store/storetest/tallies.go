@@ -22,7 +22,9 @@ func outcomesAreTalliedByTenantAndDay(ctx context.Context, t *testing.T, connect
 			r := Request(fmt.Sprint(i, "-", j), v)
 			r.Header.Key.Tenant = tenant
 			must(s.Accept(ctx, r, v))
-			f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Class: service.Class(j / 3), Failure: []string{2: "late", 3: ""}[j]})
+			f.Outcomes = append(f.Outcomes, store.Outcome{
+				Header: r.Header, Class: service.Class(j / 3), Failure: []string{2: "late", 3: ""}[j], Cost: time.Duration(i*j) * time.Second,
+			})
 		}
 		must(s.Finish(ctx, f))
 		must(s.Finish(ctx, f))
@@ -40,13 +42,13 @@ func outcomesAreTalliedByTenantAndDay(ctx context.Context, t *testing.T, connect
 	}
 	day := store.DayOf(midnight)
 	for query, want := range map[store.UsageQuery]string{
-		{Tenant: "a", To: day + 9}:        "2030-05-01 a live 1 0;2030-05-02 a live 2 1;2030-05-02 a standard 1 0;",
-		{Tenant: "b", From: day, To: day}: "2030-05-02 b live 2 0;",
-		{From: day - 1, To: day - 1}:      "2030-05-01 a live 1 0;2030-05-01 b live 1 0;",
+		{Tenant: "a", To: day + 9}:        "2030-05-01 a live 1 0 0s;2030-05-02 a live 2 1 9s;2030-05-02 a standard 1 0 6s;",
+		{Tenant: "b", From: day, To: day}: "2030-05-02 b live 2 0 0s;",
+		{From: day - 1, To: day - 1}:      "2030-05-01 a live 1 0 0s;2030-05-01 b live 1 0 0s;",
 	} {
 		got := ""
 		for _, u := range must(s.Usage(ctx, query)) {
-			got += fmt.Sprintf("%v %s %v %d %d;", u.Day, u.Tenant, u.Class, u.Done, u.Failed)
+			got += fmt.Sprintf("%v %s %v %d %d %v;", u.Day, u.Tenant, u.Class, u.Done, u.Failed, u.Cost)
 		}
 		if got != want {
 			t.Errorf("%+v: got %s, want %s", query, got, want)

@@ -56,8 +56,7 @@ func (x *index) count(batch *pebble.Batch, s store.Heading, e entries) error {
 		if _, err := x.get(key, &before); err != nil {
 			return err
 		}
-		u.Done, u.Failed = u.Done+before.Done, u.Failed+before.Failed
-		batch.Set(key, codec.Marshal(u), nil)
+		batch.Set(key, codec.Marshal(u.Plus(before)), nil)
 		if !e.Expired {
 			batch.Set(positionKey(u.Tenant, store.PositionAt(s.Time, s.Number)), nil, nil)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
@@ -76,6 +77,7 @@ func (s *server) routes() http.Handler {
 	// These are how a store finds out its incarnation and enters it, so they are answered in any.
 	mux := http.NewServeMux()
 	route(mux, s, builtin.HealthCall, s.health)
+	route(mux, s, builtin.SpentCall, func(context.Context, builtin.None) (float64, error) { return telemetry.CoreSeconds(), nil })
 	route(mux, s, peers.ReportCall, s.member.Report)
 	route(mux, s, member.RoundCall, s.member.TakePart)
 	route(mux, s, member.RenewCall, s.member.Renew)

@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+)
+
+// A node can't say which batch it spent its processor time on: tasks share a prover, and collecting garbage, copying stalled tasks
+// and serving calls belong to no task. So every node reports all of its time, which goes into one pool. Each batch that is sealed
+// takes from the pool its share of the work that has been done and not yet billed. The bills then add up to the processes' own time.
+
+const (
+	// While nothing is being worked for, the pool fades over idleFades. So the first request of the morning does not pay for the night.
+	idleFades = 10 * time.Second
+	// A prover may report at once what its cores could have spent in reportSpan.
+	reportSpan = 10 * time.Second
+)
+
+// A bill is the processor time that one term has heard of, and has charged to no batch yet. It is safe for concurrent use.
+type bill struct {
+	mu      sync.Mutex
+	seconds float64
+	// totals is what each trusted node last said that its process has used.
+	totals  map[string]float64
+	provers map[string]allowance
+}
+
+// An allowance is the core-seconds that a prover could yet have spent, as of one time.
+type allowance struct {
+	seconds float64
+	at      time.Time
+}
+
+func newBill() *bill { return &bill{totals: map[string]float64{}, provers: map[string]allowance{}} }
+
+// hearTotal takes the core-seconds that a trusted node's process has used. What it used before the term began is not billed.
+// Its calls may overtake each other, so only a total that has fallen by half means that it has restarted.
+func (b *bill) hearTotal(node string, total float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last, known := b.totals[node]
+	if known && total >= last {
+		b.seconds += total - last
+	}
+	if total >= last || total < last/2 {
+		b.totals[node] = total
+	}
+}
+
+// hearProver takes what a prover says that it has spent since it last said so. It is believed only as far as so many cores could have.
+func (b *bill) hearProver(now time.Time, name string, spent time.Duration, cores int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.provers[name]
+	a.seconds = min(a.seconds+float64(cores)*now.Sub(a.at).Seconds(), float64(cores)*reportSpan.Seconds())
+	believed := min(max(0, spent.Seconds()), a.seconds)
+	b.seconds, b.provers[name] = b.seconds+believed, allowance{a.seconds - believed, now}
+}
+
+// charge takes some fractions of the pool, which add up to at most 1.
+func (b *bill) charge(shares []float64) (costs []time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	pool := b.seconds
+	for _, share := range shares {
+		costs, b.seconds = append(costs, time.Duration(share*pool*float64(time.Second))), max(0, b.seconds-share*pool)
+	}
+	return costs
+}
+
+// passSecond is called once a second.
+func (b *bill) passSecond(now time.Time, idle bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if idle {
+		b.seconds *= math.Exp(-1 / idleFades.Seconds())
+	}
+	maps.DeleteFunc(b.provers, func(_ string, a allowance) bool { return now.Sub(a.at) > reportSpan })
+}
+
+func (t *term) billOwnTime() { t.bill.hearTotal(t.Node.Name, telemetry.CoreSeconds()) }
+
+// billStores asks the built-in stores for their time until the term ends. They call no scheduler, as the other roles do.
+func (t *term) billStores() {
+	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
+		for _, peer := range t.Credentials.Stores() {
+			go func() {
+				ctx, cancel := context.WithTimeout(t.ctx, time.Second)
+				defer cancel()
+				if total, err := builtin.SpentCall.Call(ctx, t.Credentials, peer, &builtin.None{}); err == nil {
+					t.bill.hearTotal(peer.Name, *total)
+				}
+			}()
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package jobs
+
+import (
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/e2e"
+)
+
+func TestTheBillOnTheBuiltInStores(t *testing.T) {
+	t.Parallel()
+	bill(t, e2e.StartNetwork(t))
+}
+
+func TestTheBillOnPostgreSQLAndS3(t *testing.T) {
+	t.Parallel()
+	bill(t, e2e.StartNetworkOn(t, e2e.StartStorage(t).Flags(t, "bill")))
+}
+
+func bill(t *testing.T, n *e2e.Network) {
+	var published struct{ Commitment receipt.Digest }
+	n.Run(t, 0, nil, "model generate m.onnx --layers 4 --width 256 --inputs 16 --requests many.jsonl --count 24000")
+	n.Run(t, 0, nil, "model generate m.onnx --layers 4 --width 256 --inputs 16 --requests few.jsonl --count 3")
+	n.Run(t, 0, &published, "model publish m.onnx --name m --activate --dir cluster")
+	spent := func() (seconds float64) {
+		for _, node := range n.Layout.Nodes {
+			seconds += n.Metric(node, "process_cpu_seconds_total")
+		}
+		return seconds
+	}
+	time.Sleep(2 * time.Second) // for the last reports of the publishing
+	before := spent()
+	submit := "submit --no-salt --name m --dir cluster --model " + published.Commitment.String()
+	n.Run(t, 0, nil, submit, "many.jsonl --job night --service-class bulk --tenant insurer-01 --out many")
+	n.Run(t, 0, nil, submit, "few.jsonl --tenant insurer-02 --out few")
+	own, rows, billed := spent()-before, n.Usage(t), map[string]float64{}
+	for _, row := range rows {
+		billed[row.Tenant] += row.CoreSeconds
+	}
+	many, few := billed["insurer-01"], billed["insurer-02"]
+	t.Logf("the processes spent %.2f core-seconds, and the tenants are billed %.2f and %.2f", own, many, few)
+	if math.Abs(many+few-own) > own/10 || few <= 0 || few > many/2 {
+		t.Error("the bill is not within a tenth of that, or is not shared by the work")
+	}
+
+	for _, node := range n.Layout.Nodes {
+		if node.Role != cluster.Prover {
+			e2e.Check(t, n.Stop(node.Name))
+			e2e.Check(t, n.Start(node.Name))
+		}
+	}
+	n.AwaitProvers(t, 3)
+	if again := n.Usage(t); !reflect.DeepEqual(again, rows) {
+		t.Errorf("after restarts the usage is %+v, and was %+v", again, rows)
+	}
+}
