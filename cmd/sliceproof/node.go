@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -41,13 +42,14 @@ type nodeCmd struct {
 	// measured. Turn it on to look for a cost, as journal/earlier-performance.md did.
 	Profile string `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
 
-	Addr           string `env:"SLICEPROOF_ADDR" placeholder:"HOST:PORT" help:"For a replica: where the other provers reach this one."`
-	Zone           string `env:"SLICEPROOF_ZONE" help:"The node's zone, in place of that in node.json."`
-	MetricsListen  string `env:"SLICEPROOF_METRICS_LISTEN" placeholder:"[HOST]:PORT" help:"Where to serve /metrics, /livez and /readyz, in plain HTTP."`
-	Data           string `type:"path" placeholder:"DIR" help:"The data folder, in place of that in node.json."`
-	MaxProverCores *int   `placeholder:"N" help:"For a scheduler: the most cores that your autoscaler will buy, in place of that in node.json. 0 counts only the present provers."`
-	PublicCert     string `and:"public" type:"path" placeholder:"FILE" help:"For a gateway: its public certificate, from another authority."`
-	PublicKey      string `and:"public" type:"path" placeholder:"FILE" help:"That certificate's key."`
+	Addr           string        `env:"SLICEPROOF_ADDR" placeholder:"HOST:PORT" help:"For a replica: where the other provers reach this one."`
+	Zone           string        `env:"SLICEPROOF_ZONE" help:"The node's zone, in place of that in node.json."`
+	MetricsListen  string        `env:"SLICEPROOF_METRICS_LISTEN" placeholder:"[HOST]:PORT" help:"Where to serve /metrics, /livez and /readyz, in plain HTTP."`
+	Data           string        `type:"path" placeholder:"DIR" help:"The data folder, in place of that in node.json."`
+	Notice         time.Duration `env:"SLICEPROOF_NOTICE" placeholder:"D" help:"The time from SIGTERM in which the node must exit, from 5s to 30s. Default: 15s for a prover, and 30s for the others."`
+	MaxProverCores *int          `placeholder:"N" help:"For a scheduler: the most cores that your autoscaler will buy, in place of that in node.json. 0 counts only the present provers."`
+	PublicCert     string        `and:"public" type:"path" placeholder:"FILE" help:"For a gateway: its public certificate, from another authority."`
+	PublicKey      string        `and:"public" type:"path" placeholder:"FILE" help:"That certificate's key."`
 }
 
 func (c *nodeCmd) Run(ctx context.Context, con *console) error {
@@ -63,6 +65,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		log.Error("node.json lists no scheduler, so nothing will be proved: run 'sliceproof store migrate', and use the node.json that it writes")
 	}
 	config.MetricsListen, config.Data = cmp.Or(c.MetricsListen, config.MetricsListen), cmp.Or(c.Data, config.Data)
+	if config.Notice = c.Notice; c.Notice != 0 && (c.Notice < daemon.LeastNotice || c.Notice > daemon.MostNotice) {
+		return usageError(fmt.Errorf("--notice must be from %v to %v", daemon.LeastNotice, daemon.MostNotice))
+	}
 	if c.MaxProverCores != nil {
 		if config.Role != cluster.Scheduler || *c.MaxProverCores < 0 {
 			return usageError(errors.New("only a scheduler takes --max-prover-cores, and it can't be negative"))

@@ -9,6 +9,8 @@ image:
 
 # debug, info, warn or error.
 logLevel: info
+# The seconds that your hosts give a pod when they shut down, from 10 to 30. GKE on AWS and Azure gives 15. Provers need no more than 15.
+noticeSeconds: 30
 
 gateway:
   # This must be the number that was given to `sliceproof init --gateways`.
@@ -42,6 +44,8 @@ scheduler:
   # This must be the number that was given to `sliceproof init --schedulers`. One is elected, and the others stand by.
   count: 2
   cores: 2
+  # What it requests, if less than the cores that it may use.
+  cpuRequest: ""
   memory: 2Gi
   # GOMEMLIMIT, if not the default of 1600MiB.
   heapLimit: ""
@@ -53,6 +57,8 @@ sealer:
   count: 2
   # A sealer makes one seal at a time for every two cores, and at most four.
   cores: 4
+  # What it requests, if less than the cores that it may use.
+  cpuRequest: ""
   memory: 4Gi
   # GOMEMLIMIT, if not the default of 2GiB. A model's file may have a fifth of it. Keep it 2 GiB below the memory above.
   heapLimit: ""

@@ -57,6 +57,22 @@ func TestTheSchedulersAreToldTheCoresThatTheAutoscalerMayBuy(t *testing.T) {
 	}
 }
 
+func TestAShortNoticeLeavesTimeForAGatewaysPause(t *testing.T) {
+	out := render(t, "--set noticeSeconds=15")
+	if strings.Count(out, "SLICEPROOF_NOTICE, value: 15s") != 2 || strings.Count(out, "SLICEPROOF_NOTICE, value: 10s") != 1 || strings.Contains(render(t, ""), "NOTICE") {
+		t.Error(out)
+	}
+}
+
+func TestTheSmallProfileLowersOnlyTheRequestsForCores(t *testing.T) {
+	out := render(t, "--values ../../deploy/chart/values-small.yaml")
+	for _, want := range []string{`"requests":{"cpu":1,"memory":"3Gi"}`, "requests: {cpu: 500m, memory: 2Gi}", "requests: {cpu: 1, memory: 4Gi}"} {
+		if !strings.Contains(out, want) {
+			t.Errorf("no pod has %s", want)
+		}
+	}
+}
+
 // group and resources are parts of an API server's answers to discovery.
 func group(name, version string) string {
 	return fmt.Sprintf(`{"name": %[1]q, "versions": [{"groupVersion": "%[1]s/%[2]s", "version": %[2]q}]}`, name, version)

@@ -73,6 +73,12 @@ topologySpreadConstraints:
   valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
 {{- end }}
 
+{{/* The variable that shortens a node's drain, if the notice is short. The argument is (list $ seconds), which its preStop hook takes. */}}
+{{- define "sliceproof.notice" -}}
+{{- $notice := (first .).Values.noticeSeconds | default 30 | int }}
+{{- if lt $notice 30 }}- {name: SLICEPROOF_NOTICE, value: {{ sub $notice (last .) }}s}{{ end }}
+{{- end }}
+
 {{/* What all containers have in common. */}}
 {{- define "sliceproof.image" -}}
 image: {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}

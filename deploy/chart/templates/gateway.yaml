@@ -37,6 +37,7 @@ spec:
             - --public-key=/etc/sliceproof/public/tls.key
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
+            {{- include "sliceproof.notice" (list $ 5) | nindent 12 }}
             {{- include "sliceproof.storageEnv" . | nindent 12 }}
             # A gateway sizes its queues by its cores. With no CPU limit, Go would count all the host's.
             - name: GOMAXPROCS

@@ -36,6 +36,7 @@ spec:
             - --log-level={{ .Values.logLevel }}
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
+            {{- if lt (.Values.noticeSeconds | default 30 | int) 15 }}{{ include "sliceproof.notice" (list $ 0) | nindent 12 }}{{ end }}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             # A CPU limit would throttle the prover in bursts, which the scheduler would take for stalls.

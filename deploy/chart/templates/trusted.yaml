@@ -41,6 +41,7 @@ spec:
             {{- end }}
           env:
             {{- include "sliceproof.zone" $ | nindent 12 }}
+            {{- include "sliceproof.notice" (list $ 0) | nindent 12 }}
             - {name: GOMAXPROCS, value: {{ quote $values.cores }}}
             {{- with $values.heapLimit }}
             - {name: GOMEMLIMIT, value: {{ quote . }}}
@@ -54,7 +55,7 @@ spec:
             - {name: nodes, containerPort: 8440}
             - {name: metrics, containerPort: 8442}
           resources:
-            requests: {cpu: {{ $values.cores }}, memory: {{ $values.memory }}}
+            requests: {cpu: {{ $values.cpuRequest | default $values.cores }}, memory: {{ $values.memory }}}
             limits: {memory: {{ $values.memory }}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/sliceproof}

@@ -132,6 +132,8 @@ type Config struct {
 	// Tenants maps each tenant to the HashToken of its token. Only gateways have it.
 	Tenants map[string]string `json:"tenants,omitempty"`
 
+	// Notice, unless zero, is the time from SIGTERM in which the node must exit. Only a flag sets it.
+	Notice time.Duration `json:"-"`
 	// WallClock, if not nil, stands in for time.Now as the node's wall clock. Tests set it.
 	WallClock func() time.Time `json:"-"`
 

@@ -1,10 +1,11 @@
 // Package daemon is what the processes of all roles share: their keys, their port, their probes, and how they stop.
 //
-// It promises that a node which is told to stop is at once not ready, and keeps its port and its keys for DrainTime, so
+// It promises that a node which is told to stop is at once not ready, and keeps its port and its keys while it drains, so
 // that it can finish what it has begun. It may import rpc, telemetry and tracing.
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,18 +26,28 @@ import (
 )
 
 const (
-	// A node that is told to stop has DrainTime to finish its work, and then LastWordTime to say so of what it has not finished.
-	DrainTime, LastWordTime = 25 * time.Second, 4 * time.Second
+	// A node that is told to stop exits within its notice. Provers run on spot machines, and some clouds give those only 15 s.
+	MostNotice, proverNotice = 30 * time.Second, 15 * time.Second
+	// The node finishes its work until LeastNotice before the end. It then has LastWordTime to say so of what it has not finished.
+	LeastNotice, LastWordTime = 5 * time.Second, 4 * time.Second
 	// StopTime is how long a supervisor should wait before it kills one.
 	StopTime = 35 * time.Second
 )
+
+func drainTime(config *cluster.Config) time.Duration {
+	notice := MostNotice
+	if config.Role == cluster.Prover {
+		notice = proverNotice
+	}
+	return cmp.Or(config.Notice, notice) - LeastNotice
+}
 
 // A Node is a running process of any role.
 type Node struct {
 	Config      *cluster.Config
 	Credentials *rpc.Credentials
 	Registry    *prometheus.Registry
-	// Life ends DrainTime after the node is told to stop, or sooner if its role has returned.
+	// Life ends when a node that was told to stop has no more time to drain, or sooner if its role has returned.
 	Life context.Context
 
 	stopping   context.Context
@@ -70,7 +81,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger, role fun
 
 	n.Life, n.end = context.WithCancel(context.WithoutCancel(ctx))
 	n.stopping, n.fail = context.WithCancelCause(ctx)
-	defer context.AfterFunc(n.stopping, func() { process.Sleep(n.Life, DrainTime); n.end() })()
+	defer context.AfterFunc(n.stopping, func() { process.Sleep(n.Life, drainTime(config)); n.end() })()
 	n.Go(credentials.FollowRetirements)
 	if !config.Role.UsesStores() {
 		n.Go(credentials.FollowRoster)
