@@ -8,6 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
@@ -16,14 +17,15 @@ import (
 type measurements struct {
 	*tenure
 	// These belong to the term's lock.
-	speedsSaved time.Time
-	scaling     capacity.Scaling // as it was last saved
+	speedsSaved, scalingSaved time.Time
+	scaling                   demand.Record // as it was last saved
 }
 
 const (
-	costsName  = "costs"
-	speedsName = "speeds"
-	saveEvery  = 20 * time.Second
+	costsName   = "costs"
+	speedsName  = "speeds"
+	scalingName = "scaling"
+	saveEvery   = 20 * time.Second
 )
 
 // fleetKey stands in for a model commitment in the key of the provers' speeds.
@@ -56,16 +58,16 @@ func (m *measurements) update(p *plan.Planner, v *version, costs capacity.Costs)
 	}
 }
 
-// updateScaling saves the provers' record as soon as an autoscaler is asked for something new, since the next scheduler
-// must not ask for less. It needs the term's lock.
-func (m *measurements) updateScaling(record capacity.Record) {
+// updateScaling saves what an autoscaler is asked for as soon as that changes, since the next scheduler must not ask for less.
+// The typical prover's speed changes all the time, and is saved only now and then. It needs the term's lock.
+func (m *measurements) updateScaling(now demand.Record) {
 	saved := m.scaling
-	if saved.Speed > 0 {
-		saved.Speed = record.Scaling.Speed // which changes all the time, and is saved with the provers' own
+	if saved.Speed > 0 && time.Since(m.scalingSaved) < saveEvery {
+		saved.Speed = now.Speed
 	}
-	if saved != record.Scaling {
-		m.scaling, m.speedsSaved = record.Scaling, time.Now()
-		go m.save(m.ctx, fleetKey, speedsName, record)
+	if saved != now {
+		m.scaling, m.scalingSaved = now, time.Now()
+		go m.save(m.ctx, fleetKey, scalingName, now)
 	}
 }
 

@@ -212,10 +212,10 @@ func (t *term) takeOver(change store.Change) bool {
 	}
 	var record capacity.Record
 	t.measurements.load(fleetKey, speedsName, &record)
-	t.measurements.scaling = record.Scaling
+	t.measurements.load(fleetKey, scalingName, &t.measurements.scaling)
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
-	config.Limits = demand.Limits{Cores: t.Node.MaxProverCores, Replicas: t.Node.ReplicaLimit()}
+	config.Limits, config.Scaling = demand.Limits{Cores: t.Node.MaxProverCores, Replicas: t.Node.ReplicaLimit()}, t.measurements.scaling
 	t.planner = plan.New(time.Now(), config, record)
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, v := range known {
@@ -374,9 +374,7 @@ func (t *term) tick() {
 				t.halted.Store(p.Halted())
 				snapshot := t.describe(p)
 				t.metrics.observe(snapshot, len(t.requests), len(t.seals.Live()), t.Node.Deadline.Duration, t.Node.TargetLatency.Duration)
-				if p.Warm() {
-					t.measurements.updateScaling(p.Record())
-				}
+				t.measurements.updateScaling(p.Scaling())
 				t.billOwnTime()
 				t.bill.passSecond(now, snapshot.Open == 0 || t.halted.Load())
 				t.gate.forgetIdle(now)

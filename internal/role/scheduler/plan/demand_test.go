@@ -72,8 +72,7 @@ func TestTheFigureIsSteadyUnderASteadyLoadAndFallsAfterIt(t *testing.T) {
 func TestANewSchedulerAsksForAsManyProvers(t *testing.T) {
 	a := newSmallExchange(t, 0)
 	before := following(a.planner)
-	a.record = a.planner.Record()
-	a.elect()
+	a.handOver()
 	if first := following(a.planner); first != before || before < 3 {
 		t.Errorf("the figure went from %d to %d at the election", before, first)
 	}
@@ -87,8 +86,7 @@ func TestRefusalsBringProversBackFromNone(t *testing.T) {
 	a.soldOut = true
 	a.lose(a.bought...)
 	a.idle(4 * time.Minute)
-	a.record = a.planner.Record()
-	a.elect()
+	a.handOver()
 	a.soldOut = false
 	a.steady(startTime-time.Second, 1000)
 	if len(a.bought) < 3 || sum(a.refused) == 0 {
@@ -198,8 +196,7 @@ func TestBulkWorkIsAdmittedWithNoProversIfCoresAreDeclared(t *testing.T) {
 			a.drain()
 			a.lose(a.bought...)
 			a.run(0, 10*time.Second)
-			a.record = a.planner.Record()
-			a.elect()
+			a.handOver()
 			a.run(0, 2*time.Second)
 			jobs := a.submitBulk(2, 6*time.Minute)
 			if want := min(declared, 2); len(jobs) != want {
@@ -222,8 +219,7 @@ func TestDeclaredCoresThatDoNotComeAreReportedAndNotCountedOn(t *testing.T) {
 		t.Errorf("%d provers are missing before they are due: %v", missing(), a)
 	}
 	a.steady(demand.Lead+5*time.Second, 100)
-	a.record = a.planner.Record()
-	a.elect()
+	a.handOver()
 	a.steady(5*time.Second, 100)
 	if missing() == 0 || len(a.submitBulk(1, time.Hour)) > 0 {
 		t.Errorf("%d provers are missing, or another job was admitted on them: %v", missing(), a)

@@ -52,6 +52,8 @@ type Config struct {
 	Provers int
 	// Limits bound what an autoscaler can buy.
 	Limits demand.Limits
+	// Scaling is what the last scheduler asked of an autoscaler, and may be empty.
+	Scaling demand.Record
 }
 
 // A Planner is one term's scheduler. It is not safe for concurrent use. Every
@@ -100,7 +102,7 @@ func New(now time.Time, config Config, record capacity.Record) *Planner {
 	p.dispatcher = dispatch.New(p.clock, p.out, p.fleet, p.meter, p.catalog, p.work, p.judge)
 	p.batcher = batcher.New(p.clock, p.requests, p.meter, p.catalog, p.work, p.dispatcher)
 	p.requests.Share(p.batcher.Waits())
-	p.demand = demand.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, config.Limits, record.Scaling)
+	p.demand = demand.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, config.Limits, config.Scaling)
 	p.headroom = headroom.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher, p.demand)
 	p.reporter = report.New(p.clock, p.requests, p.fleet, p.meter, p.catalog, p.work, p.batcher, p.headroom, p.demand)
 	return p
@@ -162,7 +164,7 @@ func (p *Planner) Grant(gateways int) admission.Grant {
 // Record is what has been measured of the provers, for the next scheduler.
 func (p *Planner) Record() capacity.Record {
 	record := p.meter.Record()
-	record.Known, record.Scaling = nil, p.demand.Record()
+	record.Known = nil
 	for _, prover := range p.fleet.Live() {
 		if prover.Known {
 			record.Known = append(record.Known, prover.Name)
@@ -170,6 +172,9 @@ func (p *Planner) Record() capacity.Record {
 	}
 	return record
 }
+
+// Scaling is for the next scheduler's Config.
+func (p *Planner) Scaling() demand.Record { return p.demand.Record() }
 
 // Summary is what every gateway is told of the scheduler, as of its last event.
 func (p *Planner) Summary() report.Summary { return p.reporter.Summary() }

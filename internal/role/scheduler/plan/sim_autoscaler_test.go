@@ -58,12 +58,17 @@ func byArrivals(p *Planner) int {
 func newAutoscaled(tb testing.TB, rule func(*Planner) int, small, provers int, cores float64, target time.Duration, declared int) *autoscaled {
 	s := newExchange(tb, small, provers, cores)
 	s.config.Target, s.config.Limits.Cores = target, declared
-	s.record = s.planner.Record()
-	s.elect()
+	s.handOver()
 	return &autoscaled{
 		sim: s, rule: rule, cores: cores, zones: []string{"0", "1", "2"}, bought: slices.Clone(s.provers),
 		starting: map[*simProver]time.Time{}, stopping: map[*simProver]time.Time{},
 	}
+}
+
+// handOver elects a scheduler that has all that the last one would have saved.
+func (s *sim) handOver() {
+	s.record, s.config.Scaling = s.planner.Record(), s.planner.Scaling()
+	s.elect()
 }
 
 func (a *autoscaled) reset() {

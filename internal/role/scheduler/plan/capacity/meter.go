@@ -111,20 +111,6 @@ type Record struct {
 	Storing float64 `json:"storing"`
 	// Sealing is the usual seconds that a sealer takes for each predicted core-second of a seal.
 	Sealing float64 `json:"sealing"`
-	// Scaling is for package demand. The planner fills it in.
-	Scaling Scaling `json:"scaling,omitzero"`
-}
-
-// Scaling is what an autoscaler has been asked for, and what it buys.
-type Scaling struct {
-	// Wanted is the provers that are needed. Overdue says that the autoscaler has long failed to bring them.
-	Wanted  int  `json:"wanted"`
-	Overdue bool `json:"overdue,omitempty"`
-	// Speed, Cores and VersionMemory are those of the typical prover, and Zones is how many zones have provers.
-	Speed         float64 `json:"speed"`
-	Cores         int     `json:"cores"`
-	VersionMemory int64   `json:"version_memory"`
-	Zones         int     `json:"zones"`
 }
 
 // A Speed is what is known of one prover.

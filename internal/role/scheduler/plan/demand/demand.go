@@ -37,6 +37,18 @@ type Limits struct {
 	Replicas int
 }
 
+// A Record is what an autoscaler has been asked for, and what it buys.
+type Record struct {
+	// Wanted is the provers that are needed. Overdue says that the autoscaler has long failed to bring them.
+	Wanted  int  `json:"wanted"`
+	Overdue bool `json:"overdue,omitempty"`
+	// Speed, Cores and VersionMemory are those of the typical prover, and Zones is how many zones have provers.
+	Speed         float64 `json:"speed"`
+	Cores         int     `json:"cores"`
+	VersionMemory int64   `json:"version_memory"`
+	Zones         int     `json:"zones"`
+}
+
 // A Demand is one term's view of the offered work, and of the provers that it needs.
 type Demand struct {
 	clock    *clock.Clock
@@ -47,7 +59,7 @@ type Demand struct {
 	limits   Limits
 
 	offered
-	record capacity.Scaling
+	record Record
 	// recent has what was enough at each revision of the last holdFor, and zones how many zones had provers in the last zoneMemory.
 	recent, zones peak
 	revised       time.Time
@@ -60,7 +72,7 @@ type Demand struct {
 
 // New starts from an earlier scheduler's record, which may be empty. A new scheduler has seen no traffic yet, so it would
 // have the autoscaler stop every prover. It therefore holds the recorded figure as if it had just worked that out.
-func New(clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter, catalog *catalog.Catalog, limits Limits, record capacity.Scaling) *Demand {
+func New(clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter, catalog *catalog.Catalog, limits Limits, record Record) *Demand {
 	d := &Demand{
 		clock: clock, requests: requests, fleet: fleet, meter: meter, catalog: catalog, limits: limits, record: record,
 		offered: newOffered(), ordered: record.Wanted, orderedAt: clock.Now,
@@ -71,7 +83,7 @@ func New(clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *c
 }
 
 // Record is what the next scheduler needs, to go on with the same figure.
-func (d *Demand) Record() capacity.Scaling { return d.record }
+func (d *Demand) Record() Record { return d.record }
 
 // Wanted is how many provers like the present ones are needed. It is at least 1, so that the first request is not refused.
 func (d *Demand) Wanted() int { return max(1, d.record.Wanted) }

@@ -1,0 +1,17 @@
+# What a tenant's results cost
+
+Usage had only counts, and an operator measured 3.4 core-seconds for a lone request, 0.064 for a live one under load and 0.014 for a bulk line. The aim was `core_seconds` within 10% of the processes' own time.
+
+| Option | Verdict |
+|---|---|
+| A price list, from the cost model | Not built. The model is fitted to one processor, and others take up to twice as long |
+| Each prover times each task | Not built. Go has no processor time for a goroutine, tasks share a prover, and the other roles would be left out |
+| **Pool all the nodes' time, and share it by predicted work** | Chosen. The sum is right by construction, and only the shares are estimates |
+
+The cost is in the part of a segment that is never deleted, as one number for each kind of outcome. So both indexes derive it as they do the counts, and backups, erasure and expiry needed no new code. A segment with no costs has its old bytes.
+
+In `TestTheBill…` (test/jobs), a bulk job and three lone requests were billed 95 and 97% of what the processes spent, on the two kinds of storage. What is missing is the last seal and the last downloads, which are reported after their segment is written, and fall on the next.
+
+Not billed: time while nothing is open, which fades in 10 s; trials; a standby scheduler; PostgreSQL and the bucket; and what a scheduler had heard of when it died.
+A prover's time is its own word. A liar can add at most the time of four typical provers, for each name that it has.
+The share of the gateways and stores goes by a guess of 0.3 ms a request. How well the shares match each tenant's true cost was not measured.
