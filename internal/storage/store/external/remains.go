@@ -39,7 +39,8 @@ func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Rema
 			r.Keys = append(r.Keys, store.Key{Tenant: string(tenant), ID: string(id)})
 			return nil
 		})
-		each(b, `SELECT day, tenant, model, class, done, failed, cost FROM tallies WHERE segment = $1`, []any{h.Number},
+		// A backup may be taken before the migration that adds the column cost.
+		each(b, `SELECT day, tenant, model, class, done, failed, coalesce((to_jsonb(tallies) ->> 'cost')::bigint, 0) FROM tallies WHERE segment = $1`, []any{h.Number},
 			[]any{(*uint32)(&u.Day), &tenant, &model, (*uint8)(&u.Class), &u.Done, &u.Failed, (*int64)(&u.Cost)}, func() error {
 				u.Tenant, u.ModelName = string(tenant), string(model)
 				r.Usage = append(r.Usage, u)
