@@ -75,3 +75,5 @@ A night is dear: nearly all of it is fixed costs, the spare, and rounding to who
 
 `make check-autoscale`, on both kinds of storage. With no prover, a bulk job is admitted and the figure brings one. Live load at a target of 1 s brings more, the figure outlasts a killed scheduler, and it falls to 1 after the load. With the autoscaler stopped, `status` warns after three minutes.
 That ran on two crowded cores, so it shows the behaviour, and nothing of the waits. The chart's autoscaler was rendered and not run.
+
+The first 100 seeds of `make check-worlds`, with and without classes, were run once, and passed.
