@@ -10,8 +10,9 @@ Usage had only counts, and an operator measured 3.4 core-seconds for a lone requ
 
 The cost is in the part of a segment that is never deleted, as one number for each kind of outcome. So both indexes derive it as they do the counts, and backups, erasure and expiry needed no new code. A segment with no costs has its old bytes.
 
-In `TestTheBill…` (test/jobs), a bulk job and three lone requests were billed 95 and 97% of what the processes spent, on the two kinds of storage. What is missing is the last seal and the last downloads, which are reported after their segment is written, and fall on the next.
+In `TestTheBill…` (test/jobs), a bulk job and three lone requests were billed 95 and 97% of what the processes spent, on the two kinds of storage. On a more crowded machine that fell to 89%, and the three requests paid 6 core-seconds. The pool then faded in 10 s, while the client was still uploading or downloading; the standby scheduler was left out; and the job's downloads fell on the next tenant.
+So the pool now fades in a minute, standbys are asked, and each result pays 0.1 ms in advance for its serving, which is a guess. With all three, which were not measured apart, the bills were 102 and 101%, and the three requests paid 2.2 and 3.3. The last seal still falls on the next segment.
 
-Not billed: time while nothing is open, which fades in 10 s; trials; a standby scheduler; PostgreSQL and the bucket; and what a scheduler had heard of when it died.
+Not billed: time while nothing is open, which fades in a minute; trials; PostgreSQL and the bucket; and what a scheduler had heard of when it died.
 A prover's time is its own word. A liar can add at most the time of four typical provers, for each name that it has.
 The share of the gateways and stores goes by a guess of 0.3 ms a request. How well the shares match each tenant's true cost was not measured.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 )
@@ -18,7 +20,10 @@ import (
 
 const (
 	// While nothing is being worked for, the pool fades over idleFades. So the first request of the morning does not pay for the night.
-	idleFades = 10 * time.Second
+	idleFades = time.Minute
+	// A result is served after its batch has been billed, and the next tenant must not pay for that. So each result pays servingSeconds
+	// in advance, and the pool owes that until the gateways report it.
+	servingSeconds = 100e-6
 	// A prover may report at once what its cores could have spent in reportSpan.
 	reportSpan = 10 * time.Second
 )
@@ -64,13 +69,14 @@ func (b *bill) hearProver(now time.Time, name string, spent time.Duration, cores
 	b.seconds, b.provers[name] = b.seconds+believed, allowance{a.seconds - believed, now}
 }
 
-// charge takes some fractions of the pool, which add up to at most 1.
-func (b *bill) charge(shares []float64) (costs []time.Duration) {
+// charge takes some fractions of the pool, which add up to at most 1, for batches with so many results to serve.
+func (b *bill) charge(shares []float64, results []int) (costs []time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	pool := b.seconds
-	for _, share := range shares {
-		costs, b.seconds = append(costs, time.Duration(share*pool*float64(time.Second))), max(0, b.seconds-share*pool)
+	for i, share := range shares {
+		cost := max(0, share*pool+servingSeconds*float64(results[i]))
+		costs, b.seconds = append(costs, time.Duration(cost*float64(time.Second))), b.seconds-cost
 	}
 	return costs
 }
@@ -87,17 +93,26 @@ func (b *bill) passSecond(now time.Time, idle bool) {
 
 func (t *term) billOwnTime() { t.bill.hearTotal(t.Node.Name, telemetry.CoreSeconds()) }
 
-// billStores asks the built-in stores for their time until the term ends. They call no scheduler, as the other roles do.
-func (t *term) billStores() {
+// spentCall is builtin.SpentCall for a scheduler.
+var spentCall = rpc.Method[builtin.None, float64]{Path: "/scheduler/spent", Callers: []cluster.Role{cluster.Scheduler}}
+
+// billOthers asks the built-in stores and the standby schedulers for their time until the term ends. The other roles report theirs unasked.
+func (t *term) billOthers() {
+	ask := func(call rpc.Method[builtin.None, float64], peer cluster.Peer) {
+		ctx, cancel := context.WithTimeout(t.ctx, time.Second)
+		defer cancel()
+		if total, err := call.Call(ctx, t.Credentials, peer, &builtin.None{}); err == nil {
+			t.bill.hearTotal(peer.Name, *total)
+		}
+	}
 	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
 		for _, peer := range t.Credentials.Stores() {
-			go func() {
-				ctx, cancel := context.WithTimeout(t.ctx, time.Second)
-				defer cancel()
-				if total, err := builtin.SpentCall.Call(ctx, t.Credentials, peer, &builtin.None{}); err == nil {
-					t.bill.hearTotal(peer.Name, *total)
-				}
-			}()
+			go ask(builtin.SpentCall, peer)
+		}
+		for _, peer := range t.Credentials.Schedulers() {
+			if peer.Name != t.Node.Name {
+				go ask(spentCall, peer)
+			}
 		}
 	}
 }

@@ -11,10 +11,10 @@ func TestTheBillAddsUpWhatTheNodesSpend(t *testing.T) {
 		b.hearTotal("gateway-1", total)
 	}
 	b.hearProver(now, "prover-1", 2*time.Second, 4)
-	if costs := b.charge([]float64{0.25, 0.5}); costs[0] != 2*time.Second || costs[1] != 4*time.Second {
+	if costs := b.charge([]float64{0.25, 0.5}, []int{0, 0}); costs[0] != 2*time.Second || costs[1] != 4*time.Second {
 		t.Errorf("a quarter and a half of 8 core-seconds are %v", costs)
 	}
-	if rest := b.charge([]float64{1})[0]; rest != 2*time.Second {
+	if rest := b.charge([]float64{1}, []int{0})[0]; rest != 2*time.Second {
 		t.Errorf("the last quarter is %v", rest)
 	}
 }
@@ -25,7 +25,7 @@ func TestAProverBillsNoMoreThanItsCoresCouldSpend(t *testing.T) {
 	for i := range 1001 {
 		b.hearProver(now.Add(time.Duration(i)*100*time.Millisecond), "liar", time.Hour, 4)
 	}
-	if cost := b.charge([]float64{1})[0].Round(time.Second); cost != 4*(100*time.Second+reportSpan) {
+	if cost := b.charge([]float64{1}, []int{0})[0].Round(time.Second); cost != 4*(100*time.Second+reportSpan) {
 		t.Errorf("4 cores were billed %v for 100 s", cost)
 	}
 }
@@ -36,7 +36,17 @@ func TestNobodyPaysForAnIdleNight(t *testing.T) {
 		b.hearTotal("gateway-1", 0.1*float64(second))
 		b.passSecond(now, true)
 	}
-	if cost := b.charge([]float64{1})[0]; cost > time.Second {
+	if cost := b.charge([]float64{1}, []int{0})[0]; cost > idleFades/10 { // of 48 core-minutes
 		t.Errorf("the first batch pays %v", cost)
+	}
+}
+
+func TestTheNextTenantDoesNotPayForServingAJob(t *testing.T) {
+	b := newBill()
+	b.hearTotal("gateway-1", 0)
+	job := b.charge([]float64{1}, []int{100_000})[0]
+	b.hearTotal("gateway-1", 100_000*servingSeconds)
+	if next := b.charge([]float64{1}, []int{1})[0]; job.Round(time.Second) != 10*time.Second || next > time.Millisecond {
+		t.Errorf("the job pays %v, and the next request %v", job, next)
 	}
 }

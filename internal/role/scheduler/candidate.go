@@ -23,12 +23,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/node/wallclock"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/sealers"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
@@ -149,6 +151,9 @@ func (c *Candidate) Handler() http.Handler {
 	mux := http.NewServeMux()
 	proverapi.OfficeCall.Handle(mux, c.tellOffice)
 	sealerapi.OfferCall.Handle(mux, c.offer)
+	spentCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*float64, error) {
+		return new(telemetry.CoreSeconds()), nil
+	})
 	proversCall.Handle(mux, func(context.Context, pki.Identity, *proverapi.None) (*int, error) {
 		_, provers := c.callers.count()
 		return &provers, nil

@@ -33,9 +33,13 @@ func (t *term) finish(s *command.Stack) {
 		return
 	}
 	var costs []time.Duration
+	results := make([]int, len(s.Batches))
+	for i, proved := range s.Batches {
+		results[i] = len(proved.Batch.Members) // a trial has none
+	}
 	t.billOwnTime()
 	t.step(func(p *plan.Planner, now time.Time) {
-		costs = t.bill.charge(p.Shares(s)) // a trial's cost is nobody's
+		costs = t.bill.charge(p.Shares(s), results) // a trial's cost is nobody's
 		p.Sealed(now, s, took)
 	})
 	var draft body.Draft

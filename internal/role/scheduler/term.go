@@ -155,7 +155,7 @@ func (t *term) run() error {
 					t.notice.serve(t.number)
 					ticking.Go(t.tick)
 					go t.recorder.watchBucket(t.step)
-					go t.billStores()
+					go t.billOthers()
 					tookOver()
 				}
 				return
