@@ -28,6 +28,57 @@ In 0.2.1 no fault lost or changed a result, but clients felt most of them. Each 
 | An outage | Stop the planner's ticks, and resume them 2 s later | With outages 1.5 s apart no batch would ever close. Not built |
 | | **Keep ticking, and excuse the provers** | Built |
 
+## What clients feel
+
+Fifteen nodes ran as processes on five cores of a quiet machine, each in its own network namespace. The load was 300 live requests a second to two models of four layers of 512, at a target of 2 s.
+That nearly filled the cores, so a backlog drained slowly. Each release had its own client. The figures are the worst wait in seconds: the median of three alternating runs, and their range.
+
+| Fault | 0.2.1 | Now |
+|---|---|---|
+| None | 3.4 (3.4–6.0) | 3.7 (3.4–4.2) |
+| Scheduler killed | 9.5 (8.5–18.7) | 5.6 (4.7–5.9) |
+| Scheduler frozen | 8.7 (8.1–11.8) | 5.7 (5.0–6.5) |
+| Leader killed | 4.4 (3.9–7.6) | 4.0 (4.0–4.1) |
+| Leader frozen | 5.5 (5.0–7.4) | 4.0 (3.9–4.4) |
+| Prover killed | 5.8 (4.0–7.6) | 3.5 (3.4–3.9) |
+| Prover frozen | 3.8 (3.6–8.8) | 4.0 (3.9–4.3) |
+| Sealer frozen | 5.1 (4.4–7.9) | 4.3 (4.2–4.6) |
+| Gateway frozen | 10.1 (9.7–15.8) | 3.7 (3.6–3.8) |
+| Gateway cut off from the other nodes | 7.5 (6.8–8.3) | 4.6 (4.3–4.8) |
+| Zone killed, with the scheduler and the leader | 7.9 (7.3–10.1) | 6.1 (4.9–6.3) |
+| Zone frozen | 9.4 (9.2–15.4) | 6.3 (5.4–6.9) |
+
+No request failed or was refused. The host held up the first run of 0.2.1, which gave the top of each range. A lost zone still adds 2.5 s, where the aim was 2.
+
+`make check-stalls` plays ten faults on in-line calls, at 100 a second. On six cores its p99 before the fault was 1.8 to 2.9 s, and not the 1 s that the limits assume.
+In three runs, p99.9 was 2.6 to 3.4 s for a lost scheduler, 2.5 to 2.8 for the leader, 3.8 to 4.3 for a machine with both, 2.2 to 2.9 for a prover and 2.3 to 2.4 for a gateway.
+A frozen sealer gave 2.5, 2.8 and 3.1 s, so **that drill missed its 3 s once**. Nothing was refused.
+
+## Each change by itself
+
+These runs had 100 requests a second to small models, where the worst wait with no fault was 2.0 to 2.4 s. Every build had the quick election and the held greeting, which ship together, and at most one other change.
+The first two rows are from the table above, whose faults they alone affect.
+
+| Change | Fault | Without | With |
+|---|---|---|---|
+| The client's probes and shares | Gateway frozen | 10.1 | 3.7 |
+| The quick election | Scheduler frozen: the time until a successor is elected | 1.9 (1.6–2.0) | 0.6 (0.6–0.6) |
+| Kept proofs and stacks | Scheduler frozen; two builds without | 3.6 (2.8–4.6) | 3.1 (2.8–3.3) |
+| | Scheduler killed | 3.8 (3.3–4.6) | 2.7 (2.6–3.4) |
+| Passing over a silent store | Leader frozen | 4.0 (3.9–4.2) | 2.9 (2.6–3.0) |
+| Raft's early pre-vote | Leader frozen | 4.0 (3.9–4.2) | 3.9 (3.6–3.9) |
+| | The same: the gap in acceptances | 1.5 (1.4–1.5) | 0.8 (0.8–0.8) |
+| Suspecting provers | Prover frozen | 2.2 (2.0–2.4) | 2.1 (2.0–2.6) |
+| Suspecting sealers | Sealer frozen | 2.2 (1.9–2.3) | 2.4 (2.3–2.4) |
+
+The last two show no gain here. Short tasks get their copies about as soon by being late. They are kept for long tasks and for a new scheduler, which has no timings, but that gain was not measured.
+
+## Outages, distance and noise
+
+- Six pauses of all stores, of 7 s each and 1.5 s apart, ended no term, and none of 67 batches was sealed twice. Before, 24 of 62 were. Requests still waited up to 54 s, since the stores were away for 42 s of 51.
+- At round trips of 200 ms, beside bursts of noise, a frozen machine caused one election of each kind, and there was no other. The stores had a leader 0.5 s after the first follower's suspicion. That run was overloaded, so its waits say nothing: the worst was 21 s, and 12% were refused.
+- `make check-noise` ran for 16 minutes of its hour, on five cores: half at 100 requests a second and half at 5, with up to 29 spinning processes and 4 writers. No leader or prover was suspected, and there was no election. It has not run on PostgreSQL.
+
 ## Wrong guesses
 
 - **That provers could go on serving a scheduler in doubt.** After 6 s without a lease the scheduler can't know who has been revoked, so it must turn all provers away. Hence the excuse.

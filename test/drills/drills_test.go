@@ -24,7 +24,7 @@ var (
 func TestMain(m *testing.M) { e2e.Main(m) }
 
 // smallInLine is the scene in-line, at a size that five cores serve with room to spare.
-const smallInLine = "bench --json --scene=in-line --in-line=2 --provers=3 --prover-cores=2 --rate=100 --faults= "
+const smallInLine = "bench --json --scene=in-line --in-line=2 --provers=3 --prover-cores=2 --faults= "
 
 // bench fails the test if a request is lost, wrong or failed, or if over one in a thousand is refused.
 func bench(t *testing.T, flags string, args ...any) (report load.Report) {
@@ -58,7 +58,7 @@ func TestClientsHardlyNoticeOneFault(t *testing.T) {
 		{"freeze", "sealer-1", workerLost}, {"freeze", "gateway-1", workerLost},
 	} {
 		t.Run(drill.how+"-"+drill.who, func(t *testing.T) {
-			felt := bench(t, "--duration=20s --%s=%s@8s", drill.how, drill.who).Recovery
+			felt := bench(t, "--rate=100 --duration=20s --%s=%s@8s", drill.how, drill.who).Recovery
 			if t.Log(felt); felt.After.P999 > drill.within {
 				t.Errorf("99.9%% of calls must end within %.0f s", drill.within)
 			}
