@@ -380,7 +380,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
-	Edits: []Edit{{external + "postgres/commit.go", "\tif session := db.loner", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tif session := db.loner"}, noWitness, noExternalMark},
+	Edits: []Edit{{external + "postgres/commit.go", "\tt.Queue(`COMMIT`)", "if t.writes.Len() == 0 { t.Counter--; return nil }\n\tt.Queue(`COMMIT`)"}, noWitness, noExternalMark},
 }, {
 	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
 	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",
