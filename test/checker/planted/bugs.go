@@ -127,7 +127,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "usage-overwritten", Breaks: history.Contract, Shows: "BROKEN 99", Scene: "open-jobs.py calm",
 	Story: "A day's usage is that of its last segment.",
-	Edits: []Edit{{builtin + "archive/tallies.go", "u.Done+before.Done", "u.Done+0"}},
+	Edits: []Edit{{builtin + "archive/tallies.go", "u.Plus(before)", "u"}},
 }, {
 	Name: "class-ignored", Breaks: history.Busy, Shows: "BROKEN 100", Scene: "open-jobs.py calm",
 	Story: "Every job is recorded as bulk.",
@@ -202,16 +202,16 @@ var Bugs = []Bug{{
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
-		{"internal/role/gateway/models/models.go", "\tswitch err := h.activate(ctx, to, v.Nonce); {",
+		{"internal/role/gateway/models/models.go", "\tswitch err := h.Stores.Activate(ctx, to); {",
 			"go func(late store.Switch) { for range 3 {" + pause(3000) + "late.Nonce = rand.Text()\n" +
 				"if now, err := h.Catalog.Fresh(context.Background()); err == nil { late.After = now.Active.Last(name) }\nh.Stores.Activate(context.Background(), late) } }(to)\n" +
-				"switch err := h.activate(ctx, to, v.Nonce); {"},
+				"switch err := h.Stores.Activate(ctx, to); {"},
 		importTime("internal/role/gateway/models/models.go"),
 	},
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1500 --duration=50s --deadline=20s --width=2048 --layers=16 --versions=1 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
-	Edits: []Edit{{"internal/role/scheduler/admission/admission.go", "; short > 0 {", "; false {"}},
+	Edits: []Edit{{"internal/role/scheduler/admission/admission.go", "; short > 0 && !inLine {", "; false && !inLine {"}},
 }, {
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
