@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,13 +16,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 )
 
-// hangReads puts a pipe in a file's place, and returns once begin has made someone read it. That read lasts as long as the test.
-func hangReads(t *testing.T, path string, begin func()) {
+// hangReads puts a pipe in a file's place, and returns once begin has made someone read it. That read lasts until end is called, or the test ends.
+func hangReads(t *testing.T, path string, begin func()) (end func()) {
 	must(0, os.Remove(path))
 	must(0, syscall.Mkfifo(path, 0o600))
 	go begin()
 	pipe := must(os.OpenFile(path, os.O_WRONLY, 0))
-	t.Cleanup(func() { os.Remove(path); pipe.Close() })
+	end = sync.OnceFunc(func() { os.Remove(path); pipe.Close() })
+	t.Cleanup(end)
+	return end
 }
 
 func returns(t *testing.T, what string, f func()) {
@@ -83,9 +86,12 @@ func TestTheOperatorRetiresAKeyWhileTheDiskHangs(t *testing.T) {
 	t.Parallel()
 	config, dir := missedRetirement(t)
 	gateway, admin := serve(t, config), must(rpc.LoadCredentials(load(dir, "admin")))
-	hangReads(t, config.Keys, func() {})
-	go rpc.SetKeysCall.Call(t.Context(), admin, config.Self(), new(must(os.ReadFile(load(dir, "gateway-1").Keys))))
+	end, keys := hangReads(t, config.Keys, func() {}), must(os.ReadFile(load(dir, "gateway-1").Keys))
+	var calling sync.WaitGroup
+	calling.Go(func() { rpc.SetKeysCall.Call(t.Context(), admin, config.Self(), &keys) })
 	eventually(t, "the gateway dropped the token", func() bool { return len(gateway.Keys().AdminTokens) == 1 })
+	end()
+	calling.Wait() // The gateway now writes its keys, which must not race with the removal of its folder.
 }
 
 // A gateway that can make no calls hears of no revocation.
