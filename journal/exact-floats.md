@@ -88,4 +88,40 @@ The file could spell version 1's cheap functions instead, and still have one ans
 
 A sum's sticky bit and its mark were first tables, which each use of a layer kept for itself. An LSTM of 310 steps then passed an import's memory, so they are step functions.
 
+## Fewer ops for the same bits
+
+These trials came after the table above. The network has 32 inputs, four layers of 256 with random weights and biases, and 2 outputs. No trial changes a result, a mark or a function's text.
+The counts are for one hidden value with `Gelu`. The times are `EstimateCosts`' core-seconds, for a batch of 2,048 in one slice. Each change is alone unless the row says otherwise.
+
+| | Committed | Lookups | Products | `Gelu` | `Tanh` |
+|---|---|---|---|---|---|
+| Version 1 | 21 | 37 | 26 | 8.46 | 8.43 |
+| Version 2, before | 32 | 56 | 47 | 12.92 | 11.48 |
+| **No rounding of subnormal sums**, where the biases keep the window's top high | 31 | 52 | 41 | 11.91 | 10.46 |
+| The same, with a step function for the tie in place of a table of 65,536 rows | 31 | 53 | 41 | 11.96 | 10.51 |
+| **Zeros told by the lookup of their depth** | 31 | 55 | 47 | 12.54 | 11.09 |
+| **One mark for a row, by its greatest gap** | 31 | 56 | 47 | 12.89 | 11.44 |
+| The three in bold, which were kept | 29 | 51 | 41 | 11.50 | 10.05 |
+| Those, and Winograd's rule in the polynomial | 29 | 51 | 35 | 10.96 | 9.79 |
+
+By that model a further row went from 1.58 to 1.39 times version 1's with `Gelu`, and from 1.39 to 1.20 with `Tanh`. The zoo's rows cost 0.89 to 1.00 of what they did. Its batches of one row cost no more, but for the support vector regression's, which went from 0.88 to 0.90 core-seconds.
+The old ops and the new gave the same bits and marks for 36,000 hostile requests to 120 layers, of which 4,975 were marked.
+
+Real proofs of 16 and 1,024 rows took these core-ms for a further row, on one core of a very busy machine. Each is the median of six runs in turn, with the least and the greatest.
+
+| | 0.2.1 | Version 2, before | After | After, over 0.2.1: medians | Least runs |
+|---|---|---|---|---|---|
+| `Tanh` | 4.1 (3.7 to 6.1) | 5.3 (4.6 to 7.9) | 4.9 (4.5 to 7.5) | 1.19 | 1.22 |
+| `Gelu` | 4.2 (3.3 to 4.7) | 5.9 (5.2 to 8.1) | 5.3 (4.6 to 7.2) | 1.26 | 1.40 |
+
+The noise is larger than the gain, so these want a quiet machine. **`Tanh` seems to meet the goal, and `Gelu` still misses it.** A layer with a column whose biases are all zero gains nothing, and Keras starts with such layers.
+
+- **The tie's step function** was meant to spare small batches a large table. It spared them at most 0.01 core-seconds, so the plain `roundNormal` stayed.
+- **The mark by rows** was guessed to save 1%, and saves 0.3%. A maximum still has a lookup for each element.
+- **Winograd's rule** is a·s + b·t = (a + t)(b + s) − a·b − s·t, and both corrections fit in the tables (the commit "float: halve a polynomial's products by Winograd's rule"). The model promised 5%.
+  Six real runs had a median of 4.9 core-ms with it, and 4.6 without. It trades six products for nine more tensors, and in a profile the two forward passes took about as long as all products.
+
+Next to try, by estimate 1 to 5% each: the second step of `leading`, which exists for one odd digit; the sticky bit as a difference of products that `leading` already has; and a cheaper rounding for `Gelu`,
+whose results are subnormal only below −13 and for tiny arguments.
+
 MO16 stays: the limit is of the receipt's codes.
