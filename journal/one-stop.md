@@ -28,7 +28,9 @@ That go-on can't tell an old bucket from a migrated one. Nothing is lost by that
 That replaced [the fences](older-programs.md) that depended on the keyring, the open requests and the last segment.
 A first test killed the migration and found a lagging store with no fence. It could form no quorum, but the migration now fences each folder that it runs.
 
-The bucket has no fence. So an operator who loads a dump of before the migration, and runs an old program's go-on, can still write there.
+The bucket first had no fence, which we took for harmless. A second reading ran 0.2.1's go-on from a dump of before the migration. It served, its audit found two false problems, and after another migration every tenant's `core_seconds` was 0, with no warning.
+A new object would be passed over, and a huge incarnation would overflow the old programs' counter. But they all decode the bucket's keyring, and refuse bytes after it. So the migration appends a value there, and so does each later write.
+Release 0.2.1 stops before it counts anything. Release 0.2.0 stops only after that, so a go-on that finds its unfinished work counts the log again.
 
 ## Preparing
 

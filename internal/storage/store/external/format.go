@@ -3,11 +3,17 @@ package external
 // The releases before 0.3.0 check no format. But they decode the state before every answer, and Go matches a key to a field
 // whatever its case. So they take the key "time" for the field Time, and fail with an error that quotes the text. That stops even a
 // process that is running. This release has a field with just that key.
+//
+// That fence is lost with the database. Given an empty database or an old dump, an earlier release would go on with the bucket, and
+// serve from segments and models that it can't read whole. So the bucket's keyring has a fence too, and those releases can't decode it.
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 )
 
 const fenceText = "the storage has been migrated: run release 0.3.0 or later"
@@ -22,6 +28,33 @@ func (s *state) setFormat(f store.Format) {
 	}
 }
 
+// fenceCopy puts a second value after an encoded keyring, unless the earlier releases may still use the storage.
+func fenceCopy(copied []byte, f store.Format) []byte {
+	if f == store.Unnumbered {
+		return copied
+	}
+	return append(copied, codec.Marshal(fenceText)...)
+}
+
+func isFenced(copied []byte) bool { return bytes.HasSuffix(copied, codec.Marshal(fenceText)) }
+
+func (s *ledger) bucketIsFenced(ctx context.Context) (bool, error) {
+	copied, err := s.bucket.Get(ctx, keyringObject)
+	if blobs.IsLoss(err) {
+		return false, nil
+	}
+	return isFenced(copied), err
+}
+
+// fenceBucket leaves alone a copy of the keyring that is missing or damaged. The next call of Keyring writes that, with its fence.
+func (s *ledger) fenceBucket(ctx context.Context, f store.Format) error {
+	return retry(ctx, func() error {
+		return s.bucket.Rewrite(ctx, keyringObject, func(copied []byte) ([]byte, bool) {
+			return fenceCopy(bytes.Clone(copied), f), len(copied) > 0 && !isFenced(copied)
+		})
+	})
+}
+
 // checkFormat lets an operator use an earlier format too, since a migration, a backup and a repair must.
 func (s *ledger) checkFormat(f store.Format) error {
 	if s.operator && f < store.CurrentFormat {
@@ -30,13 +63,16 @@ func (s *ledger) checkFormat(f store.Format) error {
 	return f.Check()
 }
 
-// RaiseFormat also makes the changes of the tables that had to wait for it.
+// RaiseFormat also fences the bucket, and makes the changes of the tables that had to wait for it.
 func (s *ledger) RaiseFormat(ctx context.Context, to store.Format) (now store.Format, _ error) {
 	if to == store.Unnumbered {
 		err := s.look(ctx, func(t *txn) { now = t.Format })
 		return now, err
 	}
 	err := s.transact(ctx, func(t *txn) { now = max(t.Format, to); t.setFormat(now) })
+	if err == nil {
+		err = s.fenceBucket(ctx, now)
+	}
 	if err == nil {
 		_, err = s.Migrate(ctx)
 	}

@@ -43,6 +43,10 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 	if _, err := s.Migrate(ctx); err != nil {
 		return done, err
 	}
+	fenced, err := s.bucketIsFenced(ctx)
+	if err != nil {
+		return done, err
+	}
 	r := s.newRepair("a go-on has not finished")
 	begun, err := s.bucket.LastIncarnation(ctx)
 	if err == nil {
@@ -57,6 +61,10 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 			return errors.New(loading)
 		}
 		t.Had, r.origin = max(t.Had, t.Head.Number), t.Incarnation.Counter
+		// A go-on of release 0.2.0 counts this release's segments, without their costs, before the bucket's fence stops it.
+		if t.Format == store.Unnumbered && t.Old == r.unfinished && fenced {
+			t.recount()
+		}
 		t.setFormat(t.Format.Restored())
 		return nil
 	})

@@ -76,9 +76,9 @@ func (s *ledger) mendCopy(ctx context.Context, seen state, current, copied dated
 	return retry(ctx, func() error {
 		return s.bucket.Rewrite(ctx, keyringObject, func(data []byte) ([]byte, bool) {
 			var there datedKeyring
-			codec.Unmarshal(data, &there) // one that is lost is none
+			codec.UnmarshalFirst(data, &there) // one that is lost is none
 			// A later one that has come since the database was read is another process's change.
-			return codec.Marshal(current), current.Replaces(there.Keyring) || current.overtakes(there) && bytes.Equal(there.Wrapped, copied.Wrapped)
+			return fenceCopy(codec.Marshal(current), seen.Format), current.Replaces(there.Keyring) || current.overtakes(there) && bytes.Equal(there.Wrapped, copied.Wrapped)
 		})
 	})
 }
@@ -106,7 +106,7 @@ func (s *ledger) copiedKeyring(ctx context.Context) (copied datedKeyring, _ erro
 		return copied, nil
 	}
 	if err == nil {
-		err = codec.Unmarshal(data, &copied)
+		_, err = codec.UnmarshalFirst(data, &copied) // see fenceCopy
 	}
 	return copied, err
 }
@@ -141,7 +141,7 @@ func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring, unite f
 	if r.ring = chosen.Keyring; err != nil || chosen.Serial == 0 || chosen.ID != cmp.Or(copied.ID, chosen.ID) {
 		return err
 	}
-	return r.bucket.Put(ctx, keyringObject, codec.Marshal(chosen))
+	return r.bucket.Put(ctx, keyringObject, fenceCopy(codec.Marshal(chosen), r.now.Format))
 }
 
 func (t *txn) setKeyring(k datedKeyring) datedKeyring {
