@@ -8,6 +8,6 @@
 
 **Fix.** Beside such a gateway, `status --dir` asks the stores themselves. With `--gateway` it can't, and says so when its time is up. Taking "caught up" for enough would let a store restart before the others could take it back.
 
-**Test.** `TestTheStoresAreUpgradedFirstWhileOneIsAway`, in `test/upgrade`.
+**Test.** The fix went when [releases stopped running together](../../one-stop.md). `TestStatusWaitsUntilAStoreMayRestartWhileAnotherIsAway`, in `test/storage`, still holds the flag.
 
 **Cost.** None.
