@@ -39,8 +39,9 @@ var (
 
 // LongSilence is how long a store that may still be voting is left in. A pact has a price: if that store returns after one
 // of the pact has gone, it is taken back only after PromiseTerm. A store that has stopped would need the one that has gone anyway.
-// The surveys that find a store silent, and confirm it, take up to 8 s more, so the pact is made within 30 s. Only tests change it.
-var LongSilence = 22 * time.Second
+// The surveys that find a store silent, and confirm it, take 8 s more, and the calls their round trips. The pact must be made within 30 s.
+// Only tests change it.
+var LongSilence = 20 * time.Second
 
 // pactTime bounds an attempt to make a pact or to leave one.
 const pactTime = 10 * time.Second
