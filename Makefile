@@ -187,12 +187,12 @@ run-%: checked .venv/installed
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
 SCENES ?= cold rollout surge cut clock revoked rows streams replace lost-store outage away slow forty
-EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flipped-bit roles evidence
+EDGES ?= limits waits takeover partitions pact no-bucket hung-disk hung-tokens flipped-bit roles evidence
 LEFT_BEHIND ?= switch revoked old-disk old-store go-on snapshots minority
 DELETIONS = retention erasure
 COMMANDS = access second
 OPEN_JOBS ?= classes zones restore
-RECOVERIES ?= restore go-on old-database move full damage no-quorum
+RECOVERIES ?= restore outlive go-on old-database move full damage no-quorum
 check-promises: build .venv/installed checked servers
 	@command -v zstd >/dev/null || { $(call install,zstd); }
 	@# This scene is expected to fail, since it shows the known issue T70.

@@ -7,6 +7,7 @@ Usage, in the checkout's root after `make build servers`, as root:   edges.py SC
   waits        every kind of wait: how soon it answers, and how it ends when its token is revoked
   takeover     a light load, first with no fault, and then while the scheduler is killed, stopped, paused and cut off
   partitions   a light load while one link after another is cut for 40 s
+  pact         each store in turn is cut off, and 30 s later another crashes and restarts
   no-bucket    a light load at one gateway, on PostgreSQL and S3, while the other's host has the scheduler and can't reach the bucket
   hung-disk    a light load while the disk of each store, gateway and scheduler hangs in turn
   hung-tokens  a tenant and every prover are revoked while the disks of the scheduler and of a gateway hang
@@ -161,6 +162,19 @@ async def partitions():
         check(42, max(gaps) < 30, "after", cluster.faults[-1][1], "the times with no acceptance and no result were", gaps)
     check(52, not (bans := cluster.logged("prover banned")), bans[:1])
     check(14, not clients.timeliness()["failed"], clients.timeliness())
+
+
+async def pact() -> None:
+    for silent, crashing in zip(stores, stores[1:] + stores[:1], strict=True):
+        cluster.note("cut off", silent)
+        heal = cluster.cut([silent], stores + gateways)
+        await clients.offer(10, 29, clients.score)
+        await asyncio.sleep(cluster.faults[-1][0] + 30 - now())
+        cluster.note("restart", crashing), cluster.kill(crashing), cluster.start(crashing)
+        key, claim = (clients.tenants[0], clients.new_id()), clients.claim()
+        said = await clients.insist(lambda key=key, claim=claim: clients.put(*key, claim), 30, (0, 429, 503))
+        check(121, said["status"] in (200, 202), "work waits for", silent, said)
+        heal(), await clients.settle(), await thread(recovers)
 
 
 async def no_bucket():
@@ -330,7 +344,7 @@ async def evidence():
 
 async def main():
     asyncio.ensure_future(clients.watch_stalls())
-    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "flipped-bit": flipped_bit, "roles": roles, "evidence": evidence}[SCENE]()
+    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "pact": pact, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "flipped-bit": flipped_bit, "roles": roles, "evidence": evidence}[SCENE]()
     await clients.read_all()
     clients.judge(), clients.audit()
     held = clients.verdict()

@@ -196,6 +196,7 @@ class Jobs:
         data = (await self.clients.insist(lambda: self.clients.call("GET", "/v1/usage?from=2020-01-01&to=2100-01-01", tenant)))[2]
         for row in json.loads(data)["data"]:
             self.check(99, row["tenant"] == tenant, tenant, "sees", row)
+            self.check(123, (row["core_seconds"] > 0) == (row["done"] > 0), "results, and only results, must be billed:", row)
             usage.subtract({(row["service_class"], state): row[state] for state in ("done", "failed")})
         self.check(99, not any(usage.values()), tenant, "has outcomes less usage of", usage)
 

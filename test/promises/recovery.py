@@ -4,6 +4,7 @@
 Usage, in the checkout's root after `make build servers`, as root:   recovery.py SCENE [SEED]
 
   restore       a backup under load, more load, and a restore; the commands are killed, the power fails, and old disks return
+  outlive       a restore of the stores alone, while the other nodes keep proofs of the undone requests, whose IDs are then spent on other claims
   go-on         `store go-on` that may lose nothing, and then one that must; the store that was left out returns
   old-database  PostgreSQL comes back from an old copy
   move          the cluster moves from its stores to a new one on PostgreSQL and S3
@@ -121,6 +122,29 @@ async def restore():
             for name in names:
                 cluster.kill(name), wipe(name, copies[name]), cluster.start(name)
         await thread(recovers), await under_load(return_old_disks), await clients.read_all(), await thread(recovers)
+        [shutil.rmtree(old) for old in cluster.dir.glob("*/data/before-restore-*")], shutil.rmtree(backup)
+
+
+async def outlive() -> None:
+    """A scheduler's term outlasts an outage, and provers keep their proofs. Neither may bring an undone request's result into the new history."""
+    backup.parent.mkdir()
+
+    def lose(scheduler: str) -> float:
+        cluster.note("the scheduler is", scheduler)
+        since = now()
+        check(47, not command("backup", "--out", backup), "no backup can be taken")
+        time.sleep(4), cluster.lose_power(*stores)
+        return since
+    for asleep in False, True, False, True:
+        scheduler = await thread(cluster.scheduler)
+        since = await under_load(lose, scheduler)
+        if asleep:
+            cluster.note("pause", scheduler), cluster.pause(scheduler)
+        check(67, not await thread(command, "restore", backup, "--accept-loss", *cluster.stores_flag()), "a sound backup can't be restored")
+        [cluster.start(name) for name in stores]
+        await undo(since)
+        cluster.resume(scheduler)  # while the new claims are still open
+        await clients.read_all(), await thread(recovers), clients.judge()
         [shutil.rmtree(old) for old in cluster.dir.glob("*/data/before-restore-*")], shutil.rmtree(backup)
 
 
@@ -256,7 +280,7 @@ async def no_quorum():
 
 
 async def main():
-    await {"restore": restore, "go-on": go_on, "old-database": old_database, "move": move, "full": full, "damage": damaged, "no-quorum": no_quorum}[SCENE]()
+    await {"restore": restore, "outlive": outlive, "go-on": go_on, "old-database": old_database, "move": move, "full": full, "damage": damaged, "no-quorum": no_quorum}[SCENE]()
     await clients.read_all(), await clients.verify_receipts(30), await thread(recovers)
     clients.judge(), clients.audit()
     check(46, not (done := cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False)).returncode, done.stdout[-500:], done.stderr[-300:])
