@@ -21,7 +21,7 @@ import (
 const (
 	keepAlive, silence = time.Second, 4 * time.Second
 	maxMessage         = 512 << 20
-	// outboxSize bounds the messages that wait for a stream. Raft bounds their bytes.
+	// outboxSize bounds the messages that wait for a stream. Raft bounds their bytes, but for those that sender.repeats finds.
 	outboxSize = 2048
 )
 
@@ -29,14 +29,37 @@ const (
 type sender struct {
 	dial   func(context.Context) (net.Conn, error)
 	outbox chan *pb.Message
+
+	// lastAppend is the last message with entries that was not a repeat, and lastAppendAt is its time. Both belong to the node's lock.
+	lastAppend   struct{ term, index uint64 }
+	lastAppendAt time.Time
 }
 
 func newSender(dial func(context.Context) (net.Conn, error)) *sender {
-	return &sender{dial, make(chan *pb.Message, outboxSize)}
+	return &sender{dial: dial, outbox: make(chan *pb.Message, outboxSize)}
 }
 
-// send reports whether there was room for the message.
+// repeats reports whether a message has entries from the same place as one that was sent within a tick.
+//
+// A follower that wakes from a pause answers hundreds of old heartbeats at once. Raft, which is probing that follower, meets
+// each answer with the same megabyte of entries. Between regions those copies fill the stream for many seconds, in which the
+// follower confirms nothing. So repeats are dropped. If the first copy is lost, the next heartbeat's answer brings another.
+func (s *sender) repeats(m *pb.Message, now time.Time) bool {
+	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 {
+		return false
+	}
+	if m.GetTerm() == s.lastAppend.term && m.GetIndex() == s.lastAppend.index && now.Sub(s.lastAppendAt) < tick {
+		return true
+	}
+	s.lastAppend.term, s.lastAppend.index, s.lastAppendAt = m.GetTerm(), m.GetIndex(), now
+	return false
+}
+
+// send reports whether there was room for the message. It needs the node's lock.
 func (s *sender) send(m *pb.Message) bool {
+	if s.repeats(m, time.Now()) {
+		return true
+	}
 	select {
 	case s.outbox <- m:
 		return true
