@@ -40,6 +40,10 @@ type Grant struct {
 	Held map[string]float64
 	// Overflowing are the tenants that hold more than their share of the live work.
 	Overflowing map[string]bool
+	// OverflowingIn has, for each light version, the tenants that do so by that version's work alone.
+	OverflowingIn map[[32]byte]map[string]bool
+	// InLineWait is the longest wait that a live request may ask for, and count as in line.
+	InLineWait time.Duration
 	// Behind is the age of what the scheduler has heard from the stores. It may know of no request that is younger.
 	Behind time.Duration
 	// Expires is the served time at which a request that is accepted now is to fail.
@@ -52,6 +56,9 @@ type Terms struct {
 	Price, Opening float64
 	// Live requests pass the work that is due later, unless their tenant is overflowing. Those and standard ones join the end of the line.
 	Live, Overflow, Standard Room
+	// Light is the work of lone live requests that may come, and leave the version light.
+	// InLine is the part of that work which in-line requests may have, however full the other rooms are.
+	Light, InLine float64
 	// TooSlow says that even the version's quickest batch would miss the deadline. It only explains refusals.
 	TooSlow bool
 }
@@ -87,8 +94,10 @@ type Controller struct {
 	// permits are those that the grant may not take account of. The rest are their totals.
 	permits []*Permit
 	spent   float64
-	spentBy map[string]float64
-	opened  map[[32]byte]bool
+	// spentLight is the part of spent that was admitted as light.
+	spentLight float64
+	spentBy    map[string]float64
+	opened     map[[32]byte]bool
 }
 
 // A Permit allows some requests to be accepted. Call Settle once it is known what became of them.
@@ -104,6 +113,8 @@ type Permit struct {
 	work    float64
 	settled time.Time
 	void    bool
+	// light says that the requests fitted into their version's Light room.
+	light bool
 }
 
 // Renew replaces the grant with one that was asked for at the given time.
@@ -120,7 +131,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	for _, work := range g.Held {
 		c.heaviest, c.mean = max(c.heaviest, work), c.mean+work/float64(len(g.Held))
 	}
-	c.spent, c.spentBy, c.opened = 0, map[string]float64{}, map[[32]byte]bool{}
+	c.spent, c.spentLight, c.spentBy, c.opened = 0, 0, map[string]float64{}, map[[32]byte]bool{}
 	for _, p := range c.permits {
 		c.count(p)
 	}
@@ -132,7 +143,9 @@ func (c *Controller) count(p *Permit) {
 		c.opened[p.model] = true
 		c.spent += c.grant.Terms[p.model].Opening
 	}
-	c.spent += p.work
+	if c.spent += p.work; p.light {
+		c.spentLight += p.work
+	}
 	c.spentBy[p.tenant] += p.work
 	c.heaviest = max(c.heaviest, c.held(p.tenant))
 }
@@ -195,7 +208,14 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 		return nil, service.Busy{RetryAfter: 5 * time.Second}
 	}
 	price, room := terms.Price*float64(c.grant.Gateways), terms.Standard
-	if ask.Class == service.Live && c.grant.Overflowing[ask.Tenant] {
+	loneLive, lightWork := ask.Class == service.Live && ask.Job == "", c.spentLight+price*float64(ask.Count)
+	light := loneLive && lightWork <= terms.Light
+	inLine := loneLive && lightWork <= terms.InLine && ask.Within > 0 && ask.Within <= c.grant.InLineWait
+	overflowing := c.grant.Overflowing
+	if light {
+		overflowing = c.grant.OverflowingIn[ask.Model]
+	}
+	if ask.Class == service.Live && overflowing[ask.Tenant] {
 		room = terms.Overflow
 	} else if ask.Class == service.Live {
 		room = terms.Live
@@ -204,7 +224,11 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	if ask.Job == "" {
 		blame = c.demand.add(ask.Tenant, price*float64(ask.Count))
 	}
-	room.Headroom += room.Extra * (1 - blame)
+	if light && !overflowing[ask.Tenant] { // whatever else the tenant floods, these requests cause no overload
+		room.Headroom += room.Extra
+	} else {
+		room.Headroom += room.Extra * (1 - blame)
+	}
 	// A version's own room allows for its opening already. Counting that again would keep out the rest of its batch.
 	opened := 0.0
 	if c.opened[ask.Model] {
@@ -224,13 +248,13 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 		}
 		return free
 	}
-	if short := -free(ask.Count - 1); short > 0 {
+	if short := -free(ask.Count - 1); short > 0 && !inLine {
 		fit := sort.Search(ask.Count-1, func(n int) bool { return free(n) < 0 })
 		return nil, service.Busy{Fit: fit, TooSlow: terms.TooSlow, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
 	}
 	p := &Permit{
 		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Model,
-		count: ask.Count, work: price * float64(ask.Count),
+		count: ask.Count, work: price * float64(ask.Count), light: light,
 	}
 	c.permits = append(c.permits, p)
 	c.count(p)
@@ -245,7 +269,9 @@ func (p *Permit) Settle(now time.Time, recorded int) {
 	if p.settled.IsZero() {
 		unused := p.work * float64(p.count-recorded) / float64(p.count)
 		p.settled, p.void, p.work = now, recorded == 0, p.work-unused
-		c.spent -= unused
+		if c.spent -= unused; p.light {
+			c.spentLight -= unused
+		}
 		c.spentBy[p.tenant] -= unused
 	}
 }

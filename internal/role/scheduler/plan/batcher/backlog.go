@@ -19,6 +19,8 @@ type Backlog struct {
 	Total float64
 	// Ahead is the part that a new live request would wait for. It would pass the rest, which has Slack for so much more.
 	Ahead, Slack float64
+	// InLine is the part that a new in-line request would wait for.
+	InLine float64
 }
 
 // A pending batch is consecutive requests of a lane, up to a full batch of them, or else a job's lines that are not loaded.
@@ -27,7 +29,10 @@ type pending struct {
 	lane          queue.Lane
 	first, length int       // first is negative if they are not loaded
 	accepted, due time.Time // of its first request
+	inLine        bool
 }
+
+func (p pending) place() time.Time { return queue.Place(p.due, p.inLine) }
 
 func (p pending) waiting() *queue.Waiting { return p.version.Queue.Lane(p.lane) }
 
@@ -45,7 +50,7 @@ func (c *Batcher) pendingBatches() (list []pending) {
 		for lane := range queue.Lanes {
 			w := v.Queue.Lane(lane)
 			for first := 0; first < w.Len() && v.Menu != nil; {
-				p := pending{version: v, lane: lane, first: first, accepted: w.Accepted(first), due: w.Due(first)}
+				p := pending{version: v, lane: lane, first: first, accepted: w.Accepted(first), due: w.Due(first), inLine: w.InLine(first)}
 				p.length = min(p.menu().Bulk.Rows, w.Len()-first)
 				list, first = append(list, p), first+p.length
 			}
@@ -53,10 +58,10 @@ func (c *Batcher) pendingBatches() (list []pending) {
 	}
 	for _, j := range c.requests.Jobs() {
 		if unloaded, _ := j.Left(); j.Lane != queue.Bulk && unloaded > 0 && c.catalog.Version(j.Model).Menu != nil {
-			list = append(list, pending{c.catalog.Version(j.Model), j.Lane, -1, unloaded, j.Accepted, j.Place})
+			list = append(list, pending{c.catalog.Version(j.Model), j.Lane, -1, unloaded, j.Accepted, j.Place, false})
 		}
 	}
-	slices.SortStableFunc(list, func(a, b pending) int { return a.due.Compare(b.due) })
+	slices.SortStableFunc(list, func(a, b pending) int { return a.place().Compare(b.place()) })
 	return list
 }
 
@@ -78,7 +83,7 @@ func (c *Batcher) measure() line {
 	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.lane == queue.Overflow }); i >= 0 {
 		l.flood = l.list[i].accepted
 	}
-	c.backlogs = map[*catalog.Team]*Backlog{}
+	c.backlogs, c.pressed, c.standardIsBehind = map[*catalog.Team]*Backlog{}, false, false
 	closed := slices.DeleteFunc(slices.Clone(c.work.Batches), func(b *workload.Batch) bool { return b.Passed || b.Service == service.Bulk })
 	// The sealers and the stores work beside the provers, so only what they need beyond those adds to the backlog.
 	storing := c.work.StoringBacklog()
@@ -89,11 +94,11 @@ func (c *Batcher) measure() line {
 		c.backlogs[team] = &Backlog{Total: max(0, storing), Ahead: max(0, storing), Slack: math.Inf(1)}
 	}
 	addClosed := func(until time.Time) {
-		for ; len(closed) > 0 && (until.IsZero() || !closed[0].Due.After(until)); closed = closed[1:] {
+		for ; len(closed) > 0 && (until.IsZero() || !closed[0].Place().After(until)); closed = closed[1:] {
 			if b := closed[0]; b.Trial() {
-				c.add(b.Version, b.Due, b.Left, 0, math.Inf(1))
-			} else {
-				c.add(b.Version, b.Due, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
+				c.add(b.Version, b.Due, false, b.Left, 0, math.Inf(1))
+			} else if done := c.add(b.Version, b.Due, b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail)); b.Patient() {
+				c.noteStandard(b.Due, done)
 			}
 		}
 	}
@@ -103,16 +108,19 @@ func (c *Batcher) measure() line {
 		if next.lane == queue.Bulk {
 			break
 		}
-		addClosed(next.due)
+		addClosed(next.place())
 		menu := next.menu()
 		f, share := menu.Cover(next.length), menu.Share(next.length)
 		own, padding := share-menu.Share(1), max(0, menu.Closed(next.length)-share)
 		if next.first < 0 {
 			share, own, padding = lines.add(next), 0, 0
 		}
-		done := f.Tail + c.add(next.version, next.due, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
+		done := f.Tail + c.add(next.version, next.due, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
 		grown, mostPadding = grown+own, max(mostPadding, padding)
 		c.work.Expect(next.accepted, next.due, done)
+		if next.lane == queue.Standard {
+			c.noteStandard(next.due, done)
+		}
 		if c.clock.Since(next.accepted).Seconds()+done <= c.clock.Mark(clock.CloseMark) {
 			continue
 		}
@@ -155,15 +163,21 @@ func (c *Batcher) timeLeft(accepted time.Time, tail float64) float64 {
 
 // add puts a batch at the end of the line, and returns how soon its own team will be through it. Another team is held up by as
 // much as it shares: some of the provers, and the sealers and stores, which the batch takes for a fraction of its time.
-func (c *Batcher) add(v *catalog.Version, due time.Time, seconds, storing, timeLeft float64) float64 {
+func (c *Batcher) add(v *catalog.Version, due time.Time, inLine bool, seconds, storing, timeLeft float64) float64 {
 	own := c.backlogs[v.Team]
 	if own == nil {
 		return 0
 	}
 	done, passed := own.Total+seconds, due.Sub(c.clock.Now) > c.clock.Target
+	if !inLine && done > timeLeft {
+		c.pressed = true
+	}
 	for team, b := range c.backlogs {
 		overlap := max(team.Overlap(v.Team), storing)
-		if b.Total += overlap * seconds; !passed {
+		if b.Total += overlap * seconds; inLine {
+			b.InLine = b.Total
+		}
+		if !passed {
 			b.Ahead = b.Total
 		} else if overlap > 0 {
 			b.Slack = min(b.Slack, timeLeft-min(done, b.Total))
@@ -188,11 +202,11 @@ func (c *Batcher) backlogOf(team *catalog.Team) Backlog {
 	return *c.backlogs[team]
 }
 
-// closedBefore is the seconds for which the closed batches that are due no later than a pending one hold up its provers.
+// closedBefore is the seconds for which the closed batches that stand no later than a pending one hold up its provers.
 // Bulk work is never overdue, so it must not wait for batches that aren't moving.
 func (c *Batcher) closedBefore(p pending) (seconds float64) {
 	for _, b := range c.work.Batches {
-		if !b.Due.After(p.due) && (p.lane != queue.Bulk || b.Version == p.version || b.Version.Menu != nil && !b.Stuck()) {
+		if !b.Place().After(p.place()) && (p.lane != queue.Bulk || b.Version == p.version || b.Version.Menu != nil && !b.Stuck()) {
 			seconds += b.Left * p.version.Team.Overlap(b.Version.Team)
 		}
 	}
@@ -239,5 +253,8 @@ func (c *Batcher) Waits() queue.Waits {
 
 // PassingLoad is the fraction of the cluster's time that live work would take from a flood.
 func (c *Batcher) PassingLoad() float64 {
-	return min(c.Load(queue.Overflow), c.liveRows.At(c.clock.Now)+passingShare)
+	return min(c.Load(queue.Overflow), c.liveRows.At(c.clock.Now)+passingShare+c.InLineLoad())
 }
+
+// InLineLoad is the fraction of the provers' time that the names which are always in line have lately taken.
+func (c *Batcher) InLineLoad() float64 { return min(c.inLineLoad.At(c.clock.Now), maxLoad) }

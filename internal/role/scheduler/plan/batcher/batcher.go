@@ -56,11 +56,17 @@ type Batcher struct {
 	dispatcher *dispatch.Dispatcher
 
 	backlogs map[*catalog.Team]*Backlog
-	pacer    pacer
-	loads    [queue.Lanes]queue.Rate // seconds of the cluster's time
-	liveRows queue.Rate              // the part of the live lane's that is no overhead
-	peakLive float64
-	peaked   time.Time
+	// frugal is what SetFrugal last said.
+	frugal bool
+	// pressed says that some work which is not in line would not be done by LateMark. For standardIsBehind, see InLineWait.
+	pressed, standardIsBehind bool
+
+	pacer, inLinePacer pacer
+	inLineLoad         queue.Rate              // seconds of the provers' time
+	loads              [queue.Lanes]queue.Rate // seconds of the cluster's time
+	liveRows           queue.Rate              // the part of the live lane's that is no overhead
+	peakLive           float64
+	peaked             time.Time
 	// awaited says that a batch waits for the provers before it closes.
 	awaited bool
 	// waiting is why each lane is not a batch yet, and notice is when the gateways were last told that it is about to be.
@@ -95,12 +101,16 @@ func (c *Batcher) CloseBatches() {
 	case !c.clock.Warm():
 	case l.frozen > 0 && backlog <= c.clock.Mark(1):
 		for _, next := range l.list[:l.frozen] {
+			if next.inLine {
+				continue
+			}
 			// A padded batch may have taken this one's requests too.
 			if w := next.waiting(); w.Len() > 0 && next.first >= 0 && !c.hasJustPassed(l, next) && !c.awaitsLines(next) {
 				next.accepted, next.due = w.Accepted(0), w.Due(0)
 				c.closeBatch(next, next.menu().Now(c.describe(next)))
 			}
 		}
+		c.closeInLine(l)
 	default:
 		c.closeForTarget(l)
 	}
@@ -139,7 +149,9 @@ func (c *Batcher) describe(p pending) capacity.Queue {
 	if p.lane == queue.Bulk {
 		q.Length, q.Flow, q.Due = w.Companions(c.clock.Deadline), 0, math.Inf(1)
 	}
-	if c.wait(p) <= c.clock.Target {
+	if p.inLine {
+		q.LatencyWeight = 1
+	} else if c.wait(p) <= c.clock.Target {
 		q.LatencyWeight = max(0, 1-c.Backlog(p.version).Total/c.clock.Mark(clock.GrowthMark))
 	}
 	return q
@@ -182,74 +194,23 @@ func (c *Batcher) closeForTarget(l line) {
 	}
 }
 
+// closeInLine does for the in-line batches alone what closeForTarget does.
+func (c *Batcher) closeInLine(l line) {
+	awaited := c.awaited
+	l.list = slices.DeleteFunc(slices.Clone(l.list), func(p pending) bool { return !p.inLine })
+	c.closeForTarget(l)
+	c.awaited = c.awaited || awaited
+}
+
+// passesFlood reports whether a batch must keep to passingShare. An in-line batch need not, since admission leaves it its time.
 func (l line) passesFlood(p pending) bool {
-	return p.lane == queue.Live && !l.flood.IsZero() && l.flood.Before(p.accepted)
+	return p.lane == queue.Live && !p.inLine && !l.flood.IsZero() && l.flood.Before(p.accepted)
 }
 
-// hasJustPassed reports whether a young batch is ahead of a flood. Closing it would not help the flood, since the next
-// would pass that too, at another fixed cost.
+// hasJustPassed reports whether a young batch is ahead of a flood, or is in line. Closing it would not help the work behind it,
+// since the next batch would pass that work too, at another fixed cost.
 func (c *Batcher) hasJustPassed(l line, p pending) bool {
-	return l.passesFlood(p) && c.clock.Since(p.accepted) < c.clock.Target
-}
-
-// consider returns the class in which a batch should close now, or else what it waits for.
-func (r *round) consider(p pending, overdue bool) (*capacity.Forecast, Reason) {
-	now, target, menu := r.clock.Now, r.clock.Target, p.menu()
-	waited, backlog := r.clock.Since(p.accepted), r.closedBefore(p)
-	if waited < min(max(clock.Duration(backlog/2), gather), busyGather) && p.lane != queue.Bulk {
-		return nil, Filling
-	}
-	q := r.describe(p)
-	// A bulk job's last lines count as a full batch once it is nearly due, or live batches could keep the pacer in debt for ever.
-	full := q.Length >= menu.Bulk.Rows || p.lane == queue.Bulk && p.waiting().JobDueBy(now.Add(r.clock.Deadline))
-	provers, stores := r.pacer.allows(now, target)
-	finishing := len(r.work.Sealing)+len(r.work.Storing) > 0
-	alone := q.Flow == 0 && (r.work.Idle() || r.idle && provers && stores) && !finishing
-	f, wait := menu.Choose(q)
-	if r.givesWay(p) && waited >= target && stores && r.hasIdleProver(p.version, f, false) {
-		return menu.Now(q), Filling
-	}
-	if q.Flow == 0 && p.lane != queue.Bulk && r.wait(p) > target && (!alone || r.expectsCompany(p)) {
-		wait = f.Patience(q) > 0 && !menu.Cheap(f, q.Length)
-	}
-	if p.lane == queue.Bulk {
-		wait = !full && !alone && waited.Seconds() < r.clock.Mark(restMark) && r.isThrifty(p)
-	}
-	// Work that waits takes headroom. Once there is much of it, a little more saving is not worth refusing any.
-	if p.lane == queue.Standard && r.Backlog(p.version).Total-backlog > target.Seconds() && menu.Cheap(menu.Now(q), q.Length) {
-		f, wait = menu.Now(q), false
-	}
-	switch {
-	case overdue && !stores && r.work.StoringBacklog() > backlog+f.Makespan+f.Storing:
-		// Closing a batch that would only wait for its seal adds the next one's seal to the backlog, for nothing.
-		return nil, BusyStores
-	case r.awaitsLines(p):
-		return nil, Filling
-	case overdue:
-		f, provers, stores = menu.Now(q), true, true
-	case wait:
-		return nil, Filling
-	case p.lane != queue.Live && p.due.Sub(now) > target && finishing && r.work.StoringBacklog() > backlog+f.Makespan:
-		return nil, BusyStores // where live batches would wait behind it
-	case full: // it would gain nothing by waiting
-		provers, stores = true, true
-	case r.passesFlood(p) && !r.pacer.allowsPassing(now, target) && !(waited >= r.wait(p) && r.hasIdleProver(p.version, f, false)):
-		return nil, Flooded
-	}
-	needed := provers && (!r.holding || full && p.lane != queue.Live) && backlog <= f.Drain
-	late := waited >= r.wait(p) || full && (p.lane == queue.Standard || p.lane == queue.Bulk && r.dispatcher.TakesPatient())
-	if alone || stores && (needed || late && r.hasIdleProver(p.version, f, provers || r.pacer.nearlyAllows(now, target))) {
-		return f, Filling
-	}
-	switch {
-	case backlog > f.Drain:
-		r.awaited = r.awaited || p.lane != queue.Bulk
-	case !stores:
-		return nil, BusyStores
-	case !provers:
-		return nil, FixedCosts
-	}
-	return nil, BusyProvers
+	return (p.inLine || l.passesFlood(p)) && c.clock.Since(p.accepted) < c.clock.Target
 }
 
 // awaitsLines reports whether jobs' lines are on their way to a batch. Even an overdue one waits for them, or each small
@@ -317,11 +278,14 @@ func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
 	}
 	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
 	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
-		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing})
+		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare(p))
 	} else if p.lane == queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
-		c.pacer.charge(c.clock.Now, c.clock.Target, c.overhead(p, f))
+		c.pacerOf(p).charge(c.clock.Now, c.clock.Target, c.overhead(p, f), c.fixedShare(p))
 	}
 	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team), f.Storing))
+	if p.inLine && c.wait(p) < c.clock.Target {
+		c.inLineLoad.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team))
+	}
 	if p.lane == queue.Live {
 		c.liveRows.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team)-c.overhead(p, f).provers)
 	}

@@ -18,11 +18,30 @@ const frugalShare = (1 - clock.LateMark) / 2
 // and the stores'. Each batch adds to some debts, which time pays off. The times are when they will be paid.
 type pacer struct {
 	provers, stores, passing time.Time
-	frugal                   bool
 }
 
 // SetFrugal says whether fixed costs must keep to frugalShare. Live batches then grow, and miss the target, so that fewer requests are refused.
-func (c *Batcher) SetFrugal(frugal bool) { c.pacer.frugal = frugal }
+func (c *Batcher) SetFrugal(frugal bool) { c.frugal = frugal }
+
+// pacerOf gives in-line batches a pacer of their own, so that they never wait for the debts of dearer batches.
+func (c *Batcher) pacerOf(p pending) *pacer {
+	if p.inLine {
+		return &c.inLinePacer
+	}
+	return &c.pacer
+}
+
+// fixedShare is the fraction of the provers' time that the fixed costs of a batch's pacer may take. A deadline is a promise
+// and a target is not, so in-line batches grow while the work that they pass is about to be late.
+func (c *Batcher) fixedShare(p pending) float64 {
+	switch {
+	case c.frugal:
+		return frugalShare
+	case p.inLine && c.pressed:
+		return passingShare
+	}
+	return capacity.MaxFixedShare
+}
 
 // LiveIsATrickle reports whether live requests' rows take so little time that no bulk job needs them refused.
 func (c *Batcher) LiveIsATrickle() bool { return c.liveRows.At(c.clock.Now) < frugalShare/2 }
@@ -47,11 +66,7 @@ func (c *pacer) allowsPassing(now time.Time, target time.Duration) bool {
 
 // charge adds a batch to the debts. Earlier debt beyond the target latency is forgiven: it comes
 // from batches that had to close whatever the pacer said.
-func (c *pacer) charge(now time.Time, target time.Duration, o overhead) {
-	share := capacity.MaxFixedShare
-	if c.frugal {
-		share = frugalShare
-	}
+func (c *pacer) charge(now time.Time, target time.Duration, o overhead, share float64) {
 	borrow(&c.provers, now, target, o.provers/share)
 	borrow(&c.stores, now, target, o.stores/capacity.MaxStoringShare)
 }

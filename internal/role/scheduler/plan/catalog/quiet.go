@@ -17,6 +17,7 @@ const (
 	// quietWait is how many targets a quiet version's live requests wait.
 	quietWait = 4
 	// Only a version with under quietRate of the mean version's traffic gives way. Among equals nothing would be gained.
+	// The mean leaves out the requests that overflow, or a flood of one version would make all the others seem quiet.
 	quietRate = 0.25
 	// affordable is how much of the pacer's share may be planned for. Near all of it, batches queue.
 	affordable = 0.6
@@ -50,7 +51,7 @@ func (c *Catalog) findQuiet() {
 	}
 	for _, v := range c.Versions {
 		if v.Quiet = false; v.Menu != nil {
-			versions, total = append(versions, v), total+rate(v)
+			versions, total = append(versions, v), total+v.Queue.PunctualRate(c.clock.Now)
 			charge(v, 0.5, 1)
 		}
 	}

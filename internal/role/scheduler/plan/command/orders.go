@@ -75,7 +75,7 @@ type Member struct {
 // A Stack is one that has verified. It never changes.
 type Stack struct {
 	Proof []byte
-	// Batches are those of its members that are still wanted, and Due is when the most urgent is.
+	// Batches are those of its members that are still wanted, and Due is the first of their places in the order of proving.
 	Batches []Proved
 	Due     time.Time
 	// Its members have Taken so many of its Units.

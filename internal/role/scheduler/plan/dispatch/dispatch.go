@@ -1,6 +1,6 @@
 // Package dispatch decides which prover does which task, and when a late task gets a copy.
 //
-// It promises that batches get provers in the order of their due times, and that no prover is given a new task
+// It promises that batches get provers in the order of their places, and that no prover is given a new task
 // for which it lacks the memory. It may import judge, workload and the packages below those.
 package dispatch
 
@@ -34,14 +34,15 @@ type Dispatcher struct {
 	// BackedUp says that a task is waiting for a prover.
 	BackedUp bool
 
-	clock     *clock.Clock
-	out       *command.Outbox
-	fleet     *fleet.Fleet
-	meter     *capacity.Meter
-	catalog   *catalog.Catalog
-	work      *workload.Workload
-	judge     *judge.Judge
-	timetable *timetable.Timetable
+	clock   *clock.Clock
+	out     *command.Outbox
+	fleet   *fleet.Fleet
+	meter   *capacity.Meter
+	catalog *catalog.Catalog
+	work    *workload.Workload
+	judge   *judge.Judge
+	// In-line batches have stacks of their own, since a stack takes longer with each member.
+	timetable, inLineTimetable *timetable.Timetable
 
 	// congested says that the backlog is more than comes and goes.
 	congested  bool
@@ -52,7 +53,10 @@ type Dispatcher struct {
 
 // New returns the dispatcher of a workload.
 func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, judge *judge.Judge) *Dispatcher {
-	return &Dispatcher{clock: clock, out: out, fleet: fleet, meter: meter, catalog: versions, work: work, judge: judge, timetable: timetable.New(meter.StackSizes())}
+	return &Dispatcher{
+		clock: clock, out: out, fleet: fleet, meter: meter, catalog: versions, work: work, judge: judge,
+		timetable: timetable.New(meter.StackSizes()), inLineTimetable: timetable.New(meter.StackSizes()),
+	}
 }
 
 // SetBacklog takes the seconds that the open requests' work would take.
@@ -69,8 +73,8 @@ type round struct {
 	eligible []candidate
 	free     []candidate
 	full     bool
-	// mixed says that some batches are not live.
-	mixed   bool
+	// least is the urgency of the least urgent batch under way.
+	least   urgency
 	patient int // how many more tasks that have time may start
 	copies  int // how many more may start
 	// draining are the hosts that are being left to make room for a large task,
@@ -88,7 +92,10 @@ func (d *Dispatcher) Dispatch() {
 	r := round{Dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}}
 	d.BackedUp = false
 	r.patient = d.sparePatient()
-	r.mixed = slices.ContainsFunc(d.work.UnderWay(), func(b *workload.Batch) bool { return !d.isLive(b) })
+	r.least = inLine
+	for _, b := range d.work.UnderWay() {
+		r.least = min(r.least, d.urgency(b))
+	}
 	stacks := d.leaving()
 	for _, b := range d.work.UnderWay() {
 		d.spread(b)
@@ -155,7 +162,7 @@ func (r *round) listCandidates(t *workload.Task) {
 		}
 		c := candidate{prover, r.meter.Speed(prover.Name)}
 		r.eligible = append(r.eligible, c)
-		if prover.HasSlot(1) {
+		if prover.HasSlot(mostExtraSlots) {
 			r.free = append(r.free, c)
 		}
 	}
@@ -183,7 +190,7 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	if r.hasTime(t.Batch) && r.patient <= 0 {
 		return false
 	}
-	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full && (!r.isLive(t.Batch) || !r.mixed) {
+	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full && !r.outranksSome(t.Batch) {
 		return false
 	}
 	preferred := r.preferred(t.Task)
@@ -262,7 +269,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	anySuits := fastest > 0
 	var bestWait float64
 	for _, c := range r.free {
-		if t.Memory > c.Memory || !c.HasSlot(max(extra, r.extraForLive(t.Task, c.Prover))) || r.draining[c.Host] {
+		if t.Memory > c.Memory || !c.HasSlot(max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
 			continue
 		}
 		work := r.work.Work(t, c.Prover)

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"math"
-	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
@@ -11,29 +10,53 @@ import (
 )
 
 // The live tasks on one prover get equal shares of its cores, and the others are paused unless cores are left. So a live task
-// may start beside any that are not live, but none of those starts beside it.
+// may start beside any that are not live, but none of those starts beside it. In-line tasks stand to all the others
+// as live tasks do to those that are not live.
 
 // A task is long if it should take longMark of the deadline.
 const longMark = 0.04
 
-// isLive reports whether a batch is due within the target latency. A flood's are not, and nor are those of a version that gives way,
-// until their own time has come.
-func (d *Dispatcher) isLive(b *workload.Batch) bool {
-	return !b.Trial() && b.Due.Sub(d.clock.Now) <= d.clock.Target
+// An urgency says whose tasks pause for whose: the lower for the higher.
+type urgency int
+
+const (
+	unhurried urgency = iota
+	// A live batch is due within the target latency. A flood's batches are not, and nor are those of a version that gives
+	// way, until their own time has come.
+	live
+	inLine
+)
+
+func (d *Dispatcher) urgency(b *workload.Batch) urgency {
+	switch {
+	case b.InLine:
+		return inLine
+	case !b.Trial() && b.Due.Sub(d.clock.Now) <= d.clock.Target:
+		return live
+	}
+	return unhurried
+}
+
+// outranksSome reports whether some batch under way is less urgent than this one.
+func (r *round) outranksSome(b *workload.Batch) bool { return r.urgency(b) > r.least }
+
+// outranks reports whether a batch is more urgent than a job's.
+func (r *round) outranks(b *workload.Batch, job *fleet.Job) bool {
+	return r.urgency(b) > r.urgency(r.work.Attempts[job.ID].Batch)
 }
 
 // finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
 // share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
 // spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
-	if t.Kind != shape.Stack && !(r.mixed && r.isLive(t.Batch)) {
+	if t.Kind != shape.Stack && !r.outranksSome(t.Batch) {
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone
 	for _, job := range c.Jobs() {
 		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
 		delay := min(alone, max(expected-served, served-expected, expected/8))
-		if job.Yields && r.isLive(t.Batch) {
+		if job.Yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
 			delay /= 4 // until it has paused
 		}
 		seconds += delay
@@ -41,23 +64,28 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 	return seconds
 }
 
-// extraForLive gives a live task one more slot on a prover that has other work than live.
-func (r *round) extraForLive(t *workload.Task, prover *fleet.Prover) int {
-	if r.mixed && r.isLive(t.Batch) && slices.ContainsFunc(prover.Jobs(), func(job *fleet.Job) bool { return !r.isLive(r.work.Attempts[job.ID].Batch) }) {
-		return 1
+// mostExtraSlots is how many more slots an in-line task may have. A live task may have taken the first of those.
+const mostExtraSlots = int(inLine)
+
+// extraSlots lets a task take the slots of the jobs that would pause for it: one if it is live, and two if it is in line.
+func (r *round) extraSlots(t *workload.Task, prover *fleet.Prover) (extra int) {
+	for _, job := range prover.Jobs() {
+		if r.outranksSome(t.Batch) && r.outranks(t.Batch, job) {
+			extra++
+		}
 	}
-	return 0
+	return min(extra, int(r.urgency(t.Batch)))
 }
 
 // wouldDelayOthers reports whether a task should wait, rather than share a prover that is already working. A
 // second task uses the cores that the first leaves idle, but that gain matters only once work is backed up. A long
 // task leaves few cores idle, and slowing it would also delay noticing a stall.
 func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
-	live, others := r.isLive(t.Batch), 0
+	others := 0
 	for _, job := range prover.Jobs() {
 		switch a := r.work.Attempts[job.ID]; {
-		case job.Late || job.Repeat || live && !r.isLive(a.Batch):
-		case !live && r.isLive(a.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
+		case job.Late || job.Repeat || r.outranks(t.Batch, job):
+		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
 		case t.Kind == shape.Slice && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
 			others++

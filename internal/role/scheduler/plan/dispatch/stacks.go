@@ -13,18 +13,29 @@ import (
 type departing struct {
 	workload.Assignment
 	packed timetable.Stack
+	by     *timetable.Timetable
 }
 
 // leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
 func (d *Dispatcher) leaving() map[*workload.Batch]departing {
+	stacks := map[*workload.Batch]departing{}
+	// If the sealers or the stores can't take a stack in every headway, a second stream of stacks would only wait for the first.
+	apart := d.meter.Finishing(d.meter.LargestStack(), 0)/capacity.MaxStoringShare <= timetable.MaxHeadway.Seconds()
+	d.pack(stacks, d.inLineTimetable, func(inLine bool) bool { return inLine && apart })
+	d.pack(stacks, d.timetable, func(inLine bool) bool { return !inLine || !apart })
+	return stacks
+}
+
+// pack adds the stacks of one timetable, which takes or leaves a batch by whether the batch is in line.
+func (d *Dispatcher) pack(stacks map[*workload.Batch]departing, table *timetable.Timetable, takes func(inLine bool) bool) {
 	var joins []*workload.Task
 	for _, b := range d.work.UnderWay() {
-		if t := b.LastJoin(); d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) {
+		if t := b.LastJoin(); takes(b.InLine) && d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) {
 			joins = append(joins, t)
 		}
 	}
 	if len(joins) == 0 {
-		return nil
+		return
 	}
 	// However quick stacks are, a live member that has had a quarter of its wait leaves with the next, for the sake of the median.
 	notice := max(clock.Duration(d.meter.Notice()), d.clock.Target*3/4)
@@ -35,20 +46,18 @@ func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}
-	stacks := map[*workload.Batch]departing{}
-	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), d.meter.LargestStack().Units) {
+	for _, s := range table.Pack(d.clock.Now, members, d.nextMember(takes), d.meter.LargestStack().Units) {
 		var tasks []*workload.Task
 		for _, i := range s.Members {
 			tasks = append(tasks, joins[i])
 		}
-		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), s}
+		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), s, table}
 	}
-	return stacks
 }
 
 // nextMember is when one more batch should be ready for a stack, or zero if none is coming. An open batch
 // closes in time to wait for one headway.
-func (d *Dispatcher) nextMember() (next time.Time) {
+func (d *Dispatcher) nextMember(takes func(inLine bool) bool) (next time.Time) {
 	notice := clock.Duration(d.meter.Notice()) + d.meter.Headway()
 	expect := func(t time.Time) {
 		if next.IsZero() || t.Before(next) {
@@ -56,12 +65,12 @@ func (d *Dispatcher) nextMember() (next time.Time) {
 		}
 	}
 	for _, b := range d.work.UnderWay() {
-		if d.mayStart(b) && !b.Stuck() && !b.Ledger.Provable(b.LastJoin().Index) {
+		if takes(b.InLine) && d.mayStart(b) && !b.Stuck() && !b.Ledger.Provable(b.LastJoin().Index) {
 			expect(d.clock.Now.Add(clock.Duration(b.Before + b.Left)))
 		}
 	}
 	for _, v := range d.catalog.Versions {
-		if v.Menu != nil && v.Queue.Len() > 0 {
+		if v.Menu != nil && v.Queue.Len() > 0 && takes(v.Queue.InLine()) {
 			expect(v.Queue.Due().Add(-notice))
 		}
 	}
@@ -74,6 +83,6 @@ func (r *round) startStack(s departing) {
 	if r.listCandidates(s.Task); !r.start(s.Assignment, false) {
 		r.noteWaiting(s.Task)
 	} else if first {
-		r.timetable.Left(r.clock.Now, s.packed, r.meter.Headway(), clock.Duration(r.meter.Finishing(s.Size, 0)/capacity.MaxStoringShare))
+		s.by.Left(r.clock.Now, s.packed, r.meter.Headway(), clock.Duration(r.meter.Finishing(s.Size, 0)/capacity.MaxStoringShare))
 	}
 }

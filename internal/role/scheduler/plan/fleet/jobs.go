@@ -48,10 +48,10 @@ func (j *Job) Stop(now time.Time) bool {
 // SetLate says that a job has taken too long.
 func (j *Job) SetLate() { j.Late = true }
 
-// StopYielding says that a job can wait no longer.
-func (j *Job) StopYielding(now time.Time) {
+// SetYields says whether a job that is on a prover yields from now on.
+func (j *Job) SetYields(now time.Time, yields bool) {
 	j.prover.host.serve(now)
-	j.Yields = false
+	j.Yields = yields
 }
 
 // unpaused lists the jobs that have a share of the cores. One that is late is taken to pause no other.

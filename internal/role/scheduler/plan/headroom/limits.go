@@ -70,8 +70,11 @@ func (h *Headroom) standardLimits(v *catalog.Version, heavy, light float64, used
 }
 
 // passed is the backlog that takes so many seconds, since live work passes the end of the line until that is due.
+// In-line work passes for the rest of the time too.
 func (h *Headroom) passed(v *catalog.Version, seconds float64) float64 {
-	return seconds - h.batcher.PassingLoad()*min(max(0, seconds-h.batcher.Backlog(v).Ahead), h.yields())
+	yielding := min(max(0, seconds-h.batcher.Backlog(v).Ahead), h.yields())
+	inLine := h.batcher.InLineLoad()
+	return min(seconds, seconds*(1-inLine)) - (h.batcher.PassingLoad()-inLine)*yielding
 }
 
 // beforeDue is the backlog that is done before the end of the line is due, beside so much live load. Any more would
@@ -98,6 +101,7 @@ func (h *Headroom) survivable(v *catalog.Version, mark float64, used usage) floa
 	if spare < 1.0/capacity.VerySlow {
 		spare /= 2 // such provers are timed mostly on short tasks, whose messages hide much of their slowness
 	}
+	spare -= h.batcher.InLineLoad() * (1 - spare) // since in-line work would take a larger part of the provers that are left
 	return max(spare*h.clock.Mark(mark)-steady.Tail, leastLoad(v, used)*mark/clock.AdmitMark)
 }
 

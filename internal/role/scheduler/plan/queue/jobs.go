@@ -115,7 +115,7 @@ func (t *Table) SetJob(job Job) {
 	if j == nil {
 		j = &OpenJob{Job: job, Lane: Bulk, queue: t.Queue(job.Model)}
 		if j.Unloaded = 0; job.Class != service.Bulk {
-			j.Lane, j.Place = t.shares.place(job.Key.Tenant, job.Class, j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
+			j.Lane, j.Place = t.shares.place(job.Class, t.shares.tenants[job.Key.Tenant].work+j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
 		} else if _, ok := t.jobs.served[job.Key.Tenant]; !ok {
 			t.jobs.served[job.Key.Tenant] = t.jobs.turn
 		}

@@ -14,6 +14,9 @@ type Queue struct {
 	// price is the seconds of the cluster's time that a request takes, and bytes its memory.
 	price float64
 	bytes int
+	lightness
+	// punctual counts the requests that join the live lane.
+	punctual Rate
 
 	// These count the version's open requests, waiting or not. held has no bulk ones, and lone no lines of jobs.
 	open [service.Classes]int
@@ -80,6 +83,9 @@ func (q *Queue) Held() map[string]int { return q.held }
 // Rate is the requests of a class that have lately joined in a second.
 func (q *Queue) Rate(now time.Time, class service.Class) float64 { return q.rates[class].At(now) }
 
+// PunctualRate is the part of the live Rate that has not overflowed.
+func (q *Queue) PunctualRate(now time.Time) float64 { return q.punctual.At(now) }
+
 // A Group is requests that are proved together.
 type Group struct {
 	Keys []Key
@@ -89,6 +95,7 @@ type Group struct {
 	Lane        Lane
 
 	queue   *Queue
+	first   *request
 	members []*request
 	needed  int
 }
@@ -116,7 +123,7 @@ func (q *Queue) Take(lane, from Lane, n int) *Group {
 func (q *Queue) group(first *request, members []*request) *Group {
 	g := &Group{
 		Keys: make([]Key, len(members)), Oldest: first.Accepted, Due: first.Due, Class: first.lane.class(),
-		queue: q, Lane: first.lane, members: members, needed: len(members),
+		queue: q, first: first, Lane: first.lane, members: members, needed: len(members),
 	}
 	for i, r := range members {
 		r.group, g.Keys[i] = g, r.Key

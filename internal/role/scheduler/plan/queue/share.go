@@ -29,16 +29,31 @@ type holding struct {
 	work     float64
 }
 
-func (h holding) plus(n int, price float64) holding {
-	if h.requests+n == 0 {
-		return holding{} // with no rounding errors
+// holdings are by tenant. A tenant that holds nothing has no entry, and so no rounding errors.
+type holdings map[string]holding
+
+func (all holdings) add(tenant string, n int, price float64) {
+	if h := all[tenant]; h.requests+n == 0 {
+		delete(all, tenant)
+	} else {
+		all[tenant] = holding{h.requests + n, h.work + float64(n)*price}
 	}
-	return holding{h.requests + n, h.work + float64(n)*price}
+}
+
+// over lists the tenants that hold more than a level.
+func (all holdings) over(level float64) map[string]bool {
+	over := map[string]bool{}
+	for tenant, h := range all {
+		if h.work > level {
+			over[tenant] = true
+		}
+	}
+	return over
 }
 
 type shares struct {
 	waits   Waits
-	tenants map[string]holding
+	tenants holdings
 	// level is the most that one tenant may hold.
 	level float64
 	// overflowed counts the open requests that did. end is the latest due time that has been given to work at the end of the line.
@@ -52,12 +67,11 @@ func (s *shares) count(r *request, n int) {
 	}
 	if r.lane == Overflow {
 		s.overflowed += n
-	}
-	if h := s.tenants[r.Key.Tenant].plus(n, r.price); h.requests > 0 {
-		s.tenants[r.Key.Tenant] = h
 	} else {
-		delete(s.tenants, r.Key.Tenant)
+		r.queue.inLane += n
 	}
+	s.tenants.add(r.Key.Tenant, n, r.price)
+	r.queue.live.add(r.Key.Tenant, n, r.price)
 }
 
 // Share divides the budget by what the tenants hold now. It binds the requests that are added from now on.
@@ -82,24 +96,20 @@ func (t *Table) Share(waits Waits) {
 func (t *Table) Longest() time.Duration { return t.shares.waits.Longest }
 
 // Overflowing lists the tenants that are over their share.
-func (t *Table) Overflowing() map[string]bool {
-	over := map[string]bool{}
-	for tenant, h := range t.shares.tenants {
-		if h.work > t.shares.level {
-			over[tenant] = true
-		}
-	}
-	return over
-}
+func (t *Table) Overflowing() map[string]bool { return t.shares.tenants.over(t.shares.level) }
+
+// OverflowingIn lists the tenants that are over their share by what they hold of one version alone.
+func (t *Table) OverflowingIn(q *Queue) map[string]bool { return q.live.over(t.shares.level) }
 
 // place returns the lane and the due time of some live or standard work, which asks to be due at the given time.
-func (s *shares) place(tenant string, class service.Class, work float64, accepted, due time.Time) (Lane, time.Time) {
+// Live work overflows if held, the work that counts against its tenant, is over the tenant's share.
+func (s *shares) place(class service.Class, held float64, accepted, due time.Time) (Lane, time.Time) {
 	end := accepted.Add(max(s.waits.Longest, min(s.end.Sub(accepted), s.waits.Most)))
 	switch {
 	case class != service.Live:
 		s.end = end
 		return Standard, end
-	case s.tenants[tenant].work+work > s.level:
+	case held > s.level:
 		s.end = end
 		return Overflow, end
 	}

@@ -54,7 +54,7 @@ type Table struct {
 // NewTable returns an empty table. Call Share before adding to it.
 func NewTable() *Table {
 	return &Table{
-		open: map[Key]*request{}, queues: map[[32]byte]*Queue{}, shares: shares{tenants: map[string]holding{}},
+		open: map[Key]*request{}, queues: map[[32]byte]*Queue{}, shares: shares{tenants: holdings{}},
 		jobs: jobs{byKey: map[Key]*OpenJob{}, served: map[string]float64{}},
 	}
 }
@@ -65,7 +65,7 @@ func (t *Table) Len() int { return len(t.open) + t.jobs.unloaded }
 // Queue returns a version's queue.
 func (t *Table) Queue(model [32]byte) *Queue {
 	if t.queues[model] == nil {
-		t.queues[model] = &Queue{held: map[string]int{}}
+		t.queues[model] = &Queue{held: map[string]int{}, lightness: lightness{live: holdings{}, arrivals: Rate{Period: lightPeriod}}}
 	}
 	return t.queues[model]
 }
@@ -86,7 +86,10 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 	if r.job != nil {
 		t.jobs.load(now, r)
 	} else {
-		r.lane, r.Due = t.shares.place(r.Key.Tenant, r.Class, 0, r.Accepted, r.Accepted.Add(wait))
+		if r.Class == service.Live {
+			q.arrive(now, r.Accepted)
+		}
+		r.lane, r.Due = t.shares.place(r.Class, t.heldAgainst(r, wait), r.Accepted, r.Accepted.Add(wait))
 		t.arrivals = append(t.arrivals, r)
 		q.lone++
 	}
@@ -94,6 +97,9 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 	t.shares.count(r, 1)
 	q.hold(r.Key.Tenant, r.Class, 1)
 	q.rates[r.Class].Add(r.Accepted, 1)
+	if r.lane == Live {
+		q.punctual.Add(r.Accepted, 1)
+	}
 	r.waiting().add(now, r)
 }
 

@@ -51,7 +51,7 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 		}
 	}
 	a := &Attempt{
-		Order: &order, Assignment: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory, Repeat: t.Repeat(), Yields: w.Yields(t)},
+		Order: &order, Assignment: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory, Repeat: t.Repeat()},
 		Started: w.clock.Now, Atypical: kept, load: w.load(t, prover),
 	}
 	for _, t := range t.Tasks {
@@ -59,6 +59,7 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 	}
 	w.Attempts[order.ID] = a
 	prover.Start(w.clock.Now, a.Job)
+	w.reviseYielding(prover)
 	w.out.Wake(prover.Name)
 }
 
@@ -74,23 +75,6 @@ func (t *Task) begin(a *Attempt) {
 	t.Attempts, t.ResumeOn = append(t.Attempts, a), remove(t.ResumeOn, a.Prover)
 	if !a.Order.Resume {
 		t.ResumeOn = nil
-	}
-}
-
-// Yields reports whether an attempt should be paused for live ones. A trial's is not, since it is being timed.
-func (w *Workload) Yields(a Assignment) bool {
-	return !slices.ContainsFunc(a.Tasks, func(t *Task) bool { return t.Batch.Trial() || t.Batch.Due.Sub(w.clock.Now) <= w.clock.Target })
-}
-
-// Hurry ends the yielding of the attempts whose batches are nearly due.
-func (w *Workload) Hurry() {
-	for _, prover := range w.fleet.Live() {
-		for _, job := range prover.Jobs() {
-			if job.Yields && !w.Yields(w.Attempts[job.ID].Assignment) {
-				job.StopYielding(w.clock.Now)
-				w.out.Wake(prover.Name)
-			}
-		}
 	}
 }
 
@@ -138,6 +122,7 @@ func (w *Workload) Deliver(a *Attempt) {
 // release takes an attempt off its prover's orders.
 func (w *Workload) release(a *Attempt) {
 	if a.Job.Stop(w.clock.Now) {
+		w.resume(a)
 		w.out.Wake(a.Prover.Name)
 	}
 }

@@ -32,6 +32,8 @@ type Batch struct {
 	// Due is when its most urgent request should have its result, and so its place in line. Service is that request's class.
 	Due     time.Time
 	Service service.Class
+	// InLine says that that request is in line, so that the batch goes before those that are not, whenever they are due.
+	InLine bool
 	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
 	Recovered, Ended bool
 	// Passed says that it is stuck, and that a younger batch has been proved since.
@@ -70,6 +72,9 @@ func (b *Batch) Task(t shape.Task) *Task {
 	return b.Nodes[t.Index]
 }
 
+// Place is where the batch stands in the order of proving.
+func (b *Batch) Place() time.Time { return queue.Place(b.Due, b.InLine) }
+
 // LastJoin is the task that is done in a stack.
 func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
 
@@ -106,7 +111,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	if b.Service == service.Live {
 		w.live.Add(w.clock.Now, float64(b.Requests))
 	}
-	b.Before = w.BacklogBefore(b.Due)
+	b.Before = w.BacklogBefore(b.Place())
 	b.Left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
 	w.out.Emit(command.Open{Batch: b.Batch})
 }
@@ -165,7 +170,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	}
 	b.Due, b.Service = w.catalog.EndOfLine(), service.Standard
 	if members != nil {
-		b.Due, b.Service = members.Due, members.Class
+		b.Due, b.Service, b.InLine = members.Due, members.Class, members.InLine()
 	}
 	b.Ledger = dispute.NewLedger(c.Cut, len(b.Chunks))
 	for i, chunk := range b.Chunks {
@@ -184,11 +189,19 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	return b
 }
 
+// FindInLine brings the batches' order up to date with the versions that are light.
+func (w *Workload) FindInLine() {
+	for _, b := range w.Batches {
+		b.InLine = b.members != nil && b.members.InLine()
+	}
+	w.sort()
+}
+
 func (w *Workload) sort() {
 	slices.SortStableFunc(w.Batches, func(a, b *Batch) int {
 		switch {
 		case a.Passed == b.Passed:
-			return a.Due.Compare(b.Due)
+			return a.Place().Compare(b.Place())
 		case a.Passed:
 			return 1
 		}

@@ -125,10 +125,10 @@ func (w *Workload) MeasureBacklog() (seconds, done float64) {
 	return seconds, done
 }
 
-// BacklogBefore is the seconds that the provers need for the closed batches that are due no later than the given time.
-func (w *Workload) BacklogBefore(due time.Time) (seconds float64) {
+// BacklogBefore is the seconds that the provers need for the closed batches that stand no later than the given place.
+func (w *Workload) BacklogBefore(place time.Time) (seconds float64) {
 	for _, b := range w.Batches {
-		if !b.Due.After(due) {
+		if !b.Place().After(place) {
 			seconds += b.Left
 		}
 	}
