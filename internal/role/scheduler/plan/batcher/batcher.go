@@ -190,7 +190,8 @@ func (c *Batcher) closeForTarget(l line) {
 		if c.waiting[w] = why; why == BusyStores && overdue {
 			return
 		}
-		r.holding = r.holding || why != Filling && why != Flooded && !c.hasTime(next)
+		// In-line batches always come first, and wait for a pacer of their own. If they held others back, those would never close.
+		r.holding = r.holding || why != Filling && why != Flooded && !c.hasTime(next) && !next.inLine
 	}
 }
 

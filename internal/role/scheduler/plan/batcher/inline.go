@@ -12,9 +12,10 @@ const inLineWait = 2 * time.Second
 //
 // But suppose that a zone is lost beside a flood of standard work. The provers that are left come to that work only after
 // it is due, and live requests, which are due later, would wait for all of it. So while standard work is behind, the cluster's
-// target counts as in line too. That needs a target far below the deadline, or the standard work would have no time to give.
+// target counts as in line too. The standard work must have the time to give: the target must be far below the deadline,
+// and no work may be about to miss that deadline.
 func (c *Batcher) InLineWait() time.Duration {
-	if c.standardIsBehind && c.clock.Target <= c.clock.Deadline/10 {
+	if c.standardIsBehind && !c.pressed && c.clock.Target <= c.clock.Deadline/10 {
 		return c.clock.Target
 	}
 	return min(inLineWait, c.clock.Target-time.Nanosecond)
