@@ -91,6 +91,9 @@ func TestNoLemmaOfFloatsAdmitsASecondResult(t *testing.T) {
 		"8 dropped bits": {once(func(b *float.Builder, x, _ float.Float) float.Float {
 			return b.Affine(x, b.NewLayer([]float32{most, 1, most, -1, 1, least, 1, 0, 0, 0}, []float32{0, 1}, 5))
 		}), finite(most*0x1p127, -most*0x1p127, 0x1p-90, 0, 0), keys(0, 0, 0)},
+		"8 a long row": {once(func(b *float.Builder, x, _ float.Float) float.Float {
+			return b.Affine(x, b.NewLayer(slices.Repeat([]float32{most}, 5*32), slices.Repeat([]float32{1}, 32), 5))
+		}), finite(0x1p70, -0x1p70, least, 0, 0), keys(0, 0, 0)},
 		"8 diagonals":  {once((*float.Builder).Product), keys(most, 0x1.008008p-1, least), keys(most, 0x1.008008p-1, 1)},
 		"8 polynomial": {once(func(b *float.Builder, x, _ float.Float) float.Float { return b.Exp(x) }), keys(0x1.fffffep-25, 88.7, -103.9), keys(0, 0, 0)},
 		"8 logarithm":  {once(func(b *float.Builder, x, _ float.Float) float.Float { return b.Log(x) }), keys(0x1.fffffcp-1, least, 0.5), keys(0, 0, 0)},

@@ -20,6 +20,12 @@ const (
 	// LeastTop is the least exponent at which the window of a product by weights begins. Its results are then all zero.
 	// The exponent of a zero lies so far below that no window reaches it.
 	LeastTop = -190
+
+	// longRow is the least length of a row whose maximum costs less than a step function of each element.
+	longRow = 32
+
+	// termDepth lies between the depths of an ordinary layer's terms and those of its zeros. It is fixed so that layers share a table.
+	termDepth = 384
 )
 
 // A Window is how a long sum cuts its operands: into so many limbs, of so many bits.
@@ -71,7 +77,11 @@ func (b *Builder) totalOnce(shape tensor.Shape, sums []integer, width int, expon
 	sticky := b.reached(b.sum(append(behind, times(1, lost), times(1, next[1], c[5]))...), 1)
 	z := b.sum(times(2, x, c[1]), times(2, next[0], c[2]), times(2, tail), times(1, sticky))
 	exponent = b.sum(times(1, exponent), times(27), times(int64(-2*width), b.count(taken)), times(-1, c[0]))
-	return b.round(result{shape, number(0), exponent, z}, toEven)
+	r := result{shape, number(0), exponent, z}
+	if exponent.Lo-154 >= -149 { // The result is a multiple of 2^-149. An ordinary bias keeps a window's top so high.
+		return b.roundNormal(r)
+	}
+	return b.round(r, toEven)
 }
 
 // markCancelled raises the flag where a sum may have dropped some bits, and those could be 2^-kept of its result y. They are
@@ -82,7 +92,14 @@ func (b *Builder) markCancelled(y Float, w Window, exponent, mayDrop integer, un
 	// A result that is not zero is cancelled from the first edge to the second. From there on the result is zero, and from the
 	// third edge on its dropped bits could be the least float. From the fourth on it is NaN.
 	edges := []int64{int64(1 - kept - above), int64(65 - above), int64(leastExponent - zero - above), 801}
-	_, c := b.bands(b.sum(times(1, exponent), times(-1, y.exponent)), edges, func(band int) []int { return []int{band % 2} })
+	gap, last := b.sum(times(1, exponent), times(-1, y.exponent)), len(y.Shape)-1
+	// If no gap can lie between the second edge and the third, the greatest gap speaks for its row. A row's results share one
+	// window if they share mayDrop, and so all or none of them are NaN.
+	isEveryZeroCancelled, isByRow := exponent.Lo-zero >= edges[2], mayDrop.shape != nil && mayDrop.shape[last] == 1
+	if isEveryZeroCancelled && isByRow && y.Shape[last] >= longRow {
+		gap, _ = b.greatest(gap, y.Shape, last)
+	}
+	_, c := b.bands(gap, edges, func(band int) []int { return []int{band % 2} })
 	b.raise(b.sum(times(1, c[0], mayDrop)))
 }
 
@@ -161,14 +178,23 @@ func (b *Builder) tally(shape tensor.Shape, w *Weights, top integer, operands ..
 	var some, inside []tensor.Term
 	for _, x := range operands {
 		p, whole := pairing{shape, x.rows.n, []int{0, 2}, []int{1, 2}}, window.wholeDepth(window.Count+1-x.rows.reach)+24-x.digits
-		l, near := b.limbs(x.Float, x.below, w.width, window.Count, append([]int{whole}, w.depths...)...)
+		depths, isToldByDepth := append([]int{whole}, w.depths...), w.marks == nil && x.rows.areTermsToldByDepth(top)
+		if isToldByDepth { // which spares a lookup of each input's exponent
+			depths = append(depths, termDepth)
+		}
+		l, near := b.limbs(x.Float, x.below, w.width, window.Count, depths...)
 		var left []integer
 		for i := range terms {
 			left = append(left, b.limb(l, i))
 			terms[i] = append(terms[i], p.crosswise(left, x.rows.limbs[:i+1])...)
 		}
-		nonzero := b.expand(b.nonzero(x.Float), x.Shape)
-		isCut := b.sum(times(1, x.rows.isLive, b.sum(times(1, nonzero), times(-1, near[0]))))
+		var nonzero, isCut integer
+		if isToldByDepth {
+			isCut = b.sum(times(1, near[1]), times(-1, near[0]))
+		} else {
+			nonzero = b.expand(b.nonzero(x.Float), x.Shape)
+			isCut = b.sum(times(1, x.rows.isLive, b.sum(times(1, nonzero), times(-1, near[0]))))
+		}
 		t.mayDrop = b.either(t.mayDrop, b.anyAlong(isCut, x.Shape, 1))
 		if w.marks != nil {
 			some, inside = append(some, p.crosswise([]integer{nonzero}, x.rows.marks[:1])...), append(inside, p.crosswise(near[1:], x.rows.marks[1:])...)
@@ -180,6 +206,14 @@ func (b *Builder) tally(shape tensor.Shape, w *Weights, top integer, operands ..
 	}
 	t.some, t.inside = b.dot(p, some), b.dot(p, inside)
 	return t
+}
+
+// areTermsToldByDepth reports whether an input lies within termDepth of a finite top just if it makes a term. An input makes a term
+// if neither it nor its row of weights is zero. No row's power of two is above 1.
+func (r *weightRows) areTermsToldByDepth(top integer) bool {
+	deepestTerm := greatestExponent - leastExponent - r.leastOfRow
+	shallowestOther := int(top.Lo) - max(zero, greatestExponent+DeadRow)
+	return deepestTerm <= termDepth && termDepth < shallowestOther
 }
 
 // chooseTally is yes in the columns where a bit is 1, and otherwise no (Lemma 2).

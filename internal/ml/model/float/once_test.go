@@ -208,6 +208,47 @@ func TestASumOfDroppedBitsIsMarked(t *testing.T) {
 	}
 }
 
+// A sum whose exponent is never low is rounded with fewer ops. These sums are a few units, at the least exponent of each range.
+func TestNoRangeOfExponentsLeavesASubnormalSumUnrounded(t *testing.T) {
+	t.Parallel()
+	const count, width = 5, 10
+	for least := int64(0); least < 30; least++ {
+		var arguments [][]int64
+		for units := int64(-9); units <= 9; units++ {
+			arguments = append(arguments, []int64{0, 0, 0, 0, units, least})
+		}
+		ranges := append(slices.Repeat([]tensor.Range{between(-1<<20, 1<<20)}, count), between(least, 400))
+		results := onIntegers(t, ranges, func(b *Builder, x []integer) []integer {
+			return b.fieldsOf(b.totalOnce(tensor.Shape{1}, x[:count], width, x[count]))
+		}, arguments)
+		for i, in := range arguments {
+			if want := float32(math.Ldexp(float64(in[count-1]), int(least)-126-width*(count-1))); !isFloat(results[i], want) {
+				t.Fatalf("%v gives %v, and not %x", in, results[i], want)
+			}
+		}
+	}
+}
+
+// A long row is marked by its greatest gap, and an ordinary layer finds its zeros by their depth. Here one column's first two weights
+// are alike, and the last input has no weights.
+func TestOneCancelledResultMarksALongRow(t *testing.T) {
+	t.Parallel()
+	const n, k, huge = 4, longRow + 3, 0x1.3p70
+	r := rand.New(rand.NewPCG(11, 12))
+	for _, j := range []int{0, 17, k - 1} {
+		weights := drawn((n+2)*k, func(i int) float64 { return float64((1 + r.IntN(8) + 8*bit(i < k)) * bit(i/k != n-1)) })
+		weights[j], weights[k+j], weights[n*k+j] = 1, 1, -weights[2*k+j]
+		p := buildOnce(t, n, func(b *Builder, x, y Float) Float { return layerWith(1).got(b, x, y, weights) })
+		for in, want := range map[[2 * n]float32]bool{
+			{huge, -huge, 0.3, 0}: true, {0x1p-149, 0, 1, 0}: true, {huge, 0, 0.3, 0}: false, {0, 0, 1, 0}: false, {0, 0, 1, 0x1p127}: false,
+		} {
+			if _, flags := p.run(t, [][]float32{in[:]}); flags[0] != want {
+				t.Errorf("column %d of %x has the flag %v", j, in[:n], flags[0])
+			}
+		}
+	}
+}
+
 func TestNoScaleOfALayerLosesATermUnmarked(t *testing.T) {
 	t.Parallel()
 	const n, k = 3, 3
@@ -359,7 +400,7 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "673db1b5ad5abe34adb2c77a3e55f5f9a3e87f1c57061d9d9fdae052d8490653" {
+	if got := hex.EncodeToString(digest[:]); got != "01cf47b5837d2a6caad1f8956072aec16c5b01a7aa8597b02c0d7054d46c10db" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -35,6 +35,8 @@ type weightRows struct {
 	limbs  []integer // the highest first, each of the shape k × n
 	marks  []integer // as check takes them; nil if the window needs no check
 	reach  int       // how many limbs hold all the bits of every weight, or one more than there are if none do
+
+	leastOfRow int // the least of ofRow among the rows that are live; only in version 2
 }
 
 // HasTwoWindows reports whether some columns have a bias, and others have none.
@@ -284,6 +286,9 @@ func (b *Builder) rowsOf(s *scaling, width int, limbs, marks [][]int16, from, to
 	rows := weightRows{n: to - from, limbs: matrices(limbs), marks: matrices(marks), ofRow: b.constant(tensor.Shape{1, to - from}, s.ofRow[from:to])}
 	if b.Once {
 		rows.isLive, _ = b.fold(rows.ofRow, func(e int) int { return bit(e != DeadRow) })
+		for _, e := range s.ofRow[from:to] {
+			rows.leastOfRow = min(rows.leastOfRow, int(e)*bit(e != DeadRow))
+		}
 		rows.reach = min(s.reach(width, from, to), len(limbs)+1)
 	}
 	return rows
