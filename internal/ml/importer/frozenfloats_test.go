@@ -13,8 +13,8 @@ func TestStoredFilesInFloatsKeepTheirCommitments(t *testing.T) {
 	for name, want := range map[string]string{
 		"1/bert":     "9819125346ebf1215c4cb3ed6eb5d8a9a8230099a924ce90eca89ca92a0381e9",
 		"1/logistic": "66e06d53d0c25807a6b6187ff43968970a981792a9bde4497012f73569c0ffe0",
-		"2/bert":     "fb7693b439680c1042ad882e4d543ba14e268b8bc0d57979fc6f3c13076211a8",
-		"2/logistic": "554d544954f39ff565d230fbba67f47afb75c102c6d719f07ccb9e52f898dd29",
+		"2/bert":     "dd5cb6eb284a62965adcfe3d209ee3a8dec2d4353ffdca72d5181fd828aad06e",
+		"2/logistic": "10de6057bfb833b87792a88e584418e8df62e51ad36793fec9861cfed17313ed",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -272,25 +272,8 @@ func (b *Builder) polynomial(c *curve, x Float) (sums []integer, exponent intege
 		return []int{s.first[binade], 1 << s.doublings[binade], shift}
 	})
 	segment, place := b.split(b.sum(times(1, found[1], b.sum(times(1, b.digits(x)), times(-one)))), placeBits)
-	row := b.columns(c.name+"'s segment", b.sum(times(1, found[0]), times(1, segment)), func(i int) []int { return s.rows[min(i, len(s.rows)-1)] })
-	limbs := []integer{b.sum(times(1, place), times(-1<<(placeBits-1)))}
-	for _, limb := range b.columns("basis", place, basisRow) {
-		limbs = append(limbs, b.expand(limb, limb.shape)) // A product is priced by its smaller tensor, and a lookup's has every column.
-	}
-
-	terms, coefficients := [4][]term{{times(1, row[1])}, {times(1, row[2])}, nil, {times(1, row[3])}}, row[4:]
-	for _, t := range bases {
-		for i, coefficient := range coefficients[:4-t.sum] {
-			for j, limb := range limbs[:min(t.limbs, 4-t.sum-i)] {
-				terms[t.sum+i+j] = append(terms[t.sum+i+j], times(1, coefficient, limb))
-			}
-		}
-		coefficients, limbs = coefficients[4-t.sum:], limbs[t.limbs:]
-	}
-	for _, list := range terms {
-		sums = append(sums, b.sum(list...))
-	}
-	return sums, b.sum(times(1, row[0]), times(1, found[2]))
+	sums, exponent = b.paired(c, b.sum(times(1, found[0]), times(1, segment)), place)
+	return sums, b.sum(times(1, exponent), times(1, found[2]))
 }
 
 // along rounds a curve's result, and gives it a sign. No result is midway between two floats, so 26 bits and an odd one decide it.

@@ -400,7 +400,7 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "01cf47b5837d2a6caad1f8956072aec16c5b01a7aa8597b02c0d7054d46c10db" {
+	if got := hex.EncodeToString(digest[:]); got != "34dd6cef889241b1d593d859b4525d753451f121369413f93eb8479abc7df9c9" {
 		t.Errorf("got %s", got)
 	}
 }
