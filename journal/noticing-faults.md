@@ -86,7 +86,7 @@ The last two show no gain here. Short tasks get their copies about as soon by be
 - **That the first answer after a thaw times a round trip.** It raised the limit to 3 s, so a gateway that froze again within a minute held submissions for 3.3 s. An answer after a failed probe is no measurement now.
 - **That a standby's own readings show how long a renewal takes.** A reading needs no fsync. The second reading saw that two schedulers with a broken link could then depose each other in turn. A holder must now have answered the standby once, so a broken link costs one takeover at most.
 - **That a client's probes could linger for a second.** A test with a simulated clock found the goroutines, as a user's test for leaks would have. They end with the last call.
-- **That promise 6's pact came after 30 s.** The surveys before and after that wait take up to 8 s. The wait is 22 s now.
+- **That promise 6's pact came after 30 s.** The surveys before and after that wait take up to 8 s. The wait became 22 s, and [then 20](promises-checked.md#after-quicker-elections-and-the-upgrade-with-one-stop).
 
 ## What is left
 

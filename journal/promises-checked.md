@@ -399,3 +399,48 @@ Each was run once, and judged time. None found a false answer. They had three to
 Ten minutes later the same run started from a restore of 2,927 segments in 6 s. So we blame the cores, but there was no time to run it again, and it does not count as a pass.
 
 `check-worlds` was not run whole. Its first 25 seeds pass, and the four worlds that are known to fail are [marked](bugs/K9-worlds-were-late-or-refused-a-light-load.md).
+
+## After quicker elections, and the upgrade with one stop
+
+An independent tester ran these on a busy machine, with four to eight cores a run. **None found a false answer.** Two promises of time were broken, and both are mended.
+The first five ran at e7e6fcd9, the others with e426fdd2 too, and the last with 6515d23d. "Regions" is a third recorder, which is not kept here: every node has its own host, and zones are 70 ms apart.
+
+| Run | Seed | Faults | Calls | Accepted | Verdict |
+|---|---|---|---|---|---|
+| `recovery.py go-on` | 30311 | 4 go-ons | 13,587 | 1,880 | Held |
+| `recovery.py outlive`, which is new | 30312 | 4 restores | 10,289 | 1,049 | Held. 731 undone IDs were spent on other claims |
+| `migration.py` | 30313 | Kills, and 3 disks | 152 | 18 | Held |
+| Regions, three faults at a time | 30314 | 34 | 13,926 | 5,045 | **Work stopped twice** |
+| Regions, a store cut off | | 6 | | | **Three pacts were late** |
+| `overlap.py --jobs 0.5`, with a target of 1 s | 30315 | 83 | 52,797 | 2,554, and 71 jobs | Held |
+| `recorder.py` | 30316 | 49 | 70,732 | 12,179 | Held |
+| `recorder.py --external --power` | 30317 | 57 | 81,810 answered | 13,255 | Held |
+| `together.py` | 30318 | 51 | 51,795 | 1,468, and 50 jobs | Held |
+| Regions, one fault at a time | 30319 | 7 | 12,202 | 7,583 | Held, and time was judged |
+| `recovery.py restore` | 30320 | 3 restores | 16,612 | 1,566 | Held |
+| `recorder.py --stores 5 --clocks --power`, with a target of 1 s | 30321 | 62 | 74,781 | 13,248 | Held |
+| `recovery.py full` | 30324 | Every disk, 3 times | 8,807 | 522 | Held |
+| `edges.py pact`, which is new | | 6 | 3,279 | 889 | Held |
+| `test/histories`, of 10 steps | 30330 to 30341 | | | | Held |
+| Regions, three faults at a time, with sockets sampled | 30314 | 30 | 12,760 | 6,747 | **The second stop came again** |
+| The same, mended | 30314 | 33 | 11,815 | 4,410 | Held |
+
+**A store that woke was flooded with copies.** A follower was paused for 25 s. Ten seconds after it woke, another zone was cut off, and no result came for 17 to 19 s.
+Our first guess was that a narrow link, just before, had left TCP slow. That link alone stopped nothing. The sockets showed the cause: the leader sent the follower 642 MB in 19 s.
+A follower that wakes answers hundreds of old heartbeats, and Raft, while it probes, meets each answer with the same megabyte. The sender now drops such repeats within a tick.
+
+| At 200 requests a second: a follower is paused for 18 s, and 2 s later the other is cut off | Sent between the stores | Longest time with no acceptance |
+|---|---|---|
+| Before | 426 and 493 MB | 9.3 s, and all of the 11 s that were watched |
+| After | 16 and 12 MB | 0.3 and 0.2 s |
+
+The first stop, of 36 s, is the known issue S4. One store was killed while another's link kept failing, and that other was stopped before the first had rejoined.
+
+**The pact.** `LongSilence` has no part in safety. It only chooses when a store proposes a pact, which a clean stop may do at any time, and no rule compares it with a promise's term.
+With 22 s, the second guarantor came after 29.5 s on one site, and after 29.1 to 30.6 s across regions. With 20 s it comes after 26.6 to 27.8 s there. The scene `pact` has no distance, so it does not show that difference.
+
+**Seen and left.**
+
+- A store that woke during an erasure logged once that "a segment lacks outcomes", though nothing was lost. By the code, it had fetched a redacted segment before it had the keyring that explains it, and forgets the gap when that keyring comes.
+- `TestAGuarantorVouchesForNoPromiseThatHasLapsed` failed once on overloaded cores. It sends one request into an outage of 6 s, and takes no busy answer, which is right once the load holds both of the client's places in flight for 3 s. That is a reading: a delay of 0.5 s before the request did not bring it about.
+- Promises 122, 124 and 125 were not tried as such, nor were 118 to 120 timed.
