@@ -43,13 +43,94 @@ Each cell below is the milliseconds of a median request, and of the slowest 1%. 
 **A name's target of 1 s doubles the cost, and leaves the median where it was.** Its batches close sooner, but the headway and the size of stacks still follow the cluster's target.
 So each stack has more members, and takes three times as long. That is the next thing to change.
 
-**Between regions** there is no baseline from a quiet machine yet. These commands make it:
-
-    sliceproof bench --scene in-line --round-trips 30ms,50ms,70ms [--program OLD]
-    sliceproof bench --scene region-lost [--program OLD]
-
+**Between regions** the figures from a quiet machine are in the next section.
 One run of 3ea7f577 on four crowded cores, with two models at 20 a second, had a p99 of 1.9 s and sent 142 KB between regions for each result.
 When the scheduler's region was cut off, the worst wait was 6.5 s, nothing was refused, and service was normal after 6.2 s.
+
+## 3ea7f577 against e7e6fcd9
+
+These are from a quiet machine with 32 cores of an AMD EPYC: three runs of each commit in turn, each on a new cluster. A cell lists the runs in their order.
+3ea7f577 was built with Go 1.26.8, and e7e6fcd9 with Go 1.27.3, so a difference includes the compiler's. `make demo` passed at e7e6fcd9, in 5 s.
+**In every run, every request was verified: none was refused, failed, lost, late or wrong.** No run was left out.
+
+### The 60M model
+
+Each commit ran its own `bench`, which offered 23,819 requests. That of 3ea7f577 gives no p99.9.
+
+    sliceproof bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s
+
+| | 3ea7f577 | e7e6fcd9 |
+|---|---|---|
+| p50, s | 3.14, 2.80, 2.83 | 2.83, 2.79, 2.65 |
+| p99, s | 7.42, 6.44, 4.99 | 4.53, 3.90, 3.62 |
+| p99.9, s | | 4.83, 4.00, 3.73 |
+| Worst, s | 7.71, 7.12, 5.53 | 4.86, 4.03, 3.75 |
+| Core-ms a result | 43.8, 39.1, 34.6 | 34.5, 34.2, 31.3 |
+| Bytes stored a result | 889, 866, 756 | 763, 759, 754 |
+| KB between nodes a result | 48.4, 47.7, 44.1 | 42.4, 42.8, 41.4 |
+
+p99 is lower in every run. The cost's median is 12% lower, but that is less than the range of 3ea7f577, and both commits grew cheaper from run to run.
+The host held the processors back for 19, 6 and 1 core-seconds under 3ea7f577, and for 4, 5 and 1 under e7e6fcd9, over this load and the next together.
+
+### In-line calls, on one site and between regions
+
+From here on the driver is that of e7e6fcd9, and `OLD` is the program of 3ea7f577. Each run offered 8,937 requests after its warm-up.
+
+    sliceproof bench --scene in-line --duration 30s [--program OLD]
+    sliceproof bench --scene in-line --round-trips 30ms,50ms,70ms --duration 30s [--program OLD]
+
+| | One site, 3ea7f577 | One site, e7e6fcd9 | Regions, 3ea7f577 | Regions, e7e6fcd9 |
+|---|---|---|---|---|
+| p50, s | 2.00, 2.06, 2.11 | 1.99, 2.02, 2.00 | 2.13, 2.21, 2.07 | 2.16, 2.54, 2.08 |
+| p99, s | 2.68, 3.55, 3.48 | 2.63, 2.65, 3.36 | 3.09, 3.10, 3.49 | 3.32, 3.37, 2.94 |
+| p99.9, s | 2.84, 3.87, 3.77 | 2.82, 2.84, 3.78 | 3.37, 3.40, 4.02 | 3.67, 3.71, 3.09 |
+| Worst, s | 2.90, 4.02, 3.86 | 2.90, 3.00, 3.93 | 3.45, 3.49, 4.17 | 3.87, 3.83, 3.23 |
+| Core-ms a result | 35.3, 36.1, 38.7 | 33.9, 37.5, 36.4 | 27.8, 27.7, 26.6 | 28.7, 28.7, 27.1 |
+| Bytes stored a result | 1,154, 1,130, 1,133 | 1,158, 1,152, 1,154 | 1,339, 1,294, 1,338 | 1,319, 1,187, 1,339 |
+| KB between nodes a result | 84.5, 83.8, 86.2 | 77.2, 84.9, 87.6 | 62.8, 63.2, 62.4 | 61.9, 67.6, 61.6 |
+| KB between regions a result | | | 16.4, 19.3, 14.9 | 17.9, 19.0, 17.8 |
+| The scheduler's region | | | a, b, a | a, a, a |
+
+**No gain shows here, and the median is twice the target of 1 s.** The ranges overlap in every row. Between regions the medians of p99, cost and bytes between regions are 3 to 9% worse.
+The stores' leader was in region a when each load began.
+
+Each cell below is the milliseconds of a median request, and of the slowest 1%, at e7e6fcd9.
+
+| Step | One site, run 1 | Run 2 | Run 3 | Regions, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| Send | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 1 |
+| Record | 134; 157 | 132; 157 | 133; 140 | 216; 235 | 345; 394 | 220; 240 |
+| Open batch | 272; 502 | 245; 376 | 255; 301 | 429; 660 | 393; 541 | 434; 795 |
+| Forward pass | 5; 127 | 5; 27 | 7; 3 | 14; 5 | 17; 63 | 18; 35 |
+| Slices | 74; 70 | 73; 128 | 72; 64 | 159; 138 | 151; 348 | 154; 217 |
+| Waiting for a stack | 339; 528 | 305; 513 | 300; 408 | 224; 515 | 281; 548 | 203; 459 |
+| Stack | 781; 887 | 865; 1,063 | 851; 2,245 | 556; 1,213 | 639; 821 | 509; 693 |
+| Seal | 316; 356 | 334; 382 | 325; 348 | 267; 394 | 264; 317 | 247; 266 |
+| Store | 21; 23 | 24; 31 | 22; 16 | 131; 159 | 339; 340 | 130; 133 |
+| Answer | 42; 52 | 38; 43 | 37; 37 | 164; 178 | 112; 141 | 164; 168 |
+
+On one site, the stack and the wait for it take more than half of the time. In the second run between regions, recording and storing took 0.3 s more than in the others. That run was not traced further.
+
+### A region loses its power
+
+The scheduler's region goes at 20 s, and stays away. Each run offered 13,354 requests. Unless a row says otherwise, its waits are of the 8,000 or so that had not ended by then.
+
+    sliceproof bench --scene region-lost --duration 45s [--program OLD]
+
+| | 3ea7f577 | e7e6fcd9 |
+|---|---|---|
+| The region had the stores' leader too | yes, yes, no | no, yes, yes |
+| p99 before the loss, s | 3.13, 3.04, 3.18 | 3.06, 2.95, 3.31 |
+| p50, s | 2.66, 3.25, 2.86 | 2.46, 2.90, 2.58 |
+| p99, s | 9.24, 10.07, 8.81 | 5.74, 7.93, 7.42 |
+| p99.9, s | 9.58, 10.68, 9.33 | 6.10, 8.53, 8.98 |
+| Worst, s | 9.62, 10.88, 9.48 | 6.23, 8.79, 9.13 |
+| Normal after, s | 4.9, 5.8, 3.3 | 1.0, 3.9, 2.1 |
+| Core-ms a result, whole run | 25.5, 22.8, 26.6 | 27.4, 26.8, 25.5 |
+| KB between regions a result, whole run | 11.5, 13.6, 16.7 | 14.0, 12.4, 11.2 |
+
+Compare runs that lost the same leaders. With both lost, the worst wait fell from 9.6 and 10.9 s to 8.8 and 9.1. With the scheduler alone it fell from 9.5 s to 6.2, in one run of each.
+"Normal after" goes by when requests arrive, so it is shorter than the worst wait: requests from before the loss may still be waiting then.
 
 ## Why dear work crowded out cheap calls
 
