@@ -41,6 +41,8 @@ type Coalescer[In, Out any] struct {
 	Send  func(context.Context, []In) (*[]Out, error)
 	// Patience, unless it is zero, is how long a group may wait to be sent before it fails with store.ErrBusy.
 	Patience time.Duration
+	// Hurry, unless it is nil, shortens the time for which a group stays open.
+	Hurry *store.Hurry
 
 	mu       sync.Mutex
 	unsent   []*group[In, Out] // oldest first; all but the last are full
@@ -111,8 +113,9 @@ func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	} else {
 		g.count += c.Count(in)
 	}
-	wait := min(groupLull+2*c.gap, groupAge-now.Sub(g.opened))
-	if len(g.in) == 1 && now.Sub(c.lastSent) > groupAge {
+	age := c.Hurry.Shorten(groupAge)
+	wait := min(groupLull+2*c.gap, age-now.Sub(g.opened))
+	if len(g.in) == 1 && now.Sub(c.lastSent) > age {
 		wait = 0
 	}
 	g.due, c.lastCall = now.Add(wait), now

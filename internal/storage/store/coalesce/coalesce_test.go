@@ -164,3 +164,24 @@ func TestFewGroupsQueueAtStoresThatAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestGroupsStayOpenForLessWhileARequestIsDueSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := Coalescer[int, int]{
+			Size: func(int) int { return 0 }, Hurry: new(store.Hurry),
+			Send: func(_ context.Context, in []int) (*[]int, error) { return &in, nil },
+		}
+		var calls sync.WaitGroup
+		for i := range 100 {
+			calls.Go(func() {
+				began := time.Now()
+				c.Hurry.Note([]store.Request{{Accepted: began, Due: began.Add(time.Second)}})
+				if c.Do(t.Context(), i); time.Since(began) > groupAge/8 {
+					t.Errorf("call %d waited %v", i, time.Since(began))
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		calls.Wait()
+	})
+}

@@ -50,6 +50,7 @@ func (s *requests) Follow(ctx context.Context, f func(store.Change)) error {
 			change = p.Change
 		}
 		at = p.next
+		s.hurry.Note(p.Accepted)
 		if !p.more {
 			change.AsOf = asked
 		}
@@ -57,7 +58,7 @@ func (s *requests) Follow(ctx context.Context, f func(store.Change)) error {
 			f(change)
 		}
 		if !p.more {
-			process.Sleep(ctx, followPause)
+			process.Sleep(ctx, s.hurry.Shorten(followPause))
 		}
 	}
 }

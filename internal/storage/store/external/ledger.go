@@ -32,6 +32,7 @@ type ledger struct {
 	noted    notedMark
 	queue    queue
 	pace     pace
+	hurry    store.Hurry
 	tokens   *cache.Cache[string, store.Tokens] // by their version, if they are many
 	moves    *rate.Limiter                      // from a server that fails at once, since each takes new logins
 

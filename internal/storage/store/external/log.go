@@ -196,7 +196,7 @@ func (s *outcomes) WaitHead(ctx context.Context, after uint64) (uint64, error) {
 				return head, err
 			}
 		}
-		if !process.Sleep(ctx, headPause) {
+		if !process.Sleep(ctx, s.hurry.Shorten(headPause)) {
 			return 0, store.Unavailable(context.Cause(ctx))
 		}
 	}

@@ -26,9 +26,9 @@ const acceptPatience = 3 * time.Second
 func newRequests(l *ledger) *requests {
 	s := &requests{ledger: l}
 	s.accepts = &coalesce.Coalescer[[]submission, []store.Status]{
-		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience,
+		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience, Hurry: &l.hurry,
 	}
-	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll}
+	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll, Hurry: &l.hurry}
 	return s
 }
 
@@ -59,6 +59,7 @@ func (s *requests) AcceptAll(ctx context.Context, rs []store.Request, v store.Ve
 	for i, r := range rs {
 		set[i] = submission{r, v, codec.Marshal(r), deadline}
 	}
+	s.hurry.Note(rs)
 	statuses, err := s.accepts.Do(ctx, set)
 	if err == nil && !slices.ContainsFunc(statuses, store.Status.Known) {
 		return nil, store.ErrSwitched
