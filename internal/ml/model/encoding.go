@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -31,7 +32,7 @@ var kinds = []reflect.Type{
 
 // Encode writes the compiled model. Equal models give equal bytes.
 func (m *Model) Encode(w io.Writer) error {
-	c := &coder{out: bufio.NewWriterSize(w, 64<<10)}
+	c := &coder{out: bufio.NewWriterSize(w, encodeBuffer)}
 	c.out.WriteString(header)
 	m.code(c)
 	return c.out.Flush()
@@ -40,8 +41,27 @@ func (m *Model) Encode(w io.Writer) error {
 // Digest is the SHA-256 of the compiled model. It covers all that decides the codes of the outputs, and every range.
 func (m *Model) Digest() [32]byte {
 	h := sha256.New()
-	m.Encode(h) // a hash never fails to write
+	m.Encode(scalar{h}) // a hash never fails to write
 	return [32]byte(h.Sum(nil))
+}
+
+// DigestOf is the Digest of the model that Encode wrote to a file.
+func DigestOf(file []byte) [32]byte {
+	h := sha256.New()
+	for part := range slices.Chunk(file, encodeBuffer) {
+		scalar{h}.Write(part)
+	}
+	return [32]byte(h.Sum(nil))
+}
+
+const encodeBuffer = 64 << 10
+
+// scalar leaves the vector registers before each write, since a preemption can make SHA-256 a hundred times slower.
+type scalar struct{ io.Writer }
+
+func (s scalar) Write(b []byte) (int, error) {
+	cpu.LeaveVectors()
+	return s.Writer.Write(b)
 }
 
 // Matches reports whether a card is this model's: it has its digest and its ports. A publisher may have named the columns.

@@ -5,7 +5,7 @@
 // holds its values for every input. A Builder works those ranges out, and refuses a program in which a
 // value could outgrow what the proof system can hold.
 //
-// The package knows nothing of ONNX, and holds no cryptography. It imports tensor,
+// The package knows nothing of ONNX, and holds no cryptography. It imports tensor, cpu,
 // and receipt for the ports.
 package model
 
