@@ -21,7 +21,7 @@ import (
 // gives each a nonce. So a receipt shows neither where its request came among the others, nor
 // how many they were.
 type Batch struct {
-	Rows, Slices  int // of one of the card's classes
+	Rows, Slices  int // the Rows and the Cut of one of the card's classes
 	Seed          [32]byte
 	Entries       []Entry
 	PaddingOutput []byte
@@ -130,8 +130,7 @@ func (b *Batch) Tree(card *Card) *Tree {
 }
 
 func (b *Batch) padding(card *Card) Entry {
-	blank := Claim{Codes: make([]byte, Width(card.Inputs))}
-	return Entry{InputCommitment: blank.Commitment(), Output: b.PaddingOutput}
+	return Entry{InputCommitment: card.Padding(0).Commitment(), Output: b.PaddingOutput}
 }
 
 // hashLeaves is Entry.leaf for many rows. It hashes them side by side, which is several times faster. That needs

@@ -19,9 +19,10 @@ func (c *Card) noteUnknown(list *Saturations, port int, t *Tensor) {
 		if len(p.Vocabulary) == 0 || len(*list) >= MaxSaturations {
 			return
 		}
-		if words := c.words(); !words.columns[port][i].knows(text) {
+		words := c.words()
+		if column := words.columns[port][i%p.Width()]; !column.knows(text) {
 			near := words.near[port][skeleton(text)]
-			if !words.columns[port][i].knows(near) {
+			if !column.knows(near) {
 				near = ""
 			}
 			list.add(Saturation{Input: p.Name, Index: i, Column: p.column(i), Unknown: true, Near: near})

@@ -127,20 +127,20 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 		}
 		given[port] = t
 	}
-	claim := Claim{Codes: make([]byte, 0, Width(c.Inputs)), Raw: r.rawDigest()}
+	if i := slices.Index(given, nil); i >= 0 {
+		return Claim{}, fmt.Errorf("inputs: %q is missing", c.Inputs[i].Name)
+	}
+	length, class, err := c.lengthOf(given, r.LeastLength)
+	if err != nil {
+		return Claim{}, err
+	}
+	claim := c.Claim(make([]byte, 0, WidthAt(c.Inputs, class)), r.rawDigest())
 	var in inputValues
+	var varying []inputValues
 	for i, p := range c.Inputs {
-		switch t := given[i]; {
-		case t == nil:
-			return Claim{}, fmt.Errorf("inputs: %q is missing", p.Name)
-		case t.Datatype != p.Datatype:
-			return Claim{}, fmt.Errorf("input %q: datatype is %.20q, and the model takes %s", p.Name, t.Datatype, p.Datatype)
-		case !slices.Equal(t.Shape, p.Shape):
-			return Claim{}, fmt.Errorf("input %q: shape is %v, and the model takes %v", p.Name, t.Shape[:min(len(t.Shape), 8)], p.Shape)
-		case t.Len() != p.Width() || (len(t.Text) > 0) != (p.Datatype == "BYTES") || len(t.Text) > 0 && len(t.Data) > 0:
-			return Claim{}, fmt.Errorf("input %q: data has %d values, and shape %v needs %d", p.Name, t.Len(), p.Shape, p.Width())
+		if err := p.takes(given[i], length); err != nil {
+			return Claim{}, err
 		}
-		var err error
 		c.noteUnknown(&claim.Saturated, i, given[i])
 		in.ports, in.tensors = c.Inputs[i-len(in.tensors):], append(in.tensors, given[i])
 		in.data, err = p.appendNumbers(in.data, given[i])
@@ -150,17 +150,56 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 		if p.Joined {
 			continue
 		}
-		in.dropSigns()
-		for _, reading := range p.AllReadings() {
-			claim.Codes, err = reading.appendCodes(claim.Codes, &in, &claim.Saturated)
-			if err != nil {
-				return Claim{}, err
-			}
-			reading.noteSigns(&in, &claim.Saturated)
+		if p.Varies() {
+			varying = append(varying, in)
+		} else if err := claim.read(p, in); err != nil {
+			return Claim{}, err
 		}
 		in = inputValues{}
 	}
+	for position := range length {
+		claim.Codes = append(claim.Codes, 1)
+		for _, in := range varying {
+			p := in.ports[0]
+			in.position, in.data = position, in.data[position*p.Width():][:p.Width()]
+			if err := claim.read(p, in); err != nil {
+				return Claim{}, err
+			}
+		}
+	}
+	claim.Codes = claim.Codes[:cap(claim.Codes)]
 	return claim, nil
+}
+
+// takes returns an error unless a tensor has the input's type, and its shape in a request of some length.
+func (p *Port) takes(t *Tensor, length int) error {
+	shape, values := p.Shape, p.Width()
+	if p.Varies() {
+		shape, values = p.ShapeAt(length), values*length
+	}
+	switch {
+	case t.Datatype != p.Datatype:
+		return fmt.Errorf("input %q: datatype is %.20q, and the model takes %s", p.Name, t.Datatype, p.Datatype)
+	case !slices.Equal(t.Shape, shape) && p.Varies():
+		return fmt.Errorf("input %q: shape is %v, and in a request of length %d the model takes %v", p.Name, t.Shape[:min(len(t.Shape), 8)], length, shape)
+	case !slices.Equal(t.Shape, shape):
+		return fmt.Errorf("input %q: shape is %v, and the model takes %v", p.Name, t.Shape[:min(len(t.Shape), 8)], shape)
+	case t.Len() != values || (len(t.Text) > 0) != (p.Datatype == "BYTES") || len(t.Text) > 0 && len(t.Data) > 0:
+		return fmt.Errorf("input %q: data has %d values, and shape %v needs %d", p.Name, t.Len(), shape, values)
+	}
+	return nil
+}
+
+// read appends the codes that an input's readings make of some values.
+func (c *Claim) read(p Port, in inputValues) (err error) {
+	in.dropSigns()
+	for _, reading := range p.AllReadings() {
+		if c.Codes, err = reading.appendCodes(c.Codes, &in, &c.Saturated); err != nil {
+			return err
+		}
+		reading.noteSigns(&in, &c.Saturated)
+	}
+	return nil
 }
 
 // Dequantize turns the codes of all outputs, port after port, into tensors.

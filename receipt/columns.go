@@ -53,7 +53,7 @@ func (p Port) column(index int) string {
 	if !hasColumns(p) {
 		return ""
 	}
-	return p.Columns[index]
+	return p.Columns[index%len(p.Columns)]
 }
 
 func hasColumns(p Port) bool { return len(p.Columns) > 0 }

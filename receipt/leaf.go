@@ -13,6 +13,9 @@ import (
 // A Claim is a request as it is proved.
 type Claim struct {
 	Codes []byte // of all inputs, port after port
+	// Longest is 0, unless the model's requests vary in length. Then it counts the codes of the longest, and Codes has those of one
+	// class of length.
+	Longest int
 	// Raw is the request's raw digest, which binds its salt and its values as they were
 	// submitted. It also blinds the input commitment, so it must not outlive the codes.
 	Raw Digest
@@ -22,7 +25,7 @@ type Claim struct {
 
 // Commitment is the input commitment.
 func (c Claim) Commitment() Digest {
-	return hash.Bytes(digestRow(hash.Input, c.Codes, hash.Reduce(c.Raw)))
+	return hash.Bytes(hash.Sum(c.iv(len(c.Codes)), c.exts(len(c.Codes))...))
 }
 
 // Commitments returns those of many claims of one model. It hashes them side by side, which is several times faster.
@@ -31,11 +34,12 @@ func Commitments(claims []Claim) []Digest {
 		return nil
 	}
 	sums, commitments := make([]hash.Digest, len(claims)), make([]Digest, len(claims))
-	width := len(claims[0].Codes)
-	if slices.ContainsFunc(claims, func(c Claim) bool { return len(c.Codes) != width }) {
+	widest := slices.MaxFunc(claims, func(a, b Claim) int { return len(a.Codes) - len(b.Codes) })
+	width := len(widest.Codes)
+	if slices.ContainsFunc(claims, func(c Claim) bool { return c.Longest != widest.Longest || c.Longest == 0 && len(c.Codes) != width }) {
 		panic("receipt: the claims are not of one model")
 	}
-	hash.SumEach(sums, hash.IV(hash.Input, width), func(i int) []field.Ext { return rowExts(claims[i].Codes, hash.Reduce(claims[i].Raw)) })
+	hash.SumEach(sums, widest.iv(width), func(i int) []field.Ext { return claims[i].exts(width) })
 	for i, sum := range sums {
 		commitments[i] = hash.Bytes(sum)
 	}

@@ -17,6 +17,9 @@ type Port struct {
 	Name     string `json:"name"`
 	Datatype string `json:"datatype"`
 	Shape    []int  `json:"shape"`
+	// Lengths are the classes of length of an input whose Shape has the Varying axis. The last is the greatest length. The
+	// fields below, and the Width, are then those of one position along that axis.
+	Lengths []int `json:"lengths,omitempty"`
 	// Columns name an input's values, so that a table's can be matched to them. They decide no code.
 	Columns []string `json:"columns,omitempty"`
 	// Vocabulary turns the strings of a BYTES port into numbers: their places in it. An input's vocabulary is
@@ -43,32 +46,39 @@ type Port struct {
 func (p Port) Width() int {
 	n := 1
 	for _, d := range p.Shape {
-		n *= d
+		n *= max(d, 1)
 	}
 	return n
 }
 
-// Width counts the codes of some ports: all of a model's inputs, or all of its outputs.
-func Width(ports []Port) (n int) {
+// Width counts the codes of some ports: all of a model's inputs, or all of its outputs. If some vary, that is at the greatest length.
+func Width(ports []Port) int { return WidthAt(ports, longest(ports)) }
+
+// widths counts the codes of the ports that don't vary, and those of each position, which is 0 if there are no others.
+func widths(ports []Port) (fixed, each int) {
 	values := 0
 	for _, p := range ports {
+		n := &fixed
+		if p.Varies() {
+			n, each = &each, max(each, 1)
+		}
 		values += p.Width()
 		if p.Flag {
-			n++
+			*n++
 		}
 		if p.Joined {
 			continue
 		}
 		if len(p.Readings) == 0 {
-			n += cmp.Or(p.Codes, p.Width())
+			*n += cmp.Or(p.Codes, p.Width())
 		}
 		for _, r := range p.Readings {
 			codes, _, _ := r.check(values)
-			n += codes
+			*n += codes
 		}
 		values = 0
 	}
-	return n
+	return fixed, each
 }
 
 // CheckPorts returns an error unless a card may have these inputs and outputs.
@@ -76,7 +86,7 @@ func CheckPorts(inputs, outputs []Port) error {
 	if err := errors.Join(checkPorts(inputs, false), checkPorts(outputs, true)); err != nil {
 		return err
 	}
-	return checkColumns(inputs)
+	return cmp.Or(checkVarying(inputs, outputs), checkColumns(inputs))
 }
 
 func checkPorts(ports []Port, outputs bool) error {
@@ -93,6 +103,9 @@ func checkPorts(ports []Port, outputs bool) error {
 		}
 		width := 1
 		for _, d := range p.Shape {
+			if d == Varying && p.Varies() {
+				continue
+			}
 			if d < 1 || d > (MaxWidth-sum.values)/width {
 				return fmt.Errorf("%.80q: a shape must be positive, with at most %d values in all", p.Name, MaxWidth)
 			}

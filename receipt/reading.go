@@ -209,15 +209,17 @@ func (e *ValueError) Error() string {
 type inputValues struct {
 	ports   []Port
 	tensors []*Tensor
-	data    []float64
-	signed  []float64 // the same with each -0 that the request has, or nil if it has none
+	// position is the one that the values are from, if the port varies in length.
+	position int
+	data     []float64
+	signed   []float64 // the same with each -0 that the request has, or nil if it has none
 }
 
 // find returns the tensor that a column came from, its place there, and its name if it has one.
 func (in *inputValues) find(column int) (_ *Tensor, index int, name string) {
 	i := 0
-	for ; column >= in.tensors[i].Len(); i++ {
-		column -= in.tensors[i].Len()
+	for ; column >= in.ports[i].Width(); i++ {
+		column -= in.ports[i].Width()
 	}
-	return in.tensors[i], column, in.ports[i].column(column)
+	return in.tensors[i], in.position*in.ports[i].Width() + column, in.ports[i].column(column)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -26,6 +27,9 @@ type Request struct {
 	Salt []byte
 	// ServiceClass is "live", "standard", or empty for the default. It says how soon the result is needed, and is no part of the claim.
 	ServiceClass string
+	// LeastLength has a request whose length varies proved in a class that holds at least so many positions, or else in the
+	// longest. Its receipt then shows less of its length. It is no part of the claim.
+	LeastLength int
 }
 
 // MaxSalt is the length of the longest salt.
@@ -42,6 +46,7 @@ type requestJSON[T any] struct {
 		// Commitments are joined by commas here, since the protocol allows no list among the parameters.
 		Commitments  json.RawMessage `json:"commitments,omitempty"`
 		ServiceClass json.RawMessage `json:"service_class,omitempty"`
+		LeastLength  json.RawMessage `json:"least_length,omitempty"`
 	} `json:"parameters,omitzero"`
 }
 
@@ -58,6 +63,9 @@ func (r *Request) MarshalJSON() ([]byte, error) {
 	j.Parameters.Salt = hex.EncodeToString(r.Salt)
 	if r.ServiceClass != "" {
 		j.Parameters.ServiceClass, _ = json.Marshal(r.ServiceClass) // strings always encode
+	}
+	if r.LeastLength != 0 {
+		j.Parameters.LeastLength = strconv.AppendInt(nil, int64(r.LeastLength), 10)
 	}
 	if len(r.Commitments) > 0 {
 		j.Commitments, _ = json.Marshal(r.Commitments) // digests always encode
@@ -79,6 +87,9 @@ func ParseRequest(b []byte) (*Request, error) {
 	if r.ServiceClass, err = parseServiceClass(j.Parameters.ServiceClass); err != nil {
 		return nil, err
 	}
+	if r.LeastLength, err = parseLeastLength(j.Parameters.LeastLength); err != nil {
+		return nil, err
+	}
 	return r.withAliases(name, j.Parameters.Commitments)
 }
 
@@ -87,6 +98,13 @@ func parseServiceClass(raw json.RawMessage) (name string, _ error) {
 		return "", errors.New(`parameters.service_class: must be "live" or "standard"; only a whole job can be bulk`)
 	}
 	return name, nil
+}
+
+func parseLeastLength(raw json.RawMessage) (length int, _ error) {
+	if raw != nil && (json.Unmarshal(raw, &length) != nil || length < 1 || length > MaxLength) {
+		return 0, fmt.Errorf("parameters.least_length: must be an integer from 1 to %d", MaxLength)
+	}
+	return length, nil
 }
 
 var errModelName = errors.New("model_name: must be a string, and the same as any model")
@@ -151,8 +169,8 @@ type RequestFields struct {
 	Inputs               []InputFields
 
 	// These are among the file's parameters.
-	Salt                            string
-	JoinedCommitments, ServiceClass json.RawMessage
+	Salt                                         string
+	JoinedCommitments, ServiceClass, LeastLength json.RawMessage
 }
 
 // InputFields are the fields of one input.
@@ -171,6 +189,9 @@ func (f *RequestFields) Request() (*Request, error) {
 		return nil, err
 	}
 	if r.ServiceClass, err = parseServiceClass(f.ServiceClass); err != nil {
+		return nil, err
+	}
+	if r.LeastLength, err = parseLeastLength(f.LeastLength); err != nil {
 		return nil, err
 	}
 	return r.withAliases(f.ModelName, f.JoinedCommitments)

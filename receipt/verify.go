@@ -27,6 +27,8 @@ type Result struct {
 	// Rows is the batch's size class, and Row the request's place in it, which is random.
 	Row  int `json:"row"`
 	Rows int `json:"rows"`
+	// Length is the batch's class of length, if the model's requests vary. The request is at most so long.
+	Length int `json:"length_class,omitempty"`
 	// Saturated names values of the input only to a caller who has the request.
 	Saturated Saturations `json:"saturated,omitempty"`
 }
@@ -109,6 +111,9 @@ func (v *Verifier) VerifyParts(parts Parts, e Expect) (*Result, error) {
 	result := &Result{
 		Model: e.Model, Tenant: r.Entry.Tenant, ID: r.Entry.ID, InputCommitment: r.Entry.InputCommitment,
 		Outputs: r.Card.Dequantize(r.Entry.Output), SecurityBits: known.bits, Row: r.Row, Rows: r.Rows,
+	}
+	if Lengths(r.Card.Inputs) != nil {
+		_, result.Length = SplitCut(r.Slices)
 	}
 	err = e.checkEntry(r.Entry)
 	if err == nil && e.Request != nil {

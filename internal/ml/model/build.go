@@ -17,12 +17,13 @@ type Builder struct {
 	// Name is given to the ops that follow.
 	Name string
 
-	model  Model
-	inputs []TensorID
-	flag   *TensorID
-	err    error
-	failed bool
-	bytes  int
+	model   Model
+	inputs  []TensorID
+	flag    *TensorID
+	varying *varying // nil until Vary
+	err     error
+	failed  bool
+	bytes   int
 }
 
 // Bytes is about how much memory the constants, terms, tables, steps and ranges have taken so far.
@@ -114,7 +115,7 @@ func (b *Builder) activation(t TensorID) TensorID {
 	return b.Sum(b.Shape(t), tensor.Times(1, b.Whole(t)))
 }
 
-// Finish returns the model. inputs lists the tensors from Input in the order of the request's codes, and
+// Finish returns the model. inputs lists the tensors from Input and InputEach in the order of the ports' codes, and
 // must have all that the outputs depend on. The outputs must be bytes. The caller fills in the ports.
 func (b *Builder) Finish(inputs, outputs []TensorID) (*Model, error) {
 	if len(inputs) == 0 || len(outputs) == 0 {
@@ -137,7 +138,14 @@ func (b *Builder) Finish(inputs, outputs []TensorID) (*Model, error) {
 	}
 	m := b.model
 	m.Output = out
-	m.joinInputs(inputs)
+	if v := b.varying; v != nil {
+		m.Length = v.class
+		fixed := slices.DeleteFunc(slices.Clone(inputs), func(t TensorID) bool { return slices.Contains(v.inputs, t) })
+		each := slices.DeleteFunc(slices.Concat(v.inputs[:1], inputs), func(t TensorID) bool { return !slices.Contains(v.inputs, t) })
+		m.joinInputs(fixed, each)
+	} else {
+		m.joinInputs(inputs, nil)
+	}
 	m.prune()
 	m.fuse()
 	m.prune()

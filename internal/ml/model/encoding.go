@@ -1,12 +1,14 @@
 package model
 
 // This file is the compiled model: the form in which a cluster stores a version, and provers load it. After the header
-// come the salt, the input and the output, the tensors and the ops. The ports, the count of parameters and the importer's
+// come the salt, the input and the output, the tensors and the ops. A model whose requests vary in length goes on with
+// its length and its shorter programs, which name the constants that an earlier program has. The ports, the count of parameters and the importer's
 // version are left to the card, and the names of ops decide nothing.
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -91,7 +93,9 @@ func Decode(file []byte) (*Model, error) {
 		c.fail(errors.New("bytes follow its end"))
 	}
 	if c.err == nil {
-		c.err = m.checkNames()
+		for _, p := range m.Programs() {
+			c.err = cmp.Or(c.err, p.checkNames())
+		}
 	}
 	if c.err != nil {
 		return nil, fmt.Errorf("the compiled model is malformed: %w", c.err)
@@ -105,6 +109,47 @@ func (m *Model) code(c *coder) {
 	number(c, &m.Output)
 	list(c, &m.Tensors, codeTensor)
 	list(c, &m.Ops, codeOp)
+	if m.Length == 0 && len(c.rest) == 0 {
+		return
+	}
+	if number(c, &m.Length); m.Length < 1 {
+		c.fail(errors.New("bytes follow its end"))
+	}
+	var earlier []*tensor.Array
+	places := map[*tensor.Array]int{} // among those, from 1
+	note := func(t *Tensor) {
+		if t.Constant != nil && places[t.Constant] == 0 {
+			earlier = append(earlier, t.Constant)
+			places[t.Constant] = len(earlier)
+		}
+	}
+	for i := range m.Tensors {
+		note(&m.Tensors[i])
+	}
+	list(c, &m.Shorter, func(c *coder, shorter **Model) {
+		if c.reading() {
+			*shorter = &Model{Salt: m.Salt}
+		}
+		p := *shorter
+		number(c, &p.Length)
+		number(c, &p.Input)
+		number(c, &p.Output)
+		list(c, &p.Tensors, func(c *coder, t *Tensor) {
+			place := places[t.Constant]
+			switch number(c, &place); {
+			case place == 0:
+				codeTensor(c, t)
+				note(t)
+			case place < 0 || place > len(earlier):
+				c.fail(errors.New("it names a constant that it lacks"))
+			default:
+				if list(c, &t.Ranges, span); c.reading() {
+					t.Shape, t.Constant = earlier[place-1].Shape, earlier[place-1]
+				}
+			}
+		})
+		list(c, &p.Ops, codeOp)
+	})
 }
 
 // codeTensor gives a constant either its shorts or its ints. Any other tensor has neither.

@@ -8,9 +8,11 @@ import (
 )
 
 // joinInputs makes the one input tensor, of which each piece becomes a view just before its
-// first reader. So a model's ports cost no more than one port of their total width.
-func (m *Model) joinInputs(pieces []TensorID) {
-	if m.Input = pieces[0]; len(pieces) == 1 && len(m.Tensors[m.Input].Shape) == 1 {
+// first reader. So a model's ports cost no more than one port of their total width. The pieces in each have
+// a row for every position, and come after the others, position after position.
+func (m *Model) joinInputs(pieces, each []TensorID) {
+	if len(pieces) == 1 && each == nil && len(m.Tensors[pieces[0]].Shape) == 1 {
+		m.Input = pieces[0]
 		return
 	}
 	m.Input = TensorID(len(m.Tensors))
@@ -19,12 +21,21 @@ func (m *Model) joinInputs(pieces []TensorID) {
 		firsts[t] = width
 		width += m.Tensors[t].Shape.Len()
 	}
+	stride := 0
+	for _, t := range each {
+		firsts[t] = width + stride
+		stride += m.Tensors[t].Shape[1]
+	}
+	width += m.Length * stride
 	m.Tensors = append(m.Tensors, Tensor{Shape: tensor.Shape{width}, Ranges: []tensor.Range{tensor.Byte}})
 	var ops []Op
 	for _, op := range m.Ops {
 		for _, t := range op.In() {
 			if first, ok := firsts[t]; ok {
 				view := tensor.Reshaped(m.Input, 1, m.Tensors[t].Shape, first)
+				if slices.Contains(each, t) {
+					view.Indices[0].Steps[0].Stride = stride
+				}
 				ops = append(ops, Op{"inputs", t, &Sum{[]tensor.Term{tensor.Times(1, view)}}})
 				delete(firsts, t)
 			}

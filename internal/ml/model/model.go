@@ -27,6 +27,11 @@ type Model struct {
 	Tensors []Tensor
 	Ops     []Op // in the order of execution
 
+	// Length is the most positions that the program takes, or 0 if the model's requests don't vary in length. Shorter then has the
+	// programs of the model's other classes, by ascending length, which have the same ports.
+	Length  int
+	Shorter []*Model
+
 	// Parameters counts the weights and biases, as the model's author would.
 	Parameters int
 	// Importer is the version of the importer that made the model, or 0 if none did.

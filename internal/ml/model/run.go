@@ -21,6 +21,9 @@ func (m *Model) RunOp(alloc tensor.Allocator, op *Op, rows int, arrays Arrays) *
 
 // Run returns each request's output codes, given its input codes.
 func (m *Model) Run(inputs [][]byte) (outputs [][]byte) {
+	if m.Shorter != nil {
+		return m.runEach(inputs)
+	}
 	_, outputs = m.Forward(inputs, nil)
 	return outputs
 }

@@ -25,13 +25,17 @@ const (
 	ML        = "ai.onnx.ml"    // trees, linear models and preprocessing
 )
 
-// These keys in a model's metadata give Graph.Salt, and Graph.Watched and Graph.Columns as JSON. All other metadata is ignored.
+// These keys in a model's metadata give Graph.Salt, and Graph.Watched, Graph.Columns and Graph.Lengths as JSON. All other metadata is ignored.
 const (
 	SaltKey    = "sliceproof.salt"
 	WatchKey   = "sliceproof.watch"
 	FloatsKey  = "sliceproof.floats"
 	ColumnsKey = "sliceproof.columns"
+	LengthsKey = "sliceproof.lengths"
 )
+
+// LengthAxis names the dimension whose size each request chooses, in a file that has Lengths.
+const LengthAxis = "length"
 
 // A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
 type Graph struct {
@@ -46,6 +50,8 @@ type Graph struct {
 	Prepared        bool                // whether it names prepare as its producer
 	Earlier         bool                // whether it is to be read as release 0.2.0 did
 	Columns         map[string][]string // for some inputs, a name for each of their values
+	// Lengths are the classes of length, if the inputs have a LengthAxis. They ascend, and the last is the greatest length.
+	Lengths []int
 	// Watched maps some values to the integers at which they mark a result. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
 

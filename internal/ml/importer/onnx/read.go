@@ -105,6 +105,11 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 			if len(text) > maxColumnsText || r.graph.Columns != nil || json.Unmarshal(text, &r.graph.Columns) != nil || r.graph.Columns == nil {
 				return invalid("its %s is given twice, is over %d bytes, or doesn't map inputs to lists of names", ColumnsKey, maxColumnsText)
 			}
+		case LengthsKey:
+			text := []byte(entry.GetValue())
+			if len(text) > maxLengthsText || r.graph.Lengths != nil || json.Unmarshal(text, &r.graph.Lengths) != nil || len(r.graph.Lengths) == 0 {
+				return invalid("its %s is given twice, or is not a short list of integers", LengthsKey)
+			}
 		case FloatsKey:
 			version := entry.GetValue()
 			if version != "1" && version != "2" {
@@ -126,8 +131,8 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 	return nil
 }
 
-// maxColumnsText is more than a card has room for.
-const maxColumnsText = 4 << 20
+// These are more than a card has room for.
+const maxColumnsText, maxLengthsText = 4 << 20, 1 << 10
 
 // defineNames checks that each name has one source. Dead nodes count, for they could overwrite a live value.
 func (r *reader) defineNames(m *pb.ModelProto) error {
