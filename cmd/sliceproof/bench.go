@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -231,7 +232,7 @@ func (c *benchCmd) rig(layout *deploy.Layout) (_ *rig.Rig, _ *load.Collector, er
 		}
 		host = wan.Address(wan.Clients).String()
 	}
-	collector, err := load.NewCollector(host)
+	collector, err := load.NewCollector(net.JoinHostPort(host, "0"))
 	if err != nil {
 		return nil, nil, err
 	}

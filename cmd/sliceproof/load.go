@@ -83,6 +83,7 @@ type loadCmd struct {
 	trafficFlags
 	Model         string        `default:"large" help:"The model of --beside: \"demo\", \"large\" (60M parameters) or an ONNX file."`
 	TargetLatency time.Duration `placeholder:"D" help:"The target latency of the names of --in-line. Default: the cluster's."`
+	Traces        string        `placeholder:"[HOST]:PORT" help:"Collect the nodes' spans at this address, and report where live requests wait. Start the gateways and schedulers with OTEL_EXPORTER_OTLP_ENDPOINT=http://HOST:PORT and OTEL_BSP_SCHEDULE_DELAY=200."`
 
 	Parts int       `default:"1" help:"How many generators share the tenants. Give all the same flags, but for --part, and publish by one short run first."`
 	Part  int       `default:"1" help:"Which of them this is, from 1."`
@@ -120,6 +121,12 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	}
 	process.Sleep(ctx, time.Until(c.Start))
 	config := load.Config{Traffic: traffic, Models: models, Events: shelf.rollouts(traffic.Length())}
+	if c.Traces != "" {
+		if config.Collector, err = load.NewCollector(c.Traces); err != nil {
+			return fmt.Errorf("--traces: %w", err)
+		}
+		defer config.Collector.Close()
+	}
 	report, err := c.offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), config)
 	if err != nil {
 		return err

@@ -30,9 +30,9 @@ type Collector struct {
 
 type interval struct{ start, end time.Time }
 
-// NewCollector listens on a free port of one of this machine's addresses.
-func NewCollector(host string) (*Collector, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+// NewCollector listens on a host and port. Port 0 takes a free one.
+func NewCollector(address string) (*Collector, error) {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
