@@ -4,9 +4,11 @@ package outer
 
 // This is SHA-256 (FIPS 180-4) for sixteen messages of one length, each in a lane. The processor's SHA instructions
 // take one message, and wait for each round's result.
+//
+// Two habits of the compiler shape it (journal/stack-speed.md). It joins logical operations into one instruction only
+// if their lanes are signed. And it rotates in one instruction only by a vector, not by a constant.
 
 import (
-	"math/bits"
 	"simd/archsimd"
 	"sync"
 	"unsafe"
@@ -16,15 +18,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
-type u32x16 = archsimd.Uint32x16
+type vector = archsimd.Int32x16
 
-// constants has each of words in every lane.
-type constants struct {
-	rounds                   [8][8]u32x16
-	first                    [8]u32x16
-	p, three, ten, evenBytes u32x16
-}
-
+// words has the rounds' constants, and then the first state.
 var words = [...]uint32{
 	0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
 	0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
@@ -36,140 +32,147 @@ var words = [...]uint32{
 	0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 
 	0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+}
 
-	field.P, 3, 10, 0x00ff00ff,
+type constants struct {
+	rounds  [8][8]vector
+	first   [8]vector
+	reverse archsimd.Int8x64 // the bytes of each word
+	counts  [32]vector       // 0, 1, 2, …
 }
 
 // splats uses no vector instructions: it runs on every processor.
 var splats = func() *constants {
-	lanes := new([len(words)][16]uint32)
-	for i := range 16 * len(words) {
-		lanes[i/16][i%16] = words[i/16]
+	lanes := new([len(words) + 1 + 32][field.Lanes]uint32)
+	for lane := range field.Lanes {
+		for i, word := range words {
+			lanes[i][lane] = word
+		}
+		lanes[len(words)][lane] = 0x00010203 + 0x04040404*uint32(lane%4)
+		for i := range 32 {
+			lanes[len(words)+1+i][lane] = uint32(i)
+		}
 	}
 	return (*constants)(unsafe.Pointer(lanes))
 }()
 
-const vectors = abreast / 16
-
 // A workspace is a multiple of 64 bytes, so the heap aligns it to a cache line.
 type workspace struct {
-	block    [16][vectors]u32x16
-	states   [vectors][8]u32x16
-	schedule [64]u32x16
+	states [abreast / field.Lanes][8]vector
+	// The rounds compute 16 more words of the schedule than they use, which is quicker than a second loop.
+	schedule [80]vector
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// sumVector is sumEach, if the processor has AVX-512.
-func sumVector(out []hash.Digest, length int, column func(dst []int32, j int)) bool {
-	if !cpu.AVX512 {
-		return false
+// rowsVector is Rows for up to abreast rows. If the processor has AVX-512, it hashes as many as fill whole vectors.
+// It returns how many that is.
+func rowsVector(out []hash.Digest, columns [][]field.Elem, offset int) int {
+	n := len(out) / field.Lanes
+	if !cpu.AVX512 || n == 0 {
+		return 0
 	}
-	w, n := workspaces.Get().(*workspace), (len(out)+15)/16
+	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	length := (len(columns) + 3) / 4 * 4
 	padded := (length + 3 + 15) / 16 * 16
-	for j := range padded {
-		dst := &w.block[j%16]
-		switch {
-		case j < length:
-			column((*[abreast]int32)(unsafe.Pointer(dst))[:len(out)], j)
-		case j == length:
-			broadcast(dst[:n], 0x80)
-		case j == padded-1:
-			broadcast(dst[:n], bits.ReverseBytes32(uint32(32*length)))
-		default:
-			broadcast(dst[:n], 0)
+	for first := 0; first < padded; first += 16 {
+		// A block's last words may be padding, which is the same in every row.
+		block := columns[min(first, len(columns)):min(first+16, len(columns))]
+		clear(w.schedule[:16])
+		if length/16 == first/16 {
+			w.schedule[length%16] = archsimd.BroadcastInt32x16(-1 << 31)
 		}
-		if j%16 == 15 {
-			w.absorb(n, j == 15)
+		if first+16 == padded {
+			w.schedule[15] = archsimd.BroadcastInt32x16(int32(32 * length))
 		}
-	}
-	w.reduce(n)
-	for i := range out {
-		state := (*[8][16]field.Elem)(unsafe.Pointer(&w.states[i/16]))
-		for k := range state {
-			out[i][k] = state[k][i%16]
+		for i := range w.states[:n] {
+			from := &w.states[i]
+			if first == 0 {
+				from = &splats.first
+			}
+			load(&w.schedule, block, offset+i*field.Lanes)
+			compress(&w.states[i], from, &w.schedule, &splats.rounds, &splats.counts)
 		}
 	}
-	elems := unsafe.Slice(&out[0][0], 8*len(out))
-	field.FromInt32s(elems, unsafe.Slice((*int32)(unsafe.Pointer(&elems[0])), len(elems)))
-	return true
-}
-
-func broadcast(dst []u32x16, word uint32) {
-	lanes := [16]uint32{}
-	for i := range lanes {
-		lanes[i] = word
-	}
-	v := archsimd.LoadUint32x16Array(&lanes)
-	for i := range dst {
-		dst[i] = v
+	for i := range w.states[:n] {
+		store((*[8]vector)(unsafe.Pointer(&out[i*field.Lanes])), &w.states[i])
 	}
 	archsimd.ClearAVXUpperBits()
+	elems := unsafe.Slice(&out[0][0], 8*n*field.Lanes)
+	field.FromInt32s(elems, field.AsInt32s(elems))
+	return n * field.Lanes
 }
 
-// absorb takes the block into the first n states. SHA-256 reads each word's bytes in the other order.
-func (w *workspace) absorb(n int, first bool) {
-	for i := range n {
-		for j, even := 0, splats.evenBytes; j < 16; j++ {
-			x := w.block[j][i]
-			w.schedule[j] = x.RotateAllLeft(8).And(even).Or(x.And(even).RotateAllRight(8))
-		}
-		from := &w.states[i]
-		if first {
-			from = &splats.first
-		}
-		expand(&w.schedule, splats)
-		compress(&w.states[i], from, (*[8][8]u32x16)(unsafe.Pointer(&w.schedule)), splats)
+// load sets the schedule's first words to the encodings of some rows, which SHA-256 reads with their bytes reversed.
+// The columns are in Montgomery's form, 2^32 times their values. Modulo P, 2^-8 is -127·2^16, and 2^-24 is -127.
+func load(schedule *[80]vector, columns [][]field.Elem, row int) {
+	p, reverse := archsimd.BroadcastUint32x16(field.P), splats.reverse
+	low8, low24, factor := archsimd.BroadcastInt32x16(1<<8-1), archsimd.BroadcastInt32x16(1<<24-1), archsimd.BroadcastInt32x16(127)
+	for j, column := range columns {
+		x := *(*vector)(unsafe.Pointer((*field.Row)(column[row:])))
+		x = x.ShiftAllRight(8).Sub(x.And(low8).Mul(factor).ShiftAllLeft(16)) // above -P, and below 2^23
+		y := x.ShiftAllRight(24).Sub(x.And(low24).Mul(factor)).ToBits()      // above -P, and at most zero
+		schedule[j] = y.Min(y.Add(p)).AsUint8x64().PermuteOrZeroGrouped(reverse).AsInt32x16()
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
-// reduce reads the states' words as little-endian, modulo P.
-func (w *workspace) reduce(n int) {
-	p, even := splats.p, splats.evenBytes
-	for i := range 8 * n {
-		x := w.states[i/8][i%8]
-		x = x.RotateAllLeft(8).And(even).Or(x.And(even).RotateAllRight(8))
+// store writes sixteen digests one after another: the states' words as little-endian, modulo P.
+func store(digests, state *[8]vector) {
+	p := archsimd.BroadcastUint32x16(field.P)
+	for i, word := range state {
+		x := word.AsUint8x64().PermuteOrZeroGrouped(splats.reverse).AsUint32x16()
 		x = x.Min(x.Sub(p))
-		w.states[i/8][i%8] = x.Min(x.Sub(p))
+		state[i] = x.Min(x.Sub(p)).BitsToInt32()
 	}
-	archsimd.ClearAVXUpperBits()
+	var hands [field.Lanes][]field.Elem
+	words, spare := (*[8 * field.Lanes]field.Elem)(unsafe.Pointer(state)), (*[8 * field.Lanes]field.Elem)(unsafe.Pointer(digests))
+	field.Deal(hands[:], words[:], spare[:]) // the hands lie side by side in words
+	*spare = *words
 }
 
-// expand computes the message schedule from its first 16 words, two at a time.
-func expand(w *[64]u32x16, c *constants) {
-	three, ten, y, z := c.three, c.ten, w[14], w[15]
-	for i := 0; i < 48; i += 2 {
-		v := (*[18]u32x16)(unsafe.Pointer(&w[i]))
-		a, b := v[1], v[2]
-		y = a.RotateAllRight(7).Xor(a.RotateAllRight(18)).Xor(a.ShiftRight(three)).Add(v[0]).Add(v[9]).Add(y.RotateAllRight(17).Xor(y.RotateAllRight(19)).Xor(y.ShiftRight(ten)))
-		z = b.RotateAllRight(7).Xor(b.RotateAllRight(18)).Xor(b.ShiftRight(three)).Add(a).Add(v[10]).Add(z.RotateAllRight(17).Xor(z.RotateAllRight(19)).Xor(z.ShiftRight(ten)))
-		v[16], v[17] = y, z
-	}
+// sigma is the standard's Σ0 or Σ1, and little its σ0 or σ1.
+func sigma(x, a, b, c vector) vector {
+	return x.RotateRight(a).Xor(x.RotateRight(b)).Xor(x.RotateRight(c))
 }
 
-// compress runs the 64 rounds, eight at a time, so that the variables change their roles and never move.
-func compress(to, from *[8]u32x16, w *[8][8]u32x16, splats *constants) {
+func little(x, a, b vector, shift uint64) vector {
+	return x.RotateRight(a).Xor(x.RotateRight(b)).Xor(x.ToBits().ShiftAllRight(shift).BitsToInt32())
+}
+
+// compress runs the 64 rounds, eight at a time, so that the variables change their roles and never move. Each round waits
+// for the one before, so the schedule is computed between them.
+func compress(to, from *[8]vector, schedule *[80]vector, rounds *[8][8]vector, by *[32]vector) {
 	a, b, c, d, e, f, g, h := from[0], from[1], from[2], from[3], from[4], from[5], from[6], from[7]
-	for i := range w {
-		x, k := &w[i], &splats.rounds[i]
-		h = h.Add(x[0].Add(k[0])).Add(f.Xor(g).And(e).Xor(g)).Add(e.RotateAllRight(6).Xor(e.RotateAllRight(11)).Xor(e.RotateAllRight(25)))
-		d, h = d.Add(h), a.Or(b).And(c).Or(a.And(b)).Add(a.RotateAllRight(2).Xor(a.RotateAllRight(13)).Xor(a.RotateAllRight(22))).Add(h)
-		g = g.Add(x[1].Add(k[1])).Add(e.Xor(f).And(d).Xor(f)).Add(d.RotateAllRight(6).Xor(d.RotateAllRight(11)).Xor(d.RotateAllRight(25)))
-		c, g = c.Add(g), h.Or(a).And(b).Or(h.And(a)).Add(h.RotateAllRight(2).Xor(h.RotateAllRight(13)).Xor(h.RotateAllRight(22))).Add(g)
-		f = f.Add(x[2].Add(k[2])).Add(d.Xor(e).And(c).Xor(e)).Add(c.RotateAllRight(6).Xor(c.RotateAllRight(11)).Xor(c.RotateAllRight(25)))
-		b, f = b.Add(f), g.Or(h).And(a).Or(g.And(h)).Add(g.RotateAllRight(2).Xor(g.RotateAllRight(13)).Xor(g.RotateAllRight(22))).Add(f)
-		e = e.Add(x[3].Add(k[3])).Add(c.Xor(d).And(b).Xor(d)).Add(b.RotateAllRight(6).Xor(b.RotateAllRight(11)).Xor(b.RotateAllRight(25)))
-		a, e = a.Add(e), f.Or(g).And(h).Or(f.And(g)).Add(f.RotateAllRight(2).Xor(f.RotateAllRight(13)).Xor(f.RotateAllRight(22))).Add(e)
-		d = d.Add(x[4].Add(k[4])).Add(b.Xor(c).And(a).Xor(c)).Add(a.RotateAllRight(6).Xor(a.RotateAllRight(11)).Xor(a.RotateAllRight(25)))
-		h, d = h.Add(d), e.Or(f).And(g).Or(e.And(f)).Add(e.RotateAllRight(2).Xor(e.RotateAllRight(13)).Xor(e.RotateAllRight(22))).Add(d)
-		c = c.Add(x[5].Add(k[5])).Add(a.Xor(b).And(h).Xor(b)).Add(h.RotateAllRight(6).Xor(h.RotateAllRight(11)).Xor(h.RotateAllRight(25)))
-		g, c = g.Add(c), d.Or(e).And(f).Or(d.And(e)).Add(d.RotateAllRight(2).Xor(d.RotateAllRight(13)).Xor(d.RotateAllRight(22))).Add(c)
-		b = b.Add(x[6].Add(k[6])).Add(h.Xor(a).And(g).Xor(a)).Add(g.RotateAllRight(6).Xor(g.RotateAllRight(11)).Xor(g.RotateAllRight(25)))
-		f, b = f.Add(b), c.Or(d).And(e).Or(c.And(d)).Add(c.RotateAllRight(2).Xor(c.RotateAllRight(13)).Xor(c.RotateAllRight(22))).Add(b)
-		a = a.Add(x[7].Add(k[7])).Add(g.Xor(h).And(f).Xor(h)).Add(f.RotateAllRight(6).Xor(f.RotateAllRight(11)).Xor(f.RotateAllRight(25)))
-		e, a = e.Add(a), b.Or(c).And(d).Or(b.And(c)).Add(b.RotateAllRight(2).Xor(b.RotateAllRight(13)).Xor(b.RotateAllRight(22))).Add(a)
+	for i, w, k := 0, (*[24]vector)(schedule[:]), &rounds[0]; ; {
+		h = h.Add(w[0].Add(k[0])).Add(f.Xor(g).And(e).Xor(g)).Add(sigma(e, by[6], by[11], by[25]))
+		d, h = d.Add(h), a.Or(b).And(c).Or(a.And(b)).Add(sigma(a, by[2], by[13], by[22])).Add(h)
+		w[16] = w[0].Add(w[9]).Add(little(w[1], by[7], by[18], 3)).Add(little(w[14], by[17], by[19], 10))
+		g = g.Add(w[1].Add(k[1])).Add(e.Xor(f).And(d).Xor(f)).Add(sigma(d, by[6], by[11], by[25]))
+		c, g = c.Add(g), h.Or(a).And(b).Or(h.And(a)).Add(sigma(h, by[2], by[13], by[22])).Add(g)
+		w[17] = w[1].Add(w[10]).Add(little(w[2], by[7], by[18], 3)).Add(little(w[15], by[17], by[19], 10))
+		f = f.Add(w[2].Add(k[2])).Add(d.Xor(e).And(c).Xor(e)).Add(sigma(c, by[6], by[11], by[25]))
+		b, f = b.Add(f), g.Or(h).And(a).Or(g.And(h)).Add(sigma(g, by[2], by[13], by[22])).Add(f)
+		w[18] = w[2].Add(w[11]).Add(little(w[3], by[7], by[18], 3)).Add(little(w[16], by[17], by[19], 10))
+		e = e.Add(w[3].Add(k[3])).Add(c.Xor(d).And(b).Xor(d)).Add(sigma(b, by[6], by[11], by[25]))
+		a, e = a.Add(e), f.Or(g).And(h).Or(f.And(g)).Add(sigma(f, by[2], by[13], by[22])).Add(e)
+		w[19] = w[3].Add(w[12]).Add(little(w[4], by[7], by[18], 3)).Add(little(w[17], by[17], by[19], 10))
+		d = d.Add(w[4].Add(k[4])).Add(b.Xor(c).And(a).Xor(c)).Add(sigma(a, by[6], by[11], by[25]))
+		h, d = h.Add(d), e.Or(f).And(g).Or(e.And(f)).Add(sigma(e, by[2], by[13], by[22])).Add(d)
+		w[20] = w[4].Add(w[13]).Add(little(w[5], by[7], by[18], 3)).Add(little(w[18], by[17], by[19], 10))
+		c = c.Add(w[5].Add(k[5])).Add(a.Xor(b).And(h).Xor(b)).Add(sigma(h, by[6], by[11], by[25]))
+		g, c = g.Add(c), d.Or(e).And(f).Or(d.And(e)).Add(sigma(d, by[2], by[13], by[22])).Add(c)
+		w[21] = w[5].Add(w[14]).Add(little(w[6], by[7], by[18], 3)).Add(little(w[19], by[17], by[19], 10))
+		b = b.Add(w[6].Add(k[6])).Add(h.Xor(a).And(g).Xor(a)).Add(sigma(g, by[6], by[11], by[25]))
+		f, b = f.Add(b), c.Or(d).And(e).Or(c.And(d)).Add(sigma(c, by[2], by[13], by[22])).Add(b)
+		w[22] = w[6].Add(w[15]).Add(little(w[7], by[7], by[18], 3)).Add(little(w[20], by[17], by[19], 10))
+		a = a.Add(w[7].Add(k[7])).Add(g.Xor(h).And(f).Xor(h)).Add(sigma(f, by[6], by[11], by[25]))
+		e, a = e.Add(a), b.Or(c).And(d).Or(b.And(c)).Add(sigma(b, by[2], by[13], by[22])).Add(a)
+		w[23] = w[7].Add(w[16]).Add(little(w[8], by[7], by[18], 3)).Add(little(w[21], by[17], by[19], 10))
+		if i++; i == len(rounds) {
+			break
+		}
+		w, k = (*[24]vector)(unsafe.Pointer(&w[8])), &rounds[i]
 	}
 	to[0], to[1], to[2], to[3] = a.Add(from[0]), b.Add(from[1]), c.Add(from[2]), d.Add(from[3])
 	to[4], to[5], to[6], to[7] = e.Add(from[4]), f.Add(from[5]), g.Add(from[6]), h.Add(from[7])

@@ -2,6 +2,9 @@
 
 package outer
 
-import "github.com/sliceproof/sliceproof/internal/zk/hash"
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+)
 
-func sumVector([]hash.Digest, int, func([]int32, int)) bool { return false }
+func rowsVector([]hash.Digest, [][]field.Elem, int) int { return 0 }

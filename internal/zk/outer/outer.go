@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -23,28 +24,44 @@ func sum(encoded []byte) hash.Digest {
 	return hash.Reduce(sha256.Sum256(encoded))
 }
 
-// abreast is how many messages are hashed at a time.
-const abreast = 256
+// abreast is how many rows are hashed at a time: a page of each column.
+const abreast = 1024
+
+// Rows sets out[i] to the Sum of row offset+i of the columns, packed four to an extension element and padded with zeros.
+func Rows(out []hash.Digest, columns [][]field.Elem, offset int) {
+	for part := range slices.Chunk(out, abreast) {
+		done := rowsVector(part, columns, offset)
+		for rest := range slices.Chunk(part[done:], encodedRows) {
+			rowsPlain(rest, columns, offset+done)
+			done += len(rest)
+		}
+		offset += len(part)
+	}
+}
+
+// encodedRows is how many rows are encoded at a time, if they are hashed one by one.
+const encodedRows = 256
 
 type scratch struct {
-	limbs   [4][abreast]int32
+	limbs   [4][encodedRows]int32
 	encoded []byte
+	pairs   [2][16 * encodedRows]field.Elem
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// sumEach hashes up to abreast messages, each of so many elements, a multiple of four. column writes element j of every message, as an integer.
-func sumEach(out []hash.Digest, length int, column func(dst []int32, j int)) {
-	if sumVector(out, length, column) {
-		return
-	}
-	s := scratches.Get().(*scratch)
+func rowsPlain(out []hash.Digest, columns [][]field.Elem, offset int) {
+	s, length := scratches.Get().(*scratch), (len(columns)+3)/4*4
 	defer scratches.Put(s)
 	s.encoded = slices.Grow(s.encoded[:0], 4*length*len(out))
 	encoded := s.encoded[:4*length*len(out)]
 	for j := 0; j < length; j += 4 {
 		for k := range s.limbs {
-			column(s.limbs[k][:len(out)], j+k)
+			if limb := s.limbs[k][:len(out)]; j+k < len(columns) {
+				field.ToInt32s(limb, columns[j+k][offset:])
+			} else {
+				clear(limb)
+			}
 		}
 		for i := range s.limbs[0][:len(out)] {
 			ext := (*[hash.ExtSize]byte)(encoded[4*(i*length+j):])
@@ -57,30 +74,16 @@ func sumEach(out []hash.Digest, length int, column func(dst []int32, j int)) {
 	}
 }
 
-// Rows sets out[i] to the Sum of row offset+i of the columns, packed four to an extension element and padded with zeros.
-func Rows(out []hash.Digest, columns [][]field.Elem, offset int) {
-	for part := range slices.Chunk(out, abreast) {
-		sumEach(part, (len(columns)+3)/4*4, func(dst []int32, j int) {
-			if j < len(columns) {
-				field.ToInt32s(dst, columns[j][offset:])
-			} else {
-				clear(dst)
-			}
-		})
-		offset += len(part)
-	}
-}
-
 // Pairs sets parents[i] to the Sum of children[2i] and children[2i+1].
 func Pairs(parents, children []hash.Digest) {
-	var column [abreast]field.Elem
-	for part := range slices.Chunk(parents, abreast) {
-		sumEach(part, 16, func(dst []int32, j int) {
-			for i := range dst {
-				column[i] = children[2*i+j>>3][j&7]
-			}
-			field.ToInt32s(dst, column[:])
-		})
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	var columns [16][]field.Elem
+	for part := range slices.Chunk(parents, encodedRows) {
+		n := len(columns) * len(part)
+		copy(s.pairs[0][:], unsafe.Slice(&children[:2*len(part)][0][0], n))
+		field.Deal(columns[:], s.pairs[0][:n], s.pairs[1][:n])
+		Rows(part, columns[:], 0)
 		children = children[2*len(part):]
 	}
 }
