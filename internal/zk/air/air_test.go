@@ -137,6 +137,27 @@ func TestLevelsOfDefinedColumns(t *testing.T) {
 	}
 }
 
+// The prover passes over pages of zeros. Bit k of empty says that page k is one.
+func TestPagesOfZerosAnywhere(t *testing.T) {
+	const pages = 5
+	for empty := range 1 << pages {
+		r := newRun(pages*pageRows - BlockRows)
+		for _, column := range r.columns {
+			for i := range column {
+				if empty>>(i/pageRows)&1 == 1 {
+					column[i] = 0
+				}
+			}
+		}
+		r.chain(0)
+		proof, point := r.prove()
+		want := []field.Ext{r.at(0, point), r.at(1, point), r.at(2, point), r.at(3, point)}
+		if !slices.Equal(zktest.Values(t, proof, r.verify)[len(point):], want) {
+			t.Errorf("with pages %b empty, the verifier is left with other claims than the columns' values", empty)
+		}
+	}
+}
+
 // Even a forger that knows every challenge must send a column's own value. Another cube root of its cube ends the level's sum-check as well.
 func TestALevelTakesNoOtherCubeRoot(t *testing.T) {
 	ofMinusThree := field.Ext{2: field.New(3).Exp((field.P - 1) / 4)} // X² times a root of −1 is a square root of −3

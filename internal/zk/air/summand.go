@@ -1,7 +1,6 @@
 package air
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
@@ -10,29 +9,31 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
 )
 
-// Rows are handled in blocks of so many packs, which make half as many of pairs.
 const (
-	blockPacks    = 16
-	pairPacks     = blockPacks / 2
-	blocksPerTask = 8
 	// BlockRows divides the length of the columns given to Prove.
-	BlockRows = blockPacks * field.Lanes
+	BlockRows = 256
+	// A page is how many rows are read at a time. Shorter runs of a column would each wait for memory.
+	pageRows  = 1024
+	pagePacks = pageRows / field.Lanes
+	// The first rounds, which are most of the rows, work in the base field and store no factors.
+	baseRounds = 2
+	blockPacks = pagePacks >> baseRounds
 )
 
-// A form is Σ coefs[i]·columns[i].
+// A form is Σ coefs[i]·column(columns[i]).
 type form struct {
-	columns [][]field.Elem
+	columns []int
 	coefs   []field.Ext
 }
 
-func (f *form) add(column []field.Elem, coef field.Ext) {
+func (f *form) add(column int, coef field.Ext) {
 	f.columns, f.coefs = append(f.columns, column), append(f.coefs, coef)
 }
 
-// at writes the form's values from the given pack on.
-func (f form) at(dst field.Vec, pack int) {
-	clear(dst)
-	field.Combine(dst, f.columns, pack*field.Lanes, f.coefs)
+// A product is one or two columns times a form.
+type product struct {
+	prefix []int
+	last   form
 }
 
 // A summand is the polynomial f of the sum-check. On the line through a pair of rows it
@@ -43,155 +44,142 @@ func (f form) at(dst field.Vec, pack int) {
 // So a round computes only c2 and c3, to which the linear part of f adds nothing, and
 // the next round's values follow from them.
 type summand struct {
-	cubes    form     // of which each column counts as its cube
-	cubed    []int    // those columns' numbers
-	products [][]form // of two or three factors each
+	*prover
+	cubes    form // of which each column counts as its cube
+	products []product
 
-	point  []field.Ext    // the variables fixed so far
-	state                 // after the last round
-	memory [2]arena.Arena // of the even rounds and the odd ones
+	point  []field.Ext // the variables fixed so far
+	blocks []block
+	packs  int // of each block's rows, after the last round
 }
 
-// A state is what one round leaves to the next.
-type state struct {
+// A block is what a round leaves to the next of some rows. It begins as a page. Once it has shrunk to blockPacks, each
+// round folds two neighbours into the first, which is then in the cache.
+type block struct {
+	live   bool      // unless all its rows are zero; a block that is not live holds nothing
 	values field.Vec // by row
 	c2, c3 field.Vec // by pair
-	// stored is the cubed columns and then the products' factors. Memory is slower than
-	// arithmetic, so the first two rounds, which are most of the rows, store nothing.
-	stored []field.Vec
+	// factors is the cubed columns and then the products' factors, blockPacks apart.
+	factors field.Vec
 }
 
-const firstStored = 2
+func (b *block) factor(i int) field.Vec { return b.factors[i*blockPacks:][:blockPacks] }
 
-func (s *summand) release() {
-	s.memory[0].Release()
-	s.memory[1].Release()
+// start makes a block of each page.
+func (s *summand) start(memory *arena.Arena) {
+	factors := len(s.cubes.columns)
+	for _, p := range s.products {
+		factors += len(p.prefix) + 1
+	}
+	const half = pagePacks / 2
+	size := 3*half + factors*blockPacks
+	packs := field.Vec(arena.Make[field.Pack](memory, len(s.live)*size))
+	for page, live := range s.live {
+		own := packs[page*size:][:size]
+		s.blocks = append(s.blocks, block{live, own[:half], own[half:][:half], own[2*half:][:half], own[3*half:]})
+	}
+	s.packs = pagePacks
 }
 
-// A scratch is one goroutine's working memory.
+// A scratch is one goroutine's working memory. Go aligns an allocation so large to a page.
 type scratch struct {
-	unfolded [blockPacks << firstStored]field.Pack
-	block    [blockPacks]field.Pack
-	lines    [degree][blockPacks]field.Pack
-	work     [3][pairPacks]field.Pack
-	base     [2][16][BlockRows / 2]field.Elem
-	cubes    [16][BlockRows]field.Elem
+	lines [degree][blockPacks]field.Pack
+	work  [3][pagePacks]field.Pack
+	base  baseScratch
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// eachBlock shares so many blocks among the cores.
-func eachBlock(blocks int, body func(b int, buf *scratch)) {
-	parallel.Ranges(blocks, min(blocksPerTask, 1+blocks/32), func(lo, hi int) {
+// leastCells is about the least work that pays for waking a core.
+const leastCells = 1 << 15
+
+// each shares n pieces of work, each of so many cells, among the cores.
+func each(n, cells int, body func(i int, buf *scratch)) {
+	parallel.Ranges(n, max(1+n/64, leastCells/max(cells, 1)), func(lo, hi int) {
 		buf := scratches.Get().(*scratch)
 		defer scratches.Put(buf)
-		for b := lo; b < hi; b++ {
-			body(b, buf)
+		for i := lo; i < hi; i++ {
+			body(i, buf)
 		}
 	})
 }
 
-// round returns the next polynomial of the sum-check, having fixed the last of s.point.
-func (s *summand) round(w sumcheck.Weights) []field.Ext {
-	n, next := len(s.point), state{}
-	memory := &s.memory[n%2]
-	blocks := len(s.values) / blockPacks
-	if next.values = s.values; n > 0 {
-		memory.Release()
-		blocks = (blocks + 1) / 2
-		next.values = arena.Make[field.Pack](memory, blocks*blockPacks)
+// round returns the next polynomial of the sum-check but for its constant, having fixed the last of s.point. z weighs the
+// variables after the next.
+func (s *summand) round(z []field.Ext) []field.Ext {
+	n, from, ways := len(s.point), s.packs, 1
+	if n > baseRounds && len(s.blocks) > 1 {
+		ways = 2
+	} else if n > 0 {
+		s.packs = max(2, s.packs/2)
 	}
-	next.c2, next.c3 = arena.Make[field.Pack](memory, blocks*pairPacks), arena.Make[field.Pack](memory, blocks*pairPacks)
-	if n >= firstStored {
-		for range len(s.cubed) + len(slices.Concat(s.products...)) {
-			next.stored = append(next.stored, arena.Make[field.Pack](memory, blocks*blockPacks))
+	pairs := s.packs / 2
+	w, base := sumcheck.NewWeights(z, pairs), s.newBaseRound()
+	next := make([]block, (len(s.blocks)+ways-1)/ways)
+	sums := make([][degree]field.Ext, len(next)) // of the slope, c2 and c3
+	each(len(next), len(s.blocks[0].factors)*s.packs*4, func(i int, buf *scratch) {
+		parts := s.blocks[i*ways : min(len(s.blocks), (i+1)*ways)]
+		b := &next[i]
+		*b = parts[0]
+		if b.live = b.live || parts[len(parts)-1].live; !b.live {
+			return
 		}
-	}
-
-	sums := make([][4]field.Ext, blocks) // of f(0), the slope, c2 and c3
-	eachBlock(blocks, func(b int, buf *scratch) {
-		c2, c3 := next.c2[b*pairPacks:][:pairPacks], next.c3[b*pairPacks:][:pairPacks]
-		load := func(factor int, f form, slot int) line {
-			block := field.Vec(buf.block[:])
-			if next.stored != nil {
-				block = next.stored[factor][b*blockPacks:][:blockPacks]
-			}
-			s.load(block, factor, f, b, buf)
-			return split(block, &buf.lines[slot])
-		}
-		if n == 0 {
-			s.baseCubes(c2, c3, b, buf)
-		} else {
-			s.foldedCubes(c2, c3, load, buf)
-		}
-		s.addProducts(c2, c3, load, buf)
-
-		values := next.values[b*blockPacks:][:blockPacks]
+		values := s.values[i*pagePacks:][:pagePacks]
 		if n > 0 {
-			s.foldValues(values, b)
+			s.foldValues(b.values[:s.packs], parts, from, values)
+			values = b.values[:s.packs]
 		}
-		f := split(values, &buf.lines[0])
-		for i, v := range [...]field.Vec{f.start, f.slope, c2, c3} {
-			sums[b][i] = field.Dot(w.Within, v).Mul(w.Blocks[b])
+		c2, c3 := b.c2[:pairs], b.c3[:pairs]
+		if n < baseRounds {
+			base.coefficients(c2, c3, i, &buf.base)
+		} else {
+			s.coefficients(c2, c3, func(factor int, f form, slot int) line {
+				dst := b.factor(factor)[:s.packs]
+				if n == baseRounds {
+					base.fold(dst, f, i, &buf.base)
+				} else {
+					halve(dst, parts, from, func(half field.Vec, part *block) { field.Fold(half, part.factor(factor)[:from], s.point[n-1]) })
+				}
+				return split(dst, buf.lines[slot][:])
+			}, buf)
+		}
+		for d, v := range [degree]field.Vec{split(values, buf.work[0][:]).slope, c2, c3} {
+			sums[i][d] = field.Dot(w.Within, v).Mul(w.Blocks[i])
 		}
 	})
-	s.state = next
+	s.blocks = next
 
 	h := make([]field.Ext, degree+1)
 	for _, sum := range sums {
-		for i := range h {
-			h[i] = h[i].Add(sum[i])
+		for d, c := range sum {
+			h[1+d] = h[1+d].Add(c)
 		}
 	}
 	h[1] = h[1].Sub(h[2]).Sub(h[3])
 	return h
 }
 
-// source is the packs of a vector of the given length that make block b after so many
-// folds.
-func source(length, b, folds int) (lo, hi int) {
-	return b * blockPacks << folds, min(length, (b+1)*blockPacks<<folds)
+// halve has fold write each live part's share of dst, and clears the rest. A part has so many packs.
+func halve(dst field.Vec, parts []block, packs int, fold func(half field.Vec, part *block)) {
+	for i := 0; i < len(dst); i += packs / 2 {
+		if half, part := dst[i:][:packs/2], 2*i/packs; part < len(parts) && parts[part].live {
+			fold(half, &parts[part])
+		} else {
+			clear(half)
+		}
+	}
 }
 
-// foldValues writes block b of this round's values.
-func (s *summand) foldValues(dst field.Vec, b int) {
+// foldValues writes a block's values in this round. Those of the first round are the page's, which must not change.
+func (s *summand) foldValues(dst field.Vec, parts []block, packs int, page field.Vec) {
 	r := s.point[len(s.point)-1]
-	lo, hi := source(len(s.values), b, 1)
-	clear(dst[(hi-lo)/2:])
-	dst = dst[:(hi-lo)/2]
-	field.Fold(dst, s.values[lo:hi], r)
-	field.AddScaled(dst, dst, s.c2[lo/2:hi/2], r.Square().Sub(r))
-	field.AddScaled(dst, dst, s.c3[lo/2:hi/2], r.Square().Mul(r).Sub(r))
-}
-
-// load writes block b of a factor, which is f with the variables so far fixed.
-func (s *summand) load(dst field.Vec, factor int, f form, b int, buf *scratch) {
-	point := s.point
-	var v field.Vec
-	switch lo, hi := source(len(f.columns[0])/field.Lanes, b, len(point)); {
-	case s.stored != nil:
-		lo, hi = source(len(s.stored[factor]), b, 1)
-		v, point = s.stored[factor][lo:hi], point[len(point)-1:]
-	case len(point) == 0:
-		f.at(dst, lo)
-		return
-	case len(f.coefs) == 1 && f.coefs[0] == field.ExtOne:
-		if v = buf.unfolded[:(hi-lo)/2]; len(point) == 1 {
-			v = dst[:len(v)]
+	halve(dst, parts, packs, func(half field.Vec, part *block) {
+		if len(s.point) == 1 {
+			field.Fold(half, page, r)
+		} else {
+			field.Fold(half, part.values[:packs], r)
 		}
-		field.FoldBase(v, f.columns[0][lo*field.Lanes:hi*field.Lanes], point[0])
-		point = point[1:]
-	default:
-		v = buf.unfolded[:hi-lo]
-		f.at(v, lo)
-	}
-	for i, r := range point {
-		half := v[:len(v)/2]
-		if i == len(point)-1 {
-			half = dst[:len(half)]
-		}
-		field.Fold(half, v, r)
-		v = half
-	}
-	clear(dst[len(v):])
+		field.AddScaled(half, half, part.c2[:len(half)], r.Square().Sub(r))
+		field.AddScaled(half, half, part.c3[:len(half)], r.Square().Mul(r).Sub(r))
+	})
 }
