@@ -51,18 +51,24 @@ func declareInputs(ports []receipt.Port, source []onnx.Value) (inputs []onnx.Val
 		if isBatched {
 			axis = batchAxis(p, source[i])
 		}
-		inputs = append(inputs, declare(p, source[i].Type, source[i], axis))
+		inputs = append(inputs, withLength(declare(p, source[i].Type, source[i], axis), p))
 	}
 	return inputs, isBatched
 }
 
 // inputCodes returns the codes of all inputs, as a matrix of int64.
 func (w *writer) inputCodes(ports []receipt.Port, inputs []onnx.Value) value {
-	var codes []value
+	var codes, positions []value
+	if receipt.Lengths(ports) != nil {
+		positions = []value{w.positionCodes(ports, inputs)}
+	}
 	var joined []vector
 	for i, p := range ports {
+		if p.Varies() {
+			continue
+		}
 		x := w.numbers(p, inputs[i])
-		if i == 0 {
+		if w.requests == "" {
 			w.requests = w.countRows(x)
 		}
 		if joined = append(joined, x); p.Joined {
@@ -73,7 +79,7 @@ func (w *writer) inputCodes(ports []receipt.Port, inputs []onnx.Value) value {
 		}
 		joined = nil
 	}
-	return w.concat(1, codes...)
+	return w.concat(1, append(codes, positions...)...)
 }
 
 // countRows is the number of requests, computed from their values so that no optimizer can know it beforehand. Each of a stage's

@@ -36,8 +36,9 @@ type testCase struct {
 
 // tensorBits is a tensor whose numbers keep their bits in JSON.
 type tensorBits struct {
-	Bits []uint64
-	Text []string
+	Shape []int
+	Bits  []uint64
+	Text  []string
 }
 
 // New skips the test if there is no Python for it.
@@ -118,7 +119,7 @@ func (j *Judge) Add(t *testing.T, file []byte, m *model.Model, requests []*recei
 }
 
 func bitsOf(t receipt.Tensor) tensorBits {
-	y := tensorBits{Text: t.Text}
+	y := tensorBits{Shape: t.Shape, Text: t.Text}
 	for _, v := range t.Data {
 		y.Bits = append(y.Bits, math.Float64bits(v))
 	}

@@ -5,6 +5,7 @@ import math
 import multiprocessing
 import os
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -59,9 +60,34 @@ def differ(got: np.ndarray, want: np.ndarray) -> np.ndarray:
     return np.asarray((got.view(np.uint64) != want.view(np.uint64)) & ~(np.isnan(got) & np.isnan(want)))
 
 
+def sessions(path: str) -> Iterator[tuple[str, Any]]:
+    for setting, (level, threads) in SETTINGS.items():
+        options = ort.SessionOptions()
+        options.graph_optimization_level, options.intra_op_num_threads = level, threads
+        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+        yield setting, ort.InferenceSession(path, options, providers=["CPUExecutionProvider"], enable_fallback=False)
+
+
+def fault_at_own_lengths(case: Case, graph: onnx.GraphProto) -> str:
+    """Runs each request with no padding, and twice over if the file takes a batch."""
+    for setting, session in sessions(case["Path"]):
+        for inputs, outputs in zip(case["Inputs"], case["Outputs"], strict=True):
+            copies = 1 if all(sizes(v)[0] or v.type.tensor_type.shape.dim[0].dim_param == "length" for v in graph.input) else 2
+            feeds = {
+                v.name: values([x] * copies).astype(helper.tensor_dtype_to_np_dtype(v.type.tensor_type.elem_type)).reshape(-1, *x["Shape"][1:])
+                for v, x in zip(graph.input, inputs, strict=True)
+            }
+            for v, y, want in zip(graph.output, session.run(None, feeds), outputs, strict=True):
+                if differ(np.asarray(y).reshape(copies, -1), values([want] * copies)).any():
+                    return f"{setting}, {v.name} is {y!r}, not {values([want])!r}, for {feeds}"
+    return ""
+
+
 def fault(case: Case) -> str:
     model = onnx.load(case["Path"])
     onnx.checker.check_model(model, full_check=True)
+    if any(entry.key == "sliceproof.lengths" for entry in model.metadata_props):
+        return fault_at_own_lengths(case, model.graph)
     graph, count = model.graph, len(case["Inputs"])
     inputs, outputs = ([values(list(port)) for port in zip(*case[side], strict=True)] for side in ("Inputs", "Outputs"))
     fixed = [math.prod(sizes(v)) // x.shape[1] for v, x in zip(graph.input, inputs, strict=True) if all(sizes(v))]
@@ -69,11 +95,7 @@ def fault(case: Case) -> str:
         batches = list(np.resize(np.arange(count), (-(-count // fixed[0]), fixed[0])))
     else:
         batches = [np.arange(count), *np.arange(min(count, ALONE))[:, None]]
-    for setting, (level, threads) in SETTINGS.items():
-        options = ort.SessionOptions()
-        options.graph_optimization_level, options.intra_op_num_threads = level, threads
-        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
-        session = ort.InferenceSession(case["Path"], options, providers=["CPUExecutionProvider"], enable_fallback=False)
+    for setting, session in sessions(case["Path"]):
         for batch in batches:
             results = session.run(None, {v.name: feed(v, x[batch]) for v, x in zip(graph.input, inputs, strict=True)})
             for v, y, want in zip(graph.output, results, outputs, strict=True):
