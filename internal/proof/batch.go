@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -27,6 +28,9 @@ func (p *Prover) ProveMember(ctx context.Context, b *receipt.Batch, claims []rec
 	}
 	if len(claims) != len(b.Entries) || len(claims) > b.Rows {
 		return Member{}, fmt.Errorf("%d claims for %d entries in %d rows", len(claims), len(b.Entries), b.Rows)
+	}
+	if slices.ContainsFunc(claims, func(claim receipt.Claim) bool { return len(claim.Codes) > c.Widths[c.Fed[0]] }) {
+		return Member{}, errors.New("a claim is too long for the batch's class")
 	}
 	tensors, rows := p.fill(b, claims)
 	root := b.Tree(p.manifest.card).Root()
@@ -83,12 +87,13 @@ func (p *Prover) prove(ctx context.Context, t Task, tensors map[model.TensorID]*
 // fill pads and shuffles the claims, runs the model, and completes the batch's entries.
 func (p *Prover) fill(b *receipt.Batch, claims []receipt.Claim) (map[model.TensorID]*model.Matrix, []Row) {
 	rows, inputs := make([]Row, b.Rows), make([][]byte, b.Rows)
-	padding := receipt.Claim{Codes: make([]byte, receipt.Width(p.manifest.card.Inputs))}
+	card, length := p.manifest.card, p.manifest.plan(b.Slices).Length
+	padding := card.Padding(length)
 	order := b.Order()
 	for k, slot := range order {
 		rows[k].Claim = padding
 		if slot < len(claims) {
-			rows[k].Claim = claims[slot]
+			rows[k].Claim = card.Claim(card.Lengthened(claims[slot].Codes, length), claims[slot].Raw)
 		}
 		inputs[k] = rows[k].Claim.Codes
 	}
@@ -96,7 +101,7 @@ func (p *Prover) fill(b *receipt.Batch, claims []receipt.Claim) (map[model.Tenso
 	for k, slot := range order {
 		rows[k].Header, rows[k].Output = b.Header(slot), outputs[k]
 		if slot < len(claims) {
-			b.Entries[slot].InputCommitment, b.Entries[slot].Output = claims[slot].Commitment(), outputs[k]
+			b.Entries[slot].InputCommitment, b.Entries[slot].Output = rows[k].Claim.Commitment(), outputs[k]
 		} else {
 			b.PaddingOutput = outputs[k]
 		}

@@ -7,14 +7,14 @@ import (
 )
 
 // Batches returns the classes in which one machine proves so many requests at the least predicted cost. A batch holds
-// as many as its class has rows, or as are left, and never more than most.
+// as many as its class has rows, or as are left, and never more than most. The manifest must have one class of length.
 func (m *Manifest) Batches(requests, most int) (batches []receipt.Class) {
-	classes := m.card.Classes
+	classes := cardClasses(m.plans)
 	costs := make([]float64, len(classes))
 	for i, c := range classes {
 		costs[i] = m.RunCost(c.Rows).CoreSeconds
-		for node := range m.Tree(c.Slices) {
-			costs[i] += m.Cost(Task{Rows: c.Rows, Slices: c.Slices, Node: node}).CoreSeconds
+		for node := range m.Tree(c.Cut()) {
+			costs[i] += m.Cost(Task{Rows: c.Rows, Slices: c.Cut(), Node: node}).CoreSeconds
 		}
 	}
 	left := func(n, class int) int { return max(0, n-min(classes[class].Rows, most)) }

@@ -18,7 +18,7 @@ func (p *Prover) CommitLink(cut int, id model.TensorID, x *model.Matrix) (receip
 	if err != nil {
 		return receipt.Digest{}, err
 	}
-	a := p.model.Unpack(tensor.Heap, id, x)
+	a := p.Of(cut).model.Unpack(tensor.Heap, id, x)
 	return hash.Bytes(whir.RootAlone(opening, slice.LinkDims(a.Shape, a.Rows), slice.Column(a))), nil
 }
 

@@ -27,7 +27,7 @@ func must[T any](v T, err error) T {
 func generate(spec synth.Spec) *model.Model { return must(importer.Import(synth.Generate(spec))) }
 
 func mustPlan(m *model.Model, slices int) *plan {
-	p := newPlan(m, slices)
+	p := newPlan(m, m, slices)
 	must(p.addLowering(lower.NewCompiler(m), 1))
 	return p
 }

@@ -15,7 +15,7 @@ import (
 
 // keylessManifest is Compile's manifest with zero for every key, so its card is as long as the real one.
 func keylessManifest(m *model.Model, cuts []int) *Manifest {
-	plans := must(newPlans(m, lower.NewCompiler(m), cuts, sizeClasses))
+	plans := must(newPlans(m, m, lower.NewCompiler(m), cuts, sizeClasses))
 	for _, p := range plans {
 		parallel.For(len(p.Classes), func(i int) {
 			for node := len(p.Slices) + 1; node < len(p.Tree); node++ {

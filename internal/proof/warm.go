@@ -16,12 +16,14 @@ const maxWarmRows = 1024
 
 // CompileSteps compiles the step functions, and stops once more returns false.
 func (p *Prover) CompileSteps(more func() bool) {
-	finest := p.manifest.plans[len(p.manifest.plans)-1]
-	parallel.For(len(finest.Slices), func(node int) {
-		if more() {
-			p.compiler.Slice(finest.Slices[node], 1)
-		}
-	})
+	for _, length := range p.manifest.Lengths() {
+		finest := p.manifest.At(length).finest()
+		parallel.For(len(finest.Slices), func(node int) {
+			if more() {
+				p.Of(finest.cut()).compiler.Slice(finest.Slices[node], 1)
+			}
+		})
+	}
 }
 
 // LargeKeys returns a task for each slice's key of at least so many elements, unless its proofs need more than so much
@@ -39,7 +41,7 @@ func (m *Manifest) LargeKeys(elements int, memory int64) (tasks []Task) {
 				}
 				listed[k.Root] = true
 				if l := c.statements(node).KeyLayouts(k.KeyOpening.LogRows)[0]; l.Columns<<l.LogRows >= elements {
-					ofCut = append(ofCut, Task{Rows: c.Rows, Slices: len(plan.Slices), Node: node})
+					ofCut = append(ofCut, Task{Rows: c.Rows, Slices: plan.cut(), Node: node})
 				}
 			}
 		}
@@ -56,7 +58,7 @@ func (p *Prover) HashKey(t Task) {
 	if err != nil {
 		return
 	}
-	program, err := p.compiler.Slice(c.Slices[t.Node], c.Rows)
+	program, err := p.Of(t.Slices).compiler.Slice(c.Slices[t.Node], c.Rows)
 	if err != nil {
 		return
 	}

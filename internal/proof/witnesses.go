@@ -30,6 +30,7 @@ func (p *Prover) RunSlices(cut int, inputs [][]byte, keep func(*Witness)) (map[m
 	if err != nil {
 		return nil, nil, err
 	}
+	p = p.Of(cut)
 	m := p.model
 	links := map[model.TensorID]*model.Matrix{m.Input: model.MatrixOf(m.Width(m.Input), inputs)}
 	w := new(Witness)

@@ -53,7 +53,7 @@ func (a *attempt) hold(tensors map[model.TensorID]*model.Matrix, outputs [][]byt
 func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.TensorID]*model.Matrix, recomputed []byte, _ error) {
 	tensors := map[model.TensorID]*model.Matrix{}
 	for _, id := range a.version.manifest.Tree(in.Task.Slices)[in.Task.Node].Reads {
-		tensors[id] = model.NewMatrix(a.version.manifest.Width(id), in.Task.Rows)
+		tensors[id] = model.NewMatrix(a.version.manifest.Of(in.Task.Slices).Width(id), in.Task.Rows)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchWidth)

@@ -44,7 +44,7 @@ func (n *node) referee(ctx context.Context, from pki.Identity, d *sealerapi.Disp
 // settle runs the chunks once for each group of the disputed tensors that fits in so many bytes.
 func (v *version) settle(ctx context.Context, d *sealerapi.Dispute, bytes int64) (*sealerapi.Truth, error) {
 	truth := &sealerapi.Truth{Chunks: make([]sealerapi.Run, len(d.Chunks)), Links: map[int]duty.Digest{}}
-	m, memory := v.prover.Model(), v.manifest.LinkMemory(d.Rows, d.Slices)
+	m, memory := v.prover.Of(d.Slices).Model(), v.manifest.LinkMemory(d.Rows, d.Slices)
 	var ids []model.TensorID
 	for _, tensor := range d.Tensors {
 		ids = append(ids, model.TensorID(tensor))
