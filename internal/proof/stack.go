@@ -102,20 +102,20 @@ func VerifyStack(members []Member, stack []byte) (held []bool, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	native := machine.NewNative(exts, 4*len(exts))
-	m := machine.New(native)
-	digests := seal.Kinds()[kind].Stack.Verify(m)
-	if err := native.Err(); err != nil {
+	digests, err := machine.CheckInStages(exts, seal.Kinds()[kind].Stack.Verify)
+	if err != nil {
 		return nil, fmt.Errorf("the stack: %w", err)
 	}
+	native := machine.NewNative(nil, 0)
+	m := machine.New(native)
 	held, used := make([]bool, len(members)), 0
 	for i, member := range members {
 		c, s, err := member.start()
-		if err == nil && used < len(digests) && native.Digest(digests[used]) == native.Digest(c.memberDigest(m, s)) {
+		if err == nil && used < len(digests) && digests[used] == native.Digest(c.memberDigest(m, s)) {
 			held[i], used = true, used+c.units()
 		}
 	}
-	isOther := func(d machine.Digest) bool { return native.Digest(d) != seal.Form().Filler() }
+	isOther := func(d hash.Digest) bool { return d != seal.Form().Filler() }
 	if used == 0 || used > len(digests) || kindFor(used) != kind || slices.ContainsFunc(digests[used:], isOther) {
 		return nil, ErrOtherStack
 	}

@@ -76,8 +76,9 @@ func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 	n := c.Tree[t.Node]
 	exts, _, err := s.decode(n, proof)
 	if err == nil {
-		err = machine.Check(append(s.input(n.Links), exts...), func(m *machine.Machine) {
+		_, err = machine.CheckInStages(append(s.input(n.Links), exts...), func(m *machine.Machine) []machine.Digest {
 			c.verify(m, t.Node, readSpan(m, n.Links))
+			return nil
 		})
 	}
 	if err != nil {

@@ -27,6 +27,18 @@ func (a Ext) Scale(c Elem) Ext { return quadOf(&a).scale(c).ext() }
 // Mul returns a·b.
 func (a Ext) Mul(b Ext) Ext { return quadOf(&a).mul(quadOf(&b)).ext() }
 
+// SetMulAdd sets a = x·y + z. Any of them may be the same. A chain of these is faster than one of Mul and Add, whose
+// results are written by limbs and then copied whole, which makes the processor wait.
+func (a *Ext) SetMulAdd(x, y, z *Ext) { a.set(quadOf(x).mul(quadOf(y)).add(quadOf(z))) }
+
+// SetSum sets a = x + y.
+func (a *Ext) SetSum(x, y *Ext) { a.set(quadOf(x).add(quadOf(y))) }
+
+// SetLimbwise sets each limb of a to the product of x's and y's.
+func (a *Ext) SetLimbwise(x, y *Ext) {
+	a.set(quad{x[0].Mul(y[0]), x[1].Mul(y[1]), x[2].Mul(y[2]), x[3].Mul(y[3])})
+}
+
 // Square returns a².
 func (a Ext) Square() Ext { return a.Mul(a) }
 
@@ -65,6 +77,8 @@ type quad struct{ l0, l1, l2, l3 Elem }
 
 func quadOf(a *Ext) quad { return quad{a[0], a[1], a[2], a[3]} }
 func (a quad) ext() Ext  { return Ext{a.l0, a.l1, a.l2, a.l3} }
+
+func (a *Ext) set(q quad) { a[0], a[1], a[2], a[3] = q.l0, q.l1, q.l2, q.l3 }
 
 func (a quad) add(b quad) quad {
 	return quad{a.l0.Add(b.l0), a.l1.Add(b.l1), a.l2.Add(b.l2), a.l3.Add(b.l3)}

@@ -86,6 +86,13 @@ func FuzzExtMatchesGnark(f *testing.F) {
 		expect("Neg", a.Neg(), z.Neg(x))
 		expect("Mul", a.Mul(b), z.Mul(x, y))
 		expect("Square", a.Square(), z.Square(x))
+		inPlace := a
+		inPlace.SetMulAdd(&inPlace, &b, &inPlace)
+		expect("SetMulAdd", inPlace, z.Add(z.Mul(x, y), x))
+		inPlace.SetSum(&a, &b)
+		expect("SetSum", inPlace, z.Add(x, y))
+		inPlace.SetLimbwise(&a, &ext{c, c, c, c})
+		expect("SetLimbwise", inPlace, z.Mul(x, toGnark(field.Lift(c))))
 		expect("Scale", a.Scale(c), z.Mul(x, toGnark(field.Lift(c))))
 		expect("Inv", a.Inv(), z.Inverse(x))
 		expect("Inv", ext{}.Inv(), new(extensions.E4))

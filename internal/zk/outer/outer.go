@@ -17,7 +17,9 @@ import (
 )
 
 // Sum hashes some extension elements.
-func Sum(exts ...field.Ext) hash.Digest { return sum(hash.Encode(nil, exts...)) }
+func Sum(exts ...field.Ext) hash.Digest {
+	return sum(hash.Encode(make([]byte, 0, 4*hash.ExtSize), exts...))
+}
 
 func sum(encoded []byte) hash.Digest {
 	cpu.LeaveVectors()

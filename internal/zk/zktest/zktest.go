@@ -135,7 +135,10 @@ func Verdict(t testing.TB, reason error, proof []field.Ext, verify func(*machine
 	if err := a.Err(); err != nil {
 		a.reasons = append(a.reasons, err)
 	}
+	_, staged := machine.CheckInStages(proof, func(m *machine.Machine) []machine.Digest { verify(m); return nil })
 	switch {
+	case (staged == nil) != (len(a.reasons) == 0) || staged != nil && !slices.Contains(a.reasons, staged):
+		t.Errorf("refused with %q, but in stages with %v", a.reasons, staged)
 	case len(a.reasons) == 0 && reason != nil:
 		t.Errorf("a forgery was accepted; want %q", reason)
 	case len(a.reasons) > 1 || len(a.reasons) == 1 && a.reasons[0] != reason:
