@@ -34,7 +34,7 @@ import (
 )
 
 // TickEvery is how often the driver should call Tick.
-const TickEvery = 25 * time.Millisecond
+const TickEvery = clock.Tick
 
 // Config is what a term starts from.
 type Config struct {

@@ -99,6 +99,9 @@ func (c *Batcher) CloseBatches() {
 	if c.dispatcher.SetLiveLoad(live); live > c.PeakLiveLoad() {
 		c.peakLive, c.peaked, c.peakProvers = live, c.clock.Now, c.meter.Provers()
 	}
+	if c.clock.Warm() {
+		c.closeConvoys(l)
+	}
 	switch {
 	case !c.clock.Warm():
 	case l.frozen > 0 && backlog <= c.clock.Mark(1):
@@ -176,7 +179,7 @@ func (c *Batcher) closeForTarget(l line) {
 	c.awaited = false
 	for i, next := range l.list {
 		w := next.waiting()
-		if next.first != 0 || w.Len() == 0 {
+		if next.first != 0 || w.Len() == 0 || c.joinsConvoy(next) {
 			continue
 		}
 		overdue := i < l.overdue && !c.hasJustPassed(l, next)
@@ -274,10 +277,17 @@ func (c *Batcher) overhead(p pending, f *capacity.Forecast) overhead {
 }
 
 func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
+	if c.closeWithoutDispatch(p, f) != nil {
+		c.dispatcher.Dispatch()
+	}
+}
+
+// closeWithoutDispatch returns nil if the batch must first give notice.
+func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workload.Batch {
 	v := p.version
 	// While a more urgent batch waits out its notice, this one must too. It may then need no batch of its own.
 	if (v.Queue.Len() < f.Rows || c.Closing(v)) && p.lane != queue.Bulk && !c.giveNotice(v) {
-		return
+		return nil
 	}
 	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
 	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
@@ -292,8 +302,7 @@ func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
 	if p.lane == queue.Live {
 		c.liveRows.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team)-c.overhead(p, f).provers)
 	}
-	c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && c.Load(queue.Lanes) >= thriftyLoad)
-	c.dispatcher.Dispatch()
+	return c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && c.Load(queue.Lanes) >= thriftyLoad)
 }
 
 // Doubt is how much longer than the backlog the closed batches may take. One that has outlasted its forecast shows that the

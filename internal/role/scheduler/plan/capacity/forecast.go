@@ -30,6 +30,8 @@ type Forecast struct {
 	Fixed, Storing float64
 	// rowShare is the fraction of the work that is for the rows.
 	rowShare float64
+	// lead is the time from its first task until it is ready for a stack, on an idle cluster. leadWork is the work of those tasks.
+	lead, leadWork float64
 }
 
 // Latency is the time from a batch's turn to its results, on a crowded cluster.
@@ -71,6 +73,9 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 	outside := (1-share)*max(m.headway(m.notBulk).Seconds(), m.Finishing(stack, 0)/MaxStoringShare) + m.Sealing(stack) + m.Storing(c.Rows)
 	for stages := c.Stages; len(stages) > 0; {
 		var work, spread, longest float64
+		if stages[0].Kind == shape.Stack {
+			f.lead, f.leadWork = computing+float64(stages[0].Level)*(messageTime/4+m.record.Relay), f.Work
+		}
 		for level := stages[0].Level; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
 			s := &stages[0]
 			total, least, one := rates.Work(s.Kind, s.Total), rates[s.Kind].Fixed*s.Total.Fixed, pool.seconds(1, rates.Work(s.Kind, s.Longest))

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
@@ -19,9 +20,10 @@ type Menu struct {
 	// part of a forecast.
 	Depth float64
 
-	forecasts []Forecast
-	limits    Limits
-	short     *Menu
+	forecasts  []Forecast
+	limits     Limits
+	short      *Menu
+	forConvoys []convoy.Class
 }
 
 // Limits are the seconds that bound a menu's classes. Aim and Latency give way for classes that take little longer than the quickest.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
 )
@@ -30,6 +31,8 @@ type stacks struct {
 	sealers float64
 	// busy is the predicted core-seconds of the batches that have lately closed in a second. notBulk leaves out the bulk ones.
 	busy, notBulk float64
+	// convoyTimes is how the stacks of convoys have kept to StackTime.
+	convoyTimes convoy.Spread
 }
 
 // StackSizes are all the sizes that there are.

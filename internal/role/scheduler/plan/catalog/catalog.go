@@ -3,7 +3,7 @@
 //
 // It promises that a version is not forgotten while it has open requests or is pinned, and that a version's menu
 // has only classes for which some eligible prover had the memory at the last refresh. It may import clock, command,
-// queue, fleet, capacity, placement, shape, admission and duty.
+// queue, fleet, capacity, convoy, placement, shape, admission and duty.
 package catalog
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -31,6 +32,8 @@ type Version struct {
 	JobRefused time.Time
 	// OnTime says that its last live batch was proved before it was due.
 	OnTime bool
+	// Leads is how long its batches in convoys have taken to be ready for their stacks.
+	Leads convoy.Spread
 	// Forgotten says that it has left the catalog for good. If its model comes back, that is a new Version.
 	Forgotten bool
 
@@ -194,6 +197,9 @@ func (v *Version) CountProof(rows int) { v.Costs.Largest = max(v.Costs.Largest, 
 
 // SetOnTime sets OnTime.
 func (v *Version) SetOnTime(onTime bool) { v.OnTime = onTime }
+
+// TimeLead adds to Leads.
+func (v *Version) TimeLead(seconds, forecast float64) { v.Leads.Add(seconds, forecast) }
 
 // Pin says whether the version has work to do even without requests, as during a trial.
 func (v *Version) Pin(pinned bool) { v.pinned = pinned }

@@ -28,6 +28,9 @@ const (
 	FailMark = 40
 )
 
+// Tick is how often time passes if nothing else happens.
+const Tick = 25 * time.Millisecond
+
 // Warmup is how long a new scheduler waits for the provers to find it, before it
 // judges the cluster's capacity or redoes work that they may have kept.
 const Warmup = time.Second

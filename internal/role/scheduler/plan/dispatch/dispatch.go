@@ -34,15 +34,14 @@ type Dispatcher struct {
 	// BackedUp says that a task is waiting for a prover.
 	BackedUp bool
 
-	clock   *clock.Clock
-	out     *command.Outbox
-	fleet   *fleet.Fleet
-	meter   *capacity.Meter
-	catalog *catalog.Catalog
-	work    *workload.Workload
-	judge   *judge.Judge
-	// In-line batches have stacks of their own, since a stack takes longer with each member.
-	timetable, inLineTimetable *timetable.Timetable
+	clock     *clock.Clock
+	out       *command.Outbox
+	fleet     *fleet.Fleet
+	meter     *capacity.Meter
+	catalog   *catalog.Catalog
+	work      *workload.Workload
+	judge     *judge.Judge
+	timetable *timetable.Timetable
 
 	// congested says that the backlog is more than comes and goes.
 	congested  bool
@@ -56,7 +55,7 @@ type Dispatcher struct {
 func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, judge *judge.Judge) *Dispatcher {
 	return &Dispatcher{
 		clock: clock, out: out, fleet: fleet, meter: meter, catalog: versions, work: work, judge: judge,
-		timetable: timetable.New(meter.StackSizes()), inLineTimetable: timetable.New(meter.StackSizes()),
+		timetable: timetable.New(meter.StackSizes()),
 	}
 }
 

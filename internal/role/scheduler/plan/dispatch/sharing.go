@@ -10,8 +10,7 @@ import (
 )
 
 // The live tasks on one prover get equal shares of its cores, and the others are paused unless cores are left. So a live task
-// may start beside any that are not live, but none of those starts beside it. In-line tasks stand to all the others
-// as live tasks do to those that are not live.
+// may start beside any that are not live, but none of those starts beside it. All other tasks pause for in-line ones.
 
 // A task is long if it should take longMark of the deadline.
 const longMark = 0.04
@@ -85,7 +84,8 @@ func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
 	for _, job := range prover.Jobs() {
 		switch a := r.work.Attempts[job.ID]; {
 		case job.Late || job.Repeat || r.outranks(t.Batch, job):
-		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
+		case a.Batch.Convoy != nil && t.Batch.Convoy == nil: // the task is paused until that short one is done
+		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && t.Batch.Convoy == nil && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
 		case t.Kind == shape.Slice && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
 			others++

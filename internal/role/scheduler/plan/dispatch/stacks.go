@@ -10,30 +10,31 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
-// A departing stack is one that the timetable has packed, and its assignment.
+// A departing stack is an assignment that should start now. packed is nil unless the timetable made the stack.
 type departing struct {
 	workload.Assignment
-	packed timetable.Stack
-	by     *timetable.Timetable
+	packed *timetable.Stack
 }
 
 // leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
 func (d *Dispatcher) leaving() map[*workload.Batch]departing {
-	stacks, awaited := map[*workload.Batch]departing{}, d.resumeStacks()
-	// If the sealers or the stores can't take a stack in every headway, a second stream of stacks would only wait for the first.
-	apart := d.meter.Finishing(d.meter.LargestStack(), 0)/capacity.MaxStoringShare <= timetable.MaxHeadway.Seconds()
-	d.pack(stacks, d.inLineTimetable, awaited, func(inLine bool) bool { return inLine && apart })
-	d.pack(stacks, d.timetable, awaited, func(inLine bool) bool { return !inLine || !apart })
+	stacks := map[*workload.Batch]departing{}
+	d.packByTimetable(stacks, d.resumeStacks())
+	d.packConvoys(stacks)
 	return stacks
 }
 
-// pack adds the stacks of one timetable, which takes or leaves a batch by whether the batch is in line.
-// It leaves out the awaited joins, whose stacks are being resumed.
-func (d *Dispatcher) pack(stacks map[*workload.Batch]departing, table *timetable.Timetable, awaited []*workload.Task, takes func(inLine bool) bool) {
+// isMember reports whether a batch lacks only its last join, and wants an attempt at that.
+func (d *Dispatcher) isMember(b *workload.Batch) bool {
+	return d.mayStart(b) && b.Ledger.Provable(b.LastJoin().Index) && b.LastJoin().Due(d.clock.Now)
+}
+
+// packByTimetable adds the stacks of the batches that ride with no convoy. It leaves out the awaited joins, whose stacks are being resumed.
+func (d *Dispatcher) packByTimetable(stacks map[*workload.Batch]departing, awaited []*workload.Task) {
 	var joins []*workload.Task
 	for _, b := range d.work.UnderWay() {
-		if t := b.LastJoin(); takes(b.InLine) && d.mayStart(b) && b.Ledger.Provable(t.Index) && t.Due(d.clock.Now) && !slices.Contains(awaited, t) {
-			joins = append(joins, t)
+		if !ridesWithConvoy(b) && d.isMember(b) && !slices.Contains(awaited, b.LastJoin()) {
+			joins = append(joins, b.LastJoin())
 		}
 	}
 	if len(joins) == 0 {
@@ -48,18 +49,18 @@ func (d *Dispatcher) pack(stacks map[*workload.Batch]departing, table *timetable
 			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}
-	for _, s := range table.Pack(d.clock.Now, members, d.nextMember(takes), d.meter.LargestStack().Units) {
+	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), d.meter.LargestStack().Units) {
 		var tasks []*workload.Task
 		for _, i := range s.Members {
 			tasks = append(tasks, joins[i])
 		}
-		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), s, table}
+		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), &s}
 	}
 }
 
 // nextMember is when one more batch should be ready for a stack, or zero if none is coming. An open batch
 // closes in time to wait for one headway.
-func (d *Dispatcher) nextMember(takes func(inLine bool) bool) (next time.Time) {
+func (d *Dispatcher) nextMember() (next time.Time) {
 	notice := clock.Duration(d.meter.Notice()) + d.meter.Headway()
 	expect := func(t time.Time) {
 		if next.IsZero() || t.Before(next) {
@@ -67,12 +68,12 @@ func (d *Dispatcher) nextMember(takes func(inLine bool) bool) (next time.Time) {
 		}
 	}
 	for _, b := range d.work.UnderWay() {
-		if takes(b.InLine) && d.mayStart(b) && !b.Stuck() && !b.Ledger.Provable(b.LastJoin().Index) {
+		if b.Convoy == nil && d.mayStart(b) && !b.Stuck() && !b.Ledger.Provable(b.LastJoin().Index) {
 			expect(d.clock.Now.Add(clock.Duration(b.Before + b.Left)))
 		}
 	}
 	for _, v := range d.catalog.Versions {
-		if v.Menu != nil && v.Queue.Len() > 0 && takes(v.Queue.InLine()) {
+		if v.Menu != nil && v.Queue.Len() > 0 && !(v.Queue.InLine() && d.meter.AffordsConvoys()) {
 			expect(v.Queue.Due().Add(-notice))
 		}
 	}
@@ -84,7 +85,7 @@ func (r *round) startStack(s departing) {
 	first := !s.Assigned()
 	if r.listCandidates(s.Task); !r.start(s.Assignment, false) {
 		r.noteWaiting(s.Task)
-	} else if first {
-		s.by.Left(r.clock.Now, s.packed, r.meter.Headway(), clock.Duration(r.meter.Finishing(s.Size, 0)/capacity.MaxStoringShare))
+	} else if first && s.packed != nil {
+		r.timetable.Left(r.clock.Now, *s.packed, r.meter.Headway(), clock.Duration(r.meter.Finishing(s.Size, 0)/capacity.MaxStoringShare))
 	}
 }

@@ -34,6 +34,8 @@ type Batch struct {
 	Service service.Class
 	// InLine says that that request is in line, so that the batch goes before those that are not, whenever they are due.
 	InLine bool
+	// Convoy is nil unless the batch closed with one.
+	Convoy *Convoy
 	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
 	Recovered, Ended bool
 	// Passed says that it is stuck, and that a younger batch has been proved since.
@@ -51,6 +53,8 @@ type Batch struct {
 	ofCosts  bool
 	closed   time.Time
 	forecast time.Duration
+	// lead is the seconds that its convoy expected it to take before the stack.
+	lead float64
 	// keepUntil is zero unless it is Whole.
 	keepUntil time.Time
 	// stuckSince is zero unless it is stuck. Its repeats have had so many setbacks since a task was done, and wait until retry.
@@ -98,7 +102,7 @@ func (b *Batch) Began() time.Time {
 }
 
 // Open starts on a group of a version's requests, in the forecast's class. If it is thrifty, it may be left to one prover.
-func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue.Group, thrifty bool) {
+func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue.Group, thrifty bool) *Batch {
 	var keepUntil time.Time
 	if thrifty {
 		keepUntil = w.keepUntil(v, f, members.Due)
@@ -114,6 +118,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	b.Before = w.BacklogBefore(b.Place())
 	b.Left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
 	w.out.Emit(command.Open{Batch: b.Batch})
+	return b
 }
 
 // OpenTrial starts on a batch of made-up claims. Its timings measure the version if ofCosts is set, and otherwise the provers.

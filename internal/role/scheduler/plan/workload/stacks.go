@@ -64,6 +64,9 @@ type Stack struct {
 	Batches []*Batch
 	size    shape.StackSize
 	rows    int
+	// A convoy's stack could leave at ready, and should then have taken forecast seconds. Both are zero for other stacks.
+	ready    time.Time
+	forecast float64
 }
 
 // Finish stops all work on the members of a stack that has verified, and has the driver seal and store it.
@@ -98,6 +101,7 @@ func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []by
 	s.size = w.meter.StackSizes().For(units)
 	stack.Units, stack.Taken = s.size.Units, units
 	w.meter.Stacked(units)
+	w.timeConvoy(s)
 	if len(w.Sealing) == 0 {
 		w.sealingSince = w.clock.Now
 	}
@@ -143,6 +147,7 @@ func (w *Workload) stopSealing(of *command.Stack) *Stack {
 // Stored says that the driver is done with a sealed stack.
 func (w *Workload) Stored(of *command.Stack) {
 	s := findStack(w.Storing, of)
+	w.meter.ConvoyStored(w.clock.Since(s.ready).Seconds(), s.forecast)
 	w.meter.Stored(s.rows, w.clock.Since(w.storingSince).Seconds())
 	w.Storing, w.storingSince = remove(w.Storing, s), w.clock.Now
 }

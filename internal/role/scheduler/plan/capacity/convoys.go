@@ -1,0 +1,46 @@
+package capacity
+
+import (
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
+)
+
+// AffordsConvoys reports whether convoys may have stacks of their own. If the sealers or the stores can't take a stack in
+// every headway, a second stream of stacks would only wait for the first.
+func (m *Meter) AffordsConvoys() bool {
+	return m.Finishing(m.largest, 0)/MaxStoringShare <= timetable.MaxHeadway.Seconds()
+}
+
+// Convoys describes the cluster to a planner of convoys, which plans once in each tick.
+func (m *Meter) Convoys(tick float64) *convoy.Cluster {
+	var stacks []convoy.Stack
+	for _, size := range m.sizes {
+		cost := m.stacking(size) + m.Sealing(size) + m.Finishing(size, 0)
+		stacks = append(stacks, convoy.Stack{Units: size.Units, Time: m.StackTime(size), Cost: cost})
+	}
+	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Tick: tick}
+}
+
+// StackTime is the seconds from a stack's leaving until its results are stored, if nothing is in its way.
+func (m *Meter) StackTime(size shape.StackSize) float64 {
+	return m.stacking(size) + m.record.Relay + m.Sealing(size) + m.Storing(0)
+}
+
+// ConvoyStored learns how long a convoy's stack took by the clock, against its StackTime when it had been proved.
+func (m *Meter) ConvoyStored(seconds, forecast float64) { m.convoyTimes.Add(seconds, forecast) }
+
+// ForConvoys lists the menu's classes. Class returns the forecast of each.
+func (m *Menu) ForConvoys() []convoy.Class {
+	if m.forConvoys == nil {
+		for _, f := range m.all {
+			m.forConvoys = append(m.forConvoys, convoy.Class{
+				Rows: f.Rows, Units: f.Units, Lead: f.lead, Busy: f.leadWork / f.Pool.total, Cost: f.leadWork / f.Pool.speeds[0],
+			})
+		}
+	}
+	return m.forConvoys
+}
+
+// Class takes an index into ForConvoys.
+func (m *Menu) Class(i int) *Forecast { return m.all[i] }

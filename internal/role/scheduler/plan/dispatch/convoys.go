@@ -1,0 +1,41 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
+)
+
+// ridesWithConvoy reports whether a batch's stack is its convoy's. One whose stack has failed or is late goes by the timetable.
+func ridesWithConvoy(b *workload.Batch) bool { return b.Convoy != nil && !b.LastJoin().Assigned() }
+
+// packConvoys adds the stack of each convoy whose members are all ready, or that can wait no longer for the others.
+func (d *Dispatcher) packConvoys(stacks map[*workload.Batch]departing) {
+	ready, incomplete := map[*workload.Convoy][]*workload.Task{}, map[*workload.Convoy]bool{}
+	for _, b := range d.work.UnderWay() {
+		switch {
+		case !ridesWithConvoy(b):
+		case d.isMember(b):
+			ready[b.Convoy] = append(ready[b.Convoy], b.LastJoin())
+		default:
+			incomplete[b.Convoy] = true
+		}
+	}
+	for c, joins := range ready {
+		if incomplete[c] && d.clock.Now.Before(c.LeaveBy) {
+			continue
+		}
+		units, bytes := 0, 0
+		// What would not fit one segment leaves in the next round.
+		joins = slices.DeleteFunc(joins, func(t *workload.Task) bool {
+			own := t.Batch.Version.Shape.StoredBytes(t.Batch.Requests)
+			if units > 0 && bytes+own > shape.MaxStackBytes {
+				return true
+			}
+			units, bytes = units+t.Batch.Class.Units, bytes+own
+			return false
+		})
+		stacks[joins[0].Batch] = departing{Assignment: d.work.Stack(joins, d.meter.StackSizes().For(units))}
+	}
+}

@@ -1,0 +1,38 @@
+package workload
+
+import (
+	"slices"
+	"time"
+)
+
+// A Convoy is batches that closed together in order to share a stack. Package convoy has the reasons.
+type Convoy struct {
+	// LeaveBy is when the stack leaves without the members that are not ready.
+	LeaveBy time.Time
+}
+
+// Join makes a batch that has just closed a member of a convoy. lead is the forecast seconds until it is ready for the stack.
+func (b *Batch) Join(c *Convoy, lead float64) { b.Convoy, b.lead = c, lead }
+
+// HasConvoy reports whether any member of a convoy is being proved, sealed or stored.
+func (w *Workload) HasConvoy() bool {
+	isMember := func(b *Batch) bool { return b.Convoy != nil }
+	holdsMember := func(s *Stack) bool { return slices.ContainsFunc(s.Batches, isMember) }
+	return slices.ContainsFunc(w.Batches, isMember) || slices.ContainsFunc(w.Sealing, holdsMember) || slices.ContainsFunc(w.Storing, holdsMember)
+}
+
+// timeConvoy learns the leads of a proved stack's members, and starts to time the rest of the stack's way, if it is a convoy's.
+func (w *Workload) timeConvoy(s *Stack) {
+	for _, b := range s.Batches {
+		if b.Convoy == nil {
+			return
+		}
+	}
+	for _, b := range s.Batches {
+		b.Version.TimeLead(b.Advanced.Sub(b.closed).Seconds(), b.lead)
+		if b.Advanced.After(s.ready) {
+			s.ready = b.Advanced
+		}
+	}
+	s.forecast = w.meter.StackTime(s.size)
+}
