@@ -135,7 +135,7 @@ func TestOnlyTheStackThatWasOrderedVerifies(t *testing.T) {
 	run, whole, _ := b.run(&memory)
 	defer whole.release()
 	prove := func(kind int, runs ...circuit.Run) []byte {
-		return encodeStack(kind, must(seal.Kinds()[kind].Stack.Prove(t.Context(), runs)))
+		return encodeStack(kind, must(seal.Made()[kind].Stack.Prove(t.Context(), runs)))
 	}
 	for name, stack := range map[string][]byte{
 		"a larger size": prove(kindFor(run.Units())+1, run), "twice": prove(kindFor(2*run.Units()), run, run), "only fillers": prove(0),

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"runtime/pprof"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -55,23 +58,28 @@ func (w *stopwatch) String() string {
 	return fmt.Sprintf("%sall %.0f/%.0f", b.String(), wall, core)
 }
 
+// namedModel is one of smallModels, the 60M model, or as "line0" to "line5" a version of the scene in-line.
+func namedModel(name string) *model.Model {
+	if i := slices.Index([]string{"demo", "100K", "2M", "forest"}, name); i >= 0 {
+		return smallModels()[i]
+	}
+	if number, ok := strings.CutPrefix(name, "line"); ok {
+		i := must(strconv.Atoi(number))
+		return must(importer.Import(synth.InLine(i+1, 1)[i].Generate(0)))
+	}
+	return large()
+}
+
 // BenchmarkSteps gives the median milliseconds and core-milliseconds of each step of a batch that has its stack to itself.
 // The steps run one after another. Their samples in a profile have the tag "step".
 func BenchmarkSteps(b *testing.B) {
 	KeepKeys(4 << 30)
 	defer KeepKeys(0)
-	small := smallModels()
 	for class := range strings.SplitSeq(*stepClasses, ",") {
 		var name string
 		var cut, rows int
 		fmt.Sscan(strings.ReplaceAll(class, "/", " "), &name, &cut, &rows)
-		var m *model.Model
-		if i := slices.Index([]string{"demo", "100K", "2M", "forest"}, name); i >= 0 {
-			m = small[i]
-		} else {
-			m = large()
-		}
-		p := newProver(m, cut, slices.Compact([]int{1, rows})...)
+		p := newProver(namedModel(name), cut, slices.Compact([]int{1, rows})...)
 		w := &stopwatch{wall: map[string][]float64{}, core: map[string][]float64{}, batch: -5}
 		for ; w.batch < 0; w.batch++ {
 			proveInSteps(p, rows, w)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/zk/seal"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -18,7 +19,7 @@ var (
 )
 
 // TestFreeze gives each model that has no receipt one, with its card and its result. Then it adds a receipt for each kind
-// that has none. It never replaces a receipt.
+// that has none. It also writes the cards of a new protocol. It never replaces a file.
 func TestFreeze(t *testing.T) {
 	if !*freeze {
 		t.Skip("needs -freeze")
@@ -30,6 +31,9 @@ func TestFreeze(t *testing.T) {
 		write(model+suffix+".receipt", file)
 	}
 	for _, model := range stems(t, format2+"*", ".onnx") {
+		if _, err := os.Stat(presentCard(model)); err != nil {
+			write(presentCard(model), frozenStacker(t, model).card.Bytes())
+		}
 		if _, err := os.Stat(model + ".receipt"); err == nil {
 			continue
 		}
@@ -41,9 +45,9 @@ func TestFreeze(t *testing.T) {
 		keep(s, model, "", s.receipt(t, rows))
 	}
 	s, kinds := frozenStacker(t, format2+"perceptron"), frozenKinds(t)
-	for i := range proof.StackSizes() {
-		if !kinds[i+1] {
-			keep(s, format2+"perceptron", fmt.Sprint(".kind-", i+1), s.receiptOfKind(t, i+1))
+	for _, kind := range seal.Made() {
+		if !kinds[kind.Number] {
+			keep(s, format2+"perceptron", fmt.Sprint(".kind-", kind.Number), s.receiptOfKind(t, kind))
 		}
 	}
 }

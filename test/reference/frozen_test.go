@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,12 +129,22 @@ func frozenKinds(t *testing.T) map[int]bool {
 	return kinds
 }
 
-// Tenants have pinned commitments, and regulators recompute them from the files.
+// presentCard names the card that this release's protocol gives a model.
+func presentCard(model string) string {
+	return fmt.Sprintf("%s.protocol-%d.card.json", model, receipt.Protocol)
+}
+
+// Tenants have pinned commitments, and regulators recompute them from the files. A new protocol changes a model's keys,
+// and must not change the model.
 func TestFrozenModelsCompileToTheSameCards(t *testing.T) {
 	t.Parallel()
 	for _, model := range stems(t, format2+"*", ".onnx") {
 		_, card := compile(t, must(os.ReadFile(model+".onnx")), defaultCuts...)
-		if want := must(os.ReadFile(model + ".card.json")); card.Commitment() != sha256.Sum256(want) {
+		first := must(receipt.ParseCard(must(os.ReadFile(model + ".card.json"))))
+		if card.Graph != first.Graph || !reflect.DeepEqual(slices.Concat(card.Inputs, card.Outputs), slices.Concat(first.Inputs, first.Outputs)) {
+			t.Errorf("%s.onnx is now another model than its first card's", model)
+		}
+		if want := must(os.ReadFile(presentCard(model))); card.Commitment() != sha256.Sum256(want) {
 			t.Errorf("%s.onnx now has the card\n%s\nand had\n%s", model, card.Bytes(), want)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/zk/seal"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -39,16 +40,16 @@ func (s *stacker) receipt(t *testing.T, classes ...int) []byte {
 	return copies[len(copies)-1].Tree(s.card).Receipt(0).Bytes()
 }
 
-// receiptOfKind needs a model whose batches of one row take two units, and those of 64 rows three.
-func (s *stacker) receiptOfKind(t *testing.T, kind int) []byte {
-	units := proof.StackSizes()[kind-1].Units
+// receiptOfKind needs a model whose batches of one row take two units, and those of 256 rows three.
+func (s *stacker) receiptOfKind(t *testing.T, kind seal.Kind) []byte {
+	units := kind.Stack.Units
 	classes := slices.Repeat([]int{1}, units/2)
 	if units%2 == 1 {
-		classes[0] = 64
+		classes[0] = 256
 	}
 	file := s.receipt(t, classes...)
-	if got := must(receipt.ParseUnverified(file)).Place.Kind; got != kind {
-		t.Fatalf("batches of %v rows make a stack of kind %d, and not %d", classes, got, kind)
+	if got := must(receipt.ParseUnverified(file)).Place.Kind; got != kind.Number {
+		t.Fatalf("batches of %v rows make a stack of kind %d, and not %d", classes, got, kind.Number)
 	}
 	return file
 }
@@ -71,9 +72,9 @@ func TestEveryKindOfSeal(t *testing.T) {
 	t.Parallel()
 	p, card := compile(t, synth.Generate(synth.Demo), 2)
 	s := stacker{prover: p, card: card, id: "claim-1", claim: receipt.Claim{Codes: make([]byte, receipt.Width(card.Inputs))}}
-	for i, size := range proof.StackSizes() {
-		file := s.receiptOfKind(t, i+1)
-		t.Run(fmt.Sprint(size.Units, " units"), func(t *testing.T) {
+	for _, kind := range seal.Made() {
+		file := s.receiptOfKind(t, kind)
+		t.Run(fmt.Sprint(kind.Stack.Units, " units"), func(t *testing.T) {
 			t.Parallel()
 			if reason := (trial{receipt: file, model: card.Commitment()}).agree(t); reason != "" {
 				t.Error("both reject it:", reason)

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/zk/seal"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -93,7 +93,7 @@ func TestEachCheckGivesItsOwnReason(t *testing.T) {
 		"another ID":              {trial{receipt: example().receipt, model: example().model, id: "night/claim-0"}, "another ID"},
 		"format 3":                {trial{receipt: flipped(example().receipt, len("sliceproof receipt\n")), model: example().model}, "no receipt of format"},
 		"kind 0":                  {withPlace(func(p *receipt.Place) { *p = receipt.Place{} }, make([]byte, 40)), "kind is unknown"},
-		"a kind past the table":   {withPlace(func(p *receipt.Place) { p.Kind = len(proof.StackSizes()) + 1 }, nil), "kind is unknown"},
+		"a kind past the table":   {withPlace(func(p *receipt.Place) { p.Kind = len(seal.Kinds()) + 1 }, nil), "kind is unknown"},
 		"a place with a high bit": {withPlace(func(p *receipt.Place) { p.Index += 1 << len(p.Path) }, nil), "outside the stack"},
 		"a card of format 1":      {withCard(`"format":2`, `"format":1`), "not the receipt's"},
 		"an empty tenant":         {withTenant(""), "tenant is malformed"},
