@@ -70,7 +70,7 @@ func TestAJobsLineMatchesItsRequestOnlyUnderItsWholeID(t *testing.T) {
 
 func TestEveryKindOfSeal(t *testing.T) {
 	t.Parallel()
-	p, card := compile(t, synth.Generate(synth.Demo), 2)
+	p, card := compile(t, synth.Generate(synth.Demo), 1)
 	s := stacker{prover: p, card: card, id: "claim-1", claim: receipt.Claim{Codes: make([]byte, receipt.Width(card.Inputs))}}
 	for _, kind := range seal.Made() {
 		file := s.receiptOfKind(t, kind)

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"os"
 	"testing"
 
@@ -91,7 +92,10 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 			return version.Commitment
 		}
 		old := map[string]string{"changed": publish("changed"), "unfit": publish("unfit")}
-		upgrade(t, n, e2e.Binary())
+		successors := upgrade(t, n, e2e.Binary()).Commitments
+		for file, version := range old {
+			old[file] = cmp.Or(successors[version], version)
+		}
 
 		for file, version := range old {
 			n.Run(t, 0, nil, "model retire fraud --dir cluster", version)

@@ -150,7 +150,7 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 		return nil, err
 	}
 	cuts := proof.Cuts(old.Slices)
-	if Exact(old) {
+	if Exact(old) && old.Slices >= 4 { // earlier protocols gave a model of fewer slices one cut, with or without --exact
 		cuts = []int{old.Slices}
 	}
 	manifest, err := m.Compile(ctx, same, cuts)
