@@ -122,7 +122,8 @@ func TestAVersionOfTheEarlierReleaseIsPublishedAgain(t *testing.T) {
 		// Only a name that has had such a version gets it.
 		n.Refused(t, "not fit to be published", command("unfit", "other"))
 		n.Program = earlier
-		n.Refused(t, "compile it with the sealers' release", command("changed", "other"))
-		publish("changed")
+		for _, name := range []string{"other", "fraud"} {
+			n.Refused(t, "an earlier release compiled this version", command("changed", name))
+		}
 	})
 }
