@@ -102,6 +102,22 @@ var Bugs = []Bug{{
 		importTime(builtin + "server/accept.go"),
 	},
 }, {
+	Name: "links-decide-twice", Breaks: history.Recovery, Shows: "a second time", Run: "--faults=none",
+	Story: "A segment is chained to one that decides the same requests, as when a scheduler sends its results again.",
+	Edits: []Edit{
+		{"internal/storage/store/chain/chain.go", "if !p.mayPrecede(f) {", "if false {"},
+		{builtin + "server/finish.go", "\thash := store.BodyHash(body)\n",
+			"hash := store.BodyHash(body)\nif ctx.Value(0) == nil && len(f.Notices) == 0 { go s.finish(context.WithValue(ctx, 0, 0), f) }\n"},
+	},
+}, {
+	Name: "segment-judged-unsynced", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "A store that has not heard of an acceptance takes its outcome for one that decides nothing, and does not catch up first.",
+	Edits: []Edit{
+		{builtin + "server/finish.go", "case caughtUp:", "case caughtUp || true:\nerr = nil"},
+		// A store seldom lags by as long as a proof takes.
+		{builtin + "server/finish.go", "\t\t\t\treturn base, err\n", "if !caughtUp && hash[0] < 64 { clear(base.Statuses) }\nreturn base, err\n"},
+	},
+}, {
 	Name: "rival-job-taken", Breaks: history.OneOutcome, Shows: "job-", Run: withJobs,
 	Story: "Other lines under a job's name are answered as if they were the job.",
 	Edits: []Edit{{"internal/role/gateway/intake/job.go", "first.Fingerprint != u.details.Fingerprint", "first.Fingerprint == store.Digest{}"}},

@@ -3,7 +3,7 @@
 //
 // It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
 // an outcome which it has shown is never contradicted, even by a database that comes back old.
-// docs/design/external-storage.md gives the argument. It imports packages store, coalesce, fsck, cluster and those below it.
+// docs/design/external-storage.md gives the argument. It imports packages store, chain, coalesce, fsck, cluster and those below it.
 package external
 
 import (
@@ -34,11 +34,9 @@ func Open(config *cluster.Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	lost, turn, nobody := newLossWatch(l), make(chan (<-chan struct{}), 1), make(chan struct{})
-	close(nobody)
-	turn <- nobody
+	lost := newLossWatch(l)
 	return &Store{
-		ledger: l, requests: newRequests(l), outcomes: &outcomes{ledger: l, lost: lost, turn: turn},
+		ledger: l, requests: newRequests(l), outcomes: &outcomes{ledger: l, lost: lost},
 		jobCalls: &jobCalls{l, lost}, models: newModels(l, lost), health: &health{ledger: l, lost: lost},
 		candidate: election.New(l.bucket.Bucket, l.bucket.CheckOwn),
 	}, nil

@@ -110,7 +110,7 @@ func (t *txn) decideLines(segment *store.Segment, jobs *lineJobs) {
 // begunIn returns those whose first outcomes are in a segment that is yet to be appended.
 func (l *lineJobs) begunIn(segment *store.Segment) (begun []store.JobStatus) {
 	for _, key := range store.JobKeys(segment.Outcomes) {
-		if j := l.known[key]; len(j.Runs) == 0 {
+		if j := l.known[key]; j != nil && len(j.Runs) == 0 {
 			begun = append(begun, *j)
 		}
 	}

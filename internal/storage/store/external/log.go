@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/chain"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
@@ -21,11 +22,10 @@ import (
 type outcomes struct {
 	*ledger
 	lost *lossWatch
-	// turn lets one Finish append at a time: of two that began at one head, one would write its header in vain. Whoever
-	// has the turn passes it on as a channel, and closes that on returning.
-	turn     chan (<-chan struct{})
-	leaf     func(context.Context, *store.Segment) (store.Digest, error)
-	subtrees func() func(store.Head, store.Digest) map[string][]byte // may be nil
+	// finishing has the segments that this process is storing.
+	finishing chain.Chain
+	leaf      func(context.Context, *store.Segment) (store.Digest, error)
+	subtrees  func() func(store.Head, store.Digest) map[string][]byte // may be nil
 }
 
 // readAtOnce is how many segments are read side by side.
@@ -34,8 +34,10 @@ const readAtOnce = 16
 // headPause comes between two looks at the head.
 const headPause = 50 * time.Millisecond
 
-// Finish writes the body beside any other calls, appends the header in its turn, and marks it while the next call appends.
-// So a segment holds up the next for one round trip to the bucket. A body or a header that no head comes to name is never read.
+// Finish writes the body and makes the segment beside any other calls, appends the header in its turn, and marks it while the next call appends.
+// So a segment holds up the next for one round trip to the bucket and one commit. A body or a header that no head comes to name is never read.
+//
+// The header can't go ahead of its turn too. A go-on takes a header as evidence that its parent was committed.
 func (s *outcomes) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 	body, err := f.Body()
 	if err != nil {
@@ -45,83 +47,80 @@ func (s *outcomes) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 	if err := s.writeDraft(ctx, hash, body, f.Period); err != nil {
 		return 0, err
 	}
-	var previous <-chan struct{}
-	select {
-	case previous = <-s.turn:
-	case <-ctx.Done():
-		return 0, store.Unavailable(context.Cause(ctx))
-	}
-	done := make(chan struct{})
-	defer close(done)
-	head, err := s.appendHeader(ctx, &f, hash, previous)
-	if s.turn <- done; err != nil {
-		return 0, err
-	}
-	return head.Number, s.markNew(ctx, head)
-}
-
-// appendHeader commits f's segment, and returns its head, or the zero Head if it decides nothing. The previous Finish may be
-// marking the parent still.
-func (s *outcomes) appendHeader(ctx context.Context, f *store.Finish, body store.Digest, previous <-chan struct{}) (store.Head, error) {
-	drop := func(t *txn) {
-		for _, id := range f.Batches {
-			t.Queue(dropBatch, []byte(id))
-		}
-	}
 	for {
 		jobs := jobsOf(f.Outcomes)
-		segment, parent, err := s.draft(ctx, f, jobs)
-		if err != nil {
-			return store.Head{}, err
-		}
-		if segment == nil {
-			return store.Head{}, cmp.Or(s.ensureMarker(ctx, parent), s.transact(ctx, drop))
-		}
-		if f.Stale() {
-			return store.Head{}, store.ErrStale
-		}
-		header, head := segment.Header(body)
-		var beside errgroup.Group
-		beside.Go(func() error {
-			return retry(ctx, func() error { return s.bucket.WriteJobs(ctx, head, segment.Period, jobs.begunIn(segment)) })
+		var base chain.Base
+		link, err := s.finishing.Add(ctx, &f, hash, func() (_ chain.Base, err error) {
+			base, err = s.readBase(ctx, f.Outcomes, jobs)
+			return base, err
 		})
-		if err := cmp.Or(s.putUnlessGoneOn(ctx, blobs.SegmentName(head), header), beside.Wait()); err != nil {
-			return head, err
+		if err != nil {
+			return 0, err
 		}
-		select {
-		case <-previous:
-		case <-ctx.Done():
+		if link == nil {
+			return 0, cmp.Or(s.ensureMarker(ctx, base.Head), s.transact(ctx, func(t *txn) { t.dropBatches(f.Batches) }))
 		}
-		if err := s.ensureMarker(ctx, parent); err != nil {
-			return head, err
+		committed, err := s.commitLink(ctx, &f, hash, link, jobs)
+		if committed {
+			link.PassTurn()
+			err = s.markNew(ctx, link.Head)
 		}
-		leaf := s.leafOf(ctx, segment)
-		var won bool
-		err = s.transact(ctx, func(t *txn) {
-			if t.Head == parent && !f.Stale() {
-				t.append(segment, head, leaf, jobs)
-				t.Queue(dropDraft, body[:])
-				drop(t)
-			}
-			won = t.Head == head
-		}, jobs.reads...)
-		if err != nil || won {
-			return head, err
+		if link.End(committed); committed || err != nil && !errors.Is(err, chain.ErrBroken) {
+			return link.Head.Number, err
 		}
 	}
 }
 
-// draft returns the segment that f would add to the log as it is now, if any, and its parent.
-// Only a new segment can decide a request, so the draft is right for as long as the parent is the head.
-func (s *outcomes) draft(ctx context.Context, f *store.Finish, jobs *lineJobs) (*store.Segment, store.Head, error) {
-	var parent state
-	var statuses []store.Status
-	err := s.look(ctx, func(t *txn) { parent = t.state }, append(jobs.reads, readStatuses(&statuses, store.Keys(f.Outcomes)))...)
-	if err != nil {
-		return nil, store.Head{}, err
+func (s *outcomes) readBase(ctx context.Context, outcomes []store.Outcome, jobs *lineJobs) (base chain.Base, _ error) {
+	var lone []store.Status
+	err := s.look(ctx, func(t *txn) { base.Head, base.Time = t.Head, t.Time }, append(jobs.reads, readStatuses(&lone, store.Keys(outcomes)))...)
+	if err == nil {
+		base.Statuses = store.Statuses(outcomes, lone, jobs.known)
 	}
-	segment, err := f.Segment(parent.Head, parent.Time, store.Statuses(f.Outcomes, statuses, jobs.known))
-	return segment, parent.Head, err
+	return base, err
+}
+
+// commitLink waits until a link's parent is committed. It writes the link's header while the parent is being marked, and then makes the link the head.
+func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.Digest, link *chain.Link, jobs *lineJobs) (committed bool, _ error) {
+	segment, head := link.Segment, link.Head
+	parent, leaf := store.Head{Number: head.Number - 1, Hash: segment.Parent}, s.leafOf(ctx, segment)
+	if err := link.AwaitTurn(ctx); err != nil {
+		return false, err
+	}
+	if len(jobs.begunIn(segment)) > 0 { // which an earlier link may have begun since the base was read
+		if err := s.look(ctx, onlyRead, jobs.reads...); err != nil {
+			return false, err
+		}
+	}
+	if f.Stale() {
+		return false, store.ErrStale
+	}
+	var beside errgroup.Group
+	beside.Go(func() error {
+		return retry(ctx, func() error { return s.bucket.WriteJobs(ctx, head, segment.Period, jobs.begunIn(segment)) })
+	})
+	if err := cmp.Or(s.putUnlessGoneOn(ctx, blobs.SegmentName(head), link.Header), beside.Wait()); err != nil {
+		return false, err
+	}
+	link.AwaitParent(ctx)
+	if err := s.ensureMarker(ctx, parent); err != nil {
+		return false, err
+	}
+	err := s.transact(ctx, func(t *txn) {
+		if t.Head == parent && !f.Stale() {
+			t.append(segment, head, leaf, jobs)
+			t.Queue(dropDraft, body[:])
+			t.dropBatches(f.Batches)
+		}
+		committed = t.Head == head
+	}, jobs.reads...)
+	return committed && err == nil, err
+}
+
+func (t *txn) dropBatches(ids []string) {
+	for _, id := range ids {
+		t.Queue(dropBatch, []byte(id))
+	}
 }
 
 const indexOutcomes = `INSERT INTO outcomes (segment, tenant, id) SELECT $1::bigint, * FROM unnest($2::bytea[], $3::bytea[])`

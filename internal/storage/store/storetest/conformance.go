@@ -41,6 +41,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"files and cached values":               filesAndCachedValues,
 		"a keyring has one successor":           aKeyringHasOneSuccessor,
 		"a segment decides only what is open":   aSegmentDecidesOnlyWhatIsOpen,
+		"segments stored at once decide once":   segmentsStoredAtOnceDecideEachRequestOnce,
 		"headings find a period":                headingsFindAPeriod,
 		"an expiry frees IDs and jobs":          anExpiryFreesIDsAndJobs,
 		"tokens only grow":                      tokensOnlyGrow,

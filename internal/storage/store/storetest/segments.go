@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
 	"testing"
@@ -45,6 +46,57 @@ func aSegmentDecidesOnlyWhatIsOpen(ctx context.Context, t *testing.T, connect Co
 	if s := must(c.Segment(ctx, must(c.Finish(ctx, store.Finish{Notices: notices})))); !reflect.DeepEqual(s.Notices, notices) {
 		t.Errorf("a segment with no outcome has the notices %q", s.Notices)
 	}
+}
+
+// Two schedulers each have many segments on their way, and each segment shares a request with the next.
+func segmentsStoredAtOnceDecideEachRequestOnce(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	v := Activate(ctx, c, "v1")
+	requests := Rows("a", 81, v)
+	must(c.AcceptAll(ctx, requests, v))
+	var finishing sync.WaitGroup
+	var reported sync.Map
+	for scheduler, c := range []store.Store{c, connect()} {
+		for first := 0; first+3 <= len(requests); first += 2 {
+			finishing.Go(func() {
+				payload := fmt.Sprint(scheduler, " ", first)
+				reported.Store(payload, must(c.Finish(ctx, Results(payload, requests[first:first+3]...))))
+			})
+		}
+	}
+	finishing.Wait()
+	decidedIn := DecidedOnce(ctx, t, c)
+	for _, r := range requests {
+		if status := must(c.Read(ctx, r.Header.Key)); status.State != store.Decided || status.Segment != decidedIn[r.Header.Key] {
+			t.Errorf("%v has the status %+v, and an outcome in segment %d", r.Header.Key, status, decidedIn[r.Header.Key])
+		}
+	}
+	for payload, number := range reported.Range {
+		if number := number.(uint64); number > 0 && string(must(c.Segment(ctx, number)).Payload) != payload {
+			t.Errorf("segment %d is not the one for which Finish returned that number", number)
+		}
+	}
+}
+
+// DecidedOnce reads the whole log, and returns the segment that decides each lone request. It fails the test if a segment
+// does not follow its parent, or decides a request again.
+func DecidedOnce(ctx context.Context, t testing.TB, c store.Store) map[store.Key]uint64 {
+	decidedIn := map[store.Key]uint64{}
+	var parent store.Head
+	for last := must(c.Head(ctx)); parent.Number < last; {
+		s := must(c.Segment(ctx, parent.Number+1))
+		if s.Parent != parent.Hash {
+			t.Errorf("segment %d does not follow segment %d", s.Number, parent.Number)
+		}
+		for _, key := range store.Keys(s.Outcomes) {
+			if earlier := decidedIn[key]; earlier > 0 {
+				t.Errorf("segments %d and %d both decide %v", earlier, s.Number, key)
+			}
+			decidedIn[key] = s.Number
+		}
+		_, parent = s.Encode()
+	}
+	return decidedIn
 }
 
 func headingsFindAPeriod(ctx context.Context, t *testing.T, connect Connect) {

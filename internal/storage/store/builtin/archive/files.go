@@ -69,9 +69,11 @@ func (f folder) hashes(within string) (hashes []store.Digest) {
 	return hashes
 }
 
+func (f folder) allStaged() (paths []string) { return durable.Glob(f.join("staged"), "[0-9]*.seg") }
+
 // damagedStaged lists the files of staged segments that don't match their hashes.
 func (f folder) damagedStaged() (damaged []string) {
-	for _, path := range durable.Glob(f.join("staged"), "[0-9]*.seg") {
+	for _, path := range f.allStaged() {
 		if _, _, err := segmentFile.Read(path); errors.Is(err, checksummed.ErrDamaged) {
 			damaged = append(damaged, path)
 		}

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
@@ -57,6 +59,7 @@ func (a *Archive) Thin(ctx context.Context, committed Inventory) (more bool, err
 	}
 	first := a.wrong.takeFull()
 	if t.again = first > 0; !t.again {
+		t.thinStaged()
 		return t.thinStray(ctx)
 	}
 	if err = t.thin(ctx, first, t.stepEnd(first)); err != nil {
@@ -154,6 +157,22 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 		return nil
 	}
 	return t.thinPacks(ctx, last, packs)
+}
+
+// thinStaged is for the segments of a chain that was never committed. Those stay staged until the log has passed their numbers, which on
+// an idle cluster may be never. It spares the reading of the files that are about to be committed. What fails is left for the next step.
+func (t thinning) thinStaged() {
+	const abandonedAfter = 5 * time.Second
+	for _, path := range t.archive.dir.allStaged() {
+		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()).Abs() < abandonedAfter {
+			continue
+		}
+		if data, hash, err := segmentFile.Read(path); err == nil {
+			if thinner, changed := t.Thin(data); changed {
+				checksummed.Write(path, thinner, hash)
+			}
+		}
+	}
 }
 
 func (f folder) thinFile(d store.Disposal, segment store.Head, write func(store.Head, []byte) error) error {

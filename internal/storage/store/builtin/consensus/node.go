@@ -254,12 +254,24 @@ func (n *Node[R]) step(m *pb.Message) {
 }
 
 // Propose returns a command's result once this member has applied it. After an error it may yet be applied.
-func (n *Node[R]) Propose(ctx context.Context, command []byte) (none R, _ error) {
+func (n *Node[R]) Propose(ctx context.Context, command []byte) (R, error) {
+	return n.ProposeThen(ctx, command, func() {})
+}
+
+// ProposeThen is Propose, but calls sent once Raft has the command, which must not block. A command that this member
+// proposes after that comes later in the log, unless a message is lost or the leader changes.
+func (n *Node[R]) ProposeThen(ctx context.Context, command []byte, sent func()) (R, error) {
 	ctx, cancel := context.WithTimeout(ctx, proposalTime)
 	defer cancel()
 	number := rand.Uint64() | 1
 	data := joinEntry(number, command)
-	return ask(ctx, n, n.proposals, number, func() error { return n.raw.Propose(data) })
+	return ask(ctx, n, n.proposals, number, func() error {
+		err := n.raw.Propose(data)
+		if err == nil {
+			sent()
+		}
+		return err
+	})
 }
 
 // Sync returns once this member has applied all that was committed before the call.

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -12,64 +14,77 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/storage/store/chain"
 )
 
-// finish appends a segment: to a majority of archives first, and then by a Commit.
-// That is the one decision. A segment whose Commit is refused is never served.
+// finish appends a segment: to a majority of archives first, and then by a Commit. That is the one decision, and a segment
+// whose Commit is refused is never served. Each step takes one round trip, and package chain lets the segments overlap.
 func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 	body, err := f.Body()
 	if err != nil {
 		return 0, err
 	}
-	// Finish one segment at a time. Two would have the same parent, and one would be refused and have to start
-	// again.
-	if err := s.finishing.Acquire(ctx, 1); err != nil {
-		return 0, err
-	}
-	defer s.finishing.Release(1)
+	hash := store.BodyHash(body)
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (uint64, error) {
 		// A restart goes by this, and the scheduler may not have heard of a new incarnation yet.
 		f.Incarnation = s.peers.Incarnation().Public()
-		for {
-			number, refused, err := s.tryFinish(ctx, v, &f, body)
-			if !refused {
-				return number, err
+		// The first try saves a round trip by not catching up. If this store is behind, the Commit is refused, or a
+		// request seems not to be open. So any other answer than a new segment comes only from a later try.
+		for caughtUp := false; ; caughtUp = true {
+			var at state.Meta
+			link, err := s.finishing.Add(ctx, &f, hash, func() (base chain.Base, err error) {
+				base, at, err = s.readBase(ctx, v, f.Outcomes)
+				return base, err
+			})
+			switch {
+			case link != nil:
+				committed, err := s.commit(ctx, v, link, body, state.NewCommit(at, link.Segment, link.Head, f.Batches))
+				if link.End(committed); committed || err != nil {
+					return link.Head.Number, err
+				}
+			case caughtUp:
+				for i := 0; i < len(f.Batches) && err == nil; i++ {
+					_, err = v.Propose(ctx, state.Command{Batch: &state.Batch{ID: f.Batches[i]}})
+				}
+				return 0, err
+			}
+			if err := v.Sync(ctx); err != nil {
+				return 0, err
 			}
 		}
 	})
 }
 
-func (s *server) tryFinish(ctx context.Context, v *voter.Voter, f *store.Finish, body []byte) (number uint64, refused bool, _ error) {
-	if err := v.Sync(ctx); err != nil {
-		return 0, false, err
-	}
-	l, err := s.lookUp(ctx, v, store.Keys(f.Outcomes))
+// readBase reads this store's own state, which may be behind.
+func (s *server) readBase(ctx context.Context, v *voter.Voter, outcomes []store.Outcome) (chain.Base, state.Meta, error) {
+	l, err := s.lookUp(ctx, v, store.Keys(outcomes))
 	if err != nil {
-		return 0, false, err
+		return chain.Base{}, l.meta, err
 	}
-	// If this is of a later head, the Commit will be refused.
+	// The jobs may be of a later head. If the chain passes through that head, no link up to it decides these lines. If it does not,
+	// the Commit will be refused.
 	jobs, err := voter.Read(v, func(view *state.View) (map[store.Key]*store.JobStatus, error) {
-		return view.Jobs(store.JobKeys(f.Outcomes))
+		return view.Jobs(store.JobKeys(outcomes))
 	})
 	if err != nil {
-		return 0, false, err
+		return chain.Base{}, l.meta, err
 	}
-	segment, err := f.Segment(l.meta.Head, l.meta.Time, store.Statuses(f.Outcomes, l.statuses, jobs))
-	if err != nil {
-		return 0, false, err
+	return chain.Base{Head: l.meta.Head, Time: l.meta.Time, Statuses: store.Statuses(outcomes, l.statuses, jobs)}, l.meta, nil
+}
+
+// commit copies a link's segment beside the earlier links' copies, and proposes it after those links. The command has
+// the epoch from before the copies were made, as state.Barrier requires.
+func (s *server) commit(ctx context.Context, v *voter.Voter, link *chain.Link, body []byte, c *state.Commit) (committed bool, _ error) {
+	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: link.Head.Number, Data: slices.Concat(link.Header, body)}); err != nil {
+		return false, err
 	}
-	if segment == nil {
-		for i := 0; i < len(f.Batches) && err == nil; i++ {
-			_, err = v.Propose(ctx, state.Command{Batch: &state.Batch{ID: f.Batches[i]}})
-		}
-		return 0, false, err
+	if err := link.AwaitTurn(ctx); errors.Is(err, chain.ErrBroken) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	header, head := segment.Header(store.BodyHash(body))
-	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: head.Number, Data: append(header, body...)}); err != nil {
-		return 0, false, err
-	}
-	result, err := v.Propose(ctx, state.Command{Commit: state.NewCommit(l.meta, segment, head, f.Batches)})
-	return head.Number, result.Refused, err
+	result, err := v.ProposeThen(ctx, state.Command{Commit: c}, link.PassTurn)
+	return err == nil && !result.Refused, err
 }
 
 // head returns the length of the log, after waiting a while for it to reach want.

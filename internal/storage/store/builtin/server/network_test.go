@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,9 @@ type network struct {
 	parted sync.Map
 	// resets counts the times that all connections were to end, and lose what had been held back.
 	resets atomic.Int64
+	// roundTrip is the time.Duration between any two stores, and between a gateway and any store but the one that is beside it.
+	roundTrip atomic.Int64
+	beside    atomic.Value // a store's name, or nothing if all are
 }
 
 // wire puts the stores, which must not have started, behind a network.
@@ -94,7 +99,8 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	}
 	pair, resets := [2]string{from, to}, n.resets.Load()
 	pump := func(dst, src net.Conn) {
-		defer dst.Close()
+		write, end := n.delayed(dst, from, to)
+		defer end()
 		for buffer := make([]byte, 32<<10); ; {
 			size, err := src.Read(buffer)
 			for n.has(&n.cut, from) || n.has(&n.cut, to) || n.has(&n.parted, pair) || state.NegotiatedProtocol == "h2" && n.has(&n.held, pair) {
@@ -103,13 +109,41 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 			if n.resets.Load() != resets {
 				return
 			}
-			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
+			if written := write(buffer[:size]); err != nil || !written {
 				return
 			}
 		}
 	}
 	go pump(back, front)
 	pump(front, back)
+}
+
+// delayed writes to one end of a connection between two nodes, half of their round trip later. end closes it after that.
+func (n *network) delayed(dst net.Conn, caller, called string) (write func([]byte) bool, end func()) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	line := make(chan packet, 256)
+	var failed atomic.Bool
+	go func() {
+		defer dst.Close()
+		for p := range line {
+			time.Sleep(time.Until(p.due))
+			if _, err := dst.Write(p.data); err != nil {
+				failed.Store(true)
+			}
+		}
+	}()
+	return func(data []byte) bool {
+		p := packet{slices.Clone(data), time.Now()}
+		beside := n.beside.Load()
+		if far := strings.HasPrefix(caller, "store") && caller != called || !strings.HasPrefix(caller, "store") && beside != nil && beside != called; far {
+			p.due = p.due.Add(time.Duration(n.roundTrip.Load() / 2))
+		}
+		line <- p
+		return !failed.Load()
+	}, func() { close(line) }
 }
 
 func (n *network) has(set *sync.Map, key any) bool {

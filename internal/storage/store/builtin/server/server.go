@@ -35,6 +35,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
+	"github.com/sliceproof/sliceproof/internal/storage/store/chain"
 )
 
 const (
@@ -56,9 +57,11 @@ type server struct {
 	syncer  *copies.Syncer
 	member  *member.Member
 
-	// accepting bounds the bytes of requests that this store has proposed, and finishing its segments.
-	accepting, finishing *semaphore.Weighted
-	spotChecks           *semaphore.Weighted
+	// accepting bounds the bytes of requests that this store has proposed.
+	accepting  *semaphore.Weighted
+	spotChecks *semaphore.Weighted
+	// finishing has the segments that this store is storing.
+	finishing chain.Chain
 
 	// These make up the builtin.Roll.
 	present   sync.Map
@@ -142,7 +145,7 @@ func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
 	}
 	s := &server{
 		name: config.Name, log: log, space: diskspace.NewWatch(config.Data),
-		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1), spotChecks: semaphore.NewWeighted(16),
+		accepting: semaphore.NewWeighted(acceptingBytes), spotChecks: semaphore.NewWeighted(16),
 	}
 	if s.peers, err = peers.Open(config, n.Credentials); err != nil {
 		return nil, err

@@ -158,7 +158,12 @@ func (v *Voter) Stop() {
 
 // Propose returns a command's result once this voter has applied it. After an error it may yet be applied.
 func (v *Voter) Propose(ctx context.Context, c state.Command) (state.Result, error) {
-	result, err := v.node.Propose(ctx, c.Encode())
+	return v.ProposeThen(ctx, c, func() {})
+}
+
+// ProposeThen is Propose, but calls sent as soon as a later proposal would follow this one. sent must not block.
+func (v *Voter) ProposeThen(ctx context.Context, c state.Command, sent func()) (state.Result, error) {
+	result, err := v.node.ProposeThen(ctx, c.Encode(), sent)
 	if result.Stopped {
 		return result, store.ErrWentBack
 	}
