@@ -10,6 +10,7 @@
 package pulse
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -25,6 +26,10 @@ const (
 	MaxLimit = 3 * time.Second
 	// A delay counts for half as much after each halfLife.
 	halfLife = 20 * time.Second
+	// The quickest answer counts as a millisecond slower after each second, so that a longer route becomes the usual one.
+	driftDivisor = 1000
+	// A peer is far if its round trip is FarBy longer than another's. The zones of one region differ by less.
+	FarBy = 10 * time.Millisecond
 	// An observer was paused if a beat came pausedAfter late.
 	pausedAfter = 2 * Every
 )
@@ -38,6 +43,8 @@ type Pulse struct {
 	// slowest is the longest recent delay of an answer or of a beat.
 	slowest  time.Duration
 	answered bool // ever
+	// quickest is the shortest recent delay of an answer, or zero if none has been timed.
+	quickest time.Duration
 }
 
 // Ask says that an answer is awaited from now on, unless one is awaited already.
@@ -51,6 +58,8 @@ func (p *Pulse) Ask(now time.Time) {
 func (p *Pulse) Answer(now time.Time) {
 	if !p.asked.IsZero() {
 		p.note(now.Sub(p.asked))
+		delay := max(now.Sub(p.asked), time.Nanosecond)
+		p.quickest = min(cmp.Or(p.quickest, delay), delay)
 	}
 	p.answered = true
 	p.Withdraw()
@@ -68,6 +77,9 @@ func (p *Pulse) Beat(now time.Time) {
 	gap := now.Sub(last)
 	p.slowest = time.Duration(float64(p.slowest) * math.Exp2(-gap.Seconds()/halfLife.Seconds()))
 	p.note(gap - Every)
+	if p.quickest > 0 {
+		p.quickest += gap / driftDivisor
+	}
 	switch {
 	case gap-Every > pausedAfter:
 		p.waited = 0
@@ -88,6 +100,15 @@ func (p *Pulse) Limit() time.Duration {
 		return MaxLimit
 	}
 	return min(MinLimit+margin*p.slowest, MaxLimit)
+}
+
+// Distance is the round trip to a peer that is far from the observer, and otherwise zero. It goes by the quickest answers, so that a
+// busy peer does not seem far.
+func (p *Pulse) Distance() time.Duration {
+	if p.quickest < FarBy {
+		return 0
+	}
+	return p.quickest
 }
 
 // Silent reports whether an answer is overdue.
@@ -112,4 +133,19 @@ func Suspects(peers []*Pulse) []bool {
 		suspects[i] = promptLimit > 0 && (p.Silent() || !p.answered && p.waited >= promptLimit)
 	}
 	return suspects
+}
+
+// Near marks the peers that are not far, beside the nearest. It marks none unless some are far, so on one site nothing goes by distance.
+func Near(peers []*Pulse) []bool {
+	var nearest, farthest time.Duration
+	for _, p := range peers {
+		if p.quickest > 0 {
+			nearest, farthest = min(cmp.Or(nearest, p.quickest), p.quickest), max(farthest, p.quickest)
+		}
+	}
+	near := make([]bool, len(peers))
+	for i, p := range peers {
+		near[i] = p.quickest > 0 && p.quickest < nearest+FarBy && farthest >= nearest+FarBy
+	}
+	return near
 }

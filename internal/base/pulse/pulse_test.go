@@ -156,3 +156,32 @@ func TestProbesStopWhenNobodyAsks(t *testing.T) {
 		}
 	})
 }
+
+func TestDistanceGoesByTheQuickestAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the watcher to stop
+		const ms = time.Millisecond
+		w, peers := newWatcher(), []*peer{answering(ms), answering(3 * ms), answering(30 * ms)}
+		near := func(among ...int) []bool {
+			var pulses []*Pulse
+			for _, i := range among {
+				pulses = append(pulses, w.Of(peers[i]))
+			}
+			return Near(pulses)
+		}
+		watchFor := func(d time.Duration) { until(d, func() bool { near(0, 1, 2); return false }) }
+		watchFor(time.Second)
+		if got := near(0, 1); slices.Contains(got, true) {
+			t.Errorf("on one site, these are nearer than others: %v", got)
+		}
+		peers[0].delay.Store(int64(80 * ms))
+		watchFor(5 * time.Second)
+		if got := near(0, 1, 2); !slices.Equal(got, []bool{true, true, false}) || w.Of(peers[0]).Distance() != 0 {
+			t.Errorf("after the first peer has been busy for five seconds, these are near: %v", got)
+		}
+		watchFor(2 * time.Minute)
+		if got, distance := near(0, 1, 2), w.Of(peers[0]).Distance(); !slices.Equal(got, []bool{false, true, false}) || distance.Round(ms) != 80*ms {
+			t.Errorf("after the first peer's route has changed, these are near: %v, and its distance is %v", got, distance)
+		}
+	})
+}

@@ -31,10 +31,18 @@ var probeCall = Method[struct{}, struct{}]{
 }
 
 // Suspects is pulse.Suspects for some of this node's peers.
-func (c *Credentials) Suspects(peers []cluster.Peer) []bool {
+func (c *Credentials) Suspects(peers []cluster.Peer) []bool { return pulse.Suspects(c.pulsesOf(peers)) }
+
+// Distance is that of a peer's Pulse.
+func (c *Credentials) Distance(peer cluster.Peer) time.Duration { return c.Pulse(peer).Distance() }
+
+// Near is pulse.Near for some of this node's peers.
+func (c *Credentials) Near(peers []cluster.Peer) []bool { return pulse.Near(c.pulsesOf(peers)) }
+
+func (c *Credentials) pulsesOf(peers []cluster.Peer) []*pulse.Pulse {
 	pulses := make([]*pulse.Pulse, len(peers))
 	for i, peer := range peers {
 		pulses[i] = c.Pulse(peer)
 	}
-	return pulse.Suspects(pulses)
+	return pulses
 }

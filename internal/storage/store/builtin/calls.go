@@ -100,6 +100,8 @@ type Page struct {
 
 	Next Cursor
 	More bool // the next page is ready
+	// Behind says that the page may lack what was accepted in so long a time before the call.
+	Behind time.Duration `cbor:",omitempty"`
 }
 
 // A HeadingsQuery is the arguments of Headings.

@@ -27,7 +27,8 @@ type Client struct {
 	credentials *rpc.Credentials
 	data        string // the node's data folder
 	fence       *fence
-	preferred   atomic.Int32 // the store that answered last
+	preferred   atomic.Int32 // the store that is asked first; see near.go
+	homing      homing
 
 	confirmations sync.Map // by a store's name, its last *Confirmation
 
@@ -108,6 +109,8 @@ func hedge[Request, Reply any](
 	n := len(c.credentials.Stores())
 	done, asking, tried := make(chan attempt, n), make([]bool, n), make([]bool, n)
 	next, failures, last := int(c.preferred.Load())%n, 0, errors.New("no answer")
+	askedFirst := next
+	defer c.returnToNearStore()
 	var cold error
 	var silent <-chan int
 	timer := time.NewTimer(0)
@@ -138,7 +141,7 @@ func hedge[Request, Reply any](
 			timer.Reset(patience)
 		case a := <-done:
 			if a.err == nil {
-				c.preferred.Store(int32(a.store))
+				c.prefer(a.store, askedFirst, tried[askedFirst])
 				return a.reply, nil
 			}
 			if final(a.err) {
@@ -215,7 +218,11 @@ func final(err error) bool {
 }
 
 func (c *Client) Elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
-	return value(ask(ctx, c, ElectCall, &request, quick))
+	record, err := value(ask(ctx, c, ElectCall, &request, quick))
+	if elected := err == nil && request.Token != "" && record.Token == request.Token; elected {
+		c.inviteLeader(record.Term)
+	}
+	return record, err
 }
 
 // Health asks every store how it is. It takes two seconds at most.

@@ -44,7 +44,7 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 		}
 		change.Accepted, change.Decided, change.Open = slices.Concat(pages...), page.Decided, page.Open
 		if !page.More {
-			change.AsOf = asked
+			change.AsOf = asked.Add(-page.Behind)
 		}
 		c.hurry.Note(accepted)
 		f(change)

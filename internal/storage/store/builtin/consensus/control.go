@@ -37,6 +37,9 @@ func (n *Node[R]) Synced() recovery.Position {
 // Campaign stands for election now, instead of after a time-out.
 func (n *Node[R]) Campaign() { n.drive(func() { n.raw.Campaign() }) }
 
+// AskForLead asks the leader to hand over to this member.
+func (n *Node[R]) AskForLead() { n.drive(func() { n.raw.TransferLeader(id(n.config.Self)) }) }
+
 // HandOver spares the cluster an election, if this member leads it and is about to stop.
 func (n *Node[R]) HandOver() {
 	var newLeader chan struct{}

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
@@ -14,18 +17,51 @@ const (
 	pageBytes = 8 << 20
 	// maxLag is the segments that a follower may be behind before it gets a new listing.
 	maxLag = 1000
+	// maxBehind bounds a builtin.Page's Behind. It covers the last call, which may have been held for the whole of PollTime.
+	maxBehind = builtin.PollTime + 200*time.Millisecond
 )
+
+// A lastSync knows a time before which this store has all that was committed.
+type lastSync struct {
+	running atomic.Bool
+	at      atomic.Pointer[time.Time]
+}
+
+// began returns when the last Sync that succeeded was begun, or the zero time.
+func (l *lastSync) began() time.Time { return *cmp.Or(l.at.Load(), new(time.Time)) }
+
+// renew makes a Sync, unless one is running.
+func (l *lastSync) renew(m *member.Member) {
+	if !l.running.CompareAndSwap(false, true) {
+		return
+	}
+	defer l.running.Store(false)
+	ctx, cancel := context.WithTimeout(context.Background(), maxBehind)
+	defer cancel()
+	began := time.Now()
+	_, err := member.WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (any, error) { return nil, v.Sync(ctx) })
+	if err == nil {
+		l.at.Store(&began)
+	}
+}
 
 // follow returns the open requests that were accepted after the cursor's, and the requests that were
 // decided after the cursor's segment. A cursor means the same on every store.
 func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.Page, _ error) {
+		// Admission must know up to when it has been told of all that was accepted, and a store that lags has news too. Only a
+		// Sync shows that, but news should not wait for its round trip. So news goes out on the word of a recent Sync.
+		arrived, hasNews := time.Now(), false
 		if at.Begun {
-			awaitNews(ctx, v, at)
+			go s.synced.renew(s.member)
+			hasNews = awaitNews(ctx, v, at)
 		}
-		// Admission counts on having been told of all that was accepted before the call. A store that lags has news too.
-		if err := v.Sync(ctx); err != nil {
-			return none, err
+		behind := max(0, arrived.Sub(s.synced.began()))
+		if !hasNews || behind > maxBehind {
+			if err := v.Sync(ctx); err != nil {
+				return none, err
+			}
+			behind = 0
 		}
 		var meta state.Meta
 		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {
@@ -35,6 +71,7 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		if err != nil {
 			return none, err
 		}
+		page.Behind = behind
 		next := &page.Next
 		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
 			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
@@ -76,11 +113,13 @@ func openPage(view *state.View, at builtin.Cursor) (page builtin.Page, err error
 	return page, err
 }
 
-// awaitNews waits a while for the state to have all that a follower has, and more.
-func awaitNews(ctx context.Context, v *voter.Voter, at builtin.Cursor) {
+// awaitNews waits a while for the state to have all that a follower has, and more. It reports whether the state has.
+func awaitNews(ctx context.Context, v *voter.Voter, at builtin.Cursor) bool {
 	ctx, cancel := context.WithTimeout(ctx, builtin.PollTime)
 	defer cancel()
-	v.Machine().Await(ctx, func(m state.Meta) bool {
-		return m.Sequence >= at.Sequence && m.Head.Number >= at.Segment && m.Sequence+m.Head.Number+m.Jobs > at.Sequence+at.Segment+at.Jobs
+	_, err := v.Machine().Await(ctx, func(m state.Meta) bool {
+		hasAll := m.Sequence >= at.Sequence && m.Head.Number >= at.Segment && m.Jobs >= at.Jobs
+		return hasAll && m.Sequence+m.Head.Number+m.Jobs > at.Sequence+at.Segment+at.Jobs
 	})
+	return err == nil
 }

@@ -35,6 +35,7 @@ func (s *server) routes() http.Handler {
 	route(latest, s, builtin.LifeCall, s.changeLife)
 	route(latest, s, builtin.TokensCall, s.tokens)
 	route(latest, s, builtin.ElectCall, s.elect)
+	route(latest, s, builtin.LeadCall, s.lead)
 	route(latest, s, builtin.RollCall, s.callRoll)
 	route(latest, s, builtin.BeginUploadCall, s.beginUpload)
 	route(latest, s, builtin.PutPieceCall, s.putPiece)

@@ -62,6 +62,7 @@ type server struct {
 	spotChecks *semaphore.Weighted
 	// finishing has the segments that this store is storing.
 	finishing chain.Chain
+	synced    lastSync
 
 	// These make up the builtin.Roll.
 	present   sync.Map

@@ -216,6 +216,9 @@ func (v *Voter) Leads() bool {
 func (v *Voter) Campaign() { v.node.Campaign() }
 func (v *Voter) HandOver() { v.node.HandOver() }
 
+// AskForLead asks the leader to hand over to this store.
+func (v *Voter) AskForLead() { v.node.AskForLead() }
+
 // Receive takes in another store's stream, until it fails or the voter stops.
 func (v *Voter) Receive(conn net.Conn, from int) error { return v.node.Receive(conn, from) }
 
