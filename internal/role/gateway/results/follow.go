@@ -2,6 +2,7 @@ package results
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
@@ -87,6 +88,24 @@ func (r *Reader) AskHead(ctx context.Context) error {
 		r.asked.Store(true)
 	}
 	return err
+}
+
+// Reach is AskHead, unless the log is known to have a segment, or the follower hears of that segment first. A caller who has just had
+// a result from a gateway in another region is about as quick as that news, which is quicker than asking a majority.
+func (r *Reader) Reach(ctx context.Context, segment uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked := make(chan error, 1)
+	ask := sync.OnceFunc(func() { go func() { asked <- r.AskHead(ctx) }() })
+	for next := r.next.Load(); r.head.Load() < segment; next = r.next.Load() {
+		ask()
+		select {
+		case <-next.done:
+		case err := <-asked:
+			return err
+		}
+	}
+	return nil
 }
 
 // Locate returns the log's length, and a request's status since then.

@@ -69,10 +69,7 @@ func (h *Handler) disclose(c *call.Call, number uint64) ([]byte, error) {
 
 // needSize refuses a call for more than the log has.
 func (h *Handler) needSize(c *call.Call, size uint64) error {
-	if size <= h.Results.Head() {
-		return nil
-	}
-	if err := h.Results.AskHead(c.R.Context()); err != nil || size <= h.Results.Head() {
+	if err := h.Results.Reach(c.R.Context(), size); err != nil || size <= h.Results.Head() {
 		return err
 	}
 	return problem.New(problem.NotFound, "the log has only %d entries", h.Results.Head())

@@ -89,10 +89,7 @@ func (h *Handler) Consistency(c *call.Call) error {
 	if badFrom != nil || badTo != nil || from > to {
 		return problem.New(problem.Invalid, "from, to: must be two sizes of the log, the smaller first")
 	}
-	var noHead error
-	if to > h.Results.Head() {
-		noHead = h.Results.AskHead(c.R.Context())
-	}
+	noHead := h.Results.Reach(c.R.Context(), to)
 	if size := h.Results.Head(); to > size && noHead == nil {
 		return problem.New(problem.Invalid, "to: the log has only %d entries", size)
 	}
