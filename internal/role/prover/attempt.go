@@ -45,7 +45,7 @@ type computation struct {
 func (a *attempt) run(ctx context.Context) {
 	result := &proverapi.Result{Error: "the version is not loaded"}
 	if a.version != nil || a.Stack {
-		in, err := call(ctx, a.node, proverapi.InputCall, &a.ref)
+		in, err := a.input(ctx)
 		if err != nil {
 			return
 		}
@@ -67,6 +67,13 @@ func (a *attempt) run(ctx context.Context) {
 		result = &proverapi.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
 	}
 	call(ctx, a.node, proverapi.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
+}
+
+func (a *attempt) input(ctx context.Context) (*proverapi.Input, error) {
+	if a.Input != nil {
+		return a.Input, nil
+	}
+	return call(ctx, a.node, proverapi.InputCall, &a.ref)
 }
 
 // answer's result is of no use if the attempt has been cancelled.

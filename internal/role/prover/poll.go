@@ -26,13 +26,14 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 	var last *proverapi.Orders
 	var offer duty.Offer
 	var offered time.Time
+	var answered bool
 	following, stop := process.Until(n.ctx, elected)
 	defer stop()
 	for following.Err() == nil {
 		ctx, cancel := context.WithTimeout(following, pollLimit)
 		n.mu.Lock()
 		n.scheduler, n.repoll = scheduler, cancel
-		poll := proverapi.Poll{Offer: n.offer()}
+		poll := proverapi.Poll{Offer: n.offer(), AtOnce: answered}
 		if last != nil {
 			poll.Term, poll.Revision = last.Term, last.Revision
 		} else {
@@ -49,7 +50,7 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 		orders, err := proverapi.PollCall.Call(ctx, n.credentials, scheduler, &poll)
 		cut := errors.Is(ctx.Err(), context.Canceled)
 		cancel()
-		if err == nil || cut { // a poll that is cut short has nearly always arrived, and was being held
+		if answered = err == nil; answered || cut { // a poll that is cut short has nearly always arrived, and was being held
 			n.countReported(poll.Spent)
 		}
 		switch {

@@ -23,7 +23,7 @@ var provers, workers = []cluster.Role{cluster.Prover}, []cluster.Role{cluster.Pr
 
 // The calls that the scheduler answers.
 var (
-	PollCall   = rpc.Method[Poll, Orders]{Path: "/scheduler/poll", Callers: provers, MaxRequest: 128 << 10}
+	PollCall   = rpc.Method[Poll, Orders]{Path: "/scheduler/poll", Callers: provers, MaxRequest: 128 << 10, MaxReply: 1<<20 + 2*MaxWithOrders}
 	InputCall  = rpc.Method[Ref, Input]{Path: "/scheduler/input", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
 	ClaimsCall = rpc.Method[ChunkRef, [][]byte]{Path: "/scheduler/claims", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
 	FileCall   = rpc.Method[FileRef, FilePiece]{Path: "/scheduler/file", Callers: workers, MaxRequest: 256, MaxReply: PieceSize + 256}
@@ -46,6 +46,9 @@ const (
 	MaxSuspects = 64
 	// MaxBroken bounds Offer.Broken.
 	MaxBroken = 16
+	// MaxWithOrders is about the most bytes of inputs that come with one poll's orders.
+	MaxWithOrders = 512 << 10
+
 	PieceSize = 1 << 20
 	maxInput  = 512 << 20
 )
@@ -65,6 +68,8 @@ type Poll struct {
 	Leaving    bool
 	// Brief says that it has no Offer, and is no heartbeat. An offer lists hundreds of versions, and orders change with every task.
 	Brief bool
+	// AtOnce says that the poll follows the last one's answer with no pause, so that the scheduler can time the round trip.
+	AtOnce bool `cbor:",omitempty"`
 	// Spent is what the prover's process has spent since its last poll.
 	Spent Spending
 }
@@ -103,6 +108,8 @@ type Order struct {
 	Members []string `cbor:",omitempty"`
 	// Yields says to pause it while others need the cores. That ends when its batch is nearly due.
 	Yields bool
+	// Input, unless it is nil, spares the prover its InputCall. It is sent once.
+	Input *Input `cbor:",omitempty"`
 }
 
 // A Ref names an attempt.

@@ -69,7 +69,7 @@ type Candidate struct {
 // NewCandidate returns a candidate that does nothing until it is Run.
 func NewCandidate(config Config) *Candidate {
 	return &Candidate{
-		seals:  sealers.Pool{Suspects: config.Credentials.Suspects},
+		seals:  sealers.Pool{Suspects: config.Credentials.Suspects, RoundTrip: config.Credentials.Distance},
 		Config: config, metrics: newMetrics(config.Metrics), vacated: make(chan struct{}, 1), unanswered: rate.Sometimes{Interval: 10 * time.Second},
 		callers: callers{since: time.Now(), heard: map[pki.Identity]time.Time{}},
 	}

@@ -32,6 +32,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	var news <-chan struct{}
 	heard := true
 	var suspects []string
+	var distance time.Duration
 	defer func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -41,13 +42,14 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		if cores := p.Cores(from.Name); cores > 0 {
 			t.bill.hearProver(now, from.Name, poll.Spent.CPU, cores)
 		}
-		if t.pollers.begin(from.Name, now); poll.Leaving {
+		if distance = t.pollers.begin(from.Name, now, poll.AtOnce); poll.Leaving {
 			p.Leave(now, from.Name, offer.Session)
 			return
 		}
 		heard = poll.Brief || p.Hear(now, from.Name, offer, poll.Kept[:min(len(poll.Kept), proverapi.MaxKept)]...)
 		if heard {
 			p.HearStacks(from.Name, poll.KeptStacks)
+			p.SetDistance(from.Name, distance)
 		}
 		orders, news, suspects = p.Orders(from.Name), t.gate.news(from.Name), t.suspects
 	})
@@ -82,7 +84,45 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}, Members: members,
 		})
 	}
+	// Replicas' polls share one small budget of memory, which a stranger could hold by not reading its inputs.
+	if distance > 0 && !offer.Replica {
+		t.addInputs(from.Name, orders.Attempts, reply.Tasks)
+	}
 	return reply, nil
+}
+
+// addInputs saves a distant prover the round trip that would fetch each new task's input, if the inputs are small.
+func (t *term) addInputs(prover string, attempts []*command.Attempt, orders []proverapi.Order) {
+	t.mu.Lock()
+	sent := t.pollers.ordered(prover, attempts)
+	t.mu.Unlock()
+	room := proverapi.MaxWithOrders
+	for i, a := range attempts {
+		if size := inputBytes(a); a.ID > sent && size <= room {
+			orders[i].Input, room = t.inputOf(a), room-size
+		}
+	}
+}
+
+// inputBytes is a little more than the size of an attempt's input.
+func inputBytes(a *command.Attempt) (size int) {
+	const besidesCodes = 256 // of one row, or of one tensor's source
+	b := contents(a.Batch)
+	card := b.version.manifest.Card()
+	switch a.Kind {
+	case shape.Run, shape.Ends:
+		return b.Rows * (receipt.Width(card.Inputs) + receipt.Width(card.Outputs) + besidesCodes)
+	case shape.Slice:
+		return 8*b.Rows + len(b.Chunks)*(1+len(b.boundaries))*besidesCodes
+	}
+	proofs := a.Children
+	for _, m := range a.Members {
+		proofs = slices.Concat(proofs, m.Children)
+	}
+	for _, data := range proofs {
+		size += len(data) + besidesCodes
+	}
+	return size
 }
 
 // sanitize bounds what is kept of an offer. A host's name is qualified by the address
@@ -115,22 +155,27 @@ func (t *term) wanted(name string, ref proverapi.Ref) (*command.Attempt, *batch,
 	return a, contents(a.Batch), nil
 }
 
-// input gives a prover what one of its tasks is done from, and no more: a join
-// gets only proofs, and nobody gets a tenant's name or a request's ID.
 func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
-	a, b, err := t.wanted(from.Name, *ref)
+	a, _, err := t.wanted(from.Name, *ref)
 	if err != nil {
 		return nil, err
 	}
+	return t.inputOf(a), nil
+}
+
+// inputOf is what one of a prover's tasks is done from, and no more: a join
+// gets only proofs, and nobody gets a tenant's name or a request's ID.
+func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
+	b := contents(a.Batch)
 	if a.Kind == shape.Run {
 		in := &proverapi.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}
 		if b.Whole {
 			in.Order = b.passOrder((&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order())
 		}
-		return in, nil
+		return in
 	}
 	if a.Kind == shape.Stack {
-		return t.stackInput(a), nil
+		return t.stackInput(a)
 	}
 	s := b.withOutputs(a.Pass)
 	in := &proverapi.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
@@ -155,7 +200,7 @@ func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (
 			}
 		}
 	}
-	return in, nil
+	return in
 }
 
 // stackInput has only proofs, and what they state.

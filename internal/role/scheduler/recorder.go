@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/chain"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -29,6 +30,15 @@ type recorder struct {
 	noBucket atomic.Bool
 	// wide holds the bytes of the large segments' outputs. A store takes about eight times a segment's size while it saves it.
 	wide *semaphore.Weighted
+}
+
+// storingOverlap is how many segments the storage is sure to work on at once. A chain on the built-in stores has room for twice as
+// many. On PostgreSQL about a third of a segment's steps hold up the next.
+func (c *Candidate) storingOverlap() int {
+	if c.Database != nil {
+		return 2
+	}
+	return chain.MaxOpen / 2
 }
 
 // quorumLasts is how long an answer of the stores stands for a quorum. So slow stores delay failures, but can't prevent them.

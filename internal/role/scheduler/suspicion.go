@@ -7,6 +7,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 )
 
@@ -22,15 +23,32 @@ type poller struct {
 	open      int // polls
 	ended     time.Time
 	suspected bool
+	// ordered is the last attempt that has been in an answer.
+	ordered uint64
 }
 
-func (ps pollers) begin(name string, now time.Time) {
+// begin returns the prover's round trip if the prover is far, and otherwise zero. atOnce is the poll's.
+func (ps pollers) begin(name string, now time.Time, atOnce bool) (distance time.Duration) {
 	if ps[name] == nil {
 		ps[name] = &poller{}
 	}
 	p := ps[name]
+	if !atOnce { // the prover has cut its last poll short, so no answer has travelled
+		p.Withdraw()
+	}
 	p.Answer(now)
 	p.open, p.suspected = p.open+1, false
+	return p.Distance()
+}
+
+// ordered notes that some attempts are being sent to a prover, and returns the last that had been before.
+func (ps pollers) ordered(name string, attempts []*command.Attempt) (before uint64) {
+	p := ps[name]
+	before = p.ordered
+	for _, a := range attempts {
+		p.ordered = max(p.ordered, a.ID)
+	}
+	return before
 }
 
 func (ps pollers) end(name string, now time.Time) {

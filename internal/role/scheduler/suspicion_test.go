@@ -13,7 +13,7 @@ func TestAProverIsSuspectedOnlyIfItAloneStopsPolling(t *testing.T) {
 	play := func(lasts time.Duration, polling ...string) (suspected []string) {
 		for end := now.Add(lasts); now.Before(end); now = now.Add(pulse.Every / 4) {
 			for _, name := range polling {
-				ps.begin(name, now)
+				ps.begin(name, now, true)
 				ps.end(name, now)
 			}
 			suspected = append(suspected, ps.beat(now)...)
@@ -23,7 +23,7 @@ func TestAProverIsSuspectedOnlyIfItAloneStopsPolling(t *testing.T) {
 	if suspected := slices.Concat(play(time.Second, "a", "b", "c"), play(4*time.Second), play(time.Second, "a", "b", "c")); suspected != nil {
 		t.Errorf("all stopped together, and %v were suspected", suspected)
 	}
-	ps.begin("c", now) // and its poll is held
+	ps.begin("c", now, true) // and its poll is held
 	if suspected := play(time.Second, "a"); !slices.Equal(suspected, []string{"b"}) || !slices.Equal(ps.suspects(), suspected) {
 		t.Errorf("b stopped, and %v were suspected", suspected)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Stacks shape.StackSizes
 	// Provers is how many are known to be looking for this scheduler, or 0. Its warm-up ends once they have all found it.
 	Provers int
+	// StoringOverlap is how many stacks the stores work on at once. Zero counts as 1.
+	StoringOverlap int
 	// Limits bound what an autoscaler can buy.
 	Limits demand.Limits
 	// Scaling is what the last scheduler asked of an autoscaler, and may be empty.
@@ -94,6 +96,7 @@ func New(now time.Time, config Config, record capacity.Record) *Planner {
 		requests: queue.NewTable(), fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record, config.Stacks), known: record.Known, counted: now,
 		served: config.Served, expected: config.Provers,
 	}
+	p.meter.SetStoringOverlap(config.StoringOverlap)
 	p.resumeCounter(config.FirstStamp)
 	p.catalog = catalog.New(p.clock, p.out, p.requests, p.fleet, p.meter)
 	p.work = workload.New(p.clock, p.out, p.fleet, p.meter, p.catalog)

@@ -58,6 +58,13 @@ func (p *Planner) HearStacks(name string, stacks [][]string) {
 // EndWarmup says that the provers which still run have had time to find this scheduler.
 func (p *Planner) EndWarmup() { p.clock.EndWarmup() }
 
+// SetDistance takes a prover's round trip to the scheduler, which is zero if the prover is in the scheduler's region.
+func (p *Planner) SetDistance(name string, roundTrip time.Duration) {
+	if prover := p.fleet.Prover(name); prover != nil {
+		prover.Distance = roundTrip
+	}
+}
+
 // Suspect says that a prover has probably stopped. Until its next heartbeat the prover gets no task, and its tasks get copies.
 func (p *Planner) Suspect(now time.Time, name string) {
 	if prover := p.fleet.Prover(name); prover != nil && prover.Alive() && !now.Before(p.excusedUntil) {

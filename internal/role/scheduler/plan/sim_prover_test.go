@@ -35,6 +35,9 @@ type simProver struct {
 	faults     faults
 	// taskCores, unless it is 0, replaces maxTaskCores. The prover then offers as many slots as a real one.
 	taskCores float64
+	// distance is its round trip to the scheduler, of which each task takes two. spent is its core-seconds, on in-line work and on the rest.
+	distance time.Duration
+	spent    struct{ inLine, other float64 }
 
 	dead    bool
 	session uint64
@@ -158,6 +161,7 @@ func (s *sim) heartbeat(p *simProver, kept ...duty.TaskID) {
 		p.loaded = load
 	}
 	s.planner.Hear(s.now, p.name, p.offer(), append(kept, p.boasted...)...)
+	s.planner.SetDistance(p.name, p.distance)
 }
 
 // obey brings a prover's jobs into line with its orders.
@@ -221,6 +225,11 @@ func (s *sim) compute() {
 			case j.paused:
 			case j.left > 0:
 				s.coreSeconds += min(each, j.left)
+				if j.state.Batch.InLine {
+					p.spent.inLine += min(each, j.left)
+				} else {
+					p.spent.other += min(each, j.left)
+				}
 				j.left -= each
 				if j.left <= 0 {
 					s.computed(p, j)
@@ -236,7 +245,7 @@ func (s *sim) compute() {
 }
 
 func (s *sim) computed(p *simProver, j *job) {
-	p.kept[idOf(j.Attempt)], j.due = true, s.now.Add(sendTime)
+	p.kept[idOf(j.Attempt)], j.due = true, s.now.Add(sendTime+2*p.distance)
 	switch stalls := s.rand.Float64() < p.faults.stall; {
 	case stalls && p.faults.hold > 0:
 		j.due = s.now.Add(p.faults.hold)

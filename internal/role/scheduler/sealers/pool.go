@@ -21,12 +21,16 @@ const (
 	firstGuess = 2 * time.Second
 	// A sealer's timing is forgotten after forgetAfter, so that one which was slow is tried again.
 	forgetAfter = time.Minute
+	// A task takes about so many round trips: one for the call, and more for TCP to send a proof each way.
+	roundTrips = 4
 )
 
 // A Pool is the sealers that a scheduler hears, for one kind of task. The zero value is empty. It is safe for concurrent use.
 type Pool struct {
 	// Suspects, unless it is nil, marks the sealers that have stopped answering. It must be set before any use.
 	Suspects func([]cluster.Peer) []bool
+	// RoundTrip, unless it is nil, gives a sealer's distance. It must be set before any use.
+	RoundTrip func(cluster.Peer) time.Duration
 
 	mu      sync.Mutex
 	sealers map[string]*sealer
@@ -38,6 +42,8 @@ type sealer struct {
 	slots, running int
 	heard          time.Time
 	suspect        bool // as of the last call of live
+	// travel is what its distance adds to a task, as of the last call of live.
+	travel time.Duration
 	// took is its usual time for a task, as of timed.
 	took  time.Duration
 	timed time.Time
@@ -72,6 +78,9 @@ func (p *Pool) live() (live []*sealer) {
 	for _, name := range slices.Sorted(maps.Keys(p.sealers)) {
 		if s := p.sealers[name]; s.slots > 0 && time.Since(s.heard) < proverapi.GreetingLasts {
 			live, peers = append(live, s), append(peers, s.Peer)
+			if p.RoundTrip != nil {
+				s.travel = roundTrips * p.RoundTrip(s.Peer)
+			}
 		}
 	}
 	if p.Suspects != nil {
@@ -121,10 +130,10 @@ func (p *Pool) usual() (best time.Duration) {
 	return cmp.Or(best, firstGuess)
 }
 
-// expected takes a sealer that has not been timed lately to be as fast as the best.
+// expected takes a sealer that has not been timed lately to be as fast as the best, but for its distance.
 func (s *sealer) expected(best time.Duration) time.Duration {
 	if s.took == 0 || time.Since(s.timed) > forgetAfter {
-		return best
+		return best + s.travel
 	}
 	return s.took
 }

@@ -151,7 +151,7 @@ type Prover struct {
 
 // NewMeter starts from an earlier scheduler's record, which may be empty.
 func NewMeter(now time.Time, record Record, sizes shape.StackSizes) *Meter {
-	m := &Meter{record: record, timed: now, stacks: stacks{sizes: sizes, largest: sizes[0], sealers: 1}}
+	m := &Meter{record: record, timed: now, stacks: stacks{sizes: sizes, largest: sizes[0], sealers: 1, overlap: 1}}
 	if record.Stacks == (Costs{}) {
 		m.RemeasureStacks()
 	}

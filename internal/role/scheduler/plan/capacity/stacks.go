@@ -29,6 +29,8 @@ type stacks struct {
 	versions int
 	// sealers is how many seals can be made at once.
 	sealers float64
+	// overlap is how many stacks the stores work on at once.
+	overlap int
 	// busy is the predicted core-seconds of the batches that have lately closed in a second. notBulk leaves out the bulk ones.
 	busy, notBulk float64
 	// convoyTimes is how the stacks of convoys have kept to StackTime.
@@ -108,13 +110,26 @@ func (m *Meter) Notice() float64 {
 	return outsideTime + makespanMargin*(proving+m.Sealing(m.largest)+m.Storing(0)) + LateFactor*proving + LateSlack
 }
 
-// Storing is the seconds for which storing a stack with so many rows holds up the next.
+// SetStoringOverlap says how many stacks the stores work on at once. Any number under 1 counts as 1.
+func (m *Meter) SetStoringOverlap(stacks int) { m.overlap = max(stacks, 1) }
+
+// StoringOverlap is what SetStoringOverlap last said.
+func (m *Meter) StoringOverlap() int { return m.overlap }
+
+// Storing is the seconds that storing a stack with so many rows takes.
 func (m *Meter) Storing(rows int) float64 { return m.record.Storing + storingPerRow*float64(rows) }
 
-// Stored learns how long a stack held up the next. One outage of the stores must not seem to be their speed.
-func (m *Meter) Stored(rows int, seconds float64) {
-	seconds = min(max(0, seconds-storingPerRow*float64(rows)), 2*m.record.Storing+1)
-	m.record.Storing += (seconds - m.record.Storing) / 4
+// StoreEvery is the seconds for which storing such a stack holds up the next. Only the round trips overlap, and not the work on the rows.
+func (m *Meter) StoreEvery(rows int) float64 {
+	return m.record.Storing/float64(m.overlap) + storingPerRow*float64(rows)
+}
+
+// Stored learns how long a stack took, and for how long it held up the next. The first is too long if the stack had to queue, and
+// the second is a whole stack's time if none overlapped. One outage of the stores must not seem to be their speed.
+func (m *Meter) Stored(rows int, took, heldUp float64) {
+	forRows := storingPerRow * float64(rows)
+	seconds := min(took-forRows, (heldUp-forRows)*float64(m.overlap))
+	m.record.Storing += (min(max(0, seconds), 2*m.record.Storing+1) - m.record.Storing) / 4
 }
 
 // SetSealers says how many seals can be made at once.
@@ -142,7 +157,7 @@ func (m *Meter) Sealed(size shape.StackSize, seconds float64) {
 
 // Finishing is the seconds for which a stack holds up the next, at the sealers or at the stores.
 func (m *Meter) Finishing(size shape.StackSize, rows int) float64 {
-	return max(m.SealEvery(size), m.Storing(rows))
+	return max(m.SealEvery(size), m.StoreEvery(rows))
 }
 
 // finishingShare is a batch's part of that. Stacks are full whenever the sealers or the stores are the bottleneck.

@@ -280,14 +280,16 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		if slices.Contains(preferred, c.Prover) {
 			wait /= localityBias
 		}
-		if t.Kind == shape.Stack && (c.Prover == r.lastStack || c.speed*capacity.SlowBias < fastest) {
+		if t.Kind == shape.Stack && (c.Prover == r.lastStack && !r.keepsStacksHome(c.Prover, wait) || c.speed*capacity.SlowBias < fastest) {
 			wait *= turnBias
 		}
+		wait = r.byDistance(t.Task, c.Prover, wait)
 		switch {
 		case best != nil && wait >= bestWait:
 		case t.NextIsRepeat() && !r.hasRoomForRepeat(t.Task, c.Prover):
 		case !suits(c) && (anySuits || t.Answer() != nil):
 		case extra == 0 && r.wouldDelayOthers(t.Task, c.Prover):
+		case c.Distance > 0 && r.waitsForHome(t, c.Prover, wait, suits):
 		case wouldDelayBatch(t.Task, work, c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
 		case !c.HasMemory(t.Memory):
 			if shortOfMemory == nil {

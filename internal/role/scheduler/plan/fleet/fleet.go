@@ -34,6 +34,8 @@ type Prover struct {
 	Reputation
 	// LoadedAt is when it last finished loading a version.
 	LoadedAt time.Time
+	// Distance is its round trip to the scheduler, or zero if it is in the scheduler's region.
+	Distance time.Duration
 
 	host      *host // nil if it is dead
 	heard     time.Time

@@ -21,7 +21,12 @@ type Job struct {
 
 	prover  *Prover // nil once it has stopped
 	service float64
+	travel  float64 // the seconds of service that are only its prover's distance
 }
+
+// Any task takes its prover about leastRoundTrips. If those counted as service, a prover in another region would seem several times
+// slower than it is, and be left idle. A prover can feign distance by polling late, so maxDistance bounds what that is allowed.
+const leastRoundTrips, maxDistance = 2, 250 * time.Millisecond
 
 // A host is the cores and memory that some provers say that they share.
 type host struct {
@@ -33,6 +38,7 @@ type host struct {
 func (p *Prover) Start(now time.Time, j *Job) {
 	p.host.serve(now)
 	p.jobs, j.prover = append(p.jobs, j), p
+	j.travel = leastRoundTrips * min(p.Distance, maxDistance).Seconds()
 }
 
 // Stop takes a job off its prover, and reports whether it was still there.
@@ -81,12 +87,12 @@ func (p *Prover) unpaused() []*Job {
 func (p *Prover) Jobs() []*Job { return p.jobs }
 
 // Service is the seconds for which a job has had its prover, as if alone on it and on its host.
-// All the jobs that share either are taken to get equal shares.
+// All the jobs that share either are taken to get equal shares. It leaves out the travel, unless a short job must have had less of that.
 func (j *Job) Service(now time.Time) float64 {
 	if j.prover != nil {
 		j.prover.host.serve(now)
 	}
-	return j.service
+	return max(j.service-j.travel, j.service/3)
 }
 
 // serve counts service up to now. It must be called before the host's jobs change.

@@ -67,6 +67,8 @@ type Stack struct {
 	// A convoy's stack could leave at ready, and should then have taken forecast seconds. Both are zero for other stacks.
 	ready    time.Time
 	forecast float64
+	// sealed is when the stack's storing began.
+	sealed time.Time
 }
 
 // Finish stops all work on the members of a stack that has verified, and has the driver seal and store it.
@@ -117,7 +119,7 @@ func (w *Workload) Sealed(of *command.Stack, seconds float64) {
 	if len(w.Storing) == 0 {
 		w.storingSince = w.clock.Now
 	}
-	w.Storing = append(w.Storing, s)
+	s.sealed, w.Storing = w.clock.Now, append(w.Storing, s)
 }
 
 // Unsealed gives up a stack, and leaves its requests to new batches.
@@ -148,7 +150,7 @@ func (w *Workload) stopSealing(of *command.Stack) *Stack {
 func (w *Workload) Stored(of *command.Stack) {
 	s := findStack(w.Storing, of)
 	w.meter.ConvoyStored(w.clock.Since(s.ready).Seconds(), s.forecast)
-	w.meter.Stored(s.rows, w.clock.Since(w.storingSince).Seconds())
+	w.meter.Stored(s.rows, w.clock.Since(s.sealed).Seconds(), w.clock.Since(w.storingSince).Seconds())
 	w.Storing, w.storingSince = remove(w.Storing, s), w.clock.Now
 }
 
@@ -158,11 +160,11 @@ func findStack(stacks []*Stack, of *command.Stack) *Stack {
 
 // WaitsForStoring reports whether a stack is waiting for a sealer or for the stores.
 func (w *Workload) WaitsForStoring() bool {
-	return len(w.Storing) > 1 || float64(len(w.Sealing)) > math.Ceil(w.meter.Sealers())
+	return len(w.Storing) > w.meter.StoringOverlap() || float64(len(w.Sealing)) > math.Ceil(w.meter.Sealers())
 }
 
 // StoringBacklog is how many seconds it will take to seal and store all the batches, proved or not. The sealers make several
-// seals at once, and the stores commit stacks one at a time, in a few syncs whatever their size.
+// seals at once, and the stores commit several stacks at once, each in a few syncs whatever their size.
 func (w *Workload) StoringBacklog() float64 {
 	// A seal or a commit that is overdue may well take as long again.
 	var storing, sealing, coming float64
@@ -170,11 +172,11 @@ func (w *Workload) StoringBacklog() float64 {
 		if usual := w.meter.Storing(s.rows); i == 0 {
 			storing += math.Abs(usual - w.clock.Since(w.storingSince).Seconds())
 		} else {
-			storing += usual
+			storing += w.meter.StoreEvery(s.rows)
 		}
 	}
 	for _, s := range w.Sealing {
-		storing, sealing = storing+w.meter.Storing(s.rows), sealing+w.meter.SealEvery(s.size)
+		storing, sealing = storing+w.meter.StoreEvery(s.rows), sealing+w.meter.SealEvery(s.size)
 	}
 	if len(w.Sealing) > 0 {
 		sealing += max(0, w.clock.Since(w.sealingSince).Seconds()-w.meter.Sealing(w.Sealing[0].size))
