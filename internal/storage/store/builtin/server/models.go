@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
@@ -60,12 +61,13 @@ func (s *server) getBlob(_ context.Context, hash store.Digest) ([]byte, error) {
 func (s *server) cached(ctx context.Context, value builtin.CachedValue) ([]byte, error) {
 	if len(value.Data) == 0 {
 		read := func(view *state.View) ([]byte, error) { return view.Cached(value.Name) }
+		data, err := query(ctx, s, read)
 		// The values of no model are the transparency log's, without which an outcome can't be proved. Each is named by a
 		// hash that fixes it, and is computed again if it is absent, so an old state will do.
-		if value.Name.Model == (store.Digest{}) {
+		if errors.Is(err, consensus.ErrNoLeader) && value.Name.Model == (store.Digest{}) {
 			return member.ReadStale(ctx, s.member, read)
 		}
-		return query(ctx, s, read)
+		return data, err
 	}
 	_, err := s.propose(ctx, state.Command{Cached: &value})
 	return nil, err
