@@ -136,7 +136,7 @@ check:
 
 # What clients feel when one node fails, on one site and across three regions. It needs five idle processors.
 check-stalls: iproute2
-	go test -count 1 -timeout 1h ./test/drills -v -run OneFault -stalls
+	go test -count 1 -timeout 1h ./test/drills -v -run 'OneFault|RoundTrips' -stalls
 	go test -count 1 -timeout 1h ./test/drills -v -run OneFault -stalls -flags=--round-trips=30ms,50ms,70ms
 
 # Bursts of busy processes and of writes must cause no election.

@@ -61,7 +61,7 @@ func (p *Planner) EndWarmup() { p.clock.EndWarmup() }
 // SetDistance takes a prover's round trip to the scheduler, which is zero if the prover is in the scheduler's region.
 func (p *Planner) SetDistance(name string, roundTrip time.Duration) {
 	if prover := p.fleet.Prover(name); prover != nil {
-		prover.Distance = roundTrip
+		prover.SetDistance(roundTrip)
 	}
 }
 

@@ -17,7 +17,7 @@
 // A chain is only memory. A crash leaves some first links committed and the others never, and no caller has been told of those others.
 // The order of turns only saves work: a link that reaches the storage before its parent is refused.
 //
-// It imports only package store.
+// It promises that a link which the storage commits is the segment that would have been made with no chain. It imports only package store.
 package chain
 
 import (

@@ -60,6 +60,9 @@ func (p *Prover) Suspect() {
 	}
 }
 
+// SetDistance sets the prover's Distance, for the jobs that start from now on.
+func (p *Prover) SetDistance(roundTrip time.Duration) { p.Distance = roundTrip }
+
 // Suspected reports whether the prover has been under suspicion since its last heartbeat.
 func (p *Prover) Suspected() bool { return p.suspected }
 
