@@ -10,8 +10,11 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 )
 
 // isReady asks a store's /readyz.
@@ -113,5 +116,19 @@ func TestAStoreThatCannotConvertItsArchiveSaysWhy(t *testing.T) {
 	defer cancel()
 	if missed, err := d.newClient(0).Purge(ctx); err != nil || len(missed) != 1 || !strings.Contains(missed[0], ".seg") {
 		t.Errorf("the purge has missed %q: %v", missed, err)
+	}
+}
+
+// The sweep has deleted a retired version's blob just after a late upload stored it again.
+func TestAnOvertakenUploadEndsThoughItsBlobIsGone(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	model := store.Digest{1}
+	check(d.client.Publish(d.ctx, "late", model))
+	check(storetest.Retire(d.ctx, d.client, "late", model, true))
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
+	file := store.ModelKey{Model: model, Name: store.WeightsFile(store.Digest{2}, 0)}
+	if _, err := builtin.LinkFileCall.Call(d.ctx, credentials, credentials.Stores()[0], &builtin.FileBlobs{File: file, Blobs: []store.Digest{{2}}}); err != nil {
+		t.Error(err)
 	}
 }

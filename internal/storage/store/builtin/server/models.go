@@ -29,7 +29,7 @@ func (s *server) linkFile(ctx context.Context, list builtin.FileBlobs) (builtin.
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.None, _ error) {
 		for {
 			link := &state.Link{Epoch: v.Machine().Meta().Epoch, List: list, NoteReplaced: true}
-			if err := s.syncer.HoldOnMajority(ctx, list.Blobs); err != nil {
+			if err := s.syncer.HoldOnMajority(ctx, list.Blobs); err != nil && !isDropped(v, list.File) {
 				return none, err
 			}
 			result, err := v.Propose(ctx, state.Command{Link: link})
@@ -38,6 +38,12 @@ func (s *server) linkFile(ctx context.Context, list builtin.FileBlobs) (builtin.
 			}
 		}
 	})
+}
+
+// isDropped reports whether a retirement has overtaken a file's upload. The state will not keep that file, and sweepWeights may have deleted its blobs already.
+func isDropped(v *voter.Voter, file store.ModelKey) bool {
+	catalog, err := voter.Read(v, (*state.View).Catalog)
+	return err == nil && catalog.Lives[file.Model].Drops(file.Name)
 }
 
 // listFile falls back on the archive's own list, since an outcome is of no use
