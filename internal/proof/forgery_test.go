@@ -214,14 +214,16 @@ func TestAnInputOutOfRange(t *testing.T) {
 	f.mustFail(circuit.ErrByte)
 }
 
+var entryChanges = map[string]func(*receipt.Entry){
+	"tenant": func(e *receipt.Entry) { e.Tenant = "insurer-02" },
+	"ID":     func(e *receipt.Entry) { e.ID = "claim-9" },
+	"input":  func(e *receipt.Entry) { e.InputCommitment = receipt.Claim{Codes: []byte{1, 2, 3, 4}}.Commitment() },
+	"output": func(e *receipt.Entry) { e.Output = []byte{e.Output[0] ^ 1, e.Output[1]} },
+}
+
 // The slices and the ends get the true rows, and the batch root is of other entries.
 func TestAnotherEntry(t *testing.T) {
-	for name, change := range map[string]func(*receipt.Entry){
-		"tenant": func(e *receipt.Entry) { e.Tenant = "insurer-02" },
-		"ID":     func(e *receipt.Entry) { e.ID = "claim-9" },
-		"input":  func(e *receipt.Entry) { e.InputCommitment = receipt.Claim{Codes: []byte{1, 2, 3, 4}}.Commitment() },
-		"output": func(e *receipt.Entry) { e.Output = []byte{e.Output[0] ^ 1, e.Output[1]} },
-	} {
+	for name, change := range entryChanges {
 		t.Run(name, func(t *testing.T) {
 			f := honestForger(t)
 			change(&f.batch.Entries[0])

@@ -19,6 +19,9 @@ import (
 // calledFor is what verifying a node's children takes, by their parameters alone.
 func (c class) calledFor(node int) (want keyaudit.Counts) {
 	for _, child := range c.Tree[node].Children {
+		if c.isRows(child) {
+			continue
+		}
 		p := must(c.profile(child))
 		alphas := 1
 		if c.Tree[child].Kind == Slice {
@@ -59,16 +62,19 @@ func (p opening) addCalledFor(want *keyaudit.Counts) {
 
 func TestNoKeyLeavesAWireFree(t *testing.T) {
 	// The first has a committed pushforward and lookups enough to need grinding, and the second every kind of op.
-	for _, p := range []*Prover{newProver(programs.Perceptron(1, 600, 4), 2, 8192), newProver(programs.Random(1, 40), 3, 4), twoLevels()} {
+	for _, p := range []*Prover{newProver(programs.Perceptron(1, 600, 4), 2, 8192), newProver(programs.Random(1, 40), 3, 4), twoLevels(), uncut()} {
 		c := class{p.manifest.plans[0], p.manifest.plans[0].Classes[0]}
 		for node := len(c.Slices); node < len(c.Tree); node++ {
+			if c.isRows(node) {
+				continue
+			}
 			r := keyaudit.Audit(c.circuit(node), c.circuitKey(node).Shape)
 			if r.Faults != (keyaudit.Faults{}) || r.Counts != c.calledFor(node) {
 				t.Errorf("%v %d has %+v and %+v; want %+v", c.Tree[node].Kind, node, r.Faults, r.Counts, c.calledFor(node))
 			}
 			for _, child := range c.Tree[node].Children {
 				for _, ext := range hash.Exts(hash.Reduce(c.Keys[child].Root)) {
-					if !r.Constants[ext] {
+					if !r.Constants[ext] && !c.isRows(child) {
 						t.Errorf("node %d lacks the key of node %d", node, child)
 					}
 				}

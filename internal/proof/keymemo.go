@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"errors"
+
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/merkle"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
@@ -18,6 +20,9 @@ func (m *Manifest) Key(t Task) (Key, error) {
 	c, s, err := m.start(t, Slice, Ends, Join)
 	if err != nil {
 		return Key{}, err
+	}
+	if c.isRows(t.Node) {
+		return Key{}, errors.New("ends that are in the clear have no key")
 	}
 	return Key{c.key(s.model, t.Node)}, nil
 }

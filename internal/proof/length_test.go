@@ -16,19 +16,32 @@ import (
 
 // varying is loaded from its files, as a cluster's prover is. Its classes have 13, 23, 48 and 203 codes. So the next position
 // begins in the same limb as the last code, in either half of a pair of packed elements, or in a new pair.
-var varying = sync.OnceValue(func() *Prover {
+var varying = sync.OnceValue(func() *Prover { return loadVarying(2) })
+
+// varyingInTheClear has the same model in one slice.
+var varyingInTheClear = sync.OnceValue(func() *Prover { return loadVarying(1) })
+
+func loadVarying(slices int) *Prover {
 	m := programs.Lines(1, 2, 4, 9, 40)
 	var file bytes.Buffer
 	m.Encode(&file)
-	return must(LoadProver(must(ParseManifest(must(compile(context.Background(), m, []int{2}, []int{2}, nil)).Bytes())), file.Bytes()))
-})
+	return must(LoadProver(must(ParseManifest(must(compile(context.Background(), m, []int{slices}, []int{2}, nil)).Bytes())), file.Bytes()))
+}
+
+func withEitherEnds(t *testing.T, test func(*testing.T, *Prover)) {
+	t.Run("proved", func(t *testing.T) { test(t, varying()) })
+	t.Run("in the clear", func(t *testing.T) { test(t, varyingInTheClear()) })
+}
 
 func batchOfOne(p *Prover, length int) *receipt.Batch {
 	return &receipt.Batch{Rows: 2, Slices: p.manifest.At(length).Cheapest(2).Cut(), Entries: []receipt.Entry{{Tenant: "insurer-01", ID: "claim-1"}}}
 }
 
 func TestARequestHasOneReceiptedResultInEveryClassOfLength(t *testing.T) {
-	p := varying()
+	withEitherEnds(t, testARequestHasOneReceiptedResultInEveryClassOfLength)
+}
+
+func testARequestHasOneReceiptedResultInEveryClassOfLength(t *testing.T, p *Prover) {
 	card, request := p.manifest.card, programs.LinesRequest(rand.New(rand.NewPCG(1, 1)), 2)
 	claim := must(card.Quantize(request))
 	var members []Member
@@ -57,7 +70,10 @@ func TestARequestHasOneReceiptedResultInEveryClassOfLength(t *testing.T) {
 
 // The forger proves the first lines of a longer request, whose other lines have only zeros for their values.
 func TestAShortClassHasNoProofOfALongerRequest(t *testing.T) {
-	p := varying()
+	withEitherEnds(t, testAShortClassHasNoProofOfALongerRequest)
+}
+
+func testAShortClassHasNoProofOfALongerRequest(t *testing.T, p *Prover) {
 	card := p.manifest.card
 	for _, length := range p.manifest.Lengths()[:3] {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
@@ -79,7 +95,10 @@ func TestAShortClassHasNoProofOfALongerRequest(t *testing.T) {
 
 // The forger puts a line of its own in the padding, and proves the true result of that longer request.
 func TestNoLineCanBeAddedInThePadding(t *testing.T) {
-	p := varying()
+	withEitherEnds(t, testNoLineCanBeAddedInThePadding)
+}
+
+func testNoLineCanBeAddedInThePadding(t *testing.T, p *Prover) {
 	card, b := p.manifest.card, batchOfOne(p, 4)
 	longer := must(card.Quantize(programs.LinesRequest(rand.New(rand.NewPCG(3, 3)), 4)))
 	f := &forger{T: t, class: must(p.manifest.class(b.Rows, b.Slices)), card: card, model: p.Of(b.Slices).model, batch: b, memory: new(arena.Arena)}

@@ -14,12 +14,19 @@ import (
 
 // CommitLink returns the commitment that every honest prover makes to a link, given its values in all the rows of a batch.
 func (p *Prover) CommitLink(cut int, id model.TensorID, x *model.Matrix) (receipt.Digest, error) {
-	opening, err := p.manifest.linkOpening(x.Rows, cut, id)
+	c, err := p.manifest.class(x.Rows, cut)
 	if err != nil {
 		return receipt.Digest{}, err
 	}
+	node := slices.IndexFunc(c.Tree, func(n Node) bool { return slices.Contains(n.Links, id) }) // all such leaves commit alike
+	if node < 0 {
+		return receipt.Digest{}, fmt.Errorf("tensor %d is not a link", id)
+	}
+	if c.clear() {
+		return hash.Bytes(clearDigest(pack(x))), nil
+	}
 	a := p.Of(cut).model.Unpack(tensor.Heap, id, x)
-	return hash.Bytes(whir.RootAlone(opening, slice.LinkDims(a.Shape, a.Rows), slice.Column(a))), nil
+	return hash.Bytes(whir.RootAlone(c.Keys[node].Opening, slice.LinkDims(a.Shape, a.Rows), slice.Column(a))), nil
 }
 
 // LinkMemory predicts the bytes that CommitLink takes for each link of a class's slices, its argument included.
@@ -41,17 +48,4 @@ func (m *Manifest) LinkMemory(rows, cut int) map[model.TensorID]int64 {
 		}
 	}
 	return memory
-}
-
-// linkOpening returns the parameters of a leaf that has the link. All such leaves commit alike.
-func (m *Manifest) linkOpening(rows, cut int, id model.TensorID) (whir.Params, error) {
-	c, err := m.class(rows, cut)
-	if err != nil {
-		return whir.Params{}, err
-	}
-	node := slices.IndexFunc(c.Tree, func(n Node) bool { return slices.Contains(n.Links, id) })
-	if node < 0 {
-		return whir.Params{}, fmt.Errorf("tensor %d is not a link", id)
-	}
-	return c.Keys[node].Opening, nil
 }

@@ -10,7 +10,7 @@ import (
 
 // The scheduler bans a prover whose commitment is not CommitLink's.
 func TestCommitLinkIsWhatEveryLeafCommitsTo(t *testing.T) {
-	provers := map[string]*Prover{"two levels": twoLevels()}
+	provers := map[string]*Prover{"two levels": twoLevels(), "in the clear": uncut()}
 	for name, m := range programs.Awkward() {
 		if zktest.Thorough() || name == "width one" {
 			provers[name] = newProver(m, 4, testRows)

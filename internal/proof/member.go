@@ -3,6 +3,7 @@ package proof
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
@@ -31,10 +32,13 @@ func (m *Manifest) Units(rows, cut int) int {
 	return c.units()
 }
 
-// Lowering numbers the statements of a class's slices. The classes of a cut that have one number share those slices' keys.
+// Lowering numbers the keys of a class's slices. The classes of a cut that have one number share those keys.
 func (m *Manifest) Lowering(rows, cut int) int {
-	c, _ := m.class(rows, cut)
-	return c.Lowering
+	c, err := m.class(rows, cut)
+	if err != nil {
+		return 0
+	}
+	return slices.IndexFunc(c.Classes, func(k classKeys) bool { return k.Lowering == c.Lowering && k.Keys[0].Root == c.Keys[0].Root })
 }
 
 func (c class) last() int { return len(c.Tree) - 1 }

@@ -58,7 +58,7 @@ func (p *Prover) HashKey(t Task) {
 	if err != nil {
 		return
 	}
-	program, err := p.Of(t.Slices).compiler.Slice(c.Slices[t.Node], c.Rows)
+	program, err := c.program(p.Of(t.Slices).compiler, t.Node, c.Rows)
 	if err != nil {
 		return
 	}

@@ -35,9 +35,9 @@ func (p *Prover) RunSlices(cut int, inputs [][]byte, keep func(*Witness)) (map[m
 	links := map[model.TensorID]*model.Matrix{m.Input: model.MatrixOf(m.Width(m.Input), inputs)}
 	w := new(Witness)
 	defer func() { w.Release() }() // the one in hand, after a panic
-	for node, s := range c.Slices {
+	for node := range c.Slices {
 		w = &Witness{Node: node, manifest: p.manifest}
-		if w.program, err = p.compiler.Slice(s, c.Rows); err != nil {
+		if w.program, err = c.program(p.compiler, node, c.Rows); err != nil {
 			return nil, nil, err
 		}
 		var arrays model.Arrays

@@ -80,6 +80,9 @@ func (p *plan) runWork(rows int) (w work) {
 
 // work is that of a node's proof.
 func (c class) work(node int) work {
+	if c.isRows(node) {
+		return work{}
+	}
 	w, isSlice := work{perProof: 1}, c.Tree[node].Kind == Slice
 	if isSlice {
 		s := c.statements(node)
@@ -132,9 +135,15 @@ func (c class) openings(node int) []opening {
 	of := func(p whir.Params, layouts []whir.Layout) opening {
 		return opening{p, slices.DeleteFunc(layouts, func(l whir.Layout) bool { return l.Whole > 0 })}
 	}
+	if c.isRows(node) {
+		return nil
+	}
 	if c.Tree[node].Kind != Slice {
 		return []opening{of(k.Opening, c.circuitKey(node).Layouts(k.Opening.LogRows))}
 	}
-	s := c.statements(node)
-	return []opening{of(k.KeyOpening, s.KeyLayouts(k.KeyOpening.LogRows)), of(k.Opening, s.Layouts(c.Rows, k.Opening.LogRows))}
+	s := c.sliceKey(node)
+	if s.OneOpening() {
+		return []opening{of(k.Opening, s.OpeningLayouts())}
+	}
+	return []opening{of(k.KeyOpening, s.KeyLayouts(k.KeyOpening.LogRows)), of(k.Opening, s.OpeningLayouts())}
 }

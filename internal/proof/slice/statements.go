@@ -77,6 +77,9 @@ type Statements struct {
 	// Links are the committed tensors that other proofs also touch. Each is committed alone, so all
 	// of those proofs arrive at the same root.
 	Links []ID `json:"links"`
+	// Clear says that the links have no commitments of their own, and that the verifier is given their values. The other
+	// statements must hold those to bytes.
+	Clear bool `json:"clear,omitempty"`
 }
 
 const (

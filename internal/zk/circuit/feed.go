@@ -50,7 +50,7 @@ func place(i int) (ext, limb int, factor field.Elem) {
 
 // Pack is the extension elements that a feed makes of one row.
 func Pack(row []byte) []field.Ext {
-	exts := make([]field.Ext, (len(row)+bytesPerExt-1)/bytesPerExt)
+	exts := make([]field.Ext, PackedLen(len(row)))
 	for i := 0; i < len(row); i += bytesPerLimb {
 		var b [bytesPerLimb]byte
 		copy(b[:], row[i:])
@@ -60,7 +60,10 @@ func Pack(row []byte) []field.Ext {
 	return exts
 }
 
-func (f Feed) exts() int { return (f.Width + bytesPerExt - 1) / bytesPerExt }
+// PackedLen counts the extension elements that Pack makes of so many bytes.
+func PackedLen(width int) int { return (width + bytesPerExt - 1) / bytesPerExt }
+
+func (f Feed) exts() int { return PackedLen(f.Width) }
 
 // limbs packs all rows. Row k's j-th extension element is at j·Rows + k.
 func (f Feed) limbs(fed Fed) (limbs [4][]field.Elem) {
@@ -150,11 +153,11 @@ func proveFeeds(t *transcript.Prover, opening *whir.Prover, shapes []Feed, l lay
 	}
 }
 
-// packing is the extension of the matrix that packs a row's bytes into extension elements: byte
-// 12·ext + 3·limb + k counts X^limb·256^k times (protocol.md, section 7.1, "Feeds"). That factor is
-// a product over the bits of limb and of k, and so a multiple of an eq.
-func (f Feed) packing(m *machine.Machine, ext, channel []machine.Wire) machine.Wire {
-	scale := field.ExtOne
+// Packing gives the weight of each of a row's bytes in the extension of its packed elements, at the point ext (protocol.md, section
+// 7.1, "Feeds"). Byte 12·j + 3·limb + k counts eq(ext, j)·X^limb·256^k times. The last two factors are products over the bits of
+// limb and of k, and so multiples of an eq. So the weight is scale times that of the three unknowns whose strides add up to the byte's place.
+func Packing(m *machine.Machine, width int, ext []machine.Wire) (_ []machine.Unknown, scale field.Ext) {
+	scale = field.ExtOne
 	powers := func(x field.Ext) (at []machine.Wire) {
 		for range 2 {
 			sum := x.Add(field.ExtOne)
@@ -162,12 +165,19 @@ func (f Feed) packing(m *machine.Machine, ext, channel []machine.Wire) machine.W
 		}
 		return at
 	}
-	limb, k, extVars := powers(poly.Basis(1)), powers(field.Lift(field.New(byteValues))), poly.Vars(f.exts())
-	return m.Mul(m.Mul(m.Const(scale), m.AllZero(ext[extVars:])), m.Solutions(0,
-		machine.Unknown{Length: f.exts(), Stride: bytesPerExt, At: ext},
-		machine.Unknown{Length: bytesPerExt / bytesPerLimb, Stride: bytesPerLimb, At: limb},
-		machine.Unknown{Length: bytesPerLimb, Stride: 1, At: k},
-		machine.Unknown{Length: f.Width, Stride: -1, At: channel}))
+	limb, k := powers(poly.Basis(1)), powers(field.Lift(field.New(byteValues)))
+	return []machine.Unknown{
+		{Length: PackedLen(width), Stride: bytesPerExt, At: ext},
+		{Length: bytesPerExt / bytesPerLimb, Stride: bytesPerLimb, At: limb},
+		{Length: bytesPerLimb, Stride: 1, At: k},
+	}, scale
+}
+
+// packing is the extension of the matrix that packs a row's bytes into extension elements (protocol.md, section 7.1, "Feeds").
+func (f Feed) packing(m *machine.Machine, ext, channel []machine.Wire) machine.Wire {
+	unknowns, scale := Packing(m, f.Width, ext)
+	return m.Mul(m.Mul(m.Const(scale), m.AllZero(ext[poly.Vars(f.exts()):])),
+		m.Solutions(0, append(unknowns, machine.Unknown{Length: f.Width, Stride: -1, At: channel})...))
 }
 
 // verifyFeeds checks the feeds' lists, and returns what they add to the bus

@@ -40,6 +40,10 @@ func (s Shape) digest() hash.Digest {
 	return hash.Text("circuit shape", shape)
 }
 
+// wideTranscript says whether the transcript takes its messages in with the wide permutation. That of a hiding proof never does,
+// since its simulator programs only Compress.
+func (s Shape) wideTranscript() bool { return s.Opening.Wide && !s.Opening.Hiding }
+
 // The matrices of a proof, in the order of opening. The feeds' follow.
 const (
 	keyMatrix = iota

@@ -26,6 +26,8 @@ type Prover struct {
 	Proof []field.Ext
 	// Pause, unless it is nil, is called before each challenge. No loop of the proof is running then.
 	Pause func()
+	// Wide takes long messages in with the wide permutation, as a Verifier that is Wide does.
+	Wide bool
 
 	oracle  Oracle
 	pads    []field.Ext // unused so far, or nil if extension elements are sent in the clear
@@ -52,7 +54,7 @@ func (o Oracle) NewProver(bound ...hash.Digest) *Prover {
 // wires have the given values. So a prover that runs its own verifier need write only its messages.
 func (t *Prover) CatchUp(v *Verifier, values []field.Ext) {
 	t.state = hash.FromExts(values[v.state[0]], values[v.state[1]])
-	t.pending, t.unused = nil, nil
+	t.Wide, t.pending, t.unused = v.Wide, nil, nil
 	for _, w := range v.pending {
 		t.pending = append(t.pending, values[w])
 	}
@@ -63,16 +65,21 @@ func (t *Prover) CatchUp(v *Verifier, values []field.Ext) {
 
 func (t *Prover) absorb(exts []field.Ext) {
 	for _, w := range exts {
-		if t.pending = append(t.pending, w); len(t.pending) == 2 {
+		if len(t.pending) == hash.BlockExts {
+			t.state, t.pending = hash.Absorb(t.state, [hash.BlockExts]field.Ext(t.pending)), t.pending[:0]
+		}
+		if t.pending = append(t.pending, w); len(t.pending) == 2 && !t.Wide {
 			t.step()
 		}
 	}
 }
 
 func (t *Prover) step() {
-	var block [2]field.Ext
-	copy(block[:], t.pending)
-	t.state = t.oracle(t.state, hash.FromExts(block[0], block[1]))
+	for i := 0; i == 0 || i < len(t.pending); i += 2 {
+		var block [2]field.Ext
+		copy(block[:], t.pending[i:])
+		t.state = t.oracle(t.state, hash.FromExts(block[0], block[1]))
+	}
 	t.pending, t.unused = t.pending[:0], hash.Exts(t.state)
 }
 

@@ -14,9 +14,17 @@ import (
 
 var key, statement = hash.Text("key"), hash.Text("statement")
 
-func TestBothSidesDrawTheSameChallenges(t *testing.T) {
+func atBothWidths(t *testing.T, test func(t *testing.T, wide bool)) {
+	t.Run("narrow", func(t *testing.T) { test(t, false) })
+	t.Run("wide", func(t *testing.T) { test(t, true) })
+}
+
+func TestBothSidesDrawTheSameChallenges(t *testing.T) { atBothWidths(t, testBothSides) }
+
+func testBothSides(t *testing.T, wide bool) {
 	r := rand.New(rand.NewPCG(1, 2))
 	p := NewProver(key, statement)
+	p.Wide = wide
 	var want []field.Ext
 	var steps []func(*Verifier) []machine.Wire
 	for i := range 400 {
@@ -47,6 +55,7 @@ func TestBothSidesDrawTheSameChallenges(t *testing.T) {
 	}
 	got := zktest.Values(t, p.Proof, func(m *machine.Machine) (wires []machine.Wire) {
 		v := NewVerifier(m, m.ConstDigest(key), m.ConstDigest(statement))
+		v.Wide = wide
 		for _, step := range steps {
 			wires = append(wires, step(v)...)
 		}
@@ -57,12 +66,15 @@ func TestBothSidesDrawTheSameChallenges(t *testing.T) {
 	}
 }
 
-func TestTrap2ChallengesDependOnAllBeforeThem(t *testing.T) {
-	for n := range 6 {
+func TestTrap2ChallengesDependOnAllBeforeThem(t *testing.T) { atBothWidths(t, testChallengesDepend) }
+
+func testChallengesDepend(t *testing.T, wide bool) {
+	for n := range 14 {
 		// A challenge is left over from the first draw, and must not outlive a Read.
 		draw := func(exts []field.Ext) []field.Ext {
 			return zktest.Values(t, exts, func(m *machine.Machine) []machine.Wire {
 				v := NewVerifier(m, m.InputDigest(), m.InputDigest())
+				v.Wide = wide
 				v.Challenge()
 				v.Read(n)
 				return v.Challenges(5)

@@ -14,6 +14,8 @@ var ErrWork = errors.New("a proof of work is missing")
 // A Verifier reads a proof, step for step as a Prover wrote it.
 type Verifier struct {
 	*machine.Machine
+	// Wide takes long messages in with the wide permutation, which is cheaper. Challenges still come from Compress.
+	Wide bool
 
 	unpad   func(machine.Wire) machine.Wire
 	state   machine.Digest
@@ -28,10 +30,14 @@ func NewVerifier(m *machine.Machine, bound ...machine.Digest) *Verifier {
 	return t
 }
 
-// absorb adds elements to the pending ones, and steps at every second one (protocol.md, section 4).
+// absorb adds elements to the pending ones, and steps at every second one. A wide transcript waits for a fifth one, and
+// then takes four in (protocol.md, section 4).
 func (t *Verifier) absorb(exts []machine.Wire) {
 	for _, w := range exts {
-		if t.pending = append(t.pending, w); len(t.pending) == 2 {
+		if len(t.pending) == hash.BlockExts {
+			t.state, t.pending = t.Absorb(t.state, machine.Block(t.pending)), t.pending[:0]
+		}
+		if t.pending = append(t.pending, w); len(t.pending) == 2 && !t.Wide {
 			t.step()
 		}
 	}
@@ -39,9 +45,11 @@ func (t *Verifier) absorb(exts []machine.Wire) {
 
 // step compresses the pending extension elements into the state (protocol.md, section 4).
 func (t *Verifier) step() {
-	block := machine.Digest{machine.Zero, machine.Zero}
-	copy(block[:], t.pending)
-	t.state = t.Compress(t.state, block, machine.Zero)
+	for i := 0; i == 0 || i < len(t.pending); i += 2 {
+		block := machine.Digest{machine.Zero, machine.Zero}
+		copy(block[:], t.pending[i:])
+		t.state = t.Compress(t.state, block, machine.Zero)
+	}
 	t.pending, t.unused = t.pending[:0], machine.Exts(t.state)
 }
 

@@ -92,8 +92,14 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 		w.hashes = append(w.hashes, machine.Exts(out, left, right))
 		return out
 	}
+	w.noteStep(out, right[:])
+	return out
+}
+
+// noteStep notes that a transcript has taken some extension elements in.
+func (w *watcher) noteStep(out machine.Digest, exts []machine.Wire) {
 	var events []string
-	for _, ext := range right {
+	for _, ext := range exts {
 		if reader, ok := w.reader[ext]; ok {
 			events = append(events, "absorb     "+reader)
 		} else if ext != machine.Zero {
@@ -103,12 +109,15 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 	}
 	w.step[out[0]], w.step[out[1]] = len(w.events), len(w.events)
 	w.events = append(w.events, events)
-	return out
 }
 
 func (w *watcher) Absorb(state machine.Digest, block machine.Block) machine.Digest {
 	out := w.Native.Absorb(state, block)
-	w.hashes = append(w.hashes, append(machine.Exts(out, state), block[:]...))
+	if _, continues := w.step[state[0]]; continues {
+		w.noteStep(out, block[:])
+	} else {
+		w.hashes = append(w.hashes, append(machine.Exts(out, state), block[:]...))
+	}
 	return out
 }
 

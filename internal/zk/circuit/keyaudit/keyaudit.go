@@ -29,7 +29,7 @@ type Faults struct {
 	DeadHashes int // rows of hashes that are used, and have no round constants
 }
 
-// Counts are to be compared with what the children's parameters call for.
+// Counts are to be compared with what the children's parameters call for. WideHashes leaves out the transcripts'.
 type Counts struct{ Transcripts, MerkleSteps, GrindBits, WideHashes int }
 
 // The addresses of the public wires.
@@ -156,7 +156,19 @@ func (a *audit) findConstants() {
 // findTranscripts follows each chain of hashes that starts from a transcript's initial state.
 func (a *audit) findTranscripts() {
 	a.isStep = make([]bool, len(a.hashes))
-	var state row
+	wideFrom := map[[2]int]row{}
+	for _, h := range a.wides {
+		wideFrom[[2]int(h)] = h
+	}
+	absorb := func(addresses row, step int) {
+		for _, address := range addresses {
+			a.bound[address] = true
+			if _, ok := a.absorbed[[2]int{a.Transcripts, address}]; !ok {
+				a.absorbed[[2]int{a.Transcripts, address}] = step
+			}
+		}
+	}
+	var state, waiting row // waiting is what wide hashes have taken in since the last step
 	for i, h := range a.hashes {
 		iv := a.constants[h[0]]
 		starts := h[1] == zero && iv[0] == field.New(uint32(hash.Transcript)) && iv[1] != 0 && iv[1].Uint32() < 1<<16 && iv[2] == 0 && iv[3] == 0
@@ -164,17 +176,16 @@ func (a *audit) findTranscripts() {
 			continue
 		}
 		if starts {
-			a.Transcripts++
+			a.Transcripts, waiting = a.Transcripts+1, nil
 		}
 		a.isStep[i], state = true, h[4:6]
-		for _, address := range h[2:4] {
-			a.bound[address] = true
-			if _, ok := a.absorbed[[2]int{a.Transcripts, address}]; !ok {
-				a.absorbed[[2]int{a.Transcripts, address}] = i
-			}
-		}
+		absorb(slices.Concat(waiting, h[2:4]), i)
 		for _, address := range state {
 			a.bound[address], a.states[address] = true, moment{a.Transcripts, i}
+		}
+		for waiting = nil; wideFrom[[2]int(state)] != nil; a.WideHashes-- {
+			wide := wideFrom[[2]int(state)]
+			waiting, state = append(waiting, wide[2:]...), wide[6:]
 		}
 	}
 }
