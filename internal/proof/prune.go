@@ -9,6 +9,8 @@ import (
 const (
 	// leastTime is the core-seconds that a size between the powers of four must save, against twice that size.
 	leastTime = 0.15
+	// leastClearTime takes its place if the ends are in the clear. Such batches come several times a second, and their keys are small.
+	leastClearTime = 0.02
 	// leastMemory is the bytes that a finer cut must take off the largest leaf, whose time goes with them.
 	// For less, its larger join would cost more time than it saves.
 	leastMemory = 128 << 20
@@ -27,7 +29,11 @@ func prune(plans []*plan) []*plan {
 			}
 			coarser[keys.Rows] = own.Memory
 			between := bits.Len(uint(keys.Rows))%2 == 0 && i+1 < len(p.Classes) && p.Classes[i+1].Rows == 2*keys.Rows
-			if !between || (class{p, p.Classes[i+1]}).leavesCost().CoreSeconds-own.CoreSeconds >= leastTime {
+			least := leastTime
+			if (class{p, keys}).clear() {
+				least = leastClearTime
+			}
+			if !between || (class{p, p.Classes[i+1]}).leavesCost().CoreSeconds-own.CoreSeconds >= least {
 				kept = append(kept, keys)
 			}
 		}

@@ -37,7 +37,7 @@ var stackSizes = sync.OnceValue(func() (sizes []StackSize) {
 			Stack:     Cost{0.055 + 0.048*float64(n), 56<<20 + int64(n)*32<<20},
 			Seal:      Cost{0.18 + 0.009*float64(n), 136<<20 + int64(n)*10<<20},
 			SealBytes: kind.SealBytes,
-			Wiring:    0.026,
+			Wiring:    0.05,
 		})
 	}
 	return sizes

@@ -213,7 +213,7 @@ func smallModels() []*model.Model {
 func BenchmarkStack(b *testing.B) {
 	var small party
 	for _, m := range smallModels() {
-		small.add(newProver(m, 2, 1), 1)
+		small.add(newProver(m, 1, 1), 1)
 	}
 	KeepKeys(1 << 30)
 	defer KeepKeys(0)

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/zk/seal"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -114,7 +114,7 @@ func TestFrozenReceiptsVerifyInWebAssembly(t *testing.T) {
 
 func TestEveryKindHasAFrozenReceipt(t *testing.T) {
 	kinds := frozenKinds(t)
-	for i := range proof.StackSizes() {
+	for i := range seal.Made()[0].Number - 1 { // the kinds of an unreleased protocol may still change
 		if !kinds[i+1] {
 			t.Error("none is of kind", i+1)
 		}

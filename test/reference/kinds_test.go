@@ -40,13 +40,9 @@ func (s *stacker) receipt(t *testing.T, classes ...int) []byte {
 	return copies[len(copies)-1].Tree(s.card).Receipt(0).Bytes()
 }
 
-// receiptOfKind needs a model whose batches of one row take two units, and those of 256 rows three.
+// receiptOfKind needs a model whose batches of one row take one unit.
 func (s *stacker) receiptOfKind(t *testing.T, kind seal.Kind) []byte {
-	units := kind.Stack.Units
-	classes := slices.Repeat([]int{1}, units/2)
-	if units%2 == 1 {
-		classes[0] = 256
-	}
+	classes := slices.Repeat([]int{1}, kind.Stack.Units)
 	file := s.receipt(t, classes...)
 	if got := must(receipt.ParseUnverified(file)).Place.Kind; got != kind.Number {
 		t.Fatalf("batches of %v rows make a stack of kind %d, and not %d", classes, got, kind.Number)

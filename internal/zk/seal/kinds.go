@@ -39,20 +39,14 @@ var Kinds = sync.OnceValue(func() (kinds []Kind) {
 	return kinds
 })
 
-// Made is the kinds that this release makes, ascending by units: the table's last of each size. The caller must not change it.
-var Made = sync.OnceValue(func() (made []Kind) {
-	for _, k := range Kinds() {
-		if i := slices.IndexFunc(made, func(other Kind) bool { return other.Stack.Units == k.Stack.Units }); i >= 0 {
-			made[i] = k
-		} else {
-			made = append(made, k)
-		}
-	}
-	return made
+// Made is the kinds that this release makes, ascending by units. They are the table's last, and have one form. The caller must
+// not change it.
+var Made = sync.OnceValue(func() []Kind {
+	return Kinds()[slices.IndexFunc(Kinds(), func(k Kind) bool { return k.Stack.Form == Form() }):]
 })
 
-// Form is that of every kind's units.
-func Form() circuit.Form { return Kinds()[0].Stack.Form }
+// Form is that of the units of every stack that this release makes.
+func Form() circuit.Form { return Kinds()[len(Kinds())-1].Stack.Form }
 
 // Bits is the level of the weakest kind, which is the one that a forger would choose.
 var Bits = sync.OnceValue(func() float64 {

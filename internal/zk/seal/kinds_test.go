@@ -21,15 +21,21 @@ import (
 
 var grow = flag.Bool("grow", false, "tune and add the kinds that the table lacks")
 
-// What the table was tuned for. journal/stack-tuning.md has the alternatives.
+// What the kinds that this release makes were tuned for. They follow those of release 0.2.0. journal/one-unit.md has the alternatives.
 var (
-	tableForm   = circuit.Form{Hashes: 4096, Gates: 32768, Wides: 2048, LogRows: 14, LogRate: 2}
-	tableUnits  = []int{2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, 24, 28, 32, 40}
-	tablePrices = Prices{Stack: 8_000, Seal: 200_000}
-	// A live request waits for a small stack's seal. So those have a second kind, which grinds and hashes less, and is longer.
-	quickUnits  = []int{2, 3, 4, 5, 6, 7, 8}
-	quickPrices = Prices{Stack: 8_000, Seal: 40_000}
+	tableForm  = circuit.Form{Hashes: 4096, Gates: 32768, Wides: 2048, LogRows: 14, LogRate: 3}
+	tableUnits = []int{1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, 24, 28, 32, 40}
 )
+
+const earlierKinds = 16
+
+// A live request waits for a small stack's seal. So that grinds and hashes less, and is longer.
+func tablePrices(units int) Prices {
+	if units <= 12 {
+		return Prices{Stack: 8_000, Seal: 40_000}
+	}
+	return Prices{Stack: 8_000, Seal: 200_000}
+}
 
 // A counter counts the elements that a verifier reads.
 type counter struct {
@@ -46,12 +52,8 @@ func (c *counter) Input() machine.Wire {
 func TestTheTableOfKinds(t *testing.T) {
 	kinds := Kinds()
 	if *grow {
-		for _, units := range slices.Concat(tableUnits, quickUnits)[len(kinds):] {
-			prices := tablePrices
-			if len(kinds) >= len(tableUnits) {
-				prices = quickPrices
-			}
-			kinds = append(kinds, Tune(tableForm, units, prices))
+		for _, units := range tableUnits[len(kinds)-earlierKinds:] {
+			kinds = append(kinds, Tune(tableForm, units, tablePrices(units)))
 		}
 	}
 	var lines []string
@@ -110,7 +112,7 @@ func TestTheSpecificationAndThePythonVerifierHaveTheTable(t *testing.T) {
 func TestNoKindTrustsAMatrixOrShowsItsStack(t *testing.T) {
 	for _, k := range Kinds() {
 		oracles := slices.Concat(k.Stack.Wirings.Oracles, k.Stack.Witness.Oracles, k.Key.Opening.Oracles)
-		if slices.ContainsFunc(oracles, func(o whir.Oracle) bool { return o.Honest }) || !k.Key.Opening.Hiding || k.Stack.Form != Form() {
+		if slices.ContainsFunc(oracles, func(o whir.Oracle) bool { return o.Honest }) || !k.Key.Opening.Hiding {
 			t.Errorf("%+v", k)
 		}
 	}

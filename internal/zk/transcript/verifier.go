@@ -14,7 +14,8 @@ var ErrWork = errors.New("a proof of work is missing")
 // A Verifier reads a proof, step for step as a Prover wrote it.
 type Verifier struct {
 	*machine.Machine
-	// Wide takes long messages in with the wide permutation, which is cheaper. Challenges still come from Compress.
+	// Wide takes long messages in with the wide permutation, which is cheaper. No challenge and no grinding may ever come from
+	// that permutation: a prover chooses 16 of its 24 inputs, and known attacks then steer one or two outputs faster than brute force.
 	Wide bool
 
 	unpad   func(machine.Wire) machine.Wire
