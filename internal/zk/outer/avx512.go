@@ -79,7 +79,9 @@ func rowsVector(out []hash.Digest, columns [][]field.Elem, offset int) int {
 	for first := 0; first < padded; first += 16 {
 		// A block's last words may be padding, which is the same in every row.
 		block := columns[min(first, len(columns)):min(first+16, len(columns))]
-		clear(w.schedule[:16])
+		for j := len(block); j < 16; j++ {
+			w.schedule[j] = archsimd.BroadcastInt32x16(0)
+		}
 		if length/16 == first/16 {
 			w.schedule[length%16] = archsimd.BroadcastInt32x16(-1 << 31)
 		}
@@ -96,11 +98,15 @@ func rowsVector(out []hash.Digest, columns [][]field.Elem, offset int) int {
 		}
 	}
 	for i := range w.states[:n] {
-		store((*[8]vector)(unsafe.Pointer(&out[i*field.Lanes])), &w.states[i])
+		reduce(&w.states[i])
 	}
 	archsimd.ClearAVXUpperBits()
-	elems := unsafe.Slice(&out[0][0], 8*n*field.Lanes)
-	field.FromInt32s(elems, field.AsInt32s(elems))
+	for i := range w.states[:n] {
+		var hands [field.Lanes][]field.Elem
+		words, digests := unsafe.Slice((*field.Elem)(unsafe.Pointer(&w.states[i])), 8*field.Lanes), unsafe.Slice(&out[i*field.Lanes][0], 8*field.Lanes)
+		field.Deal(hands[:], words, digests) // which leaves the hands side by side in words
+		field.FromInt32s(digests, field.AsInt32s(words))
+	}
 	return n * field.Lanes
 }
 
@@ -117,18 +123,14 @@ func load(schedule *[80]vector, columns [][]field.Elem, row int) {
 	}
 }
 
-// store writes sixteen digests one after another: the states' words as little-endian, modulo P.
-func store(digests, state *[8]vector) {
+// reduce reads the states' words as little-endian, modulo P.
+func reduce(state *[8]vector) {
 	p := archsimd.BroadcastUint32x16(field.P)
 	for i, word := range state {
 		x := word.AsUint8x64().PermuteOrZeroGrouped(splats.reverse).AsUint32x16()
 		x = x.Min(x.Sub(p))
 		state[i] = x.Min(x.Sub(p)).BitsToInt32()
 	}
-	var hands [field.Lanes][]field.Elem
-	words, spare := (*[8 * field.Lanes]field.Elem)(unsafe.Pointer(state)), (*[8 * field.Lanes]field.Elem)(unsafe.Pointer(digests))
-	field.Deal(hands[:], words[:], spare[:]) // the hands lie side by side in words
-	*spare = *words
 }
 
 // sigma is the standard's Σ0 or Σ1, and little its σ0 or σ1.
