@@ -65,15 +65,15 @@ TSC := .cache/typescript/node_modules/.bin/tsc
 # The first step installs what the stages need, and compiles what they would each compile.
 # The tests of services then have the machine to themselves, a few packages at a time, since each starts many clusters at once.
 test:
-	$(MAKE) -j system-packages .venv/installed $(RUFF) $(WITNESS)/litewitness compiled
+	$(MAKE) -j system-packages .venv/installed $(RUFF) $(WITNESS)/liteagent compiled
 	$(MAKE) npm $(TSC)
 	$(MAKE) -j1 -k test-services test-others
 
 test-others:
 	$(MAKE) -j -k test-race test-computing test-lint
 
-$(WITNESS)/litewitness:
-	GOBIN=$(CURDIR)/$(@D) go install $(addprefix filippo.io/torchwood/cmd/,witnessctl@v0.9.0 litewitness@v0.9.0)
+$(WITNESS)/liteagent:
+	GOBIN=$(CURDIR)/$(@D) go install $(addprefix filippo.io/torchwood/cmd/,witnessctl@v0.11.0 litewitness@v0.11.0 liteagent@v0.11.0)
 
 compiled: build
 	go build ./...

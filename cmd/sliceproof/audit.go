@@ -21,7 +21,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
 	"github.com/sliceproof/sliceproof/internal/tool/audit"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -54,9 +53,9 @@ type auditCmd struct {
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
 	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The log's key, and after commas any retired keys that signed those. The default is that of --dir. For a folder of receipts, it dates the --rows."`
 
-	Gateway []string      `group:"From outside" placeholder:"URL" help:"Audit the period through a gateway, with --log-key, and an auditor's token in SLICEPROOF_TOKEN."`
-	CA      string        `group:"From outside" name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of its certificate, if not a public one."`
-	Witness []witness.Key `group:"From outside" placeholder:"KEY" help:"A witness that must have cosigned the log."`
+	Gateway []string              `group:"From outside" placeholder:"URL" help:"Audit the period through a gateway, with --log-key, and an auditor's token in SLICEPROOF_TOKEN."`
+	CA      string                `group:"From outside" name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of its certificate, if not a public one."`
+	Witness []logproof.WitnessKey `group:"From outside" placeholder:"KEY" help:"A witness that must have cosigned the log."`
 }
 
 // A moment is an instant, or a whole day.

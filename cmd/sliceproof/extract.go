@@ -22,7 +22,7 @@ type extractCmd struct {
 	Tenant string `help:"Its tenant, if the folder has that ID for several."`
 	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
 
-	Inclusion string `placeholder:"FILE" help:"Also write the proof that the network's log holds it."`
+	Inclusion string `placeholder:"FILE" help:"Also write the proof that the network's log holds it, with the witnesses' date if the folder has one."`
 }
 
 func (c *extractCmd) Run(ctx context.Context, con *console) error {
@@ -45,7 +45,7 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("the receipt for %s is damaged: %w", c.ID, err)
 	}
 	if c.Inclusion != "" {
-		inclusion, err := folder.Inclusion(ctx, found)
+		inclusion, err := folder.DatedInclusion(ctx, found)
 		if err != nil {
 			return fmt.Errorf("the inclusion file for %s: %w", c.ID, err)
 		}

@@ -160,6 +160,9 @@ func reportSubmission(con *console, s submitReport) error {
 	}
 	con.result(s, "%s%d of %d verified, in %s", &outputs, s.Verified, s.Requests, s.Results)
 	con.noteSaturated(slices.Sorted(maps.Keys(s.Saturated)), s.Saturated)
+	if s.Undated != "" {
+		con.note("some receipts may have no witness's date, which sliceproof date can get later: %s", s.Undated)
+	}
 	if len(s.Refusals) == 0 {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
@@ -34,6 +35,8 @@ type verifyCmd struct {
 	InputCommitment *receipt.Digest `placeholder:"HEX" help:"The input commitment that it must have."`
 	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
 	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records, and after commas any retired ones."`
+	Witness         []string        `sep:"none" placeholder:"KEY" help:"A witness that must have cosigned the inclusion file. Prints its date. May be repeated."`
+	LoggedBefore    *moment         `placeholder:"TIME" help:"The time by which each --witness must have: as in RFC 3339, or the start of a day in UTC, such as 2027-01-31."`
 	Inputs          bool            `hidden:"" help:"Print the inputs that the receipt's model takes, as model inputs does, for the Python package."`
 	SaltKey         string          `placeholder:"FILE" help:"If --request has no salt: the key from which submit, prove or the gateways gave it one."`
 }
@@ -46,7 +49,7 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	}
 	v := verdict.Judge(new(receipt.Verifier), question)
 	switch {
-	case v.Kind == verdict.BadLogKey:
+	case v.Kind == verdict.BadLogKey, v.Kind == verdict.BadWitness:
 		return usageError(errors.New(v.Detail))
 	case v.Kind == verdict.BadRequest:
 		return fmt.Errorf("%s: %s", *c.Request, v.Detail)
@@ -61,8 +64,9 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	}
 	object := struct {
 		*receipt.Result
-		Logged *logproof.Logged `json:"logged,omitempty"`
-	}{v.Result, v.Logged}
+		Logged      *logproof.Logged `json:"logged,omitempty"`
+		WitnessedAt time.Time        `json:"witnessed_at,omitzero"`
+	}{v.Result, v.Logged, v.WitnessedAt}
 	con.result(object, "%s", v.Text)
 	for _, warning := range v.Warnings {
 		con.note("warning: %s", warning)
@@ -71,7 +75,13 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 }
 
 func (c *verifyCmd) question() (q verdict.Question, err error) {
-	q = verdict.Question{Model: new(c.Model.String()), Tenant: c.Tenant, ID: c.ID}
+	q = verdict.Question{Model: new(c.Model.String()), Tenant: c.Tenant, ID: c.ID, Witnesses: c.Witness}
+	if c.Witness != nil && c.Inclusion == nil || c.LoggedBefore != nil && c.Witness == nil {
+		return q, usageError(errors.New("--witness needs --inclusion, and --logged-before needs --witness: the log's own times are only the operator's word"))
+	}
+	if c.LoggedBefore != nil {
+		q.LoggedBefore = &c.LoggedBefore.start
+	}
 	for _, flag := range []*string{c.Tenant, c.ID, c.Request} {
 		if flag != nil && *flag == "" {
 			return q, usageError(errors.New("--tenant, --id and --request can't be empty"))

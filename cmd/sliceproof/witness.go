@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func init() {
@@ -30,7 +30,7 @@ type addWitnessCmd struct {
 }
 
 func (c *addWitnessCmd) Run(ctx context.Context, con *console) error {
-	var key witness.Key
+	var key logproof.WitnessKey
 	if err := key.UnmarshalText([]byte(c.Key)); err != nil {
 		return usageError(fmt.Errorf("--key: %w", err))
 	} else if !grant.IsSecureURL(c.URL) {
@@ -46,7 +46,7 @@ func (c *addWitnessCmd) Run(ctx context.Context, con *console) error {
 	}
 	if signed, err := admin.ReadLog(ctx, "checkpoint?witnessed=true"); err == nil {
 		origin, _, _ := bytes.Cut(signed, []byte("\n"))
-		if _, err := key.Cosignature(signed); err != nil {
+		if _, _, err := key.Cosignature(signed); err != nil {
 			con.note("it has not cosigned yet, and status says why; its operator needs the log's key, and the origin %q", origin)
 		}
 	}

@@ -124,6 +124,12 @@ func (k *Key) OpenCheckpoint(signed []byte) (Checkpoint, error) {
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("the checkpoint: %w", err)
 	}
+	return parseCheckpoint(lines)
+}
+
+var errMalformedCheckpoint = fmt.Errorf("the checkpoint: %w", ErrMalformed)
+
+func parseCheckpoint(lines []string) (Checkpoint, error) {
 	if len(lines) == 3 {
 		size, badSize := parseIndex(lines[1])
 		root, badRoot := tlog.ParseHash(lines[2])
@@ -131,7 +137,7 @@ func (k *Key) OpenCheckpoint(signed []byte) (Checkpoint, error) {
 			return Checkpoint{lines[0], size, root}, nil
 		}
 	}
-	return Checkpoint{}, fmt.Errorf("the checkpoint: %w", ErrMalformed)
+	return Checkpoint{}, errMalformedCheckpoint
 }
 
 // parseIndex reads a decimal number with no sign or leading zero. Package tlog overflows on one near 2^63.

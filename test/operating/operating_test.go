@@ -33,6 +33,7 @@ type story struct {
 	v1, v2       receipt.Digest
 	claim        string
 	witness      *litewitness
+	firstDate    time.Time
 }
 
 func TestOnTheBuiltInStores(t *testing.T) {
@@ -59,7 +60,7 @@ func TestOnPostgreSQLAndS3(t *testing.T) {
 }
 
 func (s *story) tell(t *testing.T) {
-	s.witness = startWitness(t)
+	s.witness = startWitness(t, s.loseDatabase == nil)
 	_ = t.Run("Tokens", s.tokens) && t.Run("AnIssuersTokens", s.issuer) && t.Run("ACanaryAndAPrivateName", s.canary) &&
 		t.Run("Traces", s.traces) && t.Run("AnAuditFromOutside", s.addWitness) && t.Run("Retiring", s.retire)
 }

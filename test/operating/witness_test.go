@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -25,28 +26,49 @@ import (
 // A litewitness is a running witness of that name. It signs through an SSH agent.
 type litewitness struct{ programs, database, url, key string }
 
-func startWitness(t *testing.T) *litewitness {
+func startWitness(t *testing.T, postQuantum bool) *litewitness {
 	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", e2e.Must(deploy.FreePort()))
 	w := &litewitness{programs: os.Getenv("SLICEPROOF_LITEWITNESS"), database: filepath.Join(dir, "db"), url: "http://" + address}
 	if w.programs == "" {
 		t.Log("SLICEPROOF_LITEWITNESS, which make test sets, names no folder, so there is no witness")
 		return nil
 	}
+	socket, serveKey := filepath.Join(dir, "agent"), w.serveEd25519
+	if postQuantum {
+		serveKey = w.serveMLDSA
+	}
+	fingerprint := serveKey(t, socket)
+	w.control(t, "list-logs") // which makes the database
+	w.start(t, "litewitness", "-db", w.database, "-listen", address, "-name", "witness.test", "-ssh-agent", socket, "-key", fingerprint)
+	return w
+}
+
+func (w *litewitness) start(t *testing.T, program string, args ...string) {
+	server := exec.CommandContext(t.Context(), filepath.Join(w.programs, program), args...)
+	e2e.Check(t, server.Start())
+	t.Cleanup(func() { server.Wait() })
+}
+
+func (w *litewitness) serveEd25519(t *testing.T, path string) (fingerprint string) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	w.key = e2e.Must(cosignature.VKeyToCosignatureV1(e2e.Must(note.NewEd25519VerifierKey("witness.test", public))))
-	keys, socket := agent.NewKeyring(), e2e.Must(net.Listen("unix", filepath.Join(dir, "agent")))
+	keys, socket := agent.NewKeyring(), e2e.Must(net.Listen("unix", path))
+	t.Cleanup(func() { socket.Close() })
 	e2e.Check(t, keys.Add(agent.AddedKey{PrivateKey: private}))
 	go func() {
 		for c, err := socket.Accept(); err == nil; c, err = socket.Accept() {
 			go agent.ServeAgent(keys, c)
 		}
 	}()
-	w.control(t, "list-logs") // which makes the database
-	server := exec.CommandContext(t.Context(), filepath.Join(w.programs, "litewitness"), "-db", w.database, "-listen", address,
-		"-name", "witness.test", "-ssh-agent", socket.Addr().String(), "-key", ssh.FingerprintSHA256(e2e.Must(ssh.NewPublicKey(public))))
-	e2e.Check(t, server.Start())
-	t.Cleanup(func() { server.Wait(); socket.Close() })
-	return w
+	return ssh.FingerprintSHA256(e2e.Must(ssh.NewPublicKey(public)))
+}
+
+func (w *litewitness) serveMLDSA(t *testing.T, socket string) (fingerprint string) {
+	made := string(e2e.Must(exec.Command(filepath.Join(w.programs, "witnessctl"), "gen-witness-key", "-name", "witness.test", "-key-file", socket+".pem").CombinedOutput()))
+	w.key = regexp.MustCompile(`witness\.test\+\S+`).FindString(made)
+	w.start(t, "liteagent", "-listen", socket, "-key-file", socket+".pem")
+	e2e.Eventually(t, func() bool { _, err := os.Stat(socket); return err == nil })
+	return regexp.MustCompile(`SHA256:[^.\s]+`).FindString(made)
 }
 
 func (w *litewitness) control(t *testing.T, command string, args ...string) {
@@ -89,6 +111,7 @@ func (s *story) outside(t *testing.T, name string) {
 		return bytes.Contains(s.everywhere(t, auditor, 200, "GET", "/v1/checkpoint", ""), []byte("— witness.test "))
 	})
 	s.as(t, auditor, 0, audit, "--witness", w.key)
+	s.dates(t, auditor, name)
 }
 
 func (s *story) addWitness(t *testing.T) {

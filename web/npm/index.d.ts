@@ -13,6 +13,10 @@ export interface Expected {
   inclusion?: string | Uint8Array;
   /** The network's `log_key`. Retired keys may follow, each after a comma. */
   logKey?: string;
+  /** The key of a witness that must have cosigned `inclusion`. */
+  witness?: string;
+  /** The time by which `witness` must have: as in RFC 3339, or the start of a day in UTC. */
+  loggedBefore?: string;
 }
 
 /** A tensor of the Open Inference Protocol. */
@@ -39,6 +43,8 @@ export interface Result {
   saturated?: { input: string; index: number; column?: string; unknown?: boolean; near?: string }[];
   /** Where the log has the receipt, if `inclusion` was given. */
   logged?: { checkpoint: { origin: string; size: number; root: string }; segment: number; time: string; retired_key?: boolean };
+  /** When `witness` cosigned, if it was given. */
+  witnessed_at?: string;
   /** What `sliceproof verify` prints, and its warnings. */
   readonly text: string;
   readonly warnings: string[];
@@ -48,7 +54,7 @@ export interface Result {
 export class Rejected extends Error {
   private constructor();
   /** "false" means that the proof does not verify. */
-  readonly kind: "malformed" | "false" | "other-model" | "other-request" | "not-logged" | "bad-commitment" | "bad-request" | "bad-log-key";
+  readonly kind: "malformed" | "false" | "other-model" | "other-request" | "not-logged" | "not-witnessed" | "bad-commitment" | "bad-request" | "bad-log-key" | "bad-witness";
 }
 
 /**

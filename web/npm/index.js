@@ -25,7 +25,7 @@ async function load() {
   return globalThis.sliceproofVerify;
 }
 
-const texts = ["model", "logKey", "tenant", "id", "inputCommitment"];
+const texts = ["model", "logKey", "tenant", "id", "inputCommitment", "witness", "loggedBefore"];
 const files = ["request", "inclusion"];
 
 // An option that is misspelt or undefined would switch a check off, so both are refused.
@@ -40,6 +40,8 @@ function check(receipt, expected) {
     }
   }
   if ("inclusion" in expected !== "logKey" in expected) throw new TypeError("inclusion and logKey go together");
+  const isTime = /^\d{4}-\d\d-\d\d(T[\d:.]+(Z|[+-]\d\d:\d\d))?$/.test(expected.loggedBefore) && !Number.isNaN(Date.parse(expected.loggedBefore));
+  if ("loggedBefore" in expected && !isTime) throw new TypeError("loggedBefore must be like 2027-01-31 or 2027-01-31T09:00:00Z");
 }
 
 const bytes = (file) => (typeof file === "string" ? new TextEncoder().encode(file) : file ?? null);
@@ -51,8 +53,9 @@ export async function verify(receipt, options) {
   check(receipt, expected);
   const verifier = await (loading ??= load());
   const question = { ...expected, request: bytes(expected.request), inclusion: bytes(expected.inclusion) };
-  const { kind, detail, result, logged, text, warnings = [] } = JSON.parse(verifier(receipt, question));
+  if ("loggedBefore" in expected) question.loggedBefore = Date.parse(expected.loggedBefore);
+  const { kind, detail, result, logged, witnessed_at, text, warnings = [] } = JSON.parse(verifier(receipt, question));
   if (kind !== "verified") throw new Rejected(kind, detail);
   // These two are not enumerable, so that the result's JSON is that of the command.
-  return Object.defineProperties(logged ? { ...result, logged } : result, { text: { value: text }, warnings: { value: warnings } });
+  return Object.defineProperties({ ...result, ...(logged && { logged }), ...(witnessed_at && { witnessed_at }) }, { text: { value: text }, warnings: { value: warnings } });
 }

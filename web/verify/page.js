@@ -81,7 +81,8 @@ async function check(event) {
       [verifier, bytesOf(receipt), request && bytesOf(request), inclusion && bytesOf(inclusion)]);
     if (turn !== latest) return;
     verdict = JSON.parse(verify(file,
-      { model: typed("model")?.toLowerCase(), tenant: typed("tenant"), id: typed("id"), logKey: typed("log-key"), request: claim, inclusion: proof }));
+      { model: typed("model")?.toLowerCase(), tenant: typed("tenant"), id: typed("id"), logKey: typed("log-key"),
+        witness: inclusion ? typed("witness") : null, request: claim, inclusion: proof }));
   } catch (error) {
     verdict = obstacle("broken", String(error));
   }
@@ -110,10 +111,11 @@ function list(facts) {
     rows("model", "Model", (value) => html("code", {}, value)),
     rows("logged", "Logged", (value) => [value,
       note("The operator has signed that the network gave this very receipt. It can't now drop or change it without contradicting that signature.")]),
+    rows("dated", "Dated", (value) => value),
     !inclusion && [html("dt", {}, "Log"), html("dd", {}, note("Add the inclusion file to see whether the network gave this receipt. Anyone with the model can make one."))]);
 }
 
-for (const field of ["model", "tenant", "id", "log-key"]) $(field).addEventListener("input", check);
+for (const field of ["model", "tenant", "id", "log-key", "witness"]) $(field).addEventListener("input", check);
 $("remove-inclusion").addEventListener("click", () => {
   inclusion = null;
   check();

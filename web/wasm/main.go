@@ -2,14 +2,15 @@
 
 // Command wasm is package verdict, for the regulator's page and for web/npm. It defines one JavaScript function,
 //
-//	sliceproofVerify(receipt: Uint8Array, question: {model?, tenant?, id?, inputCommitment?, logKey?: string, request?, inclusion?: Uint8Array}): string
+//	sliceproofVerify(receipt: Uint8Array, question: {model?, tenant?, id?, inputCommitment?, logKey?, witness?: string, loggedBefore?: number, request?, inclusion?: Uint8Array}): string
 //
-// which returns a verdict as JSON. A field that is null or undefined is not checked.
+// which returns a verdict as JSON. loggedBefore is in milliseconds since 1970. A field that is null or undefined is not checked.
 package main
 
 import (
 	"encoding/json"
 	"syscall/js"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/tool/verdict"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -41,6 +42,12 @@ func judge(file, question js.Value) verdict.Verdict {
 	}
 	if key := text("logKey"); key != nil {
 		q.LogKey = *key
+	}
+	if key := text("witness"); key != nil {
+		q.Witnesses = []string{*key}
+	}
+	if before := question.Get("loggedBefore"); isGiven(before) {
+		q.LoggedBefore = new(time.UnixMilli(int64(before.Float())).UTC())
 	}
 	return verdict.Judge(new(receipt.Verifier), q)
 }

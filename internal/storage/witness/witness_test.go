@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
@@ -33,4 +34,24 @@ func TestACallSendsTheSizeOfItsOwnProof(t *testing.T) {
 		w.Cosign(ctx, checkpoint, nil, prove) // as another round would meanwhile
 		return prove(ctx, from, to)
 	})
+}
+
+func TestAnotherRootOfTheSameSizeIsAnotherHistory(t *testing.T) {
+	for _, status := range []int{http.StatusConflict, http.StatusUnprocessableEntity} {
+		calls := 0
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var old int
+			fmt.Fscanf(r.Body, "old %d", &old)
+			if calls++; old == 7 {
+				w.WriteHeader(status)
+			} else {
+				w.WriteHeader(http.StatusConflict)
+			}
+			fmt.Fprintln(w, 7)
+		}))
+		_, err := (&Witness{URL: server.URL}).Cosign(t.Context(), logproof.Checkpoint{Size: 7}, nil, func(context.Context, uint64, uint64) ([]byte, error) { return nil, nil })
+		if server.Close(); err == nil || !strings.Contains(err.Error(), "another history") || calls != 2 {
+			t.Errorf("after %d calls, the answer %d gives %v", calls, status, err)
+		}
+	}
 }

@@ -2,7 +2,7 @@
 // outcomes in an archive. It uses all cores, and checks each batch's proof once.
 //
 // It promises that a result is counted only if its proof verified, and that whatever is not counted is a Problem.
-// It may import receiptdir, scorefile, csvinput, jsonl, twin, translog, witness, store, receipt and logproof.
+// It may import receiptdir, scorefile, csvinput, jsonl, twin, translog, store, receipt and logproof.
 package audit
 
 import (

@@ -19,7 +19,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 	"github.com/sliceproof/sliceproof/internal/storage/twin"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
@@ -147,7 +146,7 @@ func TestAnOldCosignatureCannotCutAPeriodShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		private, public, _ := note.GenerateKey(rand.Reader, "witness")
 		g, cosigned := serving(hourly(2)), hour(2)
-		g.witnesses = make([]witness.Key, 1)
+		g.witnesses = make([]logproof.WitnessKey, 1)
 		must(0, g.witnesses[0].UnmarshalText([]byte(public)))
 		time.Sleep(time.Until(cosigned))
 		checkpoint := must(checkpointOf(t, g.History)[0].Sign(must(note.NewSigner(logtest.SigningKey)), must(cosignature.NewSignerForCosignatureV1(private))))
@@ -169,7 +168,7 @@ func TestAWitnessMayMissARoundButNotAll(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			private, public, _ := note.GenerateKey(rand.Reader, "witness")
 			g := serving(hourly(2))
-			g.witnesses = make([]witness.Key, 1)
+			g.witnesses = make([]logproof.WitnessKey, 1)
 			must(0, g.witnesses[0].UnmarshalText([]byte(public)))
 			g.lie = func(path string, answer []byte) ([]byte, error) {
 				if missed--; path != "checkpoint?witnessed=true" || missed >= 0 {

@@ -14,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
@@ -26,7 +25,7 @@ type Outside struct {
 	Fetch Fetch
 	Key   *logproof.Key
 	// Witnesses must each have cosigned the checkpoint.
-	Witnesses []witness.Key
+	Witnesses []logproof.WitnessKey
 }
 
 // witnessSlack is how far a witness's clock may be behind the auditor's.
@@ -79,7 +78,11 @@ func (s signedTree) latest(ctx context.Context) (tlog.Tree, error) {
 
 func (s signedTree) unwitnessed(signed []byte) (errs []error) {
 	for _, w := range s.Witnesses {
-		if err := w.CosignedSince(signed, s.until.Add(-witnessSlack)); err != nil {
+		_, at, err := w.Cosignature(signed)
+		if err == nil && at.Before(s.until.Add(-witnessSlack)) {
+			err = fmt.Errorf("the witness %s cosigned the checkpoint at %s, and the log may have grown since", w.Name(), at.Format(time.RFC3339))
+		}
+		if err != nil {
 			errs = append(errs, err)
 		}
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 	"github.com/sliceproof/sliceproof/internal/storage/twin"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -29,7 +28,7 @@ type gateway struct {
 	*logtest.History
 	lie       func(path string, answer []byte) ([]byte, error)
 	disclose  func(*body.Disclosure)
-	witnesses []witness.Key
+	witnesses []logproof.WitnessKey
 	expiry    uint64
 
 	segments, tiles atomic.Int64

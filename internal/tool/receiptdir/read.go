@@ -7,6 +7,7 @@
 //   - *.receipts.jsonl.zst is the same for one job, compressed with Zstandard. A line leaves out the ends of own
 //     and leaf that an earlier line had: see tails.go. It ends with an index: see index.go.
 //   - shared/ has each version's card, and each batch's proof and checkpoint. Each file is named by its SHA-256.
+//   - dated/ has, under the name of a batch's checkpoint, the same path under a checkpoint that witnesses have cosigned.
 //   - jobs.jsonl has each job's signed acceptance, with the digest of its lines. acceptances.jsonl has that of each
 //     request with no result yet, and is saved twice a second. audit --acceptances reads either.
 //   - checkpoint is the largest checkpoint that a run has accepted. checkpoint-before-* is one that was damaged, or
@@ -177,11 +178,7 @@ func (r *Reader) Inclusion(ctx context.Context, e *Entry) ([]byte, error) {
 	if e.Leaf == nil {
 		return nil, errors.New("no inclusion file was kept")
 	}
-	shared, err := r.part(ctx, e.Log)
-	if err != nil {
-		return nil, err
-	}
-	in, err := logproof.ParseInclusion(shared.Bytes())
+	in, err := r.sharedInclusion(ctx, e.Log)
 	if err != nil {
 		return nil, err
 	}

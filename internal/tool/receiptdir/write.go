@@ -16,7 +16,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -154,11 +153,7 @@ func (w *Writer) Checkpoints(ctx context.Context) (signed [][]byte) {
 			continue
 		}
 		seen[e.Log] = true
-		shared, err := w.reader.part(ctx, e.Log)
-		if err != nil {
-			continue
-		}
-		if in, err := logproof.ParseInclusion(shared.Bytes()); err == nil {
+		if in, err := w.reader.sharedInclusion(ctx, e.Log); err == nil {
 			signed = append(signed, in.Checkpoint)
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -96,4 +98,25 @@ func (r *run) saveCheckpoint() error {
 	}
 	r.Config.Checkpoint = signed
 	return nil
+}
+
+// datingTime bounds how long a run waits for dates once it has its results. The command date gets the rest.
+const datingTime = 30 * time.Second
+
+// date has the log's witnesses date the folder, if there are any. The results are whole without that.
+func (r *run) date(ctx context.Context) {
+	if r.logKey == nil || r.NoReceipts || r.Detach {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, datingTime)
+	defer cancel()
+	checkpoint, err := r.client.WitnessedCheckpoint(ctx)
+	if err == nil {
+		_, _, err = r.folder.Date(ctx, func(ctx context.Context, inclusion []byte) ([]byte, error) {
+			return r.client.Date(ctx, inclusion, checkpoint)
+		})
+	}
+	if err != nil && !errors.Is(err, client.ErrNoWitness) {
+		r.summary.Undated = err.Error()
+	}
 }

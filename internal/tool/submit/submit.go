@@ -107,6 +107,8 @@ type Summary struct {
 	Saturated map[string]receipt.Saturations `json:"saturated,omitempty"`
 	// Results is the file of results, once it has been written.
 	Results string `json:"results,omitempty"`
+	// Undated says what failed, if the run could not ask for the witnesses' dates.
+	Undated string `json:"undated,omitempty"`
 	// First is the input's first request, if it has ended.
 	First *Line `json:"first,omitempty"`
 	// Jobs are the network's. Untied says that the folder did not have them, so only the operator says what their inputs were.
@@ -198,6 +200,11 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.client.Close()
+	defer func() {
+		if err == nil {
+			r.date(ctx)
+		}
+	}()
 	if err := r.keepReader(ctx); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -33,6 +34,9 @@ type Question struct {
 	// Inclusion is an inclusion file, which needs LogKey.
 	Inclusion []byte
 	LogKey    string
+	// Witnesses are the keys of witnesses that must all have cosigned the inclusion file, and LoggedBefore is a time by which they must have.
+	Witnesses    []string
+	LoggedBefore *time.Time
 }
 
 // A Kind is what a program may act on.
@@ -47,9 +51,11 @@ const (
 	OtherModel    Kind = "other-model"
 	OtherRequest  Kind = "other-request"
 	NotLogged     Kind = "not-logged"
+	NotWitnessed  Kind = "not-witnessed"
 	BadCommitment Kind = "bad-commitment"
 	BadRequest    Kind = "bad-request"
 	BadLogKey     Kind = "bad-log-key"
+	BadWitness    Kind = "bad-witness"
 )
 
 // A Verdict is the answer to a Question.
@@ -61,6 +67,8 @@ type Verdict struct {
 	// The rest is set only if the receipt is Verified. Logged also needs an inclusion file.
 	Result *receipt.Result  `json:"result,omitempty"`
 	Logged *logproof.Logged `json:"logged,omitempty"`
+	// WitnessedAt is the time by which all the Witnesses had seen the receipt in the log.
+	WitnessedAt time.Time `json:"witnessed_at,omitzero"`
 	// Facts are what the receipt proves, and Text is those and the Soundness as lines of plain text.
 	Facts     []Fact `json:"facts,omitempty"`
 	Soundness string `json:"soundness,omitempty"`
@@ -72,22 +80,23 @@ type Verdict struct {
 // Judge answers a question. The verifier may have seen other receipts, whose seals it then need not check again.
 func Judge(verifier *receipt.Verifier, q Question) Verdict {
 	j := judgement{Question: q, verifier: verifier}
-	for _, step := range []func() *Verdict{j.readRequest, j.checkProof, j.checkNames, j.checkInput, j.checkPinned, j.checkLog} {
+	for _, step := range []func() *Verdict{j.readRequest, j.checkProof, j.checkNames, j.checkInput, j.checkPinned, j.checkLog, j.checkDate} {
 		if v := step(); v != nil {
 			return *v
 		}
 	}
-	return accept(j.result, j.logged)
+	return accept(j.result, j.logged, j.witnessedAt)
 }
 
 // A judgement is what Judge has found so far. Each of its steps returns nil to go on.
 type judgement struct {
 	Question
-	verifier *receipt.Verifier
-	request  *receipt.Request
-	job      string // of which the request says that it is a line
-	result   *receipt.Result
-	logged   *logproof.Logged
+	verifier    *receipt.Verifier
+	request     *receipt.Request
+	job         string // of which the request says that it is a line
+	result      *receipt.Result
+	logged      *logproof.Logged
+	witnessedAt time.Time
 }
 
 func (j *judgement) readRequest() *Verdict {
@@ -218,4 +227,33 @@ func (j *judgement) checkLog() *Verdict {
 	}
 	j.logged, err = key.VerifyReceipt(j.Inclusion, j.Receipt, fingerprint)
 	return notLogged.unless(err)
+}
+
+func (j *judgement) checkDate() *Verdict {
+	if len(j.Witnesses) == 0 && j.LoggedBefore == nil {
+		return nil
+	} else if len(j.Witnesses) == 0 || j.logged == nil {
+		return noDate.unless(errors.New("a date needs an inclusion file and a witness's key"))
+	}
+	in, err := logproof.ParseInclusion(j.Inclusion) // which checkLog has verified
+	if err != nil {
+		return notLogged.unless(err)
+	}
+	for _, text := range j.Witnesses {
+		var key logproof.WitnessKey
+		if err := key.UnmarshalText([]byte(text)); err != nil {
+			return notAWitnessKey.unless(fmt.Errorf("the witness %w", err))
+		}
+		_, at, err := key.Cosignature(in.Checkpoint)
+		if err != nil {
+			return notWitnessed.unless(fmt.Errorf("%w; sliceproof date gets a file with the witnesses' cosignatures", err))
+		}
+		if j.LoggedBefore != nil && at.After(*j.LoggedBefore) {
+			return witnessedLate.unless(fmt.Errorf("the witness %s cosigned it at %s, which is after %s", key.Name(), at.Format(time.RFC3339), j.LoggedBefore.Format(time.RFC3339)))
+		}
+		if at.After(j.witnessedAt) {
+			j.witnessedAt = at
+		}
+	}
+	return nil
 }

@@ -37,12 +37,18 @@ var (
 	otherClaim  = Finding{OtherRequest, "bad", "Rejected: it is for another claim", "The proof holds, but not for the request file that you added. Add the right one, or remove it."}
 	notLogged   = Finding{NotLogged, "bad", "Rejected: the log is not shown to hold it",
 		"The score is right for the model, but the inclusion file is not for this receipt, or was not signed by this log's key."}
+	notWitnessed = Finding{NotWitnessed, "bad", "Rejected: the witness has not dated it",
+		"The score is right for the model, and the log holds the receipt. But the inclusion file has no cosignature under the witness's key."}
+	witnessedLate = Finding{NotWitnessed, "bad", "Rejected: it is not shown to be that old",
+		"The score is right for the model, and the log holds the receipt. But the witness's cosignature is later than the time that was asked for."}
 
 	whichJob = Finding{OtherRequest, "warn", "Not yet verified: which job should it be of?",
 		"The receipt is for a line of a job, and the request file names no job. Enter the ID that you expect, as JOB/ID."}
 	noSalt = Finding{OtherRequest, "warn", "Not verified: the request file has no salt",
 		"It does not match the receipt. A claim that was sent with submit has a salt, and the command sliceproof salt adds it to the file."}
 	noLogKey          = Finding{BadLogKey, "warn", "Not yet verified: whose log should it be in?", "To check the inclusion file, enter the log's key."}
+	noDate            = Finding{BadWitness, "warn", "Not yet verified: who dates it?", "To check a date, add the inclusion file and the witness's key."}
+	notAWitnessKey    = Finding{BadWitness, "warn", "That is not a witness's key", "Copy all of it, as the witness's operator publishes it."}
 	notALogKey        = Finding{BadLogKey, "warn", "That is not a log's key", "Copy all of it, as the operator gave it."}
 	notACommitment    = Finding{BadCommitment, "warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."}
 	unreadableRequest = Finding{BadRequest, "warn", "The request file can't be read",
@@ -62,12 +68,12 @@ var TooLong = Verdict{Finding: notAReceipt, Detail: "a file is longer than any o
 
 // A Fact is one thing that a receipt proves.
 type Fact struct {
-	Name  string `json:"name"` // model, tenant, id, input, output or logged
+	Name  string `json:"name"` // model, tenant, id, input, output, logged or dated
 	Value string `json:"value"`
 }
 
-func accept(r *receipt.Result, logged *logproof.Logged) Verdict {
-	v := Verdict{Finding: verified, Result: r, Logged: logged}
+func accept(r *receipt.Result, logged *logproof.Logged, witnessedAt time.Time) Verdict {
+	v := Verdict{Finding: verified, Result: r, Logged: logged, WitnessedAt: witnessedAt}
 	v.Soundness = fmt.Sprintf("%d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)", r.SecurityBits)
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
 	v.Facts = []Fact{{"model", r.Model.String()}, {"tenant", strconv.QuoteToASCII(r.Tenant)}, {"id", quote(r.ID)}, {"input", r.InputCommitment.String()}}
@@ -81,6 +87,9 @@ func accept(r *receipt.Result, logged *logproof.Logged) Verdict {
 	}
 	if logged != nil {
 		v.Facts = append(v.Facts, Fact{"logged", fmt.Sprintf("at %s, as entry %d of %s", logged.Time.Format(time.RFC3339), logged.Segment, logged.Checkpoint.Origin)})
+	}
+	if !witnessedAt.IsZero() {
+		v.Facts = append(v.Facts, Fact{"dated", fmt.Sprintf("in the log by %s, on the witness's word", witnessedAt.Format(time.RFC3339))})
 	}
 	if logged != nil && logged.RetiredKey {
 		v.Tone, v.Warnings = "warn", append(v.Warnings, "only a retired key signed the inclusion file. If that key may have been stolen since, fetch the file again")

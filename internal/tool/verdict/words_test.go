@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -14,7 +15,7 @@ func TestNoValueOrNameIsShownAsAnother(t *testing.T) {
 		{Name: "integer", Datatype: "INT64", Data: []float64{1073741824}},
 		{Name: "double", Datatype: "FP64", Data: []float64{0.10000000149011612, math.NaN()}},
 		{Name: "a\u202eb\u3164", Datatype: "BYTES", Text: []string{"Prüfen", "不正", "low, review", ""}},
-	}}, nil)
+	}}, nil, time.Time{})
 	for _, want := range []Fact{
 		{"tenant", `"\\u0430  \u0430"`},
 		{"output", `"tie" = 198750.12 NaN 2`},

@@ -10,7 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
-	"github.com/sliceproof/sliceproof/internal/storage/witness"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // A checkpoint has a line for each witness.
@@ -33,7 +33,7 @@ func (h *Handler) ChangeWitness(c *call.Call) error {
 		root := h.Lease.Tokens.Root(c.Context(), c.Credential)
 		if root == "" {
 			return caller.ErrNoToken
-		} else if err := new(witness.Key).UnmarshalText([]byte(w.Key)); err != nil {
+		} else if err := new(logproof.WitnessKey).UnmarshalText([]byte(w.Key)); err != nil {
 			return problem.New(problem.Invalid, "key: %v", err)
 		}
 		change = grant.AddWitness(w.URL, w.Key, root)

@@ -6,6 +6,7 @@ package transparency
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -47,13 +48,16 @@ type Handler struct {
 	hashing    quota.TenantLock
 	disclosing *semaphore.Weighted
 	cosigned   *latest.Value[cosigning]
-	witnesses  sync.Map // of *witness.Witness, by their entries
+	// cosignedForTenants begins a round of cosigned, but less often.
+	cosignedForTenants *latest.Value[cosigning]
+	witnesses          sync.Map // of *witness.Witness, by their entries
 }
 
 // New returns a Handler that has yet to call any witness.
 func New(config Config) *Handler {
 	h := &Handler{Config: config, disclosing: semaphore.NewWeighted(maxDisclosing)}
 	h.cosigned = latest.New(time.Second, h.cosign)
+	h.cosignedForTenants = latest.New(tenantsPause, h.cosigned.Fresh)
 	return h
 }
 
@@ -63,8 +67,8 @@ func (h *Handler) Checkpoint(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	if witnessed {
-		round, err := h.cosigned.Fresh(c.R.Context())
+	if witnessed && len(h.Witnesses()) > 0 {
+		round, err := h.freshRound(c)
 		if err != nil {
 			return err
 		}
@@ -109,10 +113,33 @@ func (h *Handler) hasSegment(ctx context.Context, number uint64) bool {
 	return h.Log.Has(ctx, number)
 }
 
-// Inclusion sends the proof that the log holds a decided request.
+// Inclusion sends the proof that the log holds a decided request, with the witnesses' cosignatures if those cover the request yet.
+// With ?witnessed=true it asks the witnesses if need be, and refuses the call if none has cosigned.
 func (h *Handler) Inclusion(c *call.Call, status store.Status) error {
+	witnessed, err := c.Flag("witnessed")
+	if err != nil {
+		return err
+	}
+	if witnessed && len(h.Witnesses()) == 0 {
+		return problem.New(problem.Invalid, "witnessed: the operator has added no witness")
+	}
+	if round := h.cosigned.Cached(); witnessed && (round.size < status.Segment || len(round.cosignatures) == 0) {
+		if _, err := h.freshRound(c); err != nil {
+			return err
+		}
+	}
 	return h.sendFromLog(c, plainText, h.Log.Cached(status.Segment), func(ctx context.Context) ([]byte, error) {
-		return h.Log.Inclusion(ctx, status.Segment, status.Header.Key)
+		file, err := h.Log.Inclusion(ctx, status.Segment, status.Header.Key)
+		if err != nil {
+			return nil, err
+		}
+		switch dated, err := h.dated(ctx, file, status.Segment); {
+		case dated != nil:
+			return dated, nil
+		case witnessed:
+			return nil, cmp.Or[error](err, problem.New(problem.Unavailable, "no witness has cosigned this outcome yet; the operator's status says why"))
+		}
+		return file, nil // no result waits for a date
 	})
 }
 

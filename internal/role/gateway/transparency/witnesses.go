@@ -3,6 +3,7 @@ package transparency
 // Each gateway asks the witnesses for itself, and stores nothing: a witness says how much of the log it has.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,18 +11,61 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/internal/storage/witness"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // witnessTime is how long the witnesses have to answer.
 const witnessTime = 4 * time.Second
 
+// maxCosignatures leaves an inclusion file room for its paths. It holds 14 lines of ML-DSA.
+const maxCosignatures = logproof.MaxInclusionSize * 3 / 4
+
+// tenantsPause comes between two rounds that tenants ask for. Witnesses are made for logs that seldom call.
+const tenantsPause = 5 * time.Second
+
 // A cosigning is one round of the witnesses.
 type cosigning struct {
+	size         uint64
 	checkpoint   []byte // as the log signed it
 	cosignatures []byte
 	reports      []api.Witness
+}
+
+// freshRound returns a round that began after the call did.
+func (h *Handler) freshRound(c *call.Call) (cosigning, error) {
+	if c.Role() == api.Tenant {
+		return h.cosignedForTenants.Fresh(c.R.Context())
+	}
+	return h.cosigned.Fresh(c.R.Context())
+}
+
+// dated returns an inclusion file under the last round's checkpoint. It returns nil if no witness has cosigned the file's entry in that round.
+func (h *Handler) dated(ctx context.Context, file []byte, segment uint64) ([]byte, error) {
+	round := h.cosigned.Cached()
+	if round.size < segment || len(round.cosignatures) == 0 {
+		return nil, nil
+	}
+	// Since the round, the log's key may have been replaced, or the cluster restored.
+	if round.size > h.Results.Head() {
+		return nil, nil
+	} else if signed, err := h.Log.Checkpoint(ctx, round.size); err != nil || !bytes.Equal(signed, round.checkpoint) {
+		return nil, err
+	}
+	consistency, err := h.Log.Consistency(ctx, segment, round.size)
+	if err != nil {
+		return nil, err
+	}
+	in, err := logproof.ParseInclusion(file)
+	if err == nil {
+		in, err = in.Under(slices.Concat(round.checkpoint, round.cosignatures), consistency)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return in.Bytes(), nil
 }
 
 // cosign has the witnesses cosign the latest checkpoint. A round may begin before the last has ended.
@@ -36,6 +80,7 @@ func (h *Handler) cosign(ctx context.Context) (round cosigning, err error) {
 
 // cosignAt also reports whether another gateway has shown some witness a later checkpoint.
 func (h *Handler) cosignAt(ctx context.Context, size uint64) (round cosigning, behind bool, err error) {
+	round.size = size
 	checkpoint, err := h.Log.Tree(ctx, size)
 	if err == nil {
 		round.checkpoint, err = h.Log.Checkpoint(ctx, size)
@@ -54,7 +99,7 @@ func (h *Handler) cosignAt(ctx context.Context, size uint64) (round cosigning, b
 			calls.Go(func() {
 				if lines[i], errs[i] = w.Cosign(ctx, checkpoint, round.checkpoint, h.Log.Consistency); errs[i] != nil {
 					// Its last cosignature stands if it is of this checkpoint. That has a date, which an auditor checks.
-					lines[i], _ = w.Key.Cosignature(slices.Concat(round.checkpoint, h.cosigned.Cached().cosignatures))
+					lines[i], _, _ = w.Key.Cosignature(slices.Concat(round.checkpoint, h.cosigned.Cached().cosignatures))
 				}
 			})
 		}
@@ -68,7 +113,11 @@ func (h *Handler) cosignAt(ctx context.Context, size uint64) (round cosigning, b
 		}
 		round.reports = append(round.reports, a.Witness)
 	}
-	round.cosignatures = slices.Concat(lines...)
+	for _, line := range lines {
+		if len(round.cosignatures)+len(line) <= maxCosignatures {
+			round.cosignatures = append(round.cosignatures, line...)
+		}
+	}
 	return round, errors.Is(errors.Join(errs...), witness.ErrAhead), nil
 }
 

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Date dateCmd `cmd:"" group:"tenants" help:"Have the log's witnesses date a folder of receipts, or an inclusion file."`
+	}{})
+}
+
+type dateCmd struct {
+	Path       string `arg:"" help:"A folder that submit --log-key made, or an inclusion file."`
+	Out        string `placeholder:"FILE" help:"Where an inclusion file goes once it is dated. A folder keeps its own dates."`
+	Checkpoint string `placeholder:"FILE" help:"A cosigned checkpoint that was kept, such as an audit's. It gives its own date, in place of today's."`
+	clusterFlags
+}
+
+func (c *dateCmd) Run(ctx context.Context, con *console) error {
+	isFolder := receiptdir.Begun(c.Path)
+	if isFolder == (c.Out != "") {
+		return usageError(errors.New("give a folder of receipts, or an inclusion file and --out"))
+	}
+	network, err := c.admin()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	checkpoint, err := c.checkpoint(ctx, network)
+	if err != nil {
+		return err
+	}
+	date := func(ctx context.Context, inclusion []byte) ([]byte, error) {
+		return network.Date(ctx, inclusion, checkpoint)
+	}
+	if isFolder {
+		return c.dateFolder(ctx, con, date)
+	}
+	file, err := readAtMost(c.Path, logproof.MaxInclusionSize)
+	if err != nil {
+		return err
+	}
+	if file, err = date(ctx, file); err != nil {
+		return clientError(fmt.Errorf("%s: %w", c.Path, err))
+	}
+	if err := durable.Overwrite(c.Out, file, 0o600); err != nil {
+		return err
+	}
+	con.result(map[string]string{"file": c.Out}, "wrote %s; verify --witness checks its date", c.Out)
+	return nil
+}
+
+func (c *dateCmd) checkpoint(ctx context.Context, network *client.Client) ([]byte, error) {
+	if c.Checkpoint == "" {
+		signed, err := network.WitnessedCheckpoint(ctx)
+		return signed, clientError(err)
+	}
+	signed, err := readAtMost(c.Checkpoint, logproof.MaxInclusionSize)
+	if err != nil {
+		return nil, err
+	}
+	if _, cosigned, err := logproof.ReadCheckpoint(signed); err != nil || !cosigned {
+		return nil, fmt.Errorf("%s is not a checkpoint with a witness's cosignature", c.Checkpoint)
+	}
+	return signed, nil
+}
+
+func (c *dateCmd) dateFolder(ctx context.Context, con *console, date func(context.Context, []byte) ([]byte, error)) error {
+	folder, err := receiptdir.Open(ctx, c.Path, func() { con.note("waiting for another run to finish with %s", c.Path) })
+	if err != nil {
+		return err
+	}
+	dated, left, err := folder.Date(ctx, date)
+	if err = errors.Join(err, folder.Close()); err != nil {
+		return clientError(err)
+	}
+	if left > 0 {
+		return fmt.Errorf("dated %d batches, but not %d others: they are later than the checkpoint, are damaged, or were lost in a restore", dated, left)
+	}
+	con.result(map[string]int{"dated": dated}, "dated %d more batches; extract --inclusion now writes their dates", dated)
+	return nil
+}
