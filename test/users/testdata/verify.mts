@@ -7,7 +7,7 @@ function equal(got: unknown, want: unknown): void {
 }
 
 const decode = (text: string) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
-const { model, request, inclusion, logKey } = given;
+const { model, request, inclusion, logKey, dated, witness } = given;
 const receipt = decode(given.receipt);
 const forged = receipt.slice();
 forged[forged.length - 1000] ^= 1;
@@ -27,6 +27,12 @@ const refusals: [Rejected["kind"] | "TypeError", Uint8Array, Expected][] = [
   ["bad-request", receipt, { model, request: "" }],
   ["not-logged", receipt, { model, inclusion: "", logKey }],
   ["bad-log-key", receipt, { model, inclusion, logKey: "" }],
+  ["not-witnessed", receipt, { model, inclusion, logKey, witness }],
+  ["not-witnessed", receipt, { model, inclusion: dated, logKey, witness, loggedBefore: "2020-01-01" }],
+  ["bad-witness", receipt, { model, witness }],
+  ["bad-witness", receipt, { model, inclusion: dated, logKey, witness: "" }],
+  ["bad-witness", receipt, { model, inclusion: dated, logKey, loggedBefore: "2099-01-01" }],
+  ["TypeError", receipt, { model, inclusion: dated, logKey, witness, loggedBefore: "soon" }],
   ["TypeError", receipt, { model: "" }],
   ["TypeError", receipt, { model, logKey }],
   ["TypeError", receipt, { model, tenant: undefined }],
@@ -59,3 +65,5 @@ equal((await verify(receipt, { model })).text, given.text);
 equal(logged?.checkpoint.origin.startsWith(logKey.split("+")[0]), true);
 equal((await verify(decode(given.oldReceipt), { model: given.oldModel })).model_commitment, given.oldModel);
 await verify(decode(given.line), { model: given.otherModel, request: given.lineRequest, id: "npm.0/claim-0" });
+const { witnessed_at } = await verify(receipt, { model, inclusion: dated, logKey, witness, loggedBefore: "2099-01-01T00:00:00+01:00" });
+equal(Math.abs(Date.parse(witnessed_at ?? "") - Date.now()) < 3600e3, true);
