@@ -20,6 +20,6 @@ func Kernels() string {
 	return "plain"
 }
 
-// SlowWideProducts says that AVX2 multiplies field elements faster than AVX-512 does. Go has no
+// SlowWideProducts says that AVX2, or doubles, multiply field elements faster than AVX-512's integers do. Go has no
 // 512-bit widening product, and Intel's processors take three steps for the 64-bit one that stands in.
 var SlowWideProducts = isIntel()

@@ -184,13 +184,13 @@ func (avx512) fold(dst, src Vec, r *Ext) {
 	if len(dst) > 0 {
 		var space matrixSpace
 		k := space.product(r)
-		fold16(dst.first(), dst.first(), (*[8]u32x16)(unsafe.Pointer(&src[0])), k, k, len(dst))
+		fold16(dst.first(), dst.first(), (*[8]u32x16)(unsafe.Pointer(&src[0])), k, k, len(dst), packSize)
 		archsimd.ClearAVXUpperBits()
 	}
 }
 
-// fold16 leaves the even elements in dst, and reads them back as a.
-func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int) {
+// fold16 leaves the even elements in dst, and reads them back as a. Both move by step.
+func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int, step uintptr) {
 	for c := k16; ; {
 		p, evens, odds := c.p, c.evens, c.odds
 		e0, x0 := src[0].ConcatPermute(src[4], evens), src[0].ConcatPermute(src[4], odds)
@@ -210,7 +210,7 @@ func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int) {
 		if n--; n == 0 {
 			return
 		}
-		dst, a, src = advance(dst, packSize), advance(a, packSize), advance(src, 2*packSize)
+		dst, a, src = advance(dst, step), advance(a, step), advance(src, 2*packSize)
 	}
 }
 
