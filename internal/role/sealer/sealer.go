@@ -62,6 +62,7 @@ func serve(ctx context.Context, d *daemon.Node, heapBytes int64, log *slog.Logge
 	slots := min(max(runtime.GOMAXPROCS(0)/coresPerSlot, 1), maxSlots)
 	log.Info("sealer started", "slots", slots)
 
+	go proof.PrepareToSeal()
 	d.ServeProbes(func() bool { return time.Since(time.Unix(0, n.heard.Load())) < proverapi.GreetingLasts })
 	d.Serve(n.handler())
 	n.offer(ctx, slots)
