@@ -15,11 +15,13 @@ const (
 	costLookup     = 23
 	costProduct    = 40 // an element that is multiplied by another activation
 	costStep       = costCommit + 2*costLookup + 7
-	costConstant   = 5      // a weight, in each batch
-	costListedStep = 20     // a step that the key lists
-	costCountedRow = 100    // a row of a table whose uses are counted
-	costCode       = 250    // a byte of a request's input or output
-	costLeaf       = 10_000 // the rest of a request's hashes
+	costInRun      = costCommit + 2*costLookup + 3*costRead // an index, and a remainder whose run has any length
+	costRead       = 5                                      // one more Read at an index
+	costConstant   = 5                                      // a weight, in each batch
+	costListedStep = 20                                     // a step that the key lists
+	costCountedRow = 100                                    // a row of a table whose uses are counted
+	costCode       = 250                                    // a byte of a request's input or output
+	costLeaf       = 10_000                                 // the rest of a request's hashes
 
 	mulAddsPerNanosecond = 50 // with both forward passes
 )

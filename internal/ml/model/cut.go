@@ -105,7 +105,7 @@ func beginsLayer(f Func) (major, lesser bool) {
 		return slices.ContainsFunc(f.Terms, func(t tensor.Term) bool { return len(t.Factors) == 2 && len(t.Summed) > 0 }), f.Multiplies()
 	case *Gather:
 		return false, true
-	case *Steps, *Requantize, *Table, *Divide, *Max:
+	case *Steps, *Requantize, *Table, *Divide, *Max, *Exponent, *Shift, *Curve, *Softmax:
 		return false, false
 	}
 	return true, false

@@ -30,6 +30,7 @@ const header = "sliceproof model 2\n"
 var kinds = []reflect.Type{
 	reflect.TypeFor[Sum](), reflect.TypeFor[Requantize](), reflect.TypeFor[Steps](), reflect.TypeFor[Table](),
 	reflect.TypeFor[Gather](), reflect.TypeFor[Divide](), reflect.TypeFor[Max](), reflect.TypeFor[Forest](),
+	reflect.TypeFor[Exponent](), reflect.TypeFor[Shift](), reflect.TypeFor[Curve](), reflect.TypeFor[Softmax](),
 }
 
 // Encode writes the compiled model. Equal models give equal bytes.

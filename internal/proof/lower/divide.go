@@ -9,10 +9,15 @@ import (
 // remainder would have some quotient in the field.
 //
 // With both, by·quotient + remainder is within 2^30 + 4·by of the least dividend. That is less than p,
-// so it equals the dividend as an integer, and not only in the field.
+// so it equals the dividend as an integer, and not only in the field. For a wide dividend both are within MaxWide + by of zero.
 func (b *builder) divide(op *model.Op, f *model.Divide) ID {
 	quotient, r := b.result(op), b.model.Tensors[op.Out].Range()
-	b.small(b.shifted(quotient, -r.Lo), r.Hi-r.Lo)
+	if model.IsWide(b.model.Tensors[f.In].Range()) {
+		most := model.MaxWide/f.By + 1 // the same for all such dividends, which so share a table
+		b.between(quotient, -most, 2*int(most))
+	} else {
+		b.small(b.shifted(quotient, -r.Lo), r.Hi-r.Lo)
+	}
 
 	dividend, _ := b.inline(f.In)
 	remainder := b.sum(b.shape(quotient), append(dividend, b.whole(-int64(f.By), quotient))...)

@@ -190,7 +190,6 @@ func TestWrongTableResults(t *testing.T) {
 }
 
 func TestWrongQuotients(t *testing.T) {
-	inField := func(x, by int64) int64 { return int64(field.FromInt(x).Mul(field.FromInt(by).Inv()).Uint32()) }
 	for name, quotient := range map[string]int64{"one too great": 15, "one too small": 13, "for the remainder 0, in the field": inField(100, 7)} {
 		t.Run(name, func(t *testing.T) {
 			a := oneOp(t, []byte{100}, func(b *programs.Maker, x model.TensorID) model.TensorID { return b.Divide(x, 7) })
@@ -304,3 +303,6 @@ func TestNoSpareLowPartEqualsTheOtherInput(t *testing.T) {
 	a.complete()
 	a.expect(slice.ErrSum)
 }
+
+// inField divides in the field.
+func inField(x, by int64) int64 { return int64(field.FromInt(x).Mul(field.FromInt(by).Inv()).Uint32()) }

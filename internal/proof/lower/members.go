@@ -108,11 +108,14 @@ const (
 )
 
 // below asserts that x is from 0 to n - 1, where n is at most 2^maxRangeBits.
-func (b *builder) below(x ID, n int) {
-	t := b.sharedTable(fmt.Sprint("below ", n), func() [][]int32 {
+func (b *builder) below(x ID, n int) { b.between(x, 0, n) }
+
+// between asserts that x is one of the n integers from least on.
+func (b *builder) between(x ID, least int32, n int) {
+	t := b.sharedTable(fmt.Sprint("between ", least, n), func() [][]int32 {
 		column := make([]int32, n)
 		for i := range column {
-			column[i] = int32(i)
+			column[i] = least + int32(i)
 		}
 		return [][]int32{column}
 	})
@@ -123,7 +126,7 @@ func (b *builder) below(x ID, n int) {
 			buffer := make([]int32, tensor.LineLen)
 			return func(l tensor.Line) {
 				for _, v := range values.Line(buffer[:l.Len], l.Offset) {
-					counts[v]++
+					counts[v-least]++
 				}
 			}
 		})
