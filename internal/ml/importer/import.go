@@ -6,7 +6,7 @@
 // the same table. An operator sees ONNX's own shapes, and codes.go takes it to the model's tensors and back.
 // In a file in floats, a proved float is one more kind of leaf (floats.go).
 //
-// Of the project, the package imports onnx, exact, trees (which takes any graph that has trees), model with its float and portable, tensor and receipt.
+// Of the project, the package imports onnx, exact, trees (which takes any graph that has trees), scaled, model with its float and portable, tensor and receipt.
 package importer
 
 import (
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/scaled"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
@@ -63,6 +64,9 @@ func importRead(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 }
 
 func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
+	if scaled.Has(g) {
+		return importScaled(g, fileBytes, room)
+	}
 	if g.Floats {
 		return newImporter(g, 1, fileBytes, room).run()
 	}
@@ -77,6 +81,18 @@ func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 	if m == nil && batch > 1 {
 		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
 		return newImporter(g, 1, fileBytes, room).run()
+	}
+	return m, err
+}
+
+func importScaled(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
+	im := newImporter(g, 1, fileBytes, room)
+	m, err := scaled.Import(g, func(bytes, work int) error {
+		im.budget.workLeft -= work
+		return im.afford(bytes)
+	})
+	if err != nil && im.budget.short && im.budget.spent {
+		return nil, ErrNoRoom
 	}
 	return m, err
 }

@@ -36,50 +36,49 @@ func (g Grid) Span(run int32) (start int64, log int32) {
 // A Curve is a function that has one value for each run of a Grid (protocol.md, Lemma 10). Unlike a step function's, its
 // inputs may fill nearly the whole field.
 type Curve struct {
-	In TensorID
+	In, Values TensorID // the latter is a constant with one axis
 	Grid
-	First  int32 // the run that has Values[0]
-	Values []int32
+	First int32 // the run that has the first value
 }
 
-// Curve adds a Curve, whose values are those of the runs from first on. They must hold all of x's range. It keeps the values.
-func (b *Builder) Curve(x TensorID, g Grid, first int32, values []int32) TensorID {
+// Curve adds a Curve, whose values are those of the runs from first on. They must hold all of x's range.
+func (b *Builder) Curve(x TensorID, g Grid, first int32, values TensorID) TensorID {
 	x = b.activation(x)
-	shape, r := b.Shape(x), b.Range(x)
+	shape, r, runs := b.Shape(x), b.Range(x), b.Shape(values)[0]
 	wellFormed := 0 <= g.Finest && g.Finest <= MaxRunLog && 1 <= g.Digits && g.Digits <= 16
-	if !wellFormed || len(values) == 0 || len(values) > MaxTableRows || max(first, ^first) > MaxTableRows {
-		return b.fail(shape, "a curve has a bad grid, or too many runs")
+	isList := b.Tensor(values).Constant != nil && len(b.Shape(values)) == 1
+	if !wellFormed || !isList || runs > MaxTableRows || max(first, ^first) > MaxTableRows {
+		return b.fail(shape, "a curve has a bad grid, or its values are no short list of constants")
 	}
 	from, _ := g.Span(first)
-	end, _ := g.Span(first + int32(len(values)))
-	if runs := (tensor.Range{Lo: from, Hi: end - 1}); !r.Within(runs) || !runs.Within(tensor.Int32) || runs.Len() > modulus {
+	end, _ := g.Span(first + int32(runs))
+	if all := (tensor.Range{Lo: from, Hi: end - 1}); !r.Within(all) || !all.Within(tensor.Int32) || all.Len() > modulus {
 		return b.fail(shape, "a curve from %d to %d is too wide, or doesn't hold values from %d to %d", from, end-1, r.Lo, r.Hi)
 	}
-	b.bytes += 4 * len(values)
-	return b.emit(&Curve{x, g, first, values}, shape, tensor.RangeOf(values))
+	return b.emit(&Curve{x, values, g, first}, shape, b.Range(values))
 }
 
-func (f *Curve) inputs() []*TensorID { return []*TensorID{&f.In} }
+func (f *Curve) inputs() []*TensorID { return []*TensorID{&f.In, &f.Values} }
 
 func (f *Curve) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
+	values := array(f.Values)
 	tensor.Map(out, 1, []*tensor.Array{array(f.In)}, func(_ int, y []int32, in [][]int32) {
 		for i, x := range in[0] {
-			y[i], _ = f.Run(x)
+			run, _ := f.Run(x)
+			y[i] = run - f.First
 		}
-		for i, run := range y { // in a loop of their own, the loads overlap
-			y[i] = f.Values[run-f.First]
-		}
+		values.Select(y, 0, values.Len())
 	})
 }
 
 func (f *Curve) code(c *coder) {
 	number(c, &f.In)
+	number(c, &f.Values)
 	number(c, &f.Finest)
 	number(c, &f.Digits)
 	number(c, &f.First)
-	packed(c, &f.Values)
 }
 
-func (f *Curve) cost(_ *Model, out *Tensor) Cost {
-	return Cost{PerRequest: costInRun * int64(out.Shape.Len()), PerBatch: 3 * costConstant * int64(len(f.Values))}
+func (f *Curve) cost(m *Model, out *Tensor) Cost {
+	return Cost{PerRequest: costInRun * int64(out.Shape.Len()), PerBatch: 3 * costConstant * int64(m.Tensors[f.Values].Shape.Len())}
 }

@@ -95,6 +95,11 @@ func (m *Model) crossing() []int {
 			}
 		}
 	}
+	for i, op := range m.Ops {
+		if _, ok := op.Func.(*Shift); ok { // A slice that began here would prove the quotients of its Exponent again.
+			counts[i] += 2 * m.Tensors[op.Out].Shape.Len()
+		}
+	}
 	return counts
 }
 

@@ -22,6 +22,11 @@ func (b *Builder) Sum(shape tensor.Shape, terms ...tensor.Term) TensorID {
 	return b.emit(s, shape, b.model.sumRanges(shape, terms)...)
 }
 
+// RangeOf is the range that Sum would give some terms, which must be well formed. It need not fit in 32 bits.
+func (b *Builder) RangeOf(shape tensor.Shape, terms ...tensor.Term) tensor.Range {
+	return (&Tensor{Ranges: b.model.sumRanges(shape, terms)}).Range()
+}
+
 // Overflows reports whether Sum would refuse some terms for their range, were a bias for each channel added to them.
 func (b *Builder) Overflows(shape tensor.Shape, terms []tensor.Term, bias []int64) bool {
 	if _, err := b.newSum(shape, terms); err != nil {

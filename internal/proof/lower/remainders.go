@@ -66,7 +66,7 @@ func (b *builder) readList(index ID, name any, n int, entry func(i int32) int32)
 
 // curve commits to the number of a run, whose start, length and value are Reads. An index that names no run reads the length 0.
 func (b *builder) curve(op *model.Op, f *model.Curve) ID {
-	index, n := b.committed(b.model.Tensors[op.Out].Shape), len(f.Values)
+	index, n := b.committed(b.model.Tensors[op.Out].Shape), b.model.Tensors[f.Values].Shape[0]
 	start := b.readList(index, fmt.Sprint("starts ", f.Grid, f.First, n), n, func(i int32) int32 {
 		start, _ := f.Span(f.First + i)
 		return int32(start)
@@ -85,7 +85,7 @@ func (b *builder) curve(op *model.Op, f *model.Curve) ID {
 			}
 		}
 	})
-	y := b.readList(index, f, n, func(i int32) int32 { return f.Values[i] })
+	y := b.read(b.name(f.Values), index, false, 0)
 	b.holds(y, op.Out)
 	return y
 }

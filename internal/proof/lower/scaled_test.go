@@ -52,7 +52,7 @@ func addScaled(add func(string, int, func(*programs.Maker, model.TensorID) model
 		for i := range values {
 			values[i] = int32(i) + 1
 		}
-		return b.Curve(b.Linear(x, 1, -100), grid, first, values)
+		return b.Curve(b.Linear(x, 1, -100), grid, first, b.Constant(tensor.Ints(tensor.Shape{len(values)}, values)))
 	})
 	add("softmax", 1, func(b *programs.Maker, x model.TensorID) model.TensorID {
 		shape := tensor.Shape{2, 1}
@@ -99,7 +99,7 @@ func extremes(width int) *model.Model {
 	allHidden := b.Linear(hidden, 0, 1)
 	p := b.Softmax(wide(3<<26+1<<27-1<<23, 2, 5, 3), hidden, 10, powers(10, 0x1p-20))
 	none := b.Softmax(wide(1000, 5, 3), allHidden, 0, powers(0, 0.01))
-	return b.Finish([]model.TensorID{x}, m, e, b.Curve(y, grid, ^last, values), b.Divide(y, 1<<15), b.Divide(y, 10000), p, none)
+	return b.Finish([]model.TensorID{x}, m, e, b.Curve(y, grid, ^last, b.Constant(tensor.Ints(tensor.Shape{len(values)}, values))), b.Divide(y, 1<<15), b.Divide(y, 10000), p, none)
 }
 
 // everyByte is the 256 requests of one byte.
@@ -206,6 +206,43 @@ func TestWrongExponents(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An exponent or a run past its tables' end reads the length 0. The index is past its own tables too, so the value 0 leaves the remainder 0.
+func TestNoRunHasTheLengthZero(t *testing.T) {
+	for name, build := range map[string]func(b *programs.Maker, x model.TensorID) model.TensorID{
+		"exponent": func(b *programs.Maker, x model.TensorID) model.TensorID { _, e, _ := b.Fit(x, 32000); return e },
+		"curve": func(b *programs.Maker, x model.TensorID) model.TensorID {
+			return b.Curve(x, model.Grid{Finest: 4, Digits: 8}, 0, b.Weights(100, 16))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := oneOp(t, []byte{0}, build)
+			for id := range a.Tensors { // A prover may claim any limit for which the key's pushforward has room.
+				if a.Tensors[id].Kind == slice.Read {
+					a.Tensors[id].Limit++
+				}
+			}
+			if name == "exponent" {
+				a.forge([]int64{16}, []int64{1 << 17})
+			} else {
+				a.forge([]int64{16}, []int64{0})
+			}
+			a.expect(slice.ErrMember)
+		})
+	}
+}
+
+func TestOneVisibleKeyIsNoExcuse(t *testing.T) {
+	b := programs.NewMaker(1)
+	x, shape := b.Input(1), tensor.Shape{2, 1}
+	scores, hidden := cases(b, x, shape, func(_, key int) int32 { return int32(key) }), cases(b, x, shape, func(_, key int) int32 { return int32(key) })
+	m := b.Finish([]model.TensorID{x}, b.Softmax(scores, hidden, 0, []int32{3, 1, 0}))
+	a := newAttempt(t, m, model.Slice{End: 3}, [][]byte{{0}})
+	layout := m.Ops[2].Func.(*model.Softmax).Layout(tensor.Range{Hi: 1})
+	// At the level 2 both keys weigh 0.
+	a.forge([]int64{2}, []int64{2, layout.Near + (1+layout.Hide-layout.Near)>>layout.FarLog}, []int64{1}, []int64{0, 0})
+	a.expect(slice.ErrSum)
 }
 
 // x + p and x - p are x in the field, and have other quotients.

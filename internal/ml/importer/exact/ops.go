@@ -1,6 +1,6 @@
 package exact
 
-// This file is a model's ops, but for Sum and Forest. Each result is int64, which no optimizer rewrites into floats.
+// This file is a model's ops, but for Sum, Forest and those of scaled.go. Each result is int64, which no optimizer rewrites into floats.
 
 import (
 	"fmt"
@@ -63,6 +63,14 @@ func (p *program) op(f model.Func, shape tensor.Shape) value {
 		return p.gather(f, shape)
 	case *model.Divide:
 		return p.divide(p.value(f.In), int64(f.By))
+	case *model.Exponent:
+		return p.exponent(f, shape[0])
+	case *model.Shift:
+		return p.shift(f, shape)
+	case *model.Curve:
+		return p.curve(f)
+	case *model.Softmax:
+		return p.softmax(f, shape)
 	case *model.Max:
 		return p.do("ReduceMax", p.value(f.In), p.list(1+f.Axis))
 	}

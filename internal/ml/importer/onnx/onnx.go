@@ -21,8 +21,9 @@ import (
 
 // The domains of operators, besides the default one, whose name here is always "".
 const (
-	Microsoft = "com.microsoft" // ONNX Runtime's own operators, such as QGemm
-	ML        = "ai.onnx.ml"    // trees, linear models and preprocessing
+	Microsoft = "com.microsoft"     // ONNX Runtime's own operators, such as QGemm
+	ML        = "ai.onnx.ml"        // trees, linear models and preprocessing
+	Scaled    = "sliceproof.scaled" // the integer operators of norm-scaled rows, which only an exact form's source has
 )
 
 // These keys in a model's metadata give Graph.Salt, and Graph.Watched, Graph.Columns and Graph.Lengths as JSON. All other metadata is ignored.

@@ -50,6 +50,7 @@ var known = sync.OnceValue(func() *catalog {
 	if err != nil {
 		panic("onnx: operators.json: " + err.Error())
 	}
+	c.Latest[Scaled], c.Signatures = 1, append(c.Signatures, scaledSignatures()...)
 	for _, s := range c.Signatures {
 		c.versions[operator{s.Domain, s.Op}] = append(c.versions[operator{s.Domain, s.Op}], s)
 	}

@@ -1,0 +1,108 @@
+package scaled
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// An input or an output is a port, and the tensor of its codes.
+type input struct {
+	receipt.Port
+	codes model.TensorID
+}
+
+type output = input
+
+// maxOutput bounds the size of what is written. The card shows only this range, and so nothing of the weights.
+const maxOutput = 1<<23 - 1
+
+var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int64: "INT64", onnx.Int32: "INT32", onnx.Bool: "BOOL"}
+
+// portOf gives an open dimension the size 1, unless it is the length.
+func portOf(v onnx.Value) (receipt.Port, error) {
+	p := receipt.Port{Name: v.Name, Datatype: datatypes[v.Type], Shape: slices.Clone(v.Dims)}
+	for axis, size := range p.Shape {
+		if size == onnx.Symbolic {
+			p.Shape[axis] = 1
+		}
+	}
+	if p.Datatype == "" || !tensor.Shape(p.Shape).Valid() || p.Width() > receipt.MaxWidth {
+		return p, fmt.Errorf("it is %v of the shape %v, which is not supported", v.Type, v.Dims)
+	}
+	return p, nil
+}
+
+func (b *builder) declare(v onnx.Value) (*input, error) {
+	p, err := portOf(v)
+	if axis := slices.Index(v.Symbols, onnx.LengthAxis); err == nil && axis >= 0 && b.length > 0 {
+		if p.Width() > 1 {
+			return nil, errors.New("it varies in length, and has more than one value at a position")
+		}
+		p.Shape[axis], p.Lengths = receipt.Varying, b.Lengths
+	}
+	return &input{Port: p}, err
+}
+
+func (b *builder) read(n *onnx.Node) error {
+	in, greatest := b.inputs[n.In[0]], onnx.Attribute(n, "max", 0)
+	if in == nil || in.Readings != nil || greatest < 1 || greatest >= model.MaxTableRows {
+		return fmt.Errorf("it must be the only Read of an input, with a max from 1 to %d", model.MaxTableRows-1)
+	}
+	b.values[n.Out[0]] = b.addReading(in, receipt.Reading{Max: greatest}, in.Width())
+	return nil
+}
+
+func (b *builder) addReading(in *input, r receipt.Reading, width int) *value {
+	in.Readings = []receipt.Reading{r}
+	var numbers model.TensorID
+	if !in.Varies() {
+		in.codes, numbers = b.Read(r, width)
+		return &value{id: numbers}
+	}
+	in.codes, numbers = b.ReadEach(r, 1)
+	return &value{id: b.Reshape(numbers, b.length), varies: 1}
+}
+
+func (b *builder) write(n *onnx.Node, x *value) error {
+	declared := slices.IndexFunc(b.Outputs, func(v onnx.Value) bool { return v.Name == n.Out[0] })
+	exponent, all := onnx.Attribute(n, "exponent", 0), tensor.Range{Lo: -maxOutput, Hi: maxOutput}
+	switch {
+	case declared < 0 || x.constant != nil || x.varies != 0:
+		return errors.New("it must write an output, of values that depend on the request and don't vary in number")
+	case !b.Range(x.id).Within(all) || exponent < -100 || exponent > 100:
+		return fmt.Errorf("its values can pass %d, or its exponent is beyond 100", maxOutput)
+	}
+	port, err := portOf(b.Outputs[declared])
+	if err != nil {
+		return err
+	}
+	// That range holds the true one.
+	codes, stages := b.Write(b.BoundedSum(all, b.Shape(x.id), tensor.Times(1, b.Whole(x.id))))
+	port.Codes, port.Stages = b.Shape(codes).Len(), append(stages, receipt.Stage{Op: "Mul", Values: []float64{math.Ldexp(1, exponent)}})
+	group := b.Shape(x.id)[b.rank(x)-1]
+	switch then := onnx.Attribute(n, "then", ""); then {
+	case "":
+	case "Softmax", "LogSoftmax", "ArgMax":
+		port.Stages = append(port.Stages, receipt.Stage{Op: then, Group: group})
+	case "Sigmoid": // e^min(x, 0) / (1 + e^-|x|), in which nothing overflows
+		last := len(port.Stages)
+		port.Stages = append(port.Stages, []receipt.Stage{
+			{Op: "Abs"}, {Op: "Mul", Values: []float64{-1}}, {Op: "Exp", Double: true}, {Op: "Add", Values: []float64{1}, Double: true},
+			{Op: "Min", In: []int{last}, Values: []float64{0}}, {Op: "Exp", Double: true}, {Op: "Div", In: []int{last + 6, last + 4}},
+		}...)
+	default:
+		return fmt.Errorf("the card can't end in %.20q", then)
+	}
+	if isClass := onnx.Attribute(n, "then", "") == "ArgMax"; port.Datatype != "FP32" && !(isClass && port.Datatype == "INT64") {
+		return errors.New("an output must be float32, or the int64 of an ArgMax")
+	}
+	b.outputs[port.Name] = &output{port, codes}
+	return nil
+}
