@@ -140,7 +140,7 @@ func (f *Exponent) estimate(x *tensor.Array, tokens, lo, hi int) []int32 {
 	buffer, squares := make([]int32, hi-lo), make([]float32, hi-lo)
 	for at := lo; at < x.Len(); at += tokens {
 		for i, v := range x.Line(buffer, at) {
-			squares[i] += float32(v) * float32(v)
+			squares[i] += float32(float32(v) * float32(v))
 		}
 	}
 	limit := float32(int(f.Cap)+x.Len()/tokens/4) * float32(int(4)<<f.Drop)

@@ -21,7 +21,7 @@ func (g *Graph) Encode() []byte {
 		OpsetImport:  []*pb.OperatorSetIdProto{{Version: new(int64(g.Opset))}},
 		Graph:        g.encode(),
 	}
-	for _, domain := range []string{ML, Microsoft} {
+	for _, domain := range []string{ML, Microsoft, Scaled} {
 		if slices.ContainsFunc(g.Nodes, func(n *Node) bool { return n.Domain == domain }) {
 			m.OpsetImport = append(m.OpsetImport, &pb.OperatorSetIdProto{Domain: &domain, Version: new(known().Latest[domain])})
 		}

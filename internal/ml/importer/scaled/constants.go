@@ -151,8 +151,9 @@ func eigenvalue(g []int64, n, squarings int) (most int64) {
 		return min(most, unbounded)
 	}
 	s, a := max(0, bits.Len64(uint64(most))-entryBits), make([]int32, len(g))
+	dropped := int64(n * min(s, 1))
 	for i, v := range g {
 		a[i] = int32(v >> s)
 	}
-	return min(most, product(root(eigenvalue(gram(a, n), n, squarings-1))+int64(n), 1<<s))
+	return min(most, product(root(eigenvalue(gram(a, n), n, squarings-1))+dropped, 1<<s))
 }

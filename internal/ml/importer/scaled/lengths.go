@@ -6,7 +6,8 @@ package scaled
 //   - Most operators compute a real element from real ones and from constants, which every class reads from their start.
 //   - The others reach along an axis that varies. They are all here, and each takes the padding for zeros, or hides it.
 //
-// An output has no axis that varies, so all its elements are real.
+// An output has no axis that varies, so all its elements are real. Ranges do depend on the class. So the argument needs that no
+// op's result depends on a range: a range only decides whether a file is taken, and how an op is proved.
 
 import (
 	"errors"

@@ -59,33 +59,33 @@ func (b *builder) termNorm(t term, over axes) int64 {
 	case 0:
 		return repeats
 	case 1:
-		x := t.factors[0]
-		return product(repeats, product(root(t.summed.count(t.dims)), b.norm(x.value, x.along(over|t.summed))))
+		x, n := t.factors[0], t.summed.count(t.dims)
+		return product(repeats, min(product(root(n), b.norm(x.value, x.along(over|t.summed))), product(n, b.norm(x.value, x.along(over)))))
 	}
 	x, y := t.factors[0], t.factors[1]
 	switch {
 	case x.constant != nil:
-		return product(repeats, b.productNorm(x, y, t.summed, over))
+		return product(repeats, b.productNorm(x, y, t, over))
 	case y.constant != nil:
-		return product(repeats, b.productNorm(y, x, t.summed, over))
+		return product(repeats, b.productNorm(y, x, t, over))
 	}
-	return product(repeats, min(b.productNorm(x, y, t.summed, over), b.productNorm(y, x, t.summed, over)))
+	return product(repeats, min(b.productNorm(x, y, t, over), b.productNorm(y, x, t, over)))
 }
 
 // productNorm bounds Σ x·y by taking x as a matrix, with a column for each place of the summed variables.
-func (b *builder) productNorm(x, y factor, summed, over axes) int64 {
+func (b *builder) productNorm(x, y factor, t term, over axes) int64 {
 	// At each place of the variables that both have, the matrix lengthens y by at most its spectral norm. Its own norm is no less than that.
-	rows, columns := x.along(over&^y.uses()), x.along(summed)
-	var gain, total int64 = 0, unbounded
+	rows, columns := x.along(over&^y.uses()), x.along(t.summed)
+	var gain, total int64
 	if x.constant != nil {
 		gain, total = b.measure(x.constant, rows, columns)
 	} else {
-		gain = b.norm(x.value, rows|columns)
+		gain, total = b.norm(x.value, rows|columns), product(t.summed.count(t.dims), b.norm(x.value, 0))
 	}
 	if x.total > 0 && columns == x.keys {
 		total = x.total
 	}
-	norm := product(gain, b.norm(y.value, y.along(over|summed)))
+	norm := product(gain, b.norm(y.value, y.along(over|t.summed)))
 	// If x has none of the norm's axes, the result is a combination of y's parts, whose weights' sizes add up to at most total.
 	if x.along(over) == 0 {
 		norm = min(norm, product(total, b.norm(y.value, y.along(over))))

@@ -20,9 +20,6 @@ type input struct {
 
 type output = input
 
-// maxOutput bounds the size of what is written. The card shows only this range, and so nothing of the weights.
-const maxOutput = 1<<23 - 1
-
 var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int64: "INT64", onnx.Int32: "INT32", onnx.Bool: "BOOL"}
 
 // portOf gives an open dimension the size 1, unless it is the length.
@@ -72,20 +69,26 @@ func (b *builder) addReading(in *input, r receipt.Reading, width int) *value {
 
 func (b *builder) write(n *onnx.Node, x *value) error {
 	declared := slices.IndexFunc(b.Outputs, func(v onnx.Value) bool { return v.Name == n.Out[0] })
-	exponent, all := onnx.Attribute(n, "exponent", 0), tensor.Range{Lo: -maxOutput, Hi: maxOutput}
+	exponent, all := onnx.Attribute(n, "exponent", 0), tensor.Range{Lo: -model.MaxWide, Hi: model.MaxWide}
 	switch {
 	case declared < 0 || x.constant != nil || x.varies != 0:
 		return errors.New("it must write an output, of values that depend on the request and don't vary in number")
 	case !b.Range(x.id).Within(all) || exponent < -100 || exponent > 100:
-		return fmt.Errorf("its values can pass %d, or its exponent is beyond 100", maxOutput)
+		return fmt.Errorf("its values can pass %d, or its exponent is beyond 100", model.MaxWide)
 	}
 	port, err := portOf(b.Outputs[declared])
 	if err != nil {
 		return err
 	}
-	// That range holds the true one.
-	codes, stages := b.Write(b.BoundedSum(all, b.Shape(x.id), tensor.Times(1, b.Whole(x.id))))
-	port.Codes, port.Stages = b.Shape(codes).Len(), append(stages, receipt.Stage{Op: "Mul", Values: []float64{math.Ldexp(1, exponent)}})
+	// That range holds the true one. The card shows only its least value, and so nothing of the weights.
+	high, low := b.DivMod(b.BoundedSum(all, b.Shape(x.id), tensor.Times(1, b.Whole(x.id))), 1<<16)
+	highCodes, _ := b.Write(high)
+	lowCodes, _ := b.Write(low)
+	codes := b.Concat(1, lowCodes, highCodes)
+	port.Codes, port.Stages = b.Shape(codes).Len(), []receipt.Stage{
+		{Op: "Mul", Values: []float64{1, 1 << 8, 1 << 16, 1 << 24}, Double: true}, {Op: "Sum", Group: 4, Double: true},
+		{Op: "Add", Values: []float64{-model.MaxWide}, Double: true}, {Op: "Mul", Values: []float64{math.Ldexp(1, exponent)}},
+	}
 	group := b.Shape(x.id)[b.rank(x)-1]
 	switch then := onnx.Attribute(n, "then", ""); then {
 	case "":

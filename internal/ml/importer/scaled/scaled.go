@@ -162,7 +162,7 @@ func (b *builder) compute(n *onnx.Node, in []*value) ([]*value, error) {
 	case "Divide":
 		return one(b.divide(x, int64(integer("by"))), nil)
 	case "Gather":
-		return one(&value{id: b.Gather(in[0].id, x.id), varies: x.varies << (b.rank(in[0]) - 1)}, nil)
+		return one(b.gather(in[0], x), nil)
 	case "Curve":
 		return one(&value{id: b.Curve(x.id, model.Grid{Finest: integer("finest"), Digits: integer("digits")}, integer("first"), in[1].id), varies: x.varies}, nil)
 	case "Max":

@@ -183,6 +183,15 @@ func (b *builder) divide(x *value, by int64) *value {
 	return y
 }
 
+// gather reads a column of the table, or zeros, at each index.
+func (b *builder) gather(table, index *value) *value {
+	within, y := b.withinToken(table), &value{id: b.Gather(table.id, index.id), varies: index.varies << (b.rank(table) - 1)}
+	y.bound = func(over axes) int64 {
+		return product(b.norm(table, over&within), root((over &^ within).count(b.Shape(y.id))))
+	}
+	return y
+}
+
 // plus adds a Sum of tensors that have one shape.
 func (b *builder) plus(x, y model.TensorID) model.TensorID {
 	return b.Sum(b.Shape(x), tensor.Times(1, b.Whole(x)), tensor.Times(1, b.Whole(y)))

@@ -5,7 +5,7 @@
 // weights are random, but its scales and biases are calibrated so that every layer's activations vary
 // with the claim. The package promises that a Spec gives the same bytes on every machine.
 //
-// Of the project, the package imports onnx, model and tensor.
+// Of the project, the package imports onnx, model with its portable, and tensor.
 package synth
 
 import (
