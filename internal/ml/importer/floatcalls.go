@@ -9,12 +9,19 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/exact"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // withCalls returns a file in version 2 of floats with the calls that its nodes need, whichever it had.
 func withCalls(file []byte, g *onnx.Graph) ([]byte, error) {
 	im := newImporter(g, 1, len(file), MostKept(len(file)))
 	im.calls = map[string]*onnx.Function{}
+	if g.Lengths != nil {
+		if err := receipt.CheckLengths(g.Lengths); err != nil {
+			return nil, err
+		}
+		im.vary(g.Lengths[0]) // Every class needs the same calls.
+	}
 	if _, err := im.run(); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ var floatOperators = map[string]floatOperator{
 	"Exp": ofOne((*float.Builder).Exp), "Log": ofOne((*float.Builder).Log), "Sqrt": ofOne((*float.Builder).Sqrt),
 	"Tanh": ofOne((*float.Builder).Tanh), "Erf": ofOne((*float.Builder).Erf),
 
-	"Where":     eachFloat(3, func(b *float.Builder, x []float.Float) float.Float { return b.Where(x[0], x[1], x[2]) }),
+	"Where":     eachFloat(3, whereFloats),
 	"ReduceSum": reducingFloats((*float.Builder).ReduceSum),
 	"ReduceMax": reducingFloats((*float.Builder).ReduceMax),
 
@@ -66,6 +66,8 @@ func checkFloat32(in ...value) error {
 	}
 	return nil
 }
+
+func whereFloats(b *float.Builder, x []float.Float) float.Float { return b.Where(x[0], x[1], x[2]) }
 
 func ofOne(f func(*float.Builder, float.Float) float.Float) floatOperator {
 	return eachFloat(1, func(b *float.Builder, x []float.Float) float.Float { return f(b, x[0]) })
@@ -139,15 +141,23 @@ func reducingFloats(ofRows func(*float.Builder, float.Float) float.Float) floatO
 			return nil, err
 		}
 		return im.reduceBy(n, in, func(axes []int) (value, error) {
-			length := onnx.Count(picked(x.dims, axes))
-			rows := &activation{x.dims, x.typ, x.pick(transposed(x.dims, append(otherAxes(len(x.dims), axes), axes...)))}
-			if n.Op == "ReduceSum" {
-				im.floats.longSum.Window = im.floats.SumWindow(length)
+			if axis := im.varying.axisOf(n.In[0]); n.Op == "ReduceSum" && slices.Contains(axes, axis) {
+				y, err := im.sumOfPresent(x, axis, axes)
+				return holdFloat(y, reducedDims(x.dims, axes), onnx.Float), err
 			}
-			y := ofRows(im.floats.Builder, im.floatOf(rows, tensor.Shape{x.size / length, length}))
-			return holdFloat(y, reducedDims(x.dims, axes), onnx.Float), nil
+			if n.Op == "ReduceSum" {
+				im.floats.longSum.Window = im.floats.SumWindow(onnx.Count(picked(x.dims, axes)))
+			}
+			return holdFloat(ofRows(im.floats.Builder, im.rowsOf(x, axes)), reducedDims(x.dims, axes), onnx.Float), nil
 		})
 	}
+}
+
+// rowsOf returns a proved value as a matrix, with some of its axes along each row.
+func (im *importer) rowsOf(x *activation, axes []int) float.Float {
+	length := onnx.Count(picked(x.dims, axes))
+	rows := &activation{x.dims, x.typ, x.pick(transposed(x.dims, append(otherAxes(len(x.dims), axes), axes...)))}
+	return im.floatOf(rows, tensor.Shape{x.size / length, length})
 }
 
 func (im *importer) geluOfFloats(n *onnx.Node, in []value) (value, error) {

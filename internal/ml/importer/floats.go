@@ -82,6 +82,9 @@ func (im *importer) applyInFloats(n *onnx.Node, op operator, in []value) error {
 	im.floats.longSum = exact.Call{}
 	op, err := im.floatOperator(n, op, in)
 	if err == nil {
+		err = im.followAxis(n, in)
+	}
+	if err == nil {
 		err = im.compute(n, op, slices.Clone(in))
 	}
 	if err != nil {
@@ -166,16 +169,20 @@ func (e *expr) mapLeaves(f func(leaf *expr) *expr) *expr {
 }
 
 // readFloats makes a reading of each part of a value that the card computes from the inputs, and decodes them all at once.
-func (im *importer) readFloats(_ *onnx.Node, in []value) (value, error) {
+func (im *importer) readFloats(n *onnx.Node, in []value) (value, error) {
 	x := in[0].(*activation)
 	if x.typ != onnx.Float {
 		return nil, fmt.Errorf("it gives %v values to the proof, which has only float32: cast them first", x.typ)
 	}
 	keys, err := x.byParts(im.readKeys)
+	dims := x.dims
+	if axis := im.varying.axisOf(n.In[0]); err == nil && axis != noAxis {
+		keys, dims, err = im.atEachPosition(keys, dims, axis)
+	}
 	if err != nil {
 		return nil, err
 	}
-	shape := shapeOf(x.dims, longAxes(x.dims))
+	shape := shapeOf(dims, longAxes(dims))
 	var key [4]model.TensorID
 	for place := range key {
 		key[place] = im.arrange(keys.mapLeaves(func(leaf *expr) *expr {
@@ -187,7 +194,7 @@ func (im *importer) readFloats(_ *onnx.Node, in []value) (value, error) {
 			return leaf.taking(mapped(leaf.elements(), func(first int32) int32 { return first + int32(place) }))
 		}), shape)
 	}
-	return holdFloat(im.floats.Read(shape, key), x.dims, onnx.Float), nil
+	return holdFloat(im.floats.Read(shape, key), dims, onnx.Float), nil
 }
 
 // readKeys returns a literal as it is, and otherwise the first code of each element's key.

@@ -67,6 +67,9 @@ func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 	if scaled.Has(g) {
 		return importScaled(g, fileBytes, room)
 	}
+	if g.Lengths != nil {
+		return importVarying(g, fileBytes, room)
+	}
 	if g.Floats {
 		return newImporter(g, 1, fileBytes, room).run()
 	}
@@ -114,7 +117,8 @@ type importer struct {
 	values    map[string]value // by name; none for what follows a refused node
 	b         model.Builder
 	budget    *budget
-	floats    *floats // nil unless the file is in floats
+	floats    *floats  // nil unless the file is in floats
+	varying   *varying // nil unless its requests vary in length
 	// calls has the function that the writer of each value needs. It is nil unless the import is to write the file's calls.
 	calls map[string]*onnx.Function
 
@@ -307,7 +311,7 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 		if _, kept := out.(*constant); !kept { // the memory bounds those
 			im.budget.handle(out)
 		}
-		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
+		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.varying.declared(n.Out[i], im.graphDims(out))}
 	}
 	err := cmp.Or(im.afford(0), im.inference.Node(n, inferred...))
 	if err != nil {

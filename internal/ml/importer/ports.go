@@ -54,6 +54,7 @@ var batchName = regexp.MustCompile(`(?i)batch|^[nb]$`)
 
 func (im *importer) declareInput(v onnx.Value) error {
 	dims := slices.Clone(v.Dims)
+	im.declareAxis(v, dims)
 	batch := slices.IndexFunc(v.Symbols, batchName.MatchString)
 	if batch < 0 && len(dims) > 0 && dims[0] == onnx.Symbolic {
 		batch = 0
@@ -75,6 +76,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 		return fmt.Errorf("it is empty, or too large: the limit is %d values a request", receipt.MaxWidth)
 	}
 	in := &input{Port: newPort(v.Name, v.Type, dims)}
+	im.varyPort(&in.Port)
 	if v.Type == onnx.String {
 		in.Vocabulary = im.vocabulary(v.Name)
 	}
@@ -85,7 +87,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 		x.offset = int32(limits[v.Type].Lo)
 	}
 	im.inputs, im.values[v.Name] = append(im.inputs, in), x
-	return im.inference.Input(v, im.graphDims(x))
+	return im.inference.Input(v, im.varying.declared(v.Name, im.graphDims(x)))
 }
 
 func newPort(name string, typ onnx.Type, dims []int) receipt.Port {
@@ -115,7 +117,11 @@ func (im *importer) finish() (*model.Model, error) {
 		if in.tensors == nil {
 			// No output depends on it. A port must have a code, so it gets one that is always 0.
 			in.Readings = []receipt.Reading{{Columns: []int{0}, Stages: []receipt.Stage{stage("Constant", 0)}}}
-			in.tensors = []model.TensorID{im.b.Input(1)}
+			codes := im.b.Input(1)
+			if in.Varies() {
+				codes, _ = im.b.InputEach(1)
+			}
+			in.tensors = []model.TensorID{codes}
 		}
 		ports[0], tensors[0] = append(ports[0], in.simplified()), append(tensors[0], in.tensors...)
 	}
@@ -142,6 +148,8 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 	switch {
 	case !ok:
 		return port, 0, errConstantOutput
+	case im.varying.axisOf(name) != noAxis:
+		return port, 0, errVaryingOutput
 	case datatypes[x.typ] == "" || x.size > receipt.MaxWidth:
 		return port, 0, fmt.Errorf("it is %v, which is not supported, or has more than %d values", x.typ, receipt.MaxWidth)
 	}

@@ -34,7 +34,9 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 		keepList(im.budget, r.Columns)
 		im.budget.keepStages(r.Stages)
 		var codes, numbers model.TensorID
-		if r.Key > 0 {
+		if in.Varies() {
+			codes, numbers = im.inputEach(r, e.size)
+		} else if r.Key > 0 {
 			codes = im.b.Input(r.Key * e.size)
 			numbers = codes
 		} else {

@@ -121,6 +121,12 @@ func (b *Builder) Constant(shape tensor.Shape, values []float32) Float {
 	return b.newFloat(shape, b.constant(shape, signs), b.constant(shape, exponents), b.constant(shape, highs), b.constant(shape, lows))
 }
 
+// OfBits returns a tensor of zeros and ones as floats.
+func (b *Builder) OfBits(bits model.TensorID) Float {
+	shape := b.ops.Shape(bits)
+	return b.ofTruth(shape, b.whole(bits, shape))
+}
+
 // Like returns one number, with x's rank.
 func (b *Builder) Like(x Float, v float32) Float {
 	return b.Constant(slices.Repeat([]int{1}, len(x.Shape)), []float32{v})

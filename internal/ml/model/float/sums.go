@@ -120,9 +120,12 @@ func (b *Builder) SumWindow(n int) Window {
 }
 
 // ReduceSum adds up each row of a matrix, and gives a column.
-func (b *Builder) ReduceSum(x Float) Float {
+func (b *Builder) ReduceSum(x Float) Float { return b.ReduceSumOfUpTo(x, x.Shape[1]) }
+
+// ReduceSumOfUpTo gives the result and the flag that ReduceSum would, were each row padded with zeros to so many terms.
+func (b *Builder) ReduceSumOfUpTo(x Float, most int) Float {
 	n, shape := x.Shape[1], tensor.Shape{x.Shape[0], 1}
-	w := b.SumWindow(n)
+	w := b.SumWindow(most)
 	var depths []int
 	if b.Once {
 		depths = []int{w.wholeDepth(w.Count)}
@@ -138,7 +141,7 @@ func (b *Builder) ReduceSum(x Float) Float {
 		return b.total(shape, sums, w.Width, exponent, false)
 	}
 	y := b.totalOnce(shape, sums, w.Width, exponent)
-	b.markCancelled(y, w, exponent, b.anyAlong(b.sum(times(1, b.nonzero(x)), times(-1, isWhole[0])), x.Shape, 1), n, 24)
+	b.markCancelled(y, w, exponent, b.anyAlong(b.sum(times(1, b.nonzero(x)), times(-1, isWhole[0])), x.Shape, 1), most, 24)
 	return y
 }
 
