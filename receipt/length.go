@@ -123,13 +123,23 @@ func WidthAt(inputs []Port, length int) int {
 	return fixed + length*each
 }
 
-// LengthOf returns the class of length in which a claim has so many codes, or 0 if the version's requests don't vary.
+// LengthOf returns the least class of length that holds so many codes, or 0 if the version's requests don't vary.
 func (c *Card) LengthOf(codes int) int {
-	fixed, each := widths(c.Inputs)
-	if each == 0 {
+	lengths := Lengths(c.Inputs)
+	if lengths == nil {
 		return 0
 	}
-	return (codes - fixed) / each
+	fixed, each := widths(c.Inputs)
+	at, _ := slices.BinarySearch(lengths, (codes-fixed+each-1)/each)
+	return lengths[min(at, len(lengths)-1)]
+}
+
+// Shortened is LengthOf, but 0 for the longest class too. So it is 0 for every claim that has all of the version's codes.
+func (c *Card) Shortened(codes int) int {
+	if length := c.LengthOf(codes); length < longest(c.Inputs) {
+		return length
+	}
+	return 0
 }
 
 // Claim returns the claim that has some codes and a raw digest.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -177,12 +178,17 @@ type group struct {
 	lines []requestLine
 }
 
-// divide picks the batches' sizes and cuts.
+// divide picks the batches' sizes and cuts. It sorts the lines by falling length, so that shorter ones fill a batch's padding.
 func (c *proveCmd) divide(manifest *proof.Manifest, lines []requestLine) (batches []group) {
-	most := cmp.Or(c.Batch, len(lines))
-	for _, class := range manifest.Batches(len(lines), most) {
-		n := min(class.Rows, most, len(lines))
-		batches, lines = append(batches, group{class, lines[:n]}), lines[n:]
+	most, card := cmp.Or(c.Batch, len(lines)), manifest.Card()
+	slices.SortStableFunc(lines, func(a, b requestLine) int { return len(b.claim.Codes) - len(a.claim.Codes) })
+	for len(lines) > 0 {
+		width := len(lines[0].claim.Codes)
+		alike := sort.Search(len(lines), func(i int) bool { return len(lines[i].claim.Codes) < width })
+		for _, class := range manifest.At(card.LengthOf(width)).Batches(alike, most) {
+			n := min(class.Rows, most, len(lines))
+			batches, lines = append(batches, group{class, lines[:n]}), lines[n:]
+		}
 	}
 	return batches
 }
@@ -191,7 +197,7 @@ func (c *proveCmd) divide(manifest *proof.Manifest, lines []requestLine) (batche
 func oneStack(manifest *proof.Manifest, batches []group) int {
 	units := 0
 	for i, batch := range batches {
-		if units += manifest.Units(batch.Rows, batch.Slices); proof.SizeFor(units).Units < units {
+		if units += manifest.Units(batch.Rows, batch.Cut()); proof.SizeFor(units).Units < units {
 			return i
 		}
 	}
@@ -199,7 +205,7 @@ func oneStack(manifest *proof.Manifest, batches []group) int {
 }
 
 func (c *proveCmd) newBatch(g group) (*receipt.Batch, []receipt.Claim) {
-	batch := &receipt.Batch{Rows: g.Rows, Slices: g.Slices}
+	batch := &receipt.Batch{Rows: g.Rows, Slices: g.Cut()}
 	rand.Read(batch.Seed[:])
 	var claims []receipt.Claim
 	for _, line := range g.lines {

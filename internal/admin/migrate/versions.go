@@ -162,8 +162,8 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 		return nil, err
 	}
 	card, class := manifest.Card(), manifest.Cheapest(1)
-	trial := &receipt.Batch{Rows: class.Rows, Slices: class.Slices, Entries: []receipt.Entry{{Tenant: "trial", ID: "0"}}}
-	if err := prover.ProveBatch(ctx, trial, []receipt.Claim{{Codes: make([]byte, receipt.Width(card.Inputs))}}, nil); err != nil {
+	trial := &receipt.Batch{Rows: class.Rows, Slices: class.Cut(), Entries: []receipt.Entry{{Tenant: "trial", ID: "0"}}}
+	if err := prover.ProveBatch(ctx, trial, []receipt.Claim{card.Padding(class.Length)}, nil); err != nil {
 		return nil, fmt.Errorf("its trial batch: %w", err)
 	}
 	if m.Prepare && old.Format == 1 { // Release 0.1.0 has no keys for the weights, so only Compile keeps this work.

@@ -17,6 +17,7 @@ import (
 type batch struct {
 	*command.Batch
 	version *version
+	length  int // its class, if the version's requests vary in length
 	seed    [32]byte
 	// boundaries are the tensors that a run must keep.
 	boundaries []model.TensorID
@@ -40,7 +41,8 @@ func contents(of *command.Batch) *batch { return of.Contents.(*batch) }
 // newBatch gives a batch its contents. It needs the term's lock.
 func (t *term) newBatch(of *command.Batch, seed [32]byte) *batch {
 	b := &batch{Batch: of, version: t.library.versions[of.Model], seed: seed}
-	b.boundaries = b.version.manifest.Boundaries(of.Slices)
+	_, b.length = receipt.SplitCut(of.Cut)
+	b.boundaries = b.version.manifest.Boundaries(of.Cut)
 	members := make([]*store.Request, len(of.Members))
 	for i, key := range of.Members {
 		members[i] = t.requests[key]
@@ -70,7 +72,7 @@ func (t *term) open(of *command.Batch) {
 	}
 	pieces := t.feeder.piecesOf(b.members())
 	go func() {
-		record := store.Batch{ID: b.ID, Model: b.Model, Rows: b.Rows, Slices: b.Slices, Seed: seed, Pieces: pieces}
+		record := store.Batch{ID: b.ID, Model: b.Model, Rows: b.Rows, Slices: b.Cut, Seed: seed, Pieces: pieces}
 		for _, r := range b.members() {
 			record.Members = append(record.Members, r.Header.Key)
 		}
@@ -82,13 +84,13 @@ func (t *term) open(of *command.Batch) {
 
 // madeUp returns a trial's requests.
 func (b *batch) madeUp() []*store.Request {
-	random := mathrand.NewChaCha8(b.seed)
+	card, random := b.version.manifest.Card(), mathrand.NewChaCha8(b.seed)
 	requests := make([]*store.Request, b.Requests)
 	for i := range requests {
-		r := &store.Request{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
+		r := &store.Request{Codes: card.Padding(b.length).Codes}
 		random.Read(r.Codes)
 		r.Header.Key = store.Key{Tenant: "trial", ID: strconv.Itoa(i)}
-		r.Header.InputCommitment = receipt.Claim{Codes: r.Codes}.Commitment()
+		r.Header.InputCommitment = card.Claim(r.Codes, r.Raw).Commitment()
 		requests[i] = r
 	}
 	return requests
@@ -96,10 +98,11 @@ func (b *batch) madeUp() []*store.Request {
 
 // claim returns a slot's claim, be it a request's or padding.
 func (b *batch) claim(slot int) receipt.Claim {
+	card := b.version.manifest.Card()
 	if members := b.members(); slot < len(members) {
-		return receipt.Claim{Codes: members[slot].Codes, Raw: members[slot].Raw}
+		return card.Claim(card.Lengthened(members[slot].Codes, b.length), members[slot].Raw)
 	}
-	return receipt.Claim{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
+	return card.Padding(b.length)
 }
 
 // codes returns the inputs of a chunk of the forward pass, which runs the slots in order, up to
@@ -128,7 +131,7 @@ func (b *batch) withOutputs(pass *dispute.Pass) *filledBatch {
 	}
 	card, members := b.version.manifest.Card(), b.members()
 	width := receipt.Width(card.Outputs)
-	s := &filledBatch{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
+	s := &filledBatch{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Cut, Seed: b.seed, PaddingOutput: make([]byte, width)}}
 	for i, chunk := range b.Chunks {
 		for row := chunk.Lo; row < chunk.Hi; row++ {
 			output := pass.Chunks[i].Data[(row-chunk.Lo)*width:][:width:width]

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
@@ -63,7 +64,7 @@ func (f *feeder) apply(p *plan.Planner, now, agreed time.Time, news *store.JobNe
 		key := planKey(status.Key)
 		if f.jobs[key] == nil {
 			accepted, due := planTimes(now, agreed, status.Accepted, status.Due)
-			planned := queue.Job{Key: key, Model: status.Model, Class: status.Class, Accepted: accepted, Due: due, Expires: status.Expires}
+			planned := queue.Job{Key: key, Model: service.QueueOf(status.Model, status.Length), Class: status.Class, Accepted: accepted, Due: due, Expires: status.Expires}
 			for _, piece := range status.Pieces {
 				planned.InputBytes = max(planned.InputBytes, piece.Bytes/max(1, piece.Count))
 			}
@@ -187,19 +188,18 @@ func (f *feeder) accept(p *plan.Planner, now time.Time, loads []load) {
 			j.failed[l.piece.Hash]++
 			continue
 		}
-		open := j.loaded[l.piece.Hash]
+		open, v := j.loaded[l.piece.Hash], f.library.version(j.Model)
 		var planned []queue.Request
 		for i := range l.lines {
 			r, of := &l.lines[i], j.planned
 			if key := planKey(r.Header.Key); !j.Decided(r.Line) && f.requests[key] == nil {
 				f.requests[key], open = r, append(open, r)
 				planned = append(planned, queue.Request{
-					Key: key, Job: of.Key.ID, Model: of.Model, Class: of.Class, Accepted: of.Accepted, Due: of.Due, Expires: of.Expires,
+					Key: key, Job: of.Key.ID, Model: v.queueOf(r.Codes), Class: of.Class, Accepted: of.Accepted, Due: of.Due, Expires: of.Expires,
 				})
 			}
 		}
 		j.loaded[l.piece.Hash], f.lines = open, f.lines+len(planned)
-		f.library.version(j.Model)
 		p.Accept(now, planned...)
 	}
 }

@@ -46,7 +46,7 @@ func (t *term) finish(s *command.Stack) {
 	var recorded []string
 	for i, proved := range s.Batches {
 		b := contents(proved.Batch)
-		t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows, "slices", b.Slices,
+		t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows, "slices", b.Slices, "length", b.length,
 			"trial", b.Trial(), "took", proved.Took.Round(time.Millisecond), "forecast", proved.Forecast.Round(time.Millisecond), "stack_units", s.Units,
 			"live", proved.Live, "open", proved.Open.Round(time.Millisecond), "stacking", proved.Stacking.Round(time.Millisecond), "sealing", sealedAt.Sub(provedAt).Round(time.Millisecond))
 		if !b.Trial() {

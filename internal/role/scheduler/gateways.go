@@ -29,8 +29,9 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *remote.Grant
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, asked := range request.Models {
 			t.library.version(asked.Model)
-			if p.Want(now, asked.Model); asked.Refused > 0 {
-				p.Refused(now, asked.Model, asked.Refused)
+			queue := service.QueueOf(asked.Model, asked.Length)
+			if p.Want(now, queue); asked.Refused > 0 {
+				p.Refused(now, queue, asked.Refused)
 			}
 		}
 		t.gateways[from.Name] = now

@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -39,6 +39,7 @@ type library struct {
 
 	// These belong to the term's lock.
 	versions map[shape.Digest]*version
+	queues   map[shape.Digest]*lengthClass // of the versions that have been described
 	// unread is set if a manifest could not be read since readAgain last looked.
 	unread bool
 }
@@ -51,12 +52,11 @@ type version struct {
 	err       error
 	file      []byte
 	manifest  *proof.Manifest
-	costs     capacity.Costs
+	lengths   []*lengthClass // the longest first
 
 	// These belong to the term's lock.
 	trials  []chan<- command.Tried
 	longest int // of the answers that have passed their checks
-	saved   time.Time
 
 	// The weights are needed only to pass on.
 	weights  sync.Mutex
@@ -92,7 +92,7 @@ func (l *library) read(ctx context.Context, v *version) {
 		v.err = errors.New("it is another version's")
 	}
 	if v.err == nil {
-		l.measurements.load(v.commitment, costsName, &v.costs)
+		v.lengths = l.readLengths(v)
 	} else if l.ctx.Err() == nil {
 		v.err = fmt.Errorf("%w: %v", errUnreadable, v.err)
 	}
@@ -109,7 +109,15 @@ func (l *library) describe(p *plan.Planner, now time.Time, v *version) {
 		return
 	}
 	l.versions[v.commitment] = v
-	p.Describe(now, v.commitment, shapeOf(v.manifest, sealerapi.MaxCommitted), v.costs)
+	for _, c := range v.lengths {
+		queue, described := service.QueueOf(v.commitment, c.shortened), shapeOf(v.manifest.At(c.length), sealerapi.MaxCommitted)
+		described.Resident, l.queues[queue] = v.manifest.Resident(), c
+		if c.shortened == 0 {
+			p.Describe(now, queue, described, c.costs)
+		} else {
+			p.DescribeShorter(now, queue, v.commitment, described, c.costs)
+		}
+	}
 }
 
 // readAgain asks once more for the manifests that could not be read, if open requests or jobs need them. The caller holds the term's lock.
@@ -141,7 +149,7 @@ func stackSizes() (sizes shape.StackSizes) {
 	return sizes
 }
 
-// shapeOf leaves out the classes that are not checkable in so many bytes. If none is, the version can't be published. One
+// shapeOf takes one class of length. It leaves out the classes that are not checkable in so many bytes. If none is, the version can't be published. One
 // that was published before keeps its first class.
 func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 	kinds := map[proof.Kind]shape.Kind{proof.Slice: shape.Slice, proof.Ends: shape.Ends, proof.Join: shape.Join, proof.LastJoin: shape.Stack}
@@ -159,6 +167,7 @@ func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 			nodes = append(nodes, shape.Node{Kind: kinds[n.Kind], Children: n.Children, Links: ints(n.Links), Reads: ints(n.Reads)})
 		}
 		cut := shape.NewCut(nodes)
+		cut.Number = slices
 		for _, rows := range m.Classes(slices) {
 			if !checkable(m, rows, slices, bytes) && (anyCheckable || len(classes) > 0) {
 				continue
@@ -170,7 +179,7 @@ func shapeOf(m *proof.Manifest, bytes int64) *shape.Model {
 			classes = append(classes, class)
 		}
 	}
-	described := shape.NewModel(classes, receipt.Width(m.Card().Inputs)+receipt.Width(m.Card().Outputs), m.Resident())
+	described := shape.NewModel(classes, receipt.WidthAt(m.Card().Inputs, m.Lengths()[0])+receipt.Width(m.Card().Outputs), m.Resident())
 	described.Hashing = shape.UsualHashing
 	return described
 }

@@ -47,10 +47,10 @@ func (m *measurements) save(ctx context.Context, model shape.Digest, name string
 }
 
 // update saves a version's costs and the provers' speeds now and then. It needs the term's lock.
-func (m *measurements) update(p *plan.Planner, v *version, costs capacity.Costs) {
+func (m *measurements) update(p *plan.Planner, v *lengthClass, costs capacity.Costs) {
 	if time.Since(v.saved) > saveEvery {
 		v.saved = time.Now()
-		go m.save(m.ctx, v.commitment, costsName, costs)
+		go m.save(m.ctx, v.commitment, v.costsName(), costs)
 	}
 	if time.Since(m.speedsSaved) > saveEvery {
 		m.speedsSaved = time.Now()

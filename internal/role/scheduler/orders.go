@@ -168,7 +168,7 @@ func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (
 func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
 	b := contents(a.Batch)
 	if a.Kind == shape.Run {
-		in := &proverapi.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}
+		in := &proverapi.Input{Task: proof.Task{Slices: b.Cut}, Claims: b.codes(a.Index)}
 		if b.Whole {
 			in.Order = b.passOrder((&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order())
 		}
@@ -178,14 +178,14 @@ func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
 		return t.stackInput(a)
 	}
 	s := b.withOutputs(a.Pass)
-	in := &proverapi.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
+	in := &proverapi.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Cut, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
 	t.metrics.joining(in.Children)
 	switch a.Kind {
 	case shape.Slice:
 		in.Order = b.passOrder(s.order)
 		for i, chunk := range b.Chunks {
 			source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]shape.Digest{}}
-			for _, id := range b.version.manifest.Tree(b.Slices)[a.Index].Reads {
+			for _, id := range b.version.manifest.Tree(b.Cut)[a.Index].Reads {
 				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
 			}
 			in.Sources = append(in.Sources, source)
@@ -219,7 +219,7 @@ func (t *term) stackInput(a *command.Attempt) *proverapi.Input {
 func membersOf(a *command.Attempt) (members []proof.Member) {
 	for _, m := range a.Members {
 		b := contents(m.Batch)
-		members = append(members, proof.Member{Manifest: b.version.manifest, Rows: b.Rows, Slices: b.Slices, BatchRoot: b.withOutputs(m.Pass).root, Children: m.Children})
+		members = append(members, proof.Member{Manifest: b.version.manifest, Rows: b.Rows, Slices: b.Cut, BatchRoot: b.withOutputs(m.Pass).root, Children: m.Children})
 	}
 	return members
 }

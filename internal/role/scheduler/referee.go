@@ -25,9 +25,12 @@ func checkable(m *proof.Manifest, rows, cut int, bytes int64) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(m.LinkMemory(rows, cut))), func(need int64) bool { return need > bytes })
 }
 
-// whyUncheckable returns an error if no class of a version is checkable.
+// whyUncheckable returns an error if a version has no checkable class for some length.
 func whyUncheckable(m *proof.Manifest, bytes int64) error {
-	if slices.ContainsFunc(m.Card().Classes, func(c receipt.Class) bool { return checkable(m, c.Rows, c.Slices, bytes) }) {
+	isUncheckable := func(length int) bool {
+		return !slices.ContainsFunc(m.Card().Classes, func(c receipt.Class) bool { return c.Length == length && checkable(m, c.Rows, c.Cut(), bytes) })
+	}
+	if !slices.ContainsFunc(m.Lengths(), isUncheckable) {
 		return nil
 	}
 	return fmt.Errorf("a boundary of even its smallest batch is too large for a sealer to check in %d MiB; "+
@@ -79,7 +82,7 @@ func (r *referee) settle(b *batch, outlasts bool, ask func(*sealerapi.Dispute)) 
 			<-r.turn
 			return dispute.Verdict{}, false
 		}
-		d := &sealerapi.Dispute{Model: b.Model, Rows: b.Rows, Slices: b.Slices}
+		d := &sealerapi.Dispute{Model: b.Model, Rows: b.Rows, Slices: b.Cut}
 		ask(d)
 		v, err := r.verdict(d)
 		if <-r.turn; err == nil {

@@ -102,7 +102,7 @@ func (b *batch) check(a *command.Attempt, result *proverapi.Result, trusted bool
 	if trusted {
 		open = b.version.manifest.ReadLinks
 	}
-	links, err := open(proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: b.withOutputs(a.Pass).root, Node: a.Index}, result.Data)
+	links, err := open(proof.Task{Rows: b.Rows, Slices: b.Cut, BatchRoot: b.withOutputs(a.Pass).root, Node: a.Index}, result.Data)
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int
 		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{}, pollers: pollers{}, bill: newBill(),
 	}
 	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), t.resultWanted)
-	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}}
+	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}, queues: map[shape.Digest]*lengthClass{}}
 	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}}
 	t.referee = &referee{tenure: shared, step: t.step, inFlight: t.inFlight, turn: make(chan struct{}, 1)}
 	remote.GrantCall.Handle(t.mux, t.grant)
@@ -230,7 +230,8 @@ func (t *term) takeOver(change store.Change) bool {
 			for i, key := range record.Members {
 				keys[i] = planKey(key)
 			}
-			recorded := command.Batch{ID: record.ID, Model: record.Model, Rows: record.Rows, Slices: record.Slices, Members: keys}
+			slices, length := receipt.SplitCut(record.Slices)
+			recorded := command.Batch{ID: record.ID, Model: known[record.Model].queue(length), Rows: record.Rows, Slices: slices, Members: keys}
 			if b := p.Recover(now, recorded); b != nil {
 				t.newBatch(b, record.Seed)
 				recovered++
@@ -315,7 +316,7 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 			t.library.version(r.Header.Model)
 			accepted, due := planTimes(now, agreed, r.Accepted, r.Due)
 			p.Accept(now, queue.Request{
-				Key: key, Model: r.Header.Model, Class: r.Class, Accepted: accepted, Due: due, Expires: r.Expires,
+				Key: key, Model: service.QueueOf(r.Header.Model, r.Length), Class: r.Class, Accepted: accepted, Due: due, Expires: r.Expires,
 			})
 		}
 	}
@@ -428,15 +429,17 @@ func (t *term) execute(c command.Command) {
 	case command.Unload:
 		t.feeder.unload(c)
 	case command.Measured:
-		t.measurements.update(t.planner, t.library.versions[c.Model], c.Costs)
+		t.measurements.update(t.planner, t.library.queues[c.Model], c.Costs)
 	case command.Tried:
-		v := t.library.versions[c.Model]
-		for _, waiter := range v.trials {
-			waiter <- c
+		if v := t.library.versions[c.Model]; v != nil { // Nobody waits for the trial of a shorter class of length.
+			for _, waiter := range v.trials {
+				waiter <- c
+			}
+			v.trials = nil
 		}
-		v.trials = nil
 	case command.Forget:
 		delete(t.library.versions, c.Model)
+		delete(t.library.queues, c.Model)
 	case command.Refusal:
 		t.Log.Warn("requests for a version are refused", "model", receipt.Digest(c.Model), "why", c.Why)
 	case command.Incident:

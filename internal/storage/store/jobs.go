@@ -79,6 +79,8 @@ type Job struct {
 	ModelName string
 	Model     Digest
 	Lines     int
+	// Length is the class of length of its mean line, or 0 for its version's longest or only one. Lines that wait are priced by it.
+	Length int `cbor:",omitempty"`
 	// Class, Accepted, Due and Expires are those of each line's Request.
 	Class         service.Class
 	Accepted, Due time.Time

@@ -38,7 +38,7 @@ func stringAfter(json []byte, key string) string {
 	return string(value)
 }
 
-// RefuseEarly returns busy if the outline's IDs are new, and there is no room for even one such request.
+// RefuseEarly returns busy if the outline's IDs are new, and there is no room for even one such request of the least length.
 // If it returns nil, the submission goes on as usual.
 func (in *Intake) RefuseEarly(ctx context.Context, tenant string, o Outline) error {
 	version := in.Catalog.Guess(o.Model, tenant)
@@ -50,7 +50,11 @@ func (in *Intake) RefuseEarly(ctx context.Context, tenant string, o Outline) err
 	refusal := errNoRoom
 	if !o.Crowded {
 		class, _ := service.Parse(o.Class)
-		room, err := in.reserve(ctx, service.Ask{Tenant: tenant, Model: version.Model, Class: class, Count: 1, Within: in.Within(class, version)})
+		ask := service.Ask{Tenant: tenant, Model: version.Model, Class: class, Count: 1, Within: in.Within(class, version)}
+		if card, err := in.Catalog.Card(ctx, version.Model); err == nil {
+			ask.Length = card.Shortened(0)
+		}
+		room, err := in.reserve(ctx, ask)
 		if err == nil {
 			room.Settle(0)
 		}

@@ -239,6 +239,7 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 	}
 	class, _ := service.Parse(all[0].request.ServiceClass) // none is live
 	ask := service.Ask{Tenant: all[0].header.Key.Tenant, Model: version.Model, Class: class, Count: len(all), Within: in.Within(class, version)}
+	ask.Length = requests[0].Length // which the rows of one call share
 	room, err := in.reserve(ctx, ask)
 	if err != nil {
 		return err
@@ -314,7 +315,7 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 	}
 	s.quantizedBy, s.saturated = version.Model, claim.Saturated
 	header.Model, header.InputCommitment, header.Fingerprint = version.Model, claim.Commitment(), claim.Fingerprint()
-	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Trace: tracing.Parent(ctx)}, nil
+	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Length: card.Shortened(len(claim.Codes)), Trace: tracing.Parent(ctx)}, nil
 }
 
 // cardFor returns the card of a name's active version, or why a new submission that lists those commitments can't have it.

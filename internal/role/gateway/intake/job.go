@@ -191,15 +191,17 @@ func (u *upload) accept(ctx context.Context, version store.Version) (*store.JobS
 	if !due.After(now) {
 		return nil, problem.Busy("its deadline has passed", 0)
 	}
+	length := u.card.Shortened(u.codes / u.lines)
 	room, err := u.in.reserve(ctx, service.Ask{
 		Tenant: u.Key.Tenant, Model: version.Model, Class: u.Class, Count: u.lines, Within: due.Sub(now), Job: u.Key.ID,
+		Length: length, Longest: u.card.Shortened(u.mostCodes),
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer room.Settle(0)
 	job := store.Job{
-		Key: u.Key, ModelName: u.ModelName, Model: version.Model, Lines: u.lines, Class: u.Class, Accepted: now.UTC(), Due: due.UTC(),
+		Key: u.Key, ModelName: u.ModelName, Model: version.Model, Lines: u.lines, Length: length, Class: u.Class, Accepted: now.UTC(), Due: due.UTC(),
 		Expires: room.Expires(), Details: codec.Marshal(u.details), Upload: u.stored.Number, Period: u.stored.Period, Pieces: u.pieces,
 		Trace: tracing.Parent(ctx),
 	}

@@ -188,7 +188,7 @@ func rowKey(call store.Key, i int) store.Key {
 
 // row returns the ith of r's n rows, which shares its values.
 func row(r *receipt.Request, i, n int) *receipt.Request {
-	one := &receipt.Request{ID: rowID(r.ID, i), Model: r.Model, Commitments: r.Commitments, Salt: r.Salt, ServiceClass: r.ServiceClass}
+	one := &receipt.Request{ID: rowID(r.ID, i), Model: r.Model, Commitments: r.Commitments, Salt: r.Salt, ServiceClass: r.ServiceClass, LeastLength: r.LeastLength}
 	for _, t := range r.Inputs {
 		t.Shape = append([]int{1}, t.Shape[1:]...)
 		t.Data, t.Text = part(t.Data, i, n), part(t.Text, i, n)

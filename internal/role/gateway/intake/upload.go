@@ -34,12 +34,13 @@ type upload struct {
 	*Job
 	card *receipt.Card
 
-	lines       int
-	ids         map[string]int // their lines' numbers
-	fingerprint hash.Hash
-	other       hash.Hash // is to the lines' other fingerprints what that is to their own
-	digest      logproof.LinesDigest
-	details     JobDetails // once all has been read
+	lines            int
+	codes, mostCodes int            // of all the lines, and of the longest
+	ids              map[string]int // their lines' numbers
+	fingerprint      hash.Hash
+	other            hash.Hash // is to the lines' other fingerprints what that is to their own
+	digest           logproof.LinesDigest
+	details          JobDetails // once all has been read
 
 	stored   store.Upload
 	piece    []byte     // that is being filled
@@ -157,7 +158,7 @@ func (u *upload) commit(lines []parsedLine) {
 	}
 	claims := make([]receipt.Claim, len(lines))
 	for i := range lines {
-		claims[i] = receipt.Claim{Codes: lines[i].Codes, Raw: lines[i].Raw}
+		claims[i] = u.card.Claim(lines[i].Codes, lines[i].Raw)
 	}
 	for i, commitment := range receipt.Commitments(claims) {
 		lines[i].Header.InputCommitment = commitment
@@ -179,6 +180,7 @@ func (u *upload) take(ctx context.Context, line jobfile.Line, r *parsedLine) err
 		u.digest.Add(id, r.Header.InputCommitment)
 		u.piece = store.AppendLine(u.piece, &r.Request)
 		u.span.Count++
+		u.codes, u.mostCodes = u.codes+len(r.Codes), max(u.mostCodes, len(r.Codes))
 	}
 	for !u.Charge.Grow(idBytes+len(id)+pieceCopies*(len(u.piece)-before), quota.Submission) {
 		if len(u.sending) == 0 {

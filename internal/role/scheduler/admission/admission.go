@@ -33,7 +33,7 @@ const (
 type Grant struct {
 	// Gateways is how many share the headroom.
 	Gateways int
-	// Terms is by model commitment. All versions draw on the same cluster, so a request for any of
+	// Terms is by service.QueueOf. All versions draw on the same cluster, so a request for any of
 	// them shrinks the headroom of all.
 	Terms map[[32]byte]Terms
 	// Held is the work of each tenant's open requests.
@@ -184,7 +184,7 @@ func (c *Controller) Covers(arrived time.Time, model [32]byte) bool {
 func (c *Controller) Excuse(job service.Ask) float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	price := c.grant.Terms[job.Model].Price * float64(c.grant.Gateways)
+	price := c.grant.Terms[job.Queue()].Price * float64(c.grant.Gateways)
 	if price == 0 {
 		return 0
 	}
@@ -203,7 +203,7 @@ func (c *Controller) Excuse(job service.Ask) float64 {
 func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Busy) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	terms, age := c.grant.Terms[ask.Model], now.Sub(c.asked)
+	terms, age := c.grant.Terms[ask.Queue()], now.Sub(c.asked)
 	if terms.Price <= 0 || age >= Lifetime {
 		return nil, service.Busy{RetryAfter: 5 * time.Second}
 	}
@@ -213,7 +213,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	inLine := loneLive && lightWork <= terms.InLine && ask.Within > 0 && ask.Within <= c.grant.InLineWait
 	overflowing := c.grant.Overflowing
 	if light {
-		overflowing = c.grant.OverflowingIn[ask.Model]
+		overflowing = c.grant.OverflowingIn[ask.Queue()]
 	}
 	if ask.Class == service.Live && overflowing[ask.Tenant] {
 		room = terms.Overflow
@@ -231,7 +231,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	}
 	// A version's own room allows for its opening already. Counting that again would keep out the rest of its batch.
 	opened := 0.0
-	if c.opened[ask.Model] {
+	if c.opened[ask.Queue()] {
 		opened = terms.Opening
 	}
 	// free is the room for one more request, once so many have been admitted.
@@ -253,7 +253,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 		return nil, service.Busy{Fit: fit, TooSlow: terms.TooSlow, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
 	}
 	p := &Permit{
-		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Model,
+		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Queue(),
 		count: ask.Count, work: price * float64(ask.Count), light: light,
 	}
 	c.permits = append(c.permits, p)

@@ -69,7 +69,7 @@ func (p *Planner) Decide(now time.Time, keys ...queue.Key) {
 }
 
 // Recover goes on with a batch that an earlier scheduler recorded, so that the proofs made for it
-// are not wasted. It needs the record's ID, model, class and members. It returns nil, and leaves
+// are not wasted. It needs the record's ID, queue as its Model, class and members. It returns nil, and leaves
 // the members to new batches, unless all of them are still queued.
 func (p *Planner) Recover(now time.Time, record command.Batch) *command.Batch {
 	p.clock.Advance(now)
@@ -120,6 +120,12 @@ func (p *Planner) Unstored(now time.Time, s *command.Stack) {
 func (p *Planner) Describe(now time.Time, model shape.Digest, shape *shape.Model, costs capacity.Costs) {
 	p.clock.Advance(now)
 	p.catalog.Describe(model, shape, costs)
+}
+
+// DescribeShorter is Describe for the next shorter class of length of a version that has been described. Its queue has a name of its own.
+func (p *Planner) DescribeShorter(now time.Time, queue, model shape.Digest, shape *shape.Model, costs capacity.Costs) {
+	p.Describe(now, queue, shape, costs)
+	p.catalog.Join(queue, model)
 }
 
 // Want says that a client has asked for a version, whether or not it got in.

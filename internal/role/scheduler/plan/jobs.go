@@ -13,19 +13,19 @@ import (
 // AdmitJob says whether a job could be finished in time, and if so keeps its room for as long as the stores may
 // take to tell of it. It returns nil while the job's version is being loaded or measured.
 func (p *Planner) AdmitJob(now time.Time, ask service.Ask) *admission.Verdict {
-	p.Want(now, ask.Model)
+	p.Want(now, ask.Queue())
 	key := queue.Key{Tenant: ask.Tenant, ID: ask.Job}
 	p.requests.Release(key)
 	p.batcher.Measure()
 	if verdict := p.headroom.AdmitJob(ask); verdict == nil {
 		return nil
 	} else if !verdict.Admitted {
-		p.catalog.RefuseJob(ask.Model)
+		p.catalog.RefuseJob(ask.Queue())
 		p.demand.RefusedJob(ask)
 		return verdict
 	}
 	p.requests.Reserve(queue.Job{
-		Key: key, Model: ask.Model, Class: ask.Class, Accepted: now, Due: now.Add(ask.Within), Expires: math.MaxInt64, Unloaded: ask.Count,
+		Key: key, Model: ask.Queue(), Class: ask.Class, Accepted: now, Due: now.Add(ask.Within), Expires: math.MaxInt64, Unloaded: ask.Count,
 	}, now.Add(admission.Lifetime))
 	return &admission.Verdict{Admitted: true, Expires: p.served + p.lifespan()}
 }

@@ -34,6 +34,7 @@ type GrantRequest struct {
 // Asked is one of those models, and how many lone requests for it the gateway had no room for.
 type Asked struct {
 	Model   [32]byte
+	Length  int `cbor:",omitempty"` // as service.QueueOf takes it
 	Refused int
 }
 

@@ -42,15 +42,15 @@ type Client struct {
 	mu      sync.Mutex
 	status  Status
 	heard   time.Time
-	wanted  map[[32]byte]int // the models asked for since the last grant, and the refused requests of each
-	renewed chan struct{}    // closed when the next grant to be asked for is in
+	wanted  map[Asked]int // the models asked for since the last grant, and the refused requests of each
+	renewed chan struct{} // closed when the next grant to be asked for is in
 }
 
 // New returns a client that has no grant until it is Run.
 func New(credentials *rpc.Credentials, schedulers proverapi.Schedulers) *Client {
 	return &Client{
 		credentials: credentials, schedulers: schedulers,
-		renewNow: make(chan struct{}, 1), wanted: map[[32]byte]int{}, renewed: make(chan struct{}),
+		renewNow: make(chan struct{}, 1), wanted: map[Asked]int{}, renewed: make(chan struct{}),
 	}
 }
 
@@ -85,8 +85,8 @@ func (c *Client) Admit(ctx context.Context, ask service.Ask) (service.Permit, se
 		return c.admitJob(ctx, ask)
 	}
 	for start := time.Now(); ; {
-		renewed := c.want(ask.Model, 0)
-		if c.admission.Covers(start, ask.Model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
+		renewed := c.want(ask, 0)
+		if c.admission.Covers(start, ask.Queue()) || ctx.Err() != nil || time.Since(start) >= firstGrant {
 			break
 		}
 		c.renewSoon()
@@ -98,7 +98,7 @@ func (c *Client) Admit(ctx context.Context, ask service.Ask) (service.Permit, se
 	}
 	given, busy := c.admission.Admit(time.Now(), ask)
 	if given == nil {
-		c.want(ask.Model, ask.Count)
+		c.want(ask, ask.Count)
 		// Another gateway's share may be going unspent.
 		c.renewSoon()
 		return nil, busy
@@ -107,10 +107,10 @@ func (c *Client) Admit(ctx context.Context, ask service.Ask) (service.Permit, se
 }
 
 // want has the next call for a grant name a model, with so many more refused requests. The channel is closed once that call has ended.
-func (c *Client) want(model [32]byte, refused int) <-chan struct{} {
+func (c *Client) want(ask service.Ask, refused int) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.wanted[model] += refused
+	c.wanted[Asked{Model: ask.Model, Length: ask.Length}] += refused
 	return c.renewed
 }
 
@@ -186,8 +186,8 @@ func (c *Client) renew(ctx context.Context, scheduler cluster.Peer) error {
 	defer cancel()
 	request := GrantRequest{CoreSeconds: telemetry.CoreSeconds()}
 	c.mu.Lock()
-	for model, refused := range c.wanted {
-		request.Models = append(request.Models, Asked{model, refused})
+	for asked, refused := range c.wanted {
+		request.Models = append(request.Models, Asked{asked.Model, asked.Length, refused})
 	}
 	clear(c.wanted)
 	defer close(c.renewed)

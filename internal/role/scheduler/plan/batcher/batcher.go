@@ -87,6 +87,7 @@ func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versi
 // CloseBatches measures the backlog, and closes the batches that should wait no longer. It is called at every tick.
 func (c *Batcher) CloseBatches() {
 	clear(c.waiting)
+	c.mergeLengths()
 	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
 	_, done := c.work.MeasureBacklog()
 	c.work.ExpectClosed()
@@ -289,6 +290,7 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 	if (v.Queue.Len() < f.Rows || c.Closing(v)) && p.lane != queue.Bulk && !c.giveNotice(v) {
 		return nil
 	}
+	c.fillFromShorter(p, f.Rows, f.Makespan)
 	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
 	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
 		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare(p))

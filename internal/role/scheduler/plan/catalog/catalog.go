@@ -19,12 +19,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
-// A Version is one model commitment's queue, and what is known of its cost.
+// A Version is one model commitment's queue, or that of one of its classes of length, and what is known of its cost.
 type Version struct {
-	Model shape.Digest
-	Shape *shape.Model // nil until Describe
-	Costs capacity.Costs
-	Queue *queue.Queue
+	// Model names the queue, and Commitment the version that provers load for it. They differ only for a shorter class of length.
+	Model, Commitment shape.Digest
+	Shape             *shape.Model // nil until Describe
+	Costs             capacity.Costs
+	Queue             *queue.Queue
 	// Wanted is when a client last asked for it, and Batches how many it has had.
 	Wanted  time.Time
 	Batches int
@@ -60,6 +61,11 @@ type Version struct {
 	// GivenUp says that its batches should be, since it has long had no prover.
 	GivenUp bool
 	served  time.Time // when it last had one, or needed none
+
+	// longest is the class that is placed, and has all of the commitment's lengths.
+	longest *Version
+	lengths []*Version
+	asked   time.Time // is the latest Wanted of those
 
 	pinned bool
 	// pressed is the rank by due time, from 1, of its first bulk job that can't wait for memory. It is 0 if it has none.
@@ -121,7 +127,8 @@ func (c *Catalog) Version(model shape.Digest) *Version {
 	if v := c.byModel[model]; v != nil {
 		return v
 	}
-	v := &Version{Model: model, Queue: c.requests.Queue(model), avoided: map[*fleet.Prover]time.Time{}, unloadable: map[*fleet.Prover]time.Time{}}
+	v := &Version{Model: model, Commitment: model, Queue: c.requests.Queue(model), avoided: map[*fleet.Prover]time.Time{}, unloadable: map[*fleet.Prover]time.Time{}}
+	v.longest, v.lengths = v, []*Version{v}
 	c.Versions, c.byModel[model] = append(c.Versions, v), v
 	return v
 }
@@ -132,14 +139,18 @@ func (c *Catalog) Describe(model shape.Digest, shape *shape.Model, costs capacit
 		costs.ResetVariance()
 	}
 	if v := c.Version(model); v.Shape == nil {
-		v.Shape, v.Costs, v.Rates, v.Wanted = shape, costs, costs.Rates(), c.clock.Now
+		v.Shape, v.Costs, v.Rates = shape, costs, costs.Rates()
+		c.Want(model)
 		v.Queue.SetPrice(0, v.RequestBytes())
 		c.Invalidate()
 	}
 }
 
 // Want says that a client has asked for a version.
-func (c *Catalog) Want(model shape.Digest) { c.Version(model).Wanted = c.clock.Now }
+func (c *Catalog) Want(model shape.Digest) {
+	v := c.Version(model)
+	v.Wanted, v.longest.asked = c.clock.Now, c.clock.Now
+}
 
 // RefuseJob says that there was no room for one of a version's jobs.
 func (c *Catalog) RefuseJob(model shape.Digest) { c.Version(model).JobRefused = c.clock.Now }

@@ -38,6 +38,7 @@ func (c *Catalog) Refresh() {
 		if v.Shape == nil {
 			continue
 		}
+		v.inheritCosts()
 		c.reviseRefusal(v)
 		v.chooseEligible(c.clock.Now, c.fleet.Live())
 		c.rankSpeeds(v)
@@ -99,7 +100,7 @@ func spareMemory(limits []int64, least int64) int64 {
 }
 
 func (v *Version) chooseEligible(now time.Time, live []*fleet.Prover) {
-	ready := slices.DeleteFunc(slices.Clone(live), func(p *fleet.Prover) bool { return !v.heldBy(p) || !p.Has(v.Model) })
+	ready := slices.DeleteFunc(slices.Clone(live), func(p *fleet.Prover) bool { return !v.heldBy(p) || !p.Has(v.Commitment) })
 	v.Eligible = slices.DeleteFunc(slices.Clone(ready), func(p *fleet.Prover) bool { return p.Suspended(now) })
 	v.Suspended = len(v.Eligible) == 0
 	if v.Suspended {

@@ -43,7 +43,7 @@ func (v *Version) heldBy(prover *fleet.Prover) bool {
 
 // LoadableBy reports whether a prover has the version loaded, or may yet.
 func (v *Version) LoadableBy(prover *fleet.Prover) bool {
-	_, broken := prover.Broken[v.Model]
+	_, broken := prover.Broken[v.Commitment]
 	return !broken && v.heldBy(prover)
 }
 
@@ -63,7 +63,7 @@ func (c *Catalog) reviseAvoided(v *Version) {
 	maps.DeleteFunc(v.avoided, lapsed)
 	maps.DeleteFunc(v.unloadable, lapsed)
 	patience := loadTime
-	if v.Menu == nil && v.Queue.Open() > 0 {
+	if v.anyLength(func(v *Version) bool { return v.Menu == nil && v.Queue.Open() > 0 }) {
 		patience = min(patience, c.clock.Deadline/2)
 	}
 	for p, since := range v.holders {
@@ -139,8 +139,8 @@ func (c *Catalog) findPressed() {
 		if needed += clock.Duration(2 * v.BulkPrice * float64(unloaded+loaded)); j.Due.Sub(c.clock.Now) < needed {
 			j.Press()
 		}
-		if v.pressed == 0 && (j.Pressing || v.BulkPrice == 0) {
-			v.pressed = 1 + i
+		if v.longest.pressed == 0 && (j.Pressing || v.BulkPrice == 0) {
+			v.longest.pressed = 1 + i
 		}
 	}
 }
@@ -149,7 +149,10 @@ func (c *Catalog) findPressed() {
 func (c *Catalog) reviseLoads(changed bool) {
 	c.findPressed()
 	for _, v := range c.Versions {
-		claim := v.claimAt(c.clock.Now)
+		claim := unused
+		for _, length := range v.Lengths() {
+			claim = min(claim, length.claimAt(c.clock.Now))
+		}
 		changed, v.claim = changed || claim < v.claim && len(v.holders) == 0, claim
 	}
 	if !changed && c.clock.Since(c.placed) < placeEvery {
@@ -159,11 +162,14 @@ func (c *Catalog) reviseLoads(changed bool) {
 		if a.claim == pressed && b.claim == pressed {
 			return a.pressed - b.pressed
 		}
-		return cmp.Or(a.claim-b.claim, b.Wanted.Compare(a.Wanted))
+		return cmp.Or(a.claim-b.claim, b.asked.Compare(a.asked))
 	})
-	c.place(slices.DeleteFunc(slices.Clone(c.Versions), func(v *Version) bool { return v.Shape == nil }))
+	c.place(slices.DeleteFunc(slices.Clone(c.Versions), func(v *Version) bool { return v.Shape == nil || !v.IsLongest() }))
+	inUse := func(v *Version) bool {
+		return v.busy() || v.Queue.Unreadable() > 0 || len(v.holders) > 0 || len(c.fleet.Live()) == 0 && v.Shape != nil || c.clock.Since(v.Wanted) <= forgetAfter
+	}
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
-		if v.busy() || v.Queue.Unreadable() > 0 || len(v.holders) > 0 || len(c.fleet.Live()) == 0 && v.Shape != nil || c.clock.Since(v.Wanted) <= forgetAfter {
+		if v.anyLength(inUse) {
 			return false
 		}
 		c.requests.Forget(v.Model)
@@ -185,7 +191,10 @@ func (c *Catalog) place(versions []*Version) {
 		for j, p := range live {
 			held[j], able[j] = v.heldBy(p) || p.Has(v.Model), delivers(p) || noChoice && c.countsOn(v, p)
 		}
-		wishes[i] = placement.Version{Bytes: v.Shape.Resident, Use: placement.Use(max(0, v.claim-onlyBulk)), Load: c.load(v), Held: held, Able: able}
+		wishes[i] = placement.Version{Bytes: v.Shape.Resident, Use: placement.Use(max(0, v.claim-onlyBulk)), Held: held, Able: able}
+		for _, length := range v.Lengths() {
+			wishes[i].Load += c.load(length)
+		}
 	}
 	loads, holders := map[*fleet.Prover][]shape.Digest{}, make([]map[*fleet.Prover]time.Time, len(versions))
 	for j, list := range placement.Place(c.shelves(), wishes) {
@@ -206,9 +215,10 @@ func (c *Catalog) place(versions []*Version) {
 	c.loads, c.placed, c.Crowded = loads, c.clock.Now, false
 	bulkHasRoom := false // a pressed version may keep it for hours, and the others must not be shut meanwhile
 	for i, v := range versions {
-		v.holders = holders[i]
-		v.Displaced = len(v.holders) == 0 && slices.Contains(wishes[i].Able, true)
-		c.Crowded = c.Crowded || v.Displaced && (len(v.Queue.Held()) > 0 || v.pressed > 0 && !bulkHasRoom)
+		for _, length := range v.Lengths() {
+			length.holders, length.Displaced = holders[i], len(holders[i]) == 0 && slices.Contains(wishes[i].Able, true)
+			c.Crowded = c.Crowded || length.Displaced && (len(length.Queue.Held()) > 0 || length.pressed > 0 && !bulkHasRoom)
+		}
 		bulkHasRoom = bulkHasRoom || v.claim == pressed && len(v.holders) > 0
 	}
 }

@@ -22,7 +22,7 @@ func (c *Catalog) reviseRefusal(v *Version) {
 		}
 	}
 	if why != "" && why != v.Refusal {
-		c.out.Emit(command.Refusal{Model: v.Model, Why: why})
+		c.out.Emit(command.Refusal{Model: v.Commitment, Why: why})
 	}
 	v.Refusal = why
 }
@@ -43,7 +43,7 @@ func (c *Catalog) WhyTooLarge(v *Version) string {
 // WhyUnloadable says why no prover is on its way to taking a version's tasks.
 func (c *Catalog) WhyUnloadable(v *Version) string {
 	for _, prover := range c.fleet.Live() {
-		if why, broken := prover.Broken[v.Model]; broken {
+		if why, broken := prover.Broken[v.Commitment]; broken {
 			return fmt.Sprintf("%s can't load the model: %s", prover.Name, why)
 		}
 	}
@@ -107,7 +107,7 @@ func (c *Catalog) WhyNoRoom(before, after []shape.Digest) string {
 func (c *Catalog) withLongJobs() (models []shape.Digest) {
 	for _, v := range c.Versions {
 		if v.BulkPrice*float64(v.Queue.OpenIn(service.Bulk)) > c.clock.Mark(1) {
-			models = append(models, v.Model)
+			models = append(models, v.Commitment)
 		}
 	}
 	return models

@@ -15,6 +15,8 @@ type Batch struct {
 	ID           string
 	Model        shape.Digest
 	Rows, Slices int
+	// Cut is its cut's Number.
+	Cut int
 	// Members are in the order of their acceptance. A trial has none: the driver makes up
 	// as many claims as Requests says.
 	Members  []queue.Key

@@ -116,7 +116,7 @@ func (d *Demand) Refused(v *catalog.Version, requests int) {
 
 // RefusedJob counts a job that there was no room for, by the provers on which admission would have found the room.
 func (d *Demand) RefusedJob(ask service.Ask) {
-	v := d.catalog.Version(ask.Model)
+	v := d.catalog.Version(ask.Queue())
 	if !d.curable(v) {
 		return
 	}

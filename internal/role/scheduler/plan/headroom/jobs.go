@@ -20,10 +20,17 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	if !h.hasRoomForJob(ask.Tenant) {
 		return &admission.Verdict{Busy: service.Busy{RetryAfter: 10 * time.Second}}
 	}
-	v, grant := h.catalog.Version(ask.Model), h.grant(1, true)
-	terms, known := grant.Terms[ask.Model]
+	v, grant := h.catalog.Version(ask.Queue()), h.grant(1, true)
+	terms, known := grant.Terms[ask.Queue()]
 	if !known || !h.clock.Warm() {
 		return nil
+	}
+	longest, known := grant.Terms[service.QueueOf(ask.Model, ask.Longest)]
+	switch {
+	case !known:
+		return nil
+	case terms.Price > 0 && longest.Price == 0 || longest.TooSlow && !terms.TooSlow && ask.Class != service.Bulk: // though its mean line could be proved
+		return &admission.Verdict{Busy: service.Busy{RetryAfter: 5 * time.Second, TooSlow: longest.TooSlow}}
 	}
 	served := terms.Price > 0 && !h.shut(v)
 	lacksOnlyProvers := len(h.fleet.Live()) == 0 && h.meter.Sealers() > 0

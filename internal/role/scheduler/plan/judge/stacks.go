@@ -43,6 +43,6 @@ func (j *Judge) proved(b *workload.Batch) {
 	if b.Trial() {
 		j.trials.Proved(b.Version)
 	} else {
-		j.out.Emit(command.Measured{Model: b.Model, Costs: b.Version.Costs})
+		j.out.Emit(command.Measured{Model: b.Version.Model, Costs: b.Version.Costs})
 	}
 }

@@ -5,6 +5,8 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/batcher"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
@@ -72,8 +74,8 @@ type Summary struct {
 func (r *Reporter) Summary() Summary {
 	s := Summary{Provers: len(r.fleet.Live()), ProversMissing: r.demand.Missing(), BytesPerDay: r.growth.perDay(r.clock.Now), Waiting: r.batcher.Waiting()}
 	for _, v := range r.catalog.Versions {
-		if v.Refusal != "" {
-			s.Refusals = append(s.Refusals, command.Refusal{Model: v.Model, Why: v.Refusal})
+		if refusal := (command.Refusal{Model: v.Commitment, Why: v.Refusal}); v.Refusal != "" && !slices.Contains(s.Refusals, refusal) {
+			s.Refusals = append(s.Refusals, refusal)
 		}
 	}
 	return s

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -95,7 +96,13 @@ func (r *Reporter) Snapshot() Snapshot {
 	s.ProversWanted, s.ProversMissing = r.demand.Wanted(), r.demand.Missing()
 	grant := r.headroom.Grant(1)
 	for _, v := range r.catalog.Versions {
-		view := ModelView{Commitment: hex.EncodeToString(v.Model[:]), Queued: v.Queue.Len(), Refused: v.Refusal}
+		if !v.IsLongest() {
+			continue
+		}
+		view := ModelView{Commitment: hex.EncodeToString(v.Model[:])}
+		for _, length := range v.Lengths() {
+			view.Queued, view.Refused = view.Queued+length.Queue.Len(), cmp.Or(length.Refusal, view.Refused)
+		}
 		if terms := grant.Terms[v.Model]; terms.Price > 0 {
 			view.Room = int(max(0, terms.Live.Headroom/terms.Price+1))
 			view.Capacity = float64(v.Menu.Steady.Rows) / v.Menu.Steady.Busy

@@ -16,6 +16,8 @@ type Cut struct {
 	// Nodes has children before their parents. The last is of the kind Stack.
 	Nodes  []Node
 	Slices int
+	// Number is what the driver calls the cut. It is Slices, unless the driver changes it.
+	Number int
 	// Parent is by node, and -1 for the last.
 	Parent []int
 	// Writer is the leaf whose proof vouches for a tensor. That of the model's
@@ -52,7 +54,7 @@ func NewCut(nodes []Node) *Cut {
 	for i, node := range nodes {
 		c.Position[i] /= float64(count[node.Kind])
 	}
-	c.Slices = count[Slice]
+	c.Slices, c.Number = count[Slice], count[Slice]
 	slices.SortStableFunc(c.Order, func(a, b int) int {
 		if c.height[a] != c.height[b] {
 			return c.height[b] - c.height[a]

@@ -140,6 +140,11 @@ func (w *Workload) Recover(record command.Batch, requests *queue.Table) *command
 	if class == nil {
 		return nil
 	}
+	var shorter []shape.Digest
+	for _, length := range v.Lengths()[:slices.Index(v.Lengths(), v)] {
+		shorter = append(shorter, length.Model)
+	}
+	requests.Gather(w.clock.Now, record.Members, shorter, v.Model)
 	members := requests.Regroup(v.Model, record.Members)
 	if members == nil {
 		return nil
@@ -168,7 +173,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	}
 	b := &Batch{
 		Batch: &command.Batch{
-			ID: id, Model: v.Model, Rows: c.Rows, Slices: c.Cut.Slices,
+			ID: id, Model: v.Commitment, Rows: c.Rows, Slices: c.Cut.Slices, Cut: c.Cut.Number,
 			Members: keys, Requests: requests, Chunks: chunks, Whole: whole,
 		},
 		Version: v, Class: c, Oldest: oldest, members: members, closed: w.clock.Now, keepUntil: keepUntil, fraction: 1,

@@ -1,0 +1,67 @@
+package scheduler
+
+// This file is how the classes of length look to the planner: each is a version of its own, named by service.QueueOf.
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A lengthClass is one of a version's classes of length, or all of a version that has none.
+type lengthClass struct {
+	commitment shape.Digest
+	// length is the manifest's, and shortened is the same but 0 for the longest.
+	length, shortened int
+	costs             capacity.Costs // as they were on record
+	saved             time.Time      // belongs to the term's lock
+}
+
+// costsName names the class's costs among the version's cached values.
+func (c *lengthClass) costsName() string {
+	if c.shortened == 0 {
+		return costsName
+	}
+	return costsName + "-" + strconv.Itoa(c.shortened)
+}
+
+// readLengths returns the classes of a version whose manifest has been read, the longest first.
+func (l *library) readLengths(v *version) (classes []*lengthClass) {
+	card := v.manifest.Card()
+	for _, length := range slices.Backward(v.manifest.Lengths()) {
+		c := &lengthClass{commitment: v.commitment, length: length, shortened: card.Shortened(receipt.WidthAt(card.Inputs, length))}
+		l.measurements.load(v.commitment, c.costsName(), &c.costs)
+		classes = append(classes, c)
+	}
+	return classes
+}
+
+// queue names the queue of a class of length. Until the version has been described that is the longest's, which can prove any request.
+func (v *version) queue(length int) shape.Digest {
+	if v.isDescribed() && length != v.lengths[0].length {
+		return service.QueueOf(v.commitment, length)
+	}
+	return v.commitment
+}
+
+// queueOf is queue for the least class that holds some codes.
+func (v *version) queueOf(codes []byte) shape.Digest {
+	if !v.isDescribed() {
+		return v.commitment
+	}
+	return v.queue(v.manifest.Card().LengthOf(len(codes)))
+}
+
+func (v *version) isDescribed() bool {
+	select {
+	case <-v.described:
+		return v.err == nil
+	default:
+		return false
+	}
+}

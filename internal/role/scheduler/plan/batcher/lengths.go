@@ -1,0 +1,67 @@
+package batcher
+
+// Each class of length has a queue of its own, so light traffic would pay a batch's fixed cost for nearly every request. A request
+// has the same result in any longer class. So a queue joins a longer one's open batch if its rows there cost less than its own batch
+// would, and any batch fills its padding with shorter requests.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
+)
+
+// mergeLengths moves each lane's requests to the next longer class that has an open batch, if they are better off there.
+func (c *Batcher) mergeLengths() {
+	for _, version := range c.catalog.Versions {
+		if !version.IsLongest() || len(version.Lengths()) == 1 {
+			continue
+		}
+		for lane := range queue.Lanes {
+			var longer *catalog.Version
+			for _, v := range slices.Backward(version.Lengths()) {
+				switch waiting := v.Queue.Lane(lane).Len(); {
+				case waiting == 0 || !v.Measured():
+				case longer != nil && c.gainsByJoining(pending{version: v, lane: lane}, pending{version: longer, lane: lane}):
+					c.requests.Move(c.clock.Now, v.Model, longer.Model, lane, waiting, time.Time{})
+				default:
+					longer = v
+				}
+			}
+		}
+	}
+}
+
+// gainsByJoining reports whether a lane's requests would cost less in a longer class's open batch, and leave it on time.
+func (c *Batcher) gainsByJoining(short, long pending) bool {
+	own, other := short.waiting(), long.waiting()
+	joined, due := other.Len()+own.Len(), slices.MinFunc([]time.Time{own.Due(0), other.Due(0)}, time.Time.Compare)
+	left := min(due.Sub(c.clock.Now), c.clock.Deadline).Seconds()
+	if joined > long.menu().Bulk.Rows || own.InLine(0) != other.InLine(0) || long.menu().Cover(joined).Latency() > left && short.lane == queue.Live {
+		return false
+	}
+	// Those that are yet to come would share the short batch's fixed cost. It stays open for about half of the time that is left.
+	class := [queue.Lanes]service.Class{service.Live, service.Live, service.Standard, service.Bulk}[short.lane]
+	expected := own.Len() + int(short.version.Queue.Rate(c.clock.Now, class)*max(0, left)/2)
+	expected = min(expected, short.menu().Bulk.Rows)
+	perRow := (long.menu().Share(joined) - long.menu().Share(other.Len())) / float64(own.Len())
+	return perRow < short.menu().Share(expected)/float64(expected)
+}
+
+// fillFromShorter gives a batch that is about to close in so many rows the shorter requests that fit in its padding. It takes
+// the dearest first, and none that is due before the batch would be done.
+func (c *Batcher) fillFromShorter(p pending, rows int, makespan float64) {
+	v := p.version
+	done := c.clock.Now.Add(clock.Duration(makespan))
+	if p.due.After(done) && p.lane != queue.Bulk {
+		done = p.due
+	}
+	for _, shorter := range slices.Backward(v.Lengths()[:slices.Index(v.Lengths(), v)]) {
+		for lane := p.lane; lane < queue.Lanes; lane++ {
+			c.requests.Move(c.clock.Now, shorter.Model, v.Model, lane, rows-v.Queue.From(c.from(p)), done)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package queue
+
+import (
+	"slices"
+	"time"
+)
+
+// Move has up to n of the requests that wait in one version's lane wait in another's, which can prove them too. It passes over
+// those that are due before some time. The requests keep their places in line, and count against their tenants as before.
+func (t *Table) Move(now time.Time, from, to [32]byte, lane Lane, n int, notBefore time.Time) {
+	w, moved := t.queues[from].Lane(lane), 0
+	for _, r := range w.requests {
+		if moved >= n {
+			break
+		}
+		if !r.Due.Before(notBefore) {
+			t.move(now, r, to)
+			moved++
+		}
+	}
+	if moved > 0 {
+		t.queues[from].thin(lane)
+	}
+}
+
+// move leaves the request in its old lane's list too, until that is thinned.
+func (t *Table) move(now time.Time, r *request, to [32]byte) {
+	count := func(n int) {
+		t.shares.count(r, n)
+		if r.queue.hold(r.Key.Tenant, r.Class, n); r.job == nil {
+			r.queue.lone += n
+		}
+	}
+	count(-1)
+	r.Model, r.queue = to, t.Queue(to)
+	count(1)
+	r.waiting().add(now, r)
+}
+
+// Gather moves some waiting requests to a version's queue. It passes over those that are not waiting in one of the queues from.
+func (t *Table) Gather(now time.Time, keys []Key, from [][32]byte, to [32]byte) {
+	for _, key := range keys {
+		if r := t.open[key]; r != nil && !r.gone && r.group == nil && slices.Contains(from, r.Model) {
+			t.move(now, r, to)
+		}
+	}
+	for _, model := range from {
+		for lane := range Lanes {
+			t.Queue(model).thin(lane)
+		}
+	}
+}
+
+// thin drops from a lane the requests that have moved to another queue.
+func (q *Queue) thin(lane Lane) {
+	w := q.Lane(lane)
+	w.requests = slices.DeleteFunc(w.requests, func(r *request) bool { return r.queue != q })
+}
