@@ -60,6 +60,8 @@ type Config struct {
 	// There is then no key to back up; any gain in speed was not measured. It is off because a receipt then confirms a guess of its
 	// claim. Turn it on for claims that are public. See journal/clients.md, "Salts".
 	Unsalted bool
+	// LeastLength is that of each request which has none. A receipt shows its batch's class of length, and this keeps it from showing a lesser one.
+	LeastLength int
 
 	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and believes a
 	// result or a failure only once it is shown to be in the transparency log. Retired keys may
@@ -107,6 +109,7 @@ func (c *Client) checking() *Client {
 }
 
 type shared struct {
+	leastLength int
 	gateways    *gateways
 	pinned      Pins
 	onBusy      func(*Error) error
@@ -136,6 +139,7 @@ func New(config Config) (*Client, error) {
 		pinned[name] = slices.Clone(versions)
 	}
 	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
+		leastLength: config.LeastLength,
 		gateways:    gateways,
 		sharedPolls: sharedPolls{open: map[string]*sharedPoll{}},
 		pinned:      pinned,

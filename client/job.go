@@ -123,7 +123,7 @@ func (c *Client) completeJob(job Job) (Job, error) {
 		}
 		sent, err := c.complete(&r, receipt.LineID(job.ID, r.ID))
 		if err == nil {
-			job.Requests[i] = &receipt.Request{ID: r.ID, Inputs: r.Inputs, Salt: sent.Salt}
+			job.Requests[i] = &receipt.Request{ID: r.ID, Inputs: r.Inputs, Salt: sent.Salt, LeastLength: sent.LeastLength}
 		}
 		return err
 	})

@@ -296,7 +296,7 @@ func (c *Client) complete(r *receipt.Request, resultID string) (*receipt.Request
 		return nil, errors.New("commitments: leave them out of the request, and pin them in the client")
 	}
 	sent := *r
-	sent.Commitments = c.pinned[r.Model]
+	sent.Commitments, sent.LeastLength = c.pinned[r.Model], cmp.Or(r.LeastLength, c.leastLength)
 	if len(sent.Commitments) == 0 {
 		return nil, fmt.Errorf("no version of %q is pinned, so no result could be verified", r.Model)
 	}

@@ -85,6 +85,18 @@ def input_value(datatype, value):
     return value
 
 
+def at_own_length(ports: list[dict], tensors: list[dict]) -> list[dict]:
+    """Section 9.1. The ports, with the request's length in place of each -1."""
+    port = next((each for each in ports if "lengths" in each), None)
+    if port is None:
+        return ports
+    shape = next((tensor.get("shape", []) for tensor in tensors if tensor.get("name") == port["name"]), [])
+    refuse_unless(len(shape) == len(port["shape"]), "an input that varies in length is missing, or has another shape")
+    length = shape[port["shape"].index(-1)]
+    refuse_unless(type(length) is int and 1 <= length <= port["lengths"][-1], "the request's length is out of range")
+    return [each | {"shape": [length if size == -1 else size for size in each["shape"]], "length": length} for each in ports]
+
+
 def input_values(ports, tensors):
     """The values of each input, by its name."""
     refuse_unless(sorted(tensor.get("name", "") for tensor in tensors) == sorted(port["name"] for port in ports),
@@ -220,16 +232,32 @@ def input_codes(ports, values):
     return bytes(codes), saturated
 
 
+def input_commitment(ports: list[dict], values: dict[str, list], raw: bytes) -> tuple[list, list[str]]:
+    """Returns the commitment, and the inputs that have saturated."""
+    varying = [port for port in ports if "lengths" in port]
+    codes, saturated = input_codes([port for port in ports if "lengths" not in port], values)
+    if not varying:
+        return hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)), saturated
+    length, longest = varying[0]["length"], varying[0]["lengths"][-1]  # Section 9.1.
+    positions = {port["name"]: chunks(values[port["name"]], len(values[port["name"]]) // length) for port in varying}
+    for position in range(length):
+        own, names = input_codes(varying, {name: each[position] for name, each in positions.items()})
+        codes, saturated = codes + b"\1" + own, saturated + [name for name in names if name not in saturated]
+    codes += bytes((longest - length) * (1 + len(own)))
+    packed = pack(codes + bytes(-len(codes) % 24))
+    return hash_sum(iv(verify.VARYING_INPUT, len(codes)), packed[::-1] + reduce(raw)), saturated
+
+
 def verify_request(receipt, card, request, expected_id: str = ""):
     """Step 4. Returns the request's fingerprint, and the inputs that have saturated."""
     request_id, salt, tensors = parse_request(request)
     line = expected_id.partition("/")[2]  # A job's line doesn't name its job.
     require(request_id in ("", receipt.id.decode(), line), "section 3, step 4", "the receipt is for another ID")
-    values = input_values(card["inputs"], tensors)
-    raw = raw_digest(card["inputs"], values, salt)
-    codes, saturated = input_codes(card["inputs"], values)
-    require(hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)) == decode_digest(receipt.input_commitment),
-            "section 3, step 4", "the receipt is for another input")
+    ports = at_own_length(card["inputs"], tensors)
+    values = input_values(ports, tensors)
+    raw = raw_digest(ports, values, salt)
+    commitment, saturated = input_commitment(ports, values, raw)
+    require(commitment == decode_digest(receipt.input_commitment), "section 3, step 4", "the receipt is for another input")
     return sha256(b"sliceproof fingerprint", raw), saturated
 
 

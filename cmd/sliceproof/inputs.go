@@ -85,6 +85,9 @@ func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.D
 func inputLines(inputs []receipt.Port) (lines []string) {
 	for _, p := range describeInputs(inputs) {
 		line := fmt.Sprintf("%q %s %v", p.Name, p.Datatype, p.Shape)
+		if p.Varies() {
+			line += fmt.Sprintf(", where %d is a length from 1 to %d", receipt.Varying, slices.Max(p.Lengths))
+		}
 		if len(p.Columns) > 0 {
 			line += fmt.Sprintf(" %q", p.Columns)
 		}

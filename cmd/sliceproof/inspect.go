@@ -97,6 +97,10 @@ func (r inspection) text() string {
 	for _, p := range r.Outputs {
 		fmt.Fprintf(w, "output\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
 	}
+	lengths := receipt.Lengths(inputs)
+	if lengths != nil {
+		fmt.Fprintf(w, "A request chooses the length %d, from 1 to %d. Its receipt shows a class that holds it, one of %v. The layers below are the longest's.\n", receipt.Varying, slices.Max(lengths), lengths)
+	}
 	fmt.Fprintf(w, "\nThe %s.\n", describeCard(slices.Concat(inputs, r.Outputs)))
 	for _, p := range slices.Concat(inputs, r.Outputs) {
 		for _, line := range publicConstants(p) {
@@ -119,9 +123,16 @@ func (r inspection) text() string {
 		fmt.Fprintf(w, "\t%s\t%d\t%d\t%.80q\n", l.Kind, l.In, l.Out, l.Node)
 	}
 	if len(r.Costs) > 0 {
-		fmt.Fprint(w, "\nRough cost of proving, on a recent core with AVX-512:\nslices\tbatch\tcore-seconds\tfor each request\tlargest task\n")
+		fmt.Fprint(w, "\nRough cost of proving, on a recent core with AVX-512:\n")
+		if lengths != nil {
+			fmt.Fprint(w, "length\t")
+		}
+		fmt.Fprint(w, "slices\tbatch\tcore-seconds\tfor each request\tlargest task\n")
 	}
 	for _, c := range r.Costs {
+		if lengths != nil {
+			fmt.Fprintf(w, "%d\t", c.Length)
+		}
 		fmt.Fprintf(w, "%d\t%d\t%.1f\t%.2g\t%d MiB\n", c.Slices, c.Rows, c.CoreSeconds, c.CoreSeconds/float64(c.Rows), c.Memory>>20)
 	}
 	w.Flush()

@@ -37,6 +37,7 @@ type submitCmd struct {
 	Detach       bool      `help:"Return once the jobs are accepted. fetch collects their results."`
 	ServiceClass string    `enum:",live,standard,bulk" default:"" placeholder:"live|standard|bulk" help:"How soon the results are due. The default is live, and for a job standard. Only a job can be bulk."`
 	Deadline     time.Time `placeholder:"TIME" help:"When a bulk job is due, in RFC 3339. The default is in 24 hours."`
+	LeastLength  int       `placeholder:"N" help:"Prove each request as if it had at least this length, so that its receipt shows less of its own."`
 
 	resultFlags
 	noSaltFlag
@@ -177,6 +178,7 @@ func (c *submitCmd) job() (submit.Job, error) {
 	job, err := c.resultFlags.job(c.tenantFlags, c.Model, c.Name)
 	job.Name, job.Detach, job.ServiceClass, job.Deadline = string(c.Job), c.Detach, c.ServiceClass, c.Deadline
 	job.Config.Unsalted, job.BusyLimit, job.WaitLimit = c.NoSalt, c.BusyLimit, c.WaitLimit
+	job.Config.LeastLength = c.LeastLength
 	names, bulk := slices.Collect(maps.Keys(job.Config.Pinned)), c.ServiceClass == "bulk"
 	if bulk {
 		job.WaitLimit = 0
@@ -185,6 +187,8 @@ func (c *submitCmd) job() (submit.Job, error) {
 	case err != nil:
 	case slices.Contains(names, ""):
 		err = errors.New("--model: say which model each commitment belongs to, with --name or as NAME=COMMITMENT")
+	case c.LeastLength < 0 || c.LeastLength > receipt.MaxLength:
+		err = fmt.Errorf("--least-length must be at most %d", receipt.MaxLength)
 	case c.Job == "" && (c.Detach || bulk):
 		err = errors.New("--detach and --service-class bulk need --job")
 	case !c.Deadline.IsZero() && !bulk:

@@ -39,6 +39,8 @@ export interface Result {
   /** The request's place in its batch, and the batch's size. */
   row: number;
   rows: number;
+  /** If the model's requests vary in length: the batch's class. The request is at most so long. */
+  length_class?: number;
   /** Values that were outside the model's range. The index -1 stands for one inside the model. */
   saturated?: { input: string; index: number; column?: string; unknown?: boolean; near?: string }[];
   /** Where the log has the receipt, if `inclusion` was given. */

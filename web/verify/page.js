@@ -108,6 +108,7 @@ function list(facts) {
     rows("id", "Request", (value) => value),
     rows("input", "Input", (value) => [html("code", {}, value), note(request ? `This is the commitment to the input in ${request.name}.`
       : "This is the commitment to the input. Add the request file to see whether it is your claim's.")]),
+    rows("length", "Length", (value) => value),
     rows("model", "Model", (value) => html("code", {}, value)),
     rows("logged", "Logged", (value) => [value,
       note("The operator has signed that the network gave this very receipt. It can't now drop or change it without contradicting that signature.")]),

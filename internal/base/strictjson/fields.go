@@ -22,7 +22,7 @@ var claimFields = []field{
 
 // requestFields add what the standard clients of the Open Inference Protocol send. There are at most 64.
 var requestFields = slices.Concat(claimFields, []field{
-	{path: "parameters.commitments"}, {path: "parameters.service_class"},
+	{path: "parameters.commitments"}, {path: "parameters.service_class"}, {path: "parameters.least_length"},
 	{path: "model_name"}, // from KServe's client
 	{path: "inputs.parameters"}, {path: "outputs"}, {path: "outputs.name"}, {path: "outputs.parameters"},
 

@@ -115,7 +115,7 @@ func (c *claimCheck) numberLayouts() (readers []*receipt.Card) {
 		ports := slices.Clone(card.Inputs)
 		for i, p := range ports {
 			if p.Datatype != "BYTES" { // how numbers become codes does not change how they are read
-				ports[i] = receipt.Port{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape, Columns: p.Columns}
+				ports[i] = receipt.Port{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape, Lengths: p.Lengths, Columns: p.Columns}
 			}
 		}
 		key, _ := json.Marshal([]any{card.Format, ports}) // a card is made of JSON

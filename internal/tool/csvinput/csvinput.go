@@ -42,13 +42,14 @@ type Options struct {
 // Read yields each row's request, with the line on which it begins, until yield or the table has an error.
 // A file whose name ends in .parquet is read as that, and its lines are its rows.
 func Read(file io.Reader, card *receipt.Card, options Options, yield func(line int, request *receipt.Request) error) error {
+	ports, card := card.Inputs, byColumns(card)
 	nameless := slices.IndexFunc(card.Inputs, func(p receipt.Port) bool { return p.Names() == nil })
 	if nameless >= 0 && !options.InOrder {
 		return fmt.Errorf("the model has no names for the columns of its input %q, so their order can't be checked: "+
 			"if the table has them in the model's order, add --columns-in-order; or compile the model with --columns", card.Inputs[nameless].Name)
 	}
 	if f, ok := file.(*os.File); ok && strings.EqualFold(filepath.Ext(f.Name()), ".parquet") {
-		return readParquet(f, card, options, yield)
+		return readParquet(f, card, ports, options, yield)
 	}
 	h, text, err := findHeader(transform.NewReader(Text(file), new(lineEnds)), card.Inputs)
 	if err == io.EOF {
@@ -57,7 +58,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, searching: options.Search, skipped: options.Skipped, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -79,7 +80,8 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 // A table is a file whose header has been matched to a model.
 type table struct {
 	*layout
-	card      *receipt.Card
+	card      *receipt.Card  // as byColumns returns it
+	ports     []receipt.Port // the model's own
 	searching bool
 	skipped   func(error) // may be nil
 	reader    reader
@@ -231,6 +233,18 @@ func (t *table) request(row record) (*receipt.Request, error) {
 	columns := t.values
 	for i := range t.card.Inputs {
 		p := &t.card.Inputs[i]
+		if p.Varies() {
+			var cells []string
+			for _, column := range columns[:p.Width()] {
+				cells = append(cells, row.cells[column])
+			}
+			tensor, cell, err := readLists(t.ports[i], cells)
+			if err != nil {
+				return nil, refuse(columns[cell], err)
+			}
+			request.Inputs, columns = append(request.Inputs, tensor), columns[p.Width():]
+			continue
+		}
 		tensor := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
 		if p.Datatype != "BYTES" {
 			tensor.Data = make([]float64, 0, p.Width())

@@ -22,7 +22,7 @@ import (
 
 // readParquet is Read for a Parquet file. Its columns are matched, and its cells read, as those of a text are.
 // But it has no titles or notes, and only a null is missing among its strings.
-func readParquet(file *os.File, card *receipt.Card, options Options, yield func(line int, request *receipt.Request) error) error {
+func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, options Options, yield func(line int, request *receipt.Request) error) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, searching: options.Search, skipped: options.Skipped, numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
 		return err
@@ -81,8 +81,13 @@ func readParquet(file *os.File, card *receipt.Card, options Options, yield func(
 			if needsIndex {
 				row.cells[indexAt] = strconv.FormatInt(index.at(int64(row.line)), 10)
 			}
+			for leaf, own := range values.Range {
+				if l := leaves[leaf]; l.list != nil {
+					row.cells[l.column] = spellList(*l.list, own, l.spell)
+				}
+			}
 			for _, v := range values {
-				if l := leaves[v.Column()]; l.spell != nil {
+				if l := leaves[v.Column()]; l.spell != nil && l.list == nil {
 					if row.cells[l.column], t.nulls[l.column] = "", v.IsNull(); !v.IsNull() {
 						row.cells[l.column] = l.spell(v)
 					}
@@ -162,6 +167,7 @@ type leaf struct {
 	column int
 	kind   parquet.Type
 	spell  func(parquet.Value) string
+	list   *parquet.LeafColumn // if a row has a list of its values
 }
 
 // matchSchema puts an index last in the header, if a request needs its name and no column has that.
@@ -187,16 +193,38 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 			return nil, fmt.Errorf("the column %.80q is a %.80s: convert it to numbers or strings, as for training", header[column], meaning)
 		}
 		l, flat := schema.Lookup(header[column])
-		if !flat || l.MaxRepetitionLevel > 0 {
+		var list *parquet.LeafColumn
+		if t.takesList(column) {
+			if inner, ok := listLeaf(schema, header[column]); ok {
+				l, list = inner, &inner
+			}
+		}
+		if list == nil && (!flat || l.MaxRepetitionLevel > 0) {
 			return nil, fmt.Errorf("the column %.80q is nested: give each value a column of its own", header[column])
 		}
-		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), speller(l.Node.Type())}); leaves[l.ColumnIndex].spell == nil {
+		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), speller(l.Node.Type()), list}); leaves[l.ColumnIndex].spell == nil {
 			return nil, fmt.Errorf("the column %.80q is of type %v: convert it to numbers or strings, as for training", header[column], l.Node.Type())
 		}
-		_, isDecimal := meaningOf(l.Node.Type()).(*format.DecimalType)
-		t.typed[column] = isDecimal || l.Node.Type().Kind() != parquet.ByteArray
+		t.typed[column] = isDecimal(l.Node.Type()) || l.Node.Type().Kind() != parquet.ByteArray
 	}
 	return leaves, nil
+}
+
+// takesList reports whether a column is one of an input that varies in length.
+func (t *table) takesList(column int) bool {
+	columns := t.values
+	for _, p := range t.card.Inputs {
+		if p.Varies() && slices.Contains(columns[:p.Width()], column) {
+			return true
+		}
+		columns = columns[p.Width():]
+	}
+	return false
+}
+
+func isDecimal(t parquet.Type) bool {
+	_, ok := meaningOf(t).(*format.DecimalType)
+	return ok
 }
 
 func meaningOf(t parquet.Type) format.LogicalTypeValue {

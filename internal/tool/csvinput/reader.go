@@ -26,6 +26,9 @@ func newReader(text io.Reader, separator rune, inputs []receipt.Port) reader {
 	m := &meter{text: text, separator: byte(separator), mostCells: maxSpare}
 	for _, p := range inputs {
 		m.mostCells += p.Width()
+		if p.Varies() { // whose lists have commas too
+			m.mostCells += receipt.MaxWidth
+		}
 	}
 	r := csv.NewReader(m)
 	r.Comma, r.FieldsPerRecord = separator, -1

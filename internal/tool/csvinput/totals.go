@@ -28,6 +28,9 @@ func errSums(line int, where string) error {
 
 // checkIsClaim is for each row of a table with no IDs, in which one that is no claim would move every later result to another row.
 func (t *table) checkIsClaim(row record, request *receipt.Request) error {
+	if receipt.Lengths(t.ports) != nil { // no total or note is a list
+		return nil
+	}
 	t.sums.add(row.line, request, t.card.Inputs)
 	switch s := &t.sums; {
 	case t.saysTotal(row):

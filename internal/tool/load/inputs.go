@@ -10,9 +10,30 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// freshInputs draws inputs that spread over each port's quantized range, and now and then
-// beyond it, over the rows of each embedding table, and over each vocabulary.
+// freshInputs draws a request's inputs. If their length varies, it is as likely to lie in any of the five octaves below the greatest.
 func freshInputs(ports []receipt.Port) []receipt.Tensor {
+	lengths := receipt.Lengths(ports)
+	if lengths == nil {
+		return drawInputs(ports)
+	}
+	length := int(math.Ceil(float64(slices.Max(lengths)) / math.Exp2(5*rand.Float64())))
+	tensors := make([]receipt.Tensor, len(ports))
+	for i, p := range ports {
+		one := p
+		one.Shape, one.Lengths = p.ShapeAt(1), nil
+		tensors[i] = drawInputs([]receipt.Port{one})[0]
+		for position := 1; position < length && p.Varies(); position++ {
+			next := drawInputs([]receipt.Port{one})[0]
+			tensors[i].Data, tensors[i].Text = append(tensors[i].Data, next.Data...), append(tensors[i].Text, next.Text...)
+		}
+		tensors[i].Shape = p.ShapeAt(length)
+	}
+	return tensors
+}
+
+// drawInputs draws inputs that spread over each port's quantized range, and now and then
+// beyond it, over the rows of each embedding table, and over each vocabulary.
+func drawInputs(ports []receipt.Port) []receipt.Tensor {
 	var tensors []receipt.Tensor
 	var known []float64 // the categories that the readings look for
 	width := 0

@@ -68,7 +68,7 @@ var TooLong = Verdict{Finding: notAReceipt, Detail: "a file is longer than any o
 
 // A Fact is one thing that a receipt proves.
 type Fact struct {
-	Name  string `json:"name"` // model, tenant, id, input, output, logged or dated
+	Name  string `json:"name"` // model, tenant, id, input, length, output, logged or dated
 	Value string `json:"value"`
 }
 
@@ -77,6 +77,9 @@ func accept(r *receipt.Result, logged *logproof.Logged, witnessedAt time.Time) V
 	v.Soundness = fmt.Sprintf("%d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)", r.SecurityBits)
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
 	v.Facts = []Fact{{"model", r.Model.String()}, {"tenant", strconv.QuoteToASCII(r.Tenant)}, {"id", quote(r.ID)}, {"input", r.InputCommitment.String()}}
+	if r.Length > 0 {
+		v.Facts = append(v.Facts, Fact{"length", fmt.Sprint("at most ", r.Length)})
+	}
 	for _, t := range r.Outputs {
 		v.Facts = append(v.Facts, Fact{"output", quote(t.Name) + " = " + Values(t)})
 	}

@@ -42,6 +42,8 @@ class Client:
     #: That keeps a double's precision, whose effect on scores was not measured. It is off because most models take float32,
     #: and NumPy makes float64 unasked. Turn it on if the model's card has an FP64 input. See journal/trees.md.
     doubles: bool = False
+    #: Has each request proved as if it had at least this length, so that its receipt shows less of its own.
+    least_length: int = 0
 
     # doubles is Client.doubles, which says why it is off and when to turn it on.
     @classmethod
@@ -149,7 +151,7 @@ class Client:
             arrays = dict(sorted(arrays.items()))  # or the derived IDs would depend on which version has been published
         # Inputs that were read by a card may go only to the versions that are known to read them alike.
         only = described()["versions"] if described.cache_info().currsize else []
-        flags = [*self._flags(), *self._key_flags(), f"--service-class={service_class or ''}", *(f"--only={version}" for version in only)]
+        flags = [*self._flags(), *self._key_flags(), f"--least-length={self.least_length}", f"--service-class={service_class or ''}", *(f"--only={version}" for version in only)]
 
         def shaped(shapes: Shapes) -> T:
             # The requests' file has no name, so not even a kill leaves claims on the disk.

@@ -7,12 +7,14 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._categories import resolved
+from ._ragged import of_claims, ragged
 
 #: One of a model's inputs as its card lists it, with a "name", a "datatype" and a "shape".
 Port = Mapping[str, Any]
@@ -44,6 +46,9 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
     arrays = {}
     for port in ports:
         own = [found[name] for name in _names(port)]
+        if "lengths" in port:
+            arrays[port["name"]] = _from_lists(frame, own, port)
+            continue
         if not own:
             own, rest = rest[: _width(port)], rest[_width(port) :]
             _check_order(own, port, nameless)
@@ -53,6 +58,19 @@ def from_frame(frame: Any, ports: Sequence[Port], in_order: bool) -> dict[str, N
     return arrays
 
 
+def _from_lists(frame: Any, labels: list[Any], port: Port) -> NDArray[Any]:
+    """Each column of an input that varies in length has a list for each claim."""
+    columns = []
+    for i, label in enumerate(labels):
+        what = f"the column {label!r}"
+        columns.append(ragged(what, frame[label], partial(convert, what, port=port, column=i if "columns" in port else None)))
+    position = port["shape"][port["shape"].index(-1) + 1 :]
+    for row, lists in enumerate(zip(*columns, strict=True)):
+        if len({len(each) for each in lists}) > 1 or sum(each[0].size for each in lists) != _width(port):
+            raise ValueError(f"in row {row}, the columns {_brief(labels)} must have equally long lists, with {_width(port)} values in all at each position")
+    return of_claims([np.stack(lists, 1).reshape(-1, *position) for lists in zip(*columns, strict=True)])
+
+
 def find_id(labels: list[Any], ports: Sequence[Port]) -> Any:
     """Returns the label that gives the IDs, or None. A column that the model takes does so only if there is no other."""
     taken = set(_find(labels, [name for port in ports for name in _names(port)]).values())
@@ -60,11 +78,11 @@ def find_id(labels: list[Any], ports: Sequence[Port]) -> Any:
 
 
 def _width(port: Port) -> int:
-    return int(math.prod(port["shape"]))
+    return abs(int(math.prod(port["shape"])))  # If its length varies, that is of one position.
 
 
 def _names(port: Port) -> list[str]:
-    return port.get("columns") or ([port["name"]] if _width(port) == 1 else [])
+    return port.get("columns") or ([port["name"]] if _width(port) == 1 or "lengths" in port else [])
 
 
 def _fold(name: str) -> str:

@@ -16,6 +16,7 @@ from ._frames import DTYPES, Port, convert, from_frame
 from ._labels import check_aligned
 from ._objects import as_table, by_name, read
 from ._program import Refused
+from ._ragged import is_ragged, ragged, rows_of
 
 Arrays = dict[str, NDArray[Any]]
 Shapes = Mapping[str, Sequence[int]]  # of the inputs whose first dimension is not the batch
@@ -63,6 +64,18 @@ def _typed(name: str, values: ArrayLike, doubles: bool, ports: Callable[[], Port
     return array
 
 
+def _claims(name: str, values: Any, doubles: bool, ports: Callable[[], Ports]) -> NDArray[Any]:
+    """Is _typed for an input whose claims may differ in length. It calls ports only if they do, or are not in one plain array."""
+    try:
+        array = np.asarray(values)
+        uneven = array.dtype.kind == "O" and array.ndim == 1 and any(isinstance(claim, (list, tuple, np.ndarray)) for claim in array[:1])
+    except ValueError:
+        uneven = True
+    if uneven and "lengths" in (port := _port(name, ports())):
+        return ragged(name, values, lambda positions: _typed(name, convert(name, positions, port), True, ports))
+    return _typed(name, values, doubles, ports)
+
+
 def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[[], Ports]) -> T:
     """Makes a call with each row as a batch of one. If the model takes no such tensors, it calls again with the model's shapes.
 
@@ -75,6 +88,7 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
         # Only dimensions of 1 may differ, so no value changes its place.
         rows = {name: [d for d in a.shape[1:] if d != 1] for name, a in arrays.items()}
         shapes = {p["name"]: p["shape"] for p in ports() if rows.get(p["name"]) == [d for d in p["shape"] if d != 1]}
+        shapes |= {p["name"]: p["shape"] for p in ports() if "lengths" in p and p["shape"][0] != 1 and p["name"] in arrays}
         if len(shapes) < len(arrays):
             raise
     return attempt(shapes)
@@ -90,9 +104,9 @@ def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_o
     arrays: Arrays = {}
     for name, given in inputs.items():
         if by_name(values := read(name, given, in_order)):
-            array = _typed(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
+            array = _claims(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
         else:
-            array = _typed(name, values, doubles, ports)
+            array = _claims(name, values, doubles, ports)
         if array.ndim == 0 or len(array) == 0:
             raise ValueError(f"{name} must have a row for each claim")
         arrays[name] = array
@@ -111,12 +125,13 @@ def _data(array: NDArray[Any]) -> list[Any]:
 
 
 def _port_of(name: str, array: NDArray[Any], shapes: Shapes) -> dict[str, Any]:
-    return {"name": name, "shape": shapes.get(name, [1, *array.shape[1:]]), "datatype": _DATATYPES[array.dtype.name]}
+    shape = [array.shape[1] if size == -1 else size for size in shapes.get(name, [1, *array.shape[1:]])]
+    return {"name": name, "shape": shape, "datatype": _DATATYPES[array.dtype.name]}
 
 
 def request(arrays: Arrays, shapes: Shapes, row: int, salt: bytes) -> dict[str, Any]:
     """Returns the request file of one row."""
-    inputs = [_port_of(name, a, shapes) | {"data": _data(a[row : row + 1])} for name, a in arrays.items()]
+    inputs = [_port_of(name, a := rows_of(array, row), shapes) | {"data": _data(a)} for name, array in arrays.items()]
     return {"inputs": inputs, "parameters": {"salt": salt.hex()}}
 
 
@@ -201,13 +216,13 @@ def write_pages(
 ) -> None:
     """Is write_requests for a job. A line has many rows, whose numbers are not spelled out (cmd/sliceproof/arrays.go)."""
     names, salt_list = _labels(count, ids, salts)
-    step = 1 + 2**15 // (1 + sum(a[:1].size for a in arrays.values()))
+    step = 1 if any(map(is_ragged, arrays.values())) else 1 + 2**15 // (1 + sum(a[:1].size for a in arrays.values()))
     for start in range(0, count, step):
         rows = slice(start, start + step)
         inputs = [
             _port_of(name, a, shapes)
-            | ({"text": _data(a[rows])} if a.dtype.kind == "O" else {"numbers": b64encode(a[rows].astype("<f8").tobytes()).decode()})
-            for name, a in arrays.items()
+            | ({"text": _data(a)} if a.dtype.kind == "O" else {"numbers": b64encode(a.astype("<f8").tobytes()).decode()})
+            for name, a in ((name, rows_of(array, start, step)) for name, array in arrays.items())
         ]
         page = {"ids": names[rows], "salts": [b64encode(salt).decode() for salt in salt_list[rows]], "inputs": inputs}
         print(json.dumps(page), file=file)

@@ -34,6 +34,7 @@ type wireParameters struct {
 	Salt             string          `json:"salt,omitempty"`
 	Commitments      json.RawMessage `json:"commitments,omitempty"`
 	ServiceClass     json.RawMessage `json:"service_class,omitempty"`
+	LeastLength      json.RawMessage `json:"least_length,omitempty"`
 	BinaryDataSize   *int            `json:"binary_data_size,omitempty"`
 	BinaryData       *bool           `json:"binary_data,omitempty"`
 	BinaryDataOutput bool            `json:"binary_data_output,omitempty"`
@@ -85,6 +86,7 @@ func parseLifted(text []byte, lifted strictjson.Arrays, tail []byte) (*receipt.R
 	fields := receipt.RequestFields{
 		ID: in.ID, Model: in.Model, ModelName: in.ModelName, Commitments: in.Commitments,
 		Salt: in.Parameters.Salt, JoinedCommitments: in.Parameters.Commitments, ServiceClass: in.Parameters.ServiceClass,
+		LeastLength: in.Parameters.LeastLength,
 	}
 	binary, valid := map[int][]byte{}, true // by input
 	for i, t := range in.Inputs {
