@@ -24,13 +24,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/float"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // varying is what an import keeps for a file whose requests vary in length.
 type varying struct {
 	class, longest int
-	axes           map[string]int // of the values that have the axis
+	axes           map[string]int          // of the values that have the axis
+	keys           map[model.TensorID]bool // that inputEach has made
 }
 
 const noAxis = -1
@@ -57,7 +59,7 @@ func importVarying(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 
 // vary has the importer make the program for a class of length.
 func (im *importer) vary(class int) {
-	im.varying = &varying{class, slices.Max(im.graph.Lengths), map[string]int{}}
+	im.varying = &varying{class, slices.Max(im.graph.Lengths), map[string]int{}, map[model.TensorID]bool{}}
 	im.b.Vary(class)
 }
 
@@ -220,26 +222,45 @@ func (im *importer) inputEach(r receipt.Reading, size int) (codes, numbers model
 	} else {
 		codes, numbers = im.b.ReadEach(r, size)
 	}
-	return codes, im.b.Reshape(numbers, im.b.Shape(numbers).Len())
+	numbers = im.b.Reshape(numbers, im.b.Shape(numbers).Len())
+	im.varying.keys[numbers] = true
+	return codes, numbers
 }
 
 // atEachPosition takes the first code of each key of one position's value, and returns those of the class's positions, with their shape.
 func (im *importer) atEachPosition(keys *expr, dims []int, axis int) (*expr, []int, error) {
-	if keys.kind != held || onnx.Count(dims[:axis]) != 1 {
-		return nil, nil, errors.New("a value whose length varies must come from one input, with only ones before that axis: put an Identity node after each input")
-	}
+	class := im.varying.class
+	byPosition := []int{class, onnx.Count(dims[:axis]), onnx.Count(dims[axis:])}
 	dims = slices.Clone(dims)
-	if dims[axis] = im.varying.class; !fits(dims) {
+	if dims[axis] = class; !fits(dims) {
 		return nil, nil, errTooLarge
 	}
-	stride, firsts := keys.shape.Len()/im.varying.class, keys.elements()
-	all := make(order, 0, onnx.Count(dims))
-	for position := range im.varying.class {
-		for _, first := range firsts {
-			all = append(all, first+int32(position*stride))
-		}
+	if keys.contains(func(e *expr) bool { return e.kind == held && !im.varying.keys[e.tensor] }) {
+		return nil, nil, errMixesPositions
 	}
-	return im.held(keys.tensor, 1).pick(all), dims, nil
+	return im.positionAfterPosition(keys).pick(transposed(byPosition, []int{1, 0, 2})), dims, nil
+}
+
+// positionAfterPosition repeats some keys for each position, with that position's codes.
+func (im *importer) positionAfterPosition(e *expr) *expr {
+	class := im.varying.class
+	each := func(at func(position, i int) int) order {
+		return mapped(tensor.Count(0, class*e.size), func(k int) int32 { return int32(at(k/e.size, k%e.size)) })
+	}
+	switch e.kind {
+	case held:
+		return im.held(e.tensor, 1).pick(each(func(position, i int) int { return position*e.shape.Len()/class + e.element(i) }))
+	case joined:
+		starts, parts := []int{0}, e.parts()
+		for k, part := range e.args {
+			starts = append(starts, starts[k]+part.size)
+		}
+		return newJoined(mapped(e.args, im.positionAfterPosition), each(func(position, i int) int {
+			k := parts[i]
+			return class*starts[k] + position*e.args[k].size + e.element(i) - starts[k]
+		}))
+	}
+	return e.pick(each(func(_, i int) int { return i }))
 }
 
 // sumOfPresent is ReduceSum along some axes, of which one varies.

@@ -1,10 +1,13 @@
 package importer
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // lines is an input of the shape [1, length, 3].
@@ -52,6 +55,12 @@ func TestAGraphThatCouldTellItsClassIsRefused(t *testing.T) {
 		"positions laid together": {func(g *testGraph, x string) string { return total(g, g.node("Reshape", x, g.ints(1, -1))) }, mixes},
 		"positions dealt anew":    {func(g *testGraph, x string) string { return total(g, g.node("Reshape", x, g.ints(3, -1))) }, mixes},
 		"a fixed length":          {func(g *testGraph, x string) string { return total(g, g.node("Reshape", x, g.ints(1, 4, 3))) }, "must have −1"},
+		"a transposed layer": {func(g *testGraph, x string) string {
+			return g.with("Gemm", map[string]any{"transA": 1}, g.node("Reshape", x, g.ints(-1, 3)), g.floats([]int{4, 2}, 1), g.floats([]int{2}, 1))
+		}, "neither scales nor transposes"},
+		"a bias by position": {func(g *testGraph, x string) string {
+			return g.node("ReduceSum", g.node("Gemm", g.node("Reshape", x, g.ints(-1, 3)), g.floats([]int{3, 2}, 1), g.floats([]int{4, 2}, 1, 2, 3)), g.ints(0))
+		}, "a constant bias for each column"},
 		"a product over the axis": {func(g *testGraph, x string) string {
 			return g.node("MatMul", g.with("Transpose", map[string]any{"perm": []int{0, 2, 1}}, x), g.floats([]int{4, 2}, 1))
 		}, mixes},
@@ -80,6 +89,44 @@ func TestAGraphThatCouldTellItsClassIsRefused(t *testing.T) {
 		}
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v; want %q", name, err, c.want)
+		}
+	}
+}
+
+// A value may be the same at every position, so that the importer knows it beforehand. Its sum must still count only the request's.
+func TestASumOfConstantsCountsOnlyThePositionsThatArePresent(t *testing.T) {
+	yes := func(g *testGraph) string { return g.tensor(onnx.Bool, nil, 1) }
+	for name, ones := range map[string]func(g *testGraph, x string) string{
+		"a choice in the proof": func(g *testGraph, x string) string { return g.node("Where", yes(g), g.float(1), g.border(x)) },
+		"a choice in the card":  func(g *testGraph, x string) string { return g.border(g.node("Where", yes(g), g.float(1), x)) },
+		"two equal branches": func(g *testGraph, x string) string {
+			return g.node("Where", g.node("Less", g.border(x), g.float(2)), g.float(1), g.float(1))
+		},
+		"a maximum": func(g *testGraph, x string) string {
+			return g.node("Min", g.node("Max", g.border(x), g.float(math.Inf(1))), g.float(1))
+		},
+		"a power": func(g *testGraph, x string) string { return g.node("Pow", g.border(x), g.float(0)) },
+	} {
+		var g testGraph
+		g.Once, g.Lengths = true, []int{1, 4}
+		file, err := Exact(g.file(g.border(g.node("ReduceSum", ones(&g, g.lines()), g.ints(1, 2)))))
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		m, err := Import(file)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		card := receipt.PortsCard(m.Inputs, m.Outputs)
+		for _, c := range [][2]int{{1, 1}, {1, 4}, {3, 4}, {4, 4}} {
+			x := receipt.Tensor{Name: "x0", Datatype: "FP32", Shape: []int{1, c[0], 3}, Data: make([]float64, 3*c[0])}
+			claim, err := card.Quantize(&receipt.Request{Inputs: []receipt.Tensor{x}, LeastLength: c[1]})
+			if err != nil {
+				t.Fatal(name, err)
+			}
+			if got := fmt.Sprint(card.Dequantize(m.Run([][]byte{claim.Codes})[0])[0].Data); got != fmt.Sprint([]int{3 * c[0]}) {
+				t.Errorf("%s: %d positions in the class %d give %s", name, c[0], c[1], got)
+			}
 		}
 	}
 }
