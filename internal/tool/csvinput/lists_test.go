@@ -1,0 +1,55 @@
+package csvinput
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// listed is an input that varies in length, with so many values at each position.
+func listed(name, datatype string, width int, columns ...string) receipt.Port {
+	return receipt.Port{Name: name, Datatype: datatype, Shape: []int{1, receipt.Varying, width}, Lengths: []int{2, 4}, Columns: columns}
+}
+
+func TestACellOfAnInputThatVariesIsAList(t *testing.T) {
+	tokens := []receipt.Port{listed("tokens", "INT64", 1), one("age", "FP32")}
+	named, nested := []receipt.Port{listed("x", "FP32", 2, "billed", "paid")}, []receipt.Port{listed("x", "FP32", 2)}
+	try(t, Options{}, map[string]trial{
+		"JSON, NumPy and bare": {tokens, "tokens,age\n\"[1, 2,3]\",30\n[ 4  5],31\n6 7 8 9,32\n1,33\n", "[1 2 3][30] [4 5][31] [6 7 8 9][32] [1][33]"},
+		"decimal commas":       {append(named, one("age", "FP32")), "paid;billed;age\n[1.234, null];[2,3];1,5\n", "[2 1.234 3 NaN][1.5]"},
+		"lists of lists":       {nested, "id,x\na,\"[[1, 2], [3, 4]]\"\nb,\"[[5. 6.]\n [7. 8.]]\"\n", "a[1 2 3 4] b[5 6 7 8]"},
+		"strings":              {[]receipt.Port{listed("x", "BYTES", 1)}, "x\n\"[\"\"a\"\", \"\"b,c\"\"]\"\n", `["a" "b,c"]`},
+
+		"empty":           {tokens, "tokens,age\n[],30\n", `refused: line 2, column "tokens": it must be a list of one or more`},
+		"blank":           {tokens, "tokens,age\n,30\n", "refused: it must be a list"},
+		"too long":        {tokens, "tokens,age\n1 2 3 4 5,30\n", "refused: its length is 5, and the model takes 1 to 4"},
+		"cut short":       {tokens, "tokens,age\n[1 2 ... 9],30\n", "refused: NumPy has left out"},
+		"thousands":       {tokens, "tokens;age\n1,234;30\n", "refused: it must be a list"},
+		"a gap":           {tokens, "tokens;age\n[1,,2];30\n", "refused: it must be a list"},
+		"bare floats":     {named, "billed;paid\n1,5 2,5;1 2\n", "refused: it must be a list"},
+		"mixed marks":     {named, "billed;paid\n[1,5 2,5];[1,2,3]\n", "refused: is not a value of type FP32"},
+		"unequal columns": {named, "billed,paid\n[1 2],[3]\n", `refused: column "paid": its length is 1, and that of the input's first column is 2`},
+		"uneven items":    {nested, "x\n[[1] [2 3 4]]\n", "refused: each of its items must be a list of 2 values"},
+		"a flat list":     {nested, "x\n[1 2 3 4]\n", "refused: each of its items must be a list of 2 values"},
+	})
+}
+
+func TestParquetsListsAreRead(t *testing.T) {
+	const want = `
+a[101 7 102][1.5 NaN 3][1 2 3 4 5 6]["x" "a,\"b" "]"]
+b[5][1234][7 8]["y"]`
+	for _, writer := range []string{"arrow", "polars", "duckdb"} {
+		path := "testdata/lists-" + writer + ".parquet"
+		got, err := readFile(t, path, listed("tokens", "INT64", 1), listed("billed", "FP32", 1), listed("pairs", "FP32", 2), listed("codes", "BYTES", 1))
+		if got != want || err != nil {
+			t.Errorf("%s: got %s, %v", writer, got, err)
+		}
+		for column, width := range map[string]int{"empty": 1, "absent": 1, "uneven": 2} {
+			if _, err := readFile(t, path, listed(column, "FP32", width)); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("line 2, column %q", column)) {
+				t.Errorf("%s, %s: %v", writer, column, err)
+			}
+		}
+	}
+}
