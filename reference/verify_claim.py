@@ -20,6 +20,7 @@ from verify import (INPUT, Reader, chunks, clamp, decode_digest, fl, hash_sum, i
 
 # ---- The request and its codes (protocol.md, section 3) ----
 
+VARYING_INPUT = 11  # A domain of section 9.1.
 FLOATS = ("FP32", "FP64")
 INTEGERS = {"BOOL": (0, 1), "UINT8": (0, 255), "INT8": (-128, 127), "INT32": (-2**31, 2**31 - 1),
             "INT64": (1 - 2**53, 2**53 - 1)}
@@ -245,7 +246,7 @@ def input_commitment(ports: list[dict], values: dict[str, list], raw: bytes) -> 
         codes, saturated = codes + b"\1" + own, saturated + [name for name in names if name not in saturated]
     codes += bytes((longest - length) * (1 + len(own)))
     packed = pack(codes + bytes(-len(codes) % 24))
-    return hash_sum(iv(verify.VARYING_INPUT, len(codes)), packed[::-1] + reduce(raw)), saturated
+    return hash_sum(iv(VARYING_INPUT, len(codes)), packed[::-1] + reduce(raw)), saturated
 
 
 def verify_request(receipt, card, request, expected_id: str = ""):

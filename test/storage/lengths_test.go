@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/tool/audit"
 	"github.com/sliceproof/sliceproof/internal/tool/load"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -149,9 +150,9 @@ func (v *varying) checkTable(t *testing.T) {
 	e2e.Check(t, os.WriteFile(v.Path("lines.csv"), []byte(table), 0o600))
 	for job, flags := range map[string]string{"day": "", "night": "--service-class bulk --least-length 5"} {
 		v.Run(t, 0, nil, "submit lines.csv --columns-in-order --name fraud --tenant insurer-02 --dir cluster --model", v.model, "--job", job, "--out", job, flags)
-		var report audit.Report
-		if v.Run(t, 0, &report, "audit", job, "--claims lines.csv --salt-key", os.Getenv("SLICEPROOF_SALT_KEY"), "--model", v.model); report.Claims.Tied != 60 {
-			t.Errorf("the audit of %s says %+v", job, report)
+		var audited audit.Report
+		if v.Run(t, 0, &audited, "audit", job, "--claims lines.csv --salt-key", os.Getenv("SLICEPROOF_SALT_KEY"), "--model", v.model); audited.Claims.Tied != 60 {
+			t.Errorf("the audit of %s says %+v", job, audited)
 		}
 	}
 	v.Run(t, 0, nil, "extract night line-0 --out line.receipt")
@@ -174,9 +175,9 @@ func (v *varying) checkOpenWorkOutlastsItsScheduler(t *testing.T) {
 		v.send(t, fmt.Sprint("open-", lines), v.draw(lines), 202, "")
 	}
 	e2e.Eventually(t, func() bool {
-		var snapshot struct{ Batches []struct{ Trial bool } }
-		_, body := v.Call(v.Layout.AdminToken, "GET", v.Layout.Gateways[0]+"/v1/admin/scheduler", "")
-		return json.Unmarshal(body, &snapshot) == nil && slices.ContainsFunc(snapshot.Batches, func(b struct{ Trial bool }) bool { return !b.Trial })
+		var overview struct{ Scheduler report.Snapshot }
+		_, body := v.Call(v.Layout.AdminToken, "GET", v.Layout.Gateways[0]+"/v1/admin/overview", "")
+		return json.Unmarshal(body, &overview) == nil && slices.ContainsFunc(overview.Scheduler.Batches, func(b report.BatchView) bool { return !b.Trial })
 	})
 	for _, name := range []string{elected, provers[0].Name, provers[1].Name, provers[2].Name} {
 		e2e.Check(t, v.Kill(name))
@@ -190,15 +191,15 @@ func (v *varying) checkOpenWorkOutlastsItsScheduler(t *testing.T) {
 // The next version has other classes. It is first a canary's, and then everybody's.
 func (v *varying) checkRollout(t *testing.T) {
 	next := v.publishLines(t, "", 3, 12)
-	v.Run(t, 0, nil, "model activate fraud", next, "--only insurer-01 --dir cluster")
+	v.Run(t, 0, nil, "model activate fraud", next, "--tenants insurer-01 --dir cluster")
 	v.send(t, "canary", v.draw(2), 200, "?wait=60")
 	if got := v.result(t, "canary"); got.Model.String() != next || got.Length != 3 {
 		t.Errorf("the canary's result is %+v", got)
 	}
-	var report load.Report
-	v.Run(t, 0, &report, "load v0.onnx v1.onnx --name fraud --dir cluster --rate 10 --duration 3s")
-	if v.Run(t, 0, nil, "model activate fraud", next, "--dir cluster"); report.Verified == 0 {
-		t.Errorf("load says %+v", report)
+	var loaded load.Report
+	v.Run(t, 0, &loaded, "load v0.onnx v1.onnx --name fraud --dir cluster --rate 10 --duration 3s")
+	if v.Run(t, 0, nil, "model activate fraud", next, "--dir cluster"); loaded.Verified == 0 {
+		t.Errorf("load says %+v", loaded)
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *sim) submitJob(tenant int, m *simModel, class service.Class, lines int,
 	if s.planner == nil {
 		return nil
 	}
-	s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+	m.describe(s)
 	ask.Excused = s.controllers[s.rand.IntN(2)].Excuse(ask)
 	verdict := s.planner.AdmitJob(s.now, ask)
 	if verdict == nil || !verdict.Admitted {

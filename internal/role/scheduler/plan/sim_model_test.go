@@ -43,6 +43,9 @@ type simModel struct {
 	// keys is the core-seconds that a cut's slices take in all to hash their keys. Each prover does so
 	// when it first proves a slice in a small class, and again in a large one.
 	keys float64
+	// A version's shorter classes of length are models too. Each names the longest, which lists them.
+	longest *simModel
+	shorter []*simModel
 
 	// What the stores hold.
 	costs     capacity.Costs
@@ -121,7 +124,25 @@ func inCuts(id byte, fixed, row float64, cuts ...int) *simModel {
 	return newSimModel(id, classes...)
 }
 
-func (m *simModel) class(b *command.Batch) *shape.Class { return m.Class(b.Rows, b.Slices) }
+func (m *simModel) describe(s *sim) {
+	if m.longest == nil {
+		s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+	} else {
+		s.planner.DescribeShorter(s.now, m.digest, m.longest.digest, m.Model, m.costs)
+	}
+}
+
+// lengthOf returns the class of length that one of a version's batches has.
+func (m *simModel) lengthOf(b *command.Batch) *simModel {
+	for _, shorter := range m.shorter {
+		if class := shorter.Class(b.Rows, b.Slices); class != nil && class.Cut.Number == b.Cut {
+			return shorter
+		}
+	}
+	return m
+}
+
+func (m *simModel) class(b *command.Batch) *shape.Class { return m.lengthOf(b).Class(b.Rows, b.Slices) }
 
 func (m *simModel) trueCost(load shape.Load) float64 {
 	return m.bias * ((1+m.surcharge)*load.Fixed + load.Rows)

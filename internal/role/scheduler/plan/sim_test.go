@@ -162,7 +162,7 @@ func (s *sim) model(digest shape.Digest) *simModel {
 // startPublishing starts a model's trial.
 func (s *sim) startPublishing(m *simModel) {
 	s.models = append(s.models, m)
-	s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+	m.describe(s)
 	s.planner.Try(s.now, m.digest)
 }
 
@@ -187,7 +187,7 @@ func (s *sim) elect() {
 	}
 	s.planner, s.sealing, s.committing, s.arbitrating = New(s.now, config, s.record), nil, nil, nil
 	for _, m := range s.models {
-		s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+		m.describe(s)
 	}
 	s.feeds = nil
 	for _, j := range s.jobs {
@@ -201,7 +201,8 @@ func (s *sim) elect() {
 		s.planner.Accept(s.now, r.Request)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.recorded)) {
-		if s.planner.Recover(s.now, *s.recorded[id]) == nil {
+		record := *s.recorded[id]
+		if record.Model = s.model(record.Model).lengthOf(&record).digest; s.planner.Recover(s.now, record) == nil {
 			delete(s.recorded, id)
 		}
 	}
@@ -308,7 +309,7 @@ func (s *sim) advance() {
 	if steps%4 == 0 && s.planner.Warm() {
 		for _, m := range s.models {
 			if s.wanted[m.digest] {
-				s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+				m.describe(s)
 				s.planner.Want(s.now, m.digest)
 			}
 		}

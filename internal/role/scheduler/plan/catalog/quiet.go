@@ -7,6 +7,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
 // A version with little traffic pays a batch's whole fixed cost for nearly every request. If keeping all the versions to the
@@ -30,7 +31,7 @@ func (c *Catalog) Wait(v *Version, asked time.Duration) time.Duration {
 	if asked <= 0 {
 		asked = c.clock.Target
 	}
-	if v.Quiet && asked >= c.clock.Target {
+	if v.longest.Quiet && asked >= c.clock.Target {
 		return max(asked, quietWait*c.clock.Target)
 	}
 	return asked
@@ -40,7 +41,16 @@ func (c *Catalog) Wait(v *Version, asked time.Duration) time.Duration {
 func (c *Catalog) EndOfLine() time.Time { return c.clock.Now.Add(c.requests.Longest()) }
 
 func (c *Catalog) findQuiet() {
-	rate := func(v *Version) float64 { return v.Queue.Rate(c.clock.Now, service.Live) }
+	// A version's classes of length count as one, since they share batches when they are quiet. The longest stands for them.
+	rateOf := func(v *Version, rate func(*queue.Queue) float64) (sum float64) {
+		for _, length := range v.Lengths() {
+			sum += rate(length.Queue)
+		}
+		return sum
+	}
+	rate := func(v *Version) float64 {
+		return rateOf(v, func(q *queue.Queue) float64 { return q.Rate(c.clock.Now, service.Live) })
+	}
 	var versions []*Version
 	var total, provers, stores float64
 	// batches is how many a version has in a second if they stay open for so many targets. charge adds those, or takes them away.
@@ -50,8 +60,8 @@ func (c *Catalog) findQuiet() {
 		provers, stores = provers+n*f.Fixed*c.Fleet().Overlap(v.Team), stores+n*f.Storing
 	}
 	for _, v := range c.Versions {
-		if v.Quiet = false; v.Menu != nil {
-			versions, total = append(versions, v), total+v.Queue.PunctualRate(c.clock.Now)
+		if v.Quiet = false; v.Menu != nil && v.IsLongest() {
+			versions, total = append(versions, v), total+rateOf(v, func(q *queue.Queue) float64 { return q.PunctualRate(c.clock.Now) })
 			charge(v, 0.5, 1)
 		}
 	}

@@ -1,0 +1,139 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A note's token costs tokenSeconds, and a batch of notes has a fixed cost of about three core-seconds.
+const tokenSeconds = 0.007
+
+var (
+	noteLengths = []int{512, 256, 128, 64, 32, 16}
+	forNotes    = Config{Deadline: deadline, Target: 10 * time.Second}
+)
+
+// notes is a cluster with one version, whose classes of length are its first models.
+type notes struct {
+	*sim
+	tokens int // that have been sent
+}
+
+func newNotes(t *testing.T, provers int, lengths ...int) *notes {
+	s := newCluster(t, 1, forNotes, separate(provers, 4))
+	for _, length := range lengths {
+		row := tokenSeconds * float64(length)
+		m := newSimModel(1, flat(8, costs{slice: 0.25, sliceRow: row / 9, runRow: row / 9}, func(int) int { return 8 }, 1, 2, 4, 8, 16, 32))
+		m.Resident, m.Classes[0].Cut.Number = 1<<30, receipt.CutOf(8, length)
+		if len(s.models) == 0 {
+			s.mustPublish(m)
+			continue
+		}
+		m.longest, m.digest = s.models[0], service.QueueOf(s.models[0].digest, length)
+		m.longest.shorter, s.models = append(m.longest.shorter, m), append(s.models, m)
+		m.describe(s)
+	}
+	s.idle(2 * time.Second)
+	return &notes{sim: s}
+}
+
+// send offers live notes of 16 to 512 tokens, as many in each octave.
+func (s *notes) send(rate float64, d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); s.advance() {
+		for range s.arrivals(rate) {
+			tokens, class := int(16*math.Pow(32, s.rand.Float64())), 0
+			for class < len(s.models[0].shorter) && tokens <= noteLengths[class+1] {
+				class++
+			}
+			s.tokens += tokens
+			s.submit(s.rand.IntN(5), s.models[class])
+		}
+	}
+}
+
+func (s *notes) expectAllOnTarget() {
+	s.Helper()
+	s.expectOnTime()
+	if slices.Max(s.refused[:]) > 0 || s.quantile(0.99) > s.config.Target.Seconds() {
+		s.Errorf("notes were refused or missed their target: %v", s.whyRefused[:5])
+	}
+}
+
+func TestABatchPaysForItsLength(t *testing.T) {
+	t.Parallel()
+	for rate, share := range map[float64]float64{0.3: 0.9, 2.5: 0.9, 15: 0.5} {
+		var costs [2]float64
+		for i, lengths := range [][]int{noteLengths, noteLengths[:1]} {
+			s := newNotes(t, 8+3*int(rate), lengths...)
+			s.send(rate, 5*time.Minute)
+			s.expectAllOnTarget()
+			costs[i] = s.coreSeconds / (tokenSeconds * float64(s.tokens))
+		}
+		if t.Logf("%v notes a second cost %.2f times their tokens, and %.2f in one class", rate, costs[0], costs[1]); costs[0] > share*costs[1] {
+			t.Error("classes of length saved too little")
+		}
+	}
+}
+
+func TestMergedBatchesOutlastTheirScheduler(t *testing.T) {
+	t.Parallel()
+	s := newNotes(t, 12, noteLengths...)
+	var merged int
+	for range 20 {
+		s.send(2.5, 13*time.Second)
+		recorded := len(s.recorded)
+		for _, b := range s.recorded {
+			for _, key := range b.Members {
+				if s.open[key].Model != s.models[0].lengthOf(b).digest {
+					merged++
+				}
+			}
+		}
+		if s.elect(); len(s.recorded) != recorded {
+			t.Fatalf("%d of %d batches were recovered", len(s.recorded), recorded)
+		}
+	}
+	if s.expectOnTime(); merged == 0 {
+		t.Error("no batch had a shorter request")
+	}
+}
+
+// A prover has the memory for the weights only once.
+func TestClassesOfLengthShareTheirPlace(t *testing.T) {
+	t.Parallel()
+	s := newNotes(t, 1, noteLengths...)
+	s.send(0.2, 5*time.Minute)
+	if s.expectOnTime(); len(s.provers[0].loaded) != 1 || len(s.latencies) < 40 {
+		t.Errorf("the prover has loaded %d versions", len(s.provers[0].loaded))
+	}
+}
+
+func TestARequestIsPricedByItsLength(t *testing.T) {
+	t.Parallel()
+	s := newNotes(t, 8, noteLengths...)
+	s.send(1, 10*time.Second)
+	terms := s.planner.Grant(2).Terms
+	if long, short := terms[s.models[0].digest].Price, terms[s.models[4].digest].Price; short <= 0 || long < 4*short {
+		t.Errorf("512 tokens have the price %v, and 32 have %v", long, short)
+	}
+}
+
+// Counted one by one, the classes would be many quiet versions, and would all give way.
+func TestNotesKeepTheirTargetBesideABusyVersion(t *testing.T) {
+	t.Parallel()
+	s := newNotes(t, 16, noteLengths...)
+	busy := inCuts(2, 0.5, 0.0002, 2)
+	s.mustPublish(busy)
+	for range 3 * time.Minute / step {
+		for range s.arrivals(300) {
+			s.submit(6, busy)
+		}
+		s.send(5, step)
+	}
+	s.expectAllOnTarget()
+}
