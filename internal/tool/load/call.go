@@ -118,6 +118,7 @@ func (c *call) accepted(ctx context.Context, version receipt.Digest, requests ..
 		if c.claims[i], err = c.card.Quantize(request); err != nil {
 			return err
 		}
+		c.records[i].length = lengthOf(c.card.Inputs, request.Inputs)
 	}
 	return nil
 }
@@ -131,7 +132,7 @@ func (c *call) end(result *client.Result, err error) {
 	rec.latency, rec.err = time.Since(c.start)-rec.arrival, err
 	switch {
 	case err == nil:
-		rec.version = result.Model
+		rec.version, rec.class = result.Model, result.Length
 		c.stages[i].Store(answered)
 		c.scores <- score{c.card, c.claims[i], result, rec}
 	case errors.Is(err, client.ErrBusy) || errors.Is(err, client.ErrTryLater):

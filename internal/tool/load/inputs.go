@@ -31,6 +31,15 @@ func freshInputs(ports []receipt.Port) []receipt.Tensor {
 	return tensors
 }
 
+// lengthOf takes inputs that freshInputs drew. It returns 0 if none varies.
+func lengthOf(ports []receipt.Port, inputs []receipt.Tensor) int {
+	i := slices.IndexFunc(ports, receipt.Port.Varies)
+	if i < 0 {
+		return 0
+	}
+	return inputs[i].Shape[slices.Index(ports[i].Shape, receipt.Varying)]
+}
+
 // drawInputs draws inputs that spread over each port's quantized range, and now and then
 // beyond it, over the rows of each embedding table, and over each vocabulary.
 func drawInputs(ports []receipt.Port) []receipt.Tensor {

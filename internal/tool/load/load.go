@@ -103,6 +103,7 @@ type record struct {
 	trace            trace.TraceID // zero unless the request is traced
 	fate             fate
 	version          receipt.Digest
+	length, class    int // if its version's requests vary in length. The class is its receipt's.
 	err              error
 }
 

@@ -73,6 +73,9 @@ type Tally struct {
 	Lost     int `json:"lost"`
 	Wrong    int `json:"wrong"`
 	Late     int `json:"late"`
+	// Of the verified requests that vary in length, Positions sums their own lengths, and Proved those of their classes.
+	Positions int `json:"positions,omitempty"`
+	Proved    int `json:"proved_positions,omitempty"`
 
 	P50   float64 `json:"p50_seconds"`
 	P99   float64 `json:"p99_seconds"`
@@ -82,6 +85,13 @@ type Tally struct {
 
 func (t Tally) latencies() string {
 	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, p99.9 %.2f s, worst %.2f s", t.P50, t.P99, t.P999, t.Worst)
+}
+
+func (t Tally) lengths() string {
+	if t.Positions == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d positions, proved as %.2f times as many", t.Positions, float64(t.Proved)/float64(t.Positions))
 }
 
 func tally(records []record, deadline time.Duration) Tally {
@@ -95,6 +105,8 @@ func tally(records []record, deadline time.Duration) Tally {
 		}
 		if r.fate != verified {
 			r.latency = max(r.latency, 2*deadline)
+		} else {
+			t.Positions, t.Proved = t.Positions+r.length, t.Proved+r.class
 		}
 		if r.latency > r.way.allowed(deadline) {
 			t.Late++
@@ -166,11 +178,11 @@ func (r *Report) String() string {
 	perResult := 1 / float64(max(r.Verified, 1))
 	line("requests", "%d offered in %.0f s: %d verified, %d refused, %d failed, %d lost, %d wrong",
 		r.Offered, r.OfferedSeconds, r.Verified, r.Refused, r.Failed, r.Lost, r.Wrong)
-	line("rate", "%.1f results/s; the last came at %.1f s", r.ResultsPerSecond, r.ElapsedSeconds)
+	line("rate", "%.1f results/s; the last came at %.1f s%s", r.ResultsPerSecond, r.ElapsedSeconds, r.lengths())
 	line("latency", "%s; %d later than %.0f s", r.latencies(), r.Late, r.DeadlineSeconds)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		g := r.Groups[name]
-		line(name, "%d verified, %d refused; %s", g.Verified, g.Refused, g.latencies())
+		line(name, "%d verified, %d refused; %s%s", g.Verified, g.Refused, g.latencies(), g.lengths())
 	}
 	if w := r.WarmUp; w != nil {
 		line("warm-up", "%d verified, %d refused; %s; counted nowhere else", w.Verified, w.Refused, w.latencies())
