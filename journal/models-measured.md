@@ -146,6 +146,8 @@ MobileNetV2 from PyTorch, which `make check-large` runs. These are the rest:
 | An inner `Softmax`, a normalization, or a float bias that it is told not to round, in the random files of `make check-importer` | Over 5% in 27 files of 200,000, and 39% at most | A value that is within 0.0002 of a tie goes the other way. It may recur in many requests, or a last softmax spreads it over a row |
 | Products that it doesn't fuse | Up to 0.05% in three models, by a step or two | It sums them in float32 |
 
+Those roundings have moved a small transformer's outputs by up to 9% of their range, and others' by 2%.
+With `session.disable_quant_qdq=1`, a code of a byte differs only where float32's last bits decide it, but a later layer or a `Floor` can spread that. The exact form never differs.
 Without VNNI its 8-bit products also saturate, unless the weights have 7 bits.
 
 `make test` also gives 4,000 random and mutated files to both, and compares the outputs of those that both take. `make check` gives them 200,000.

@@ -1,6 +1,6 @@
 package importer
 
-// This file is the files in floats whose requests vary in length, as a claim does in its lines (docs/reference/models.md).
+// This file is the files in floats whose requests vary in length, as a claim does in its lines (docs/guides/lengths.md).
 //
 // The graph is imported once for each class, at the class's length. ONNX Runtime runs it at the request's own. All those runs must
 // agree, though the file's author may be hostile. So the importer follows the varying axis through the graph, and takes only:

@@ -1,4 +1,4 @@
-"""Preparing a model whose requests vary in length, in floats, such as one that scores a claim's lines (docs/guides/prepare.md).
+"""Preparing a model whose requests vary in length, in floats, such as one that scores a claim's lines (docs/guides/lengths.md).
 
 The plain graph has fixed shapes. So the model is written out at two odd lengths, and each file is then freed of its length. The two
 files must come out the same, or else the model depends on the length in some other way. The importer checks the rest.
