@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
@@ -50,9 +52,14 @@ func (w *world) migrate() {
 	w.publish()
 }
 
+// generateModel lets two versions in three take claims of any length, where the release can. The tenants send four values.
 func (w *world) generateModel() {
 	seed := len(w.compiled) + 1
 	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
+	if w.release == "" && len(w.compiled)%3 != 1 {
+		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(synth.Total(uint64(seed), 4, 2, 4, 9))), 0o600))
+		return
+	}
 	w.must("model generate --layers 1 --inputs 4 --outputs 4 --seed", seed, w.model)
 }
 
