@@ -20,7 +20,7 @@ type Receipt struct {
 	Card      *Card
 	Entry     Entry
 	Nonce     [32]byte
-	Slices    int
+	Slices    int // the Cut of one of the card's classes
 	Rows, Row int
 	Path      []Digest
 	Place     Place

@@ -23,7 +23,7 @@ var (
 
 // A Task is one node of one batch. With the model commitment, it names a proof.
 type Task struct {
-	Rows, Slices int
+	Rows, Slices int // Slices is its cut's number, as receipt.CutOf gives it
 	BatchRoot    receipt.Digest
 	Node         int
 }

@@ -64,6 +64,11 @@ class Lengths(unittest.TestCase):
         self.prepare(lines_model(f"{spread} p = ReduceMax<keepdims = 0>(t, one)"))
         np.testing.assert_array_equal(sliceproof.run(self.out, given := claims(5))["y"], self.unpadded(given))
 
+    def test_the_first_line_and_a_weighted_sum_of_the_lines(self) -> None:
+        weights = "r = ReduceSum(x, two) t = Transpose<perm = [0, 2, 1]>(r) a = Softmax(t) b = MatMul(a, x) c = Squeeze(b, one)"
+        self.prepare(lines_model(f"{weights} zero = Constant<value_int = 0>() f = Gather<axis = 1>(x, zero) p = Add(c, f)"))
+        np.testing.assert_array_equal(sliceproof.run(self.out, given := claims(5))["y"], self.unpadded(given))
+
     def test_what_could_not_keep_one_answer_is_refused(self) -> None:
         for reason, original, options in [
             ("treats some positions unlike others", lines_model("p = Gather<axis = 1>(x, last)"), {}),

@@ -192,7 +192,7 @@ type Batch struct {
 	ID      string // the scheduler's choice; never reused
 	Model   Digest
 	Rows    int
-	Slices  int
+	Slices  int // its cut's number, as receipt.CutOf gives it
 	Seed    Digest
 	Members []Key // in the order of their rows
 	// Pieces are those that have lines among the members. A line counts as an open member while its job is open.

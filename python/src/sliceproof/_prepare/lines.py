@@ -70,6 +70,8 @@ class _Freeing:
         self.model, self.length = model, length
         self.constants = {t.name: t for t in model.graph.initializer}
         self.nodes: list[onnx.NodeProto] = []
+        inferred = onnx.shape_inference.infer_shapes(model).graph.value_info
+        self.shapes = {value.name: [d.dim_value or 1 for d in value.type.tensor_type.shape.dim] for value in inferred}
         for value in model.graph.input:
             dims = value.type.tensor_type.shape.dim
             for axis, d in enumerate(dims):
@@ -101,7 +103,23 @@ class _Freeing:
         t = self.constants.get(name)
         return numpy_helper.to_array(t) if t is not None and np.prod(t.dims) <= 16 else np.zeros(0)
 
+    def reshape(self, x: str, shape: list[int]) -> str:
+        return self.add("Reshape", x, np.array([-1 if size == self.length else size for size in shape]))
+
+    def respell(self, node: onnx.NodeProto) -> None:
+        """Writes two common nodes in the operators that may cross positions: a cut of the first position, and a weighted sum."""
+        first = self.shapes.get(node.input[0], [])
+        if node.op_type == "Slice":
+            starts, ends, axes = (self.small(name).tolist() for name in node.input[1:4])
+            if (starts, ends) == ([0], [1]) and first and first[axes[0]] == self.length:
+                node.CopyFrom(helper.make_node("Gather", [node.input[0], self.constant(np.array([0]))], node.output, node.name, axis=axes[0]))
+        elif node.op_type == "MatMul" and first[-1:] == [self.length] and (second := self.shapes.get(node.input[1])):
+            products = self.add("Mul", self.reshape(node.input[0], [*first, 1]), self.reshape(node.input[1], [*second[:-2], 1, *second[-2:]]))
+            sums, shape = self.add("ReduceSum", products, np.array([-2])), self.constant(np.array(self.shapes[node.output[0]]))
+            node.CopyFrom(helper.make_node("Reshape", [sums, shape], node.output, node.name))
+
     def free(self, node: onnx.NodeProto) -> None:
+        self.respell(node)
         shape = self.small(node.input[1]).tolist() if node.op_type in ("Reshape", "Expand") else []
         if self.length in shape and node.op_type == "Reshape":
             node.input[1] = self.constant(np.array([-1 if size == self.length else abs(size) for size in shape]))
