@@ -33,7 +33,7 @@ func init() {
 }
 
 type benchCmd struct {
-	Model  string `default:"demo" help:"\"demo\", \"large\" (60M parameters) or an ONNX file."`
+	Model  string `default:"demo" help:"\"demo\", \"large\" (60M parameters), \"notes\" (MiniLM-L6's shape) or an ONNX file."`
 	Slices int    `default:"64" help:"How many slices its finest cut has, at most."`
 	// Exact fixes the cut, so that runs can be compared and fewer keys are made. The time that this saves was not measured. It is off
 	// because coarser cuts are cheaper: a result of the 60M model took 11.2 core-ms with them, and 15.7 with 64 slices alone. Turn it
@@ -260,6 +260,8 @@ func loneListing(model string) (_ synth.Listing, err error) {
 		file = synth.Generate(synth.Demo)
 	case "large":
 		file = synth.Generate(synth.Large)
+	case "notes":
+		file = synth.MiniLM.Generate()
 	default:
 		if file, err = onnx.Load(model); err != nil {
 			return synth.Listing{}, err

@@ -23,7 +23,7 @@ func init() {
 }
 
 type trafficFlags struct {
-	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent, rollouts, in-line or region-lost."`
+	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent, rollouts, in-line, region-lost or notes."`
 	Rate     []float64     `default:"400" help:"Mean requests a second. A list makes steps."`
 	Scale    float64       `default:"1" help:"Multiplies the rates."`
 	Duration time.Duration `default:"5m" help:"How long each rate lasts."`
@@ -81,7 +81,7 @@ type loadCmd struct {
 	Name  string   `help:"The model's name."`
 	clusterDir
 	trafficFlags
-	Model         string        `default:"large" help:"The model of --beside: \"demo\", \"large\" (60M parameters) or an ONNX file."`
+	Model         string        `default:"large" help:"The model of --beside: \"demo\", \"large\" (60M parameters), \"notes\" (MiniLM-L6's shape) or an ONNX file."`
 	TargetLatency time.Duration `placeholder:"D" help:"The target latency of the names of --in-line. Default: the cluster's."`
 	Traces        string        `placeholder:"[HOST]:PORT" help:"Collect the nodes' spans at this address, and report where live requests wait. Start the gateways and schedulers with OTEL_EXPORTER_OTLP_ENDPOINT=http://HOST:PORT and OTEL_BSP_SCHEDULE_DELAY=200."`
 

@@ -25,6 +25,7 @@ var scenes = map[scene]string{
 	"zone-silent":  peak + "freeze=zone-a@1m",
 	"in-line":      inLine,
 	"region-lost":  inLine + "round-trips=30ms,50ms,70ms lose-region=power@20s",
+	"notes":        "model=notes beside=live=2.5,files=2.5 beside-target=10s job-lines=50 " + inLine, // The first setting of a flag counts.
 	"rollouts":     averageHour + "rollouts=12 restart=all@30s+5s",
 }
 
