@@ -17,7 +17,11 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-var stepClasses = flag.String("steps", "forest/2/1", "the batches of BenchmarkSteps, such as demo/2/64,large/4/256: a model, its slices and the rows")
+var stepClasses = flag.String("steps", "in-line",
+	"the stacks of BenchmarkSteps, such as demo/1/64+forest/1/16,large/4/256. Each member is a model, its slices and the rows")
+
+// inLineStack is a third of a second of the scene in-line, at 300 requests a second.
+const inLineStack = "line0/1/64+line1/1/64+line2/1/16+line3/1/16+line4/1/16+line5/1/16"
 
 // A stopwatch adds up each step's time within a batch, and keeps those sums for every batch.
 type stopwatch struct {
@@ -70,35 +74,62 @@ func namedModel(name string) *model.Model {
 	return large()
 }
 
-// BenchmarkSteps gives the median milliseconds and core-milliseconds of each step of a batch that has its stack to itself.
+// A stepped class is a prover, and the rows of its batches.
+type stepped struct {
+	*Prover
+	rows int
+}
+
+// BenchmarkSteps gives the median milliseconds and core-milliseconds of each step of a stack.
 // The steps run one after another. Their samples in a profile have the tag "step".
 func BenchmarkSteps(b *testing.B) {
 	KeepKeys(4 << 30)
 	defer KeepKeys(0)
-	for class := range strings.SplitSeq(*stepClasses, ",") {
-		var name string
-		var cut, rows int
-		fmt.Sscan(strings.ReplaceAll(class, "/", " "), &name, &cut, &rows)
-		p := newProver(namedModel(name), cut, slices.Compact([]int{1, rows})...)
+	for stack := range strings.SplitSeq(*stepClasses, ",") {
+		var classes []stepped
+		for class := range strings.SplitSeq(strings.ReplaceAll(stack, "in-line", inLineStack), "+") {
+			var name string
+			var cut, rows int
+			fmt.Sscan(strings.ReplaceAll(class, "/", " "), &name, &cut, &rows)
+			classes = append(classes, stepped{newProver(namedModel(name), cut, slices.Compact([]int{1, rows})...), rows})
+		}
 		w := &stopwatch{wall: map[string][]float64{}, core: map[string][]float64{}, batch: -5}
 		for ; w.batch < 0; w.batch++ {
-			proveInSteps(p, rows, w)
+			proveInSteps(classes, w)
 		}
-		b.Run(class, func(b *testing.B) {
+		b.Run(stack, func(b *testing.B) {
 			var sizes string
 			for ; b.Loop(); w.batch++ {
-				sizes = proveInSteps(p, rows, w)
+				sizes = proveInSteps(classes, w)
 			}
-			fmt.Printf("%s: %v\n    %s\n", class, w, sizes)
+			fmt.Printf("%s: %v\n    %s\n", stack, w, sizes)
 		})
-		p.DropKeys()
+		for _, c := range classes {
+			c.DropKeys()
+		}
 	}
 }
 
-func proveInSteps(p *Prover, rows int, w *stopwatch) (sizes string) {
+func proveInSteps(classes []stepped, w *stopwatch) (sizes string) {
 	ctx := context.Background()
-	batch, claims := newBatch(p, rows, rows, uint64(w.batch+100))
-	c := must(p.manifest.class(rows, batch.Slices))
+	var all party
+	for _, c := range classes {
+		sizes += c.addInSteps(&all, w)
+	}
+	first := all.batches[0]
+	task := SealTask{Seed: first.Seed}
+	var sealed *Sealed
+	w.time("stack", func() { task.Stack, _, _ = ProveStack(ctx, all.members) })
+	w.time("check-stack", func() { must(VerifyStack(all.members, task.Stack)) })
+	w.time("seal", func() { sealed = must(task.Seal(ctx)) })
+	first.Place, first.Proof = sealed.Places[0], sealed.Seal
+	w.time("verify", func() { must(0, first.Tree(classes[0].manifest.card).Verify()) })
+	return sizes + fmt.Sprintf("the stack has %d KB, and the seal %d", len(task.Stack)/1000, len(sealed.Seal)/1000)
+}
+
+func (p stepped) addInSteps(all *party, w *stopwatch) (sizes string) {
+	batch, claims := newBatch(p.Prover, p.rows, p.rows, uint64(w.batch+100))
+	c := must(p.manifest.class(p.rows, batch.Slices))
 	var tensors map[model.TensorID]*model.Matrix
 	var filled []Row
 	var root receipt.Digest
@@ -108,22 +139,15 @@ func proveInSteps(p *Prover, rows int, w *stopwatch) (sizes string) {
 	})
 	proofs := make([][]byte, c.last())
 	for node, n := range c.Tree[:c.last()] {
-		task := Task{rows, batch.Slices, root, node}
-		w.time(n.Kind.String(), func() { proofs[node] = must(p.prove(ctx, task, tensors, filled, proofs)) })
+		task := Task{p.rows, batch.Slices, root, node}
+		w.time(n.Kind.String(), func() { proofs[node] = must(p.prove(context.Background(), task, tensors, filled, proofs)) })
 		w.time("check", func() { must(p.manifest.Verify(task, proofs[node])) })
 		if k := c.Keys[node]; n.Kind == Join {
 			sizes += fmt.Sprintf("join %d+%d+%d, ", k.Hashes, k.Gates, k.Wides)
 		}
 	}
-	members := []Member{{p.manifest, rows, batch.Slices, root, proofs[c.Tree[c.last()].Children[0]:]}}
-	task := SealTask{Seed: batch.Seed}
-	var sealed *Sealed
-	w.time("stack", func() { task.Stack, _, _ = ProveStack(ctx, members) })
-	w.time("check-stack", func() { must(VerifyStack(members, task.Stack)) })
-	w.time("seal", func() { sealed = must(task.Seal(ctx)) })
-	batch.Place, batch.Proof = sealed.Places[0], sealed.Seal
-	w.time("verify", func() { must(0, batch.Tree(p.manifest.card).Verify()) })
+	all.members = append(all.members, Member{p.manifest, p.rows, batch.Slices, root, proofs[c.Tree[c.last()].Children[0]:]})
+	all.batches = append(all.batches, batch)
 	k := c.Keys[c.last()]
-	return sizes + fmt.Sprintf("last join %d+%d+%d in %d units; a slice has %d KB, the stack %d, the seal %d",
-		k.Hashes, k.Gates, k.Wides, c.units(), len(proofs[0])/1000, len(task.Stack)/1000, len(sealed.Seal)/1000)
+	return sizes + fmt.Sprintf("last join %d+%d+%d in %d units; ", k.Hashes, k.Gates, k.Wides, c.units())
 }
