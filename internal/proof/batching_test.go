@@ -8,7 +8,7 @@ import (
 )
 
 func TestOneMachinePadsABatchOnlyIfAnotherWouldCostMore(t *testing.T) {
-	m := must(compile(t.Context(), generate(synth.Spec{Inputs: 8, Width: 968, Layers: 5, Outputs: 1}), []int{2, 4}, []int{1, 4, 8192}, nil))
+	m := must(compile(t.Context(), generate(synth.Spec{Inputs: 8, Width: 900, Layers: 5, Outputs: 1}), []int{2, 4}, []int{1, 4, 8192}, nil))
 	for _, c := range []struct {
 		requests, most int
 		rows           []int

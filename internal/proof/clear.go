@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
@@ -126,51 +127,77 @@ var clearCodes = [][]whir.Code{
 	{{LogRate: 4, Johnson: 3}, {LogRate: 4, Johnson: 4}},
 }
 
+// slackGoal is for a last join that has room to spare in its unit, so that the verifier's hashes cost little.
+var slackGoal = whir.Goal{Bits: soundness.Target, Hash: 2_000, Wide: true}
+
 // unitSeconds is what one more unit took a stack and its seal, at the frozen prices.
 const unitSeconds = 0.045
+
+// sliceSeconds is the slice's time at the frozen prices, with the grinding and the later oracles, which those take for constant.
+func (c class) sliceSeconds() float64 {
+	seconds := c.frozenCost(0).CoreSeconds
+	for _, o := range c.openings(0) {
+		seconds += float64(o.Overhead()) / 1e9
+	}
+	return seconds
+}
 
 // tuneClear chooses the openings at which the slice and its last join cost least together. A unit costs the same however full it is.
 func (c class) tuneClear() {
 	k, last := &c.Keys[0], &c.Keys[c.last()]
-	seconds := func(openings nodeKey) float64 {
-		*k = openings
-		return c.frozenCost(0).CoreSeconds
+	units := func(openings nodeKey) int {
+		*k, *last = openings, nodeKey{}
+		c.shapeCircuit(c.last())
+		return c.units()
 	}
-	choices := c.clearOpenings()
-	slices.SortStableFunc(choices, func(a, b nodeKey) int { return cmp.Compare(seconds(a), seconds(b)) })
-	best, least := choices[0], math.Inf(1)
+	type choice struct {
+		nodeKey
+		seconds float64
+	}
+	var choices []choice
+	openings, briefest := c.clearOpenings()
+	for _, *k = range openings {
+		choices = append(choices, choice{*k, c.sliceSeconds()})
+	}
+	slices.SortStableFunc(choices, func(a, b choice) int { return cmp.Compare(a.seconds, b.seconds) })
+
+	// Each try records the last join. One of many units will have a proof of its own, whose cost has no steps to look for.
+	best, least, fewest := choices[0], math.Inf(1), units(briefest)
 	for _, choice := range choices {
-		own := seconds(choice)
-		if own+unitSeconds >= least {
+		if fewest > manyUnits || choice.seconds+unitSeconds*float64(fewest) >= least {
 			break
 		}
-		*last = nodeKey{}
-		c.shapeCircuit(c.last())
-		if all := own + unitSeconds*float64(c.units()); all < least {
+		if all := choice.seconds + unitSeconds*float64(units(choice.nodeKey)); all < least {
 			best, least = choice, all
 		}
 	}
-	*k, *last = best, nodeKey{}
+	*k, *last = best.nodeKey, nodeKey{}
 }
 
 // clearOpenings lists some ways to open the slice, at each rate. A small key is best opened together with the witness, since the two
 // then share their queries' bits and their later oracles. A greater height takes fewer wide hashes, and more narrow ones.
-func (c class) clearOpenings() (choices []nodeKey) {
+// briefest is the one whose verifier should be smallest.
+func (c class) clearOpenings() (choices []nodeKey, briefest nodeKey) {
 	key, others := c.statements(0).ByHeight(c.Rows)
 	both := func(logRows int) []whir.Layout { return slices.Concat(key(logRows), others(logRows)) }
-	goal, logRows := treeGoal.Choose(keyCodes, key)
-	keyOpening, _ := goal.Tune(key(logRows)...)
+	keyOpening := tuneKey(key)
 	for _, codes := range clearCodes {
-		goal, logRows = leafGoal.Choose(codes, both)
-		for _, height := range []int{logRows, logRows + 1} {
-			if joint, _ := goal.Tune(both(height)...); joint.Oracles != nil {
-				choices = append(choices, nodeKey{Opening: joint, KeyOpening: slice.WithWitness(joint)})
+		for _, goal := range []whir.Goal{leafGoal, slackGoal} {
+			goal, logRows := goal.Choose(codes, both)
+			for _, height := range []int{logRows, logRows + 1} {
+				if joint, _ := goal.Tune(both(height)...); joint.Oracles != nil {
+					choices = append(choices, nodeKey{Opening: joint, KeyOpening: slice.WithWitness(joint)})
+				}
+			}
+			goal, logRows = goal.Choose(codes, others)
+			if own, _ := goal.Tune(others(logRows)...); own.Oracles != nil {
+				choices = append(choices, nodeKey{Opening: own, KeyOpening: keyOpening})
 			}
 		}
-		goal, logRows = leafGoal.Choose(codes, others)
-		if own, _ := goal.Tune(others(logRows)...); own.Oracles != nil {
-			choices = append(choices, nodeKey{Opening: own, KeyOpening: keyOpening})
-		}
 	}
-	return choices
+	goal := leafGoal
+	goal.Hash *= 64
+	goal, logRows := goal.Choose(clearCodes[len(clearCodes)-1], both)
+	joint, _ := goal.Tune(both(logRows)...)
+	return choices, nodeKey{Opening: joint, KeyOpening: slice.WithWitness(joint)}
 }

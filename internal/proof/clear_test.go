@@ -22,14 +22,16 @@ import (
 )
 
 // uncut is the published model in one slice, whose constants are opened together with its witness.
-var uncut = sync.OnceValue(func() *Prover { return inOneOpening(stack(layerA, layerB, layerC)) })
+var uncut = sync.OnceValue(func() *Prover { return withOpenings(stack(layerA, layerB, layerC), true) })
 
-// inOneOpening compiles a model as if its key were worth opening with its witness, however small the two are.
-func inOneOpening(m *model.Model) *Prover {
+// withOpenings compiles a model with one opening or two, whatever they cost, and beyond the unique decoding radius.
+func withOpenings(m *model.Model, one bool) *Prover {
 	p := newProver(m, 1, testRows)
 	c := class{p.manifest.plans[0], p.manifest.plans[0].Classes[0]}
-	choices := c.clearOpenings()
-	c.Keys[0] = choices[slices.IndexFunc(choices, func(k nodeKey) bool { return k.KeyOpening.Oracles[0].Queries == 0 && k.Opening.First().Johnson > 0 })]
+	choices, _ := c.clearOpenings()
+	c.Keys[0] = choices[slices.IndexFunc(choices, func(k nodeKey) bool {
+		return (k.KeyOpening.Oracles[0].Queries == 0) == one && k.Opening.First().Johnson > 0
+	})]
 	must(0, errors.Join(c.commitSlice(p.compiler, nil, 0), c.commitCircuit(c.last())))
 	return must(NewProver(must(newManifest(*p.manifest.card, p.manifest.plans)), m))
 }
@@ -52,7 +54,7 @@ func (f *forger) rowsSpan() spanValues {
 }
 
 func TestAForgerWhoTellsTheTruthInTheClearIsBelieved(t *testing.T) {
-	for _, p := range []*Prover{uncut(), newProver(uncut().model, 1, testRows)} {
+	for _, p := range []*Prover{uncut(), withOpenings(uncut().model, false)} {
 		f := newForger(t, p, p.model)
 		_, w := f.runSlice(0)
 		f.sliceFor(f.rowsSpan(), w)
@@ -205,7 +207,7 @@ func TestALiveBatchOfASmallModelTakesOneUnit(t *testing.T) {
 	for _, listing := range synth.InLine(6, 7) {
 		m := must(importer.Import(listing.Generate(0)))
 		p := newPlan(m, m, 1)
-		must(0, p.addClasses(lower.NewCompiler(m), []int{1, 16}))
+		must(0, p.addClasses(lower.NewCompiler(m), []int{1, 64}))
 		for _, keys := range p.Classes {
 			c := class{p, keys}
 			if c.shapeCircuit(c.last()); c.units() != 1 {

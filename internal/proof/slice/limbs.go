@@ -37,7 +37,12 @@ func (s *session) openLimbs(id ID, at point, value wire) {
 
 // setLimbs makes a list a part of the witness.
 func (p *prover) setLimbs(id ID, list field.Vec) {
-	shape := p.tensors[id].Shape
+	p.witness.Arrays[id] = p.limbsOf(list, p.tensors[id].Shape[1])
+}
+
+// limbsOf has a line for each limb of a list's first n entries.
+func (p *prover) limbsOf(list field.Vec, n int) *tensor.Array {
+	shape := tensor.Shape{limbCount, n}
 	limbs := arena.Make[field.Elem](p.scratch, shape.Len())
 	parallel.For(limbCount, func(k int) {
 		line := limbs[k*shape[1]:][:shape[1]]
@@ -46,12 +51,11 @@ func (p *prover) setLimbs(id ID, list field.Vec) {
 		}
 		field.ToInt32s(field.AsInt32s(line), line)
 	})
-	p.witness.Arrays[id] = tensor.Ints(shape, field.AsInt32s(limbs))
+	return tensor.Ints(shape, field.AsInt32s(limbs))
 }
 
 // limbColumns has a column for each limb of a list.
-func (p *prover) limbColumns(id ID) (columns []logup.Column) {
-	a := p.witness.Array(id)
+func limbColumns(a *tensor.Array) (columns []logup.Column) {
 	for k := range limbCount {
 		columns = append(columns, func(dst []field.Elem, offset int) { elems(a, dst, k*a.Shape[1]+offset) })
 	}

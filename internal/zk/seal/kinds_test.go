@@ -61,7 +61,10 @@ func TestTheTableOfKinds(t *testing.T) {
 		if k.Bits() < soundness.Target {
 			t.Errorf("%d units: %.2f bits", k.Stack.Units, k.Bits())
 		}
-		wiring := hash.Bytes(Record(k.Stack).Key(k.Key.Shape).Wiring)
+		wiring := hash.Bytes(k.Key.Wiring) // only the release that made an earlier kind has its circuit, and frozen receipts pin its key
+		if k.Stack.Form == tableForm {
+			wiring = hash.Bytes(Record(k.Stack).Key(k.Key.Shape).Wiring)
+		}
 		inputs := &counter{Backend: machine.NewNative(nil, 0)}
 		k.Key.Verify(machine.New(inputs), machine.Digest{})
 		lines = append(lines, string(must(json.Marshal(row{k.Stack, k.Key.Shape, fmt.Sprintf("%x", wiring), hash.ExtSize * inputs.n}))))

@@ -86,6 +86,9 @@ func (t *Prover) step() {
 // Pad makes Send add the next of these pads to each extension element, until it is called with nil.
 func (t *Prover) Pad(pads []field.Ext) { t.pads = pads }
 
+// Padded reports whether Send adds pads.
+func (t *Prover) Padded() bool { return t.pads != nil }
+
 // Send adds extension elements to the proof, and makes every later challenge depend on them.
 func (t *Prover) Send(exts ...field.Ext) {
 	if t.pads == nil {

@@ -58,6 +58,9 @@ func (t *Verifier) step() {
 // (protocol.md, section 7.2).
 func (t *Verifier) Unpad(f func(padded machine.Wire) machine.Wire) { t.unpad = f }
 
+// Padded reports whether Read returns what Unpad's function makes (protocol.md, section 7.2).
+func (t *Verifier) Padded() bool { return t.unpad != nil }
+
 // Read takes n extension elements that the prover sent (protocol.md, section 4).
 func (t *Verifier) Read(n int) []machine.Wire {
 	exts := t.ReadClear(n)
