@@ -2,45 +2,47 @@ package proof
 
 import (
 	"math/rand/v2"
+	"runtime"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/seal"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// This file does ahead of time what would make the first proof of a slice several times slower than the next.
+// This file does ahead of time what would make a process's first proofs slower than the next.
 // It changes no proof, and leaves any error for a proof to report.
 
-// maxWarmRows leaves out the large classes, where hashing the key is a small part of a proof's time.
-const maxWarmRows = 1024
-
-// CompileSteps compiles the step functions, and stops once more returns false.
+// CompileSteps compiles the step functions, a few slices at a time. It stops once more returns false.
 func (p *Prover) CompileSteps(more func() bool) {
 	for _, length := range p.manifest.Lengths() {
 		finest := p.manifest.At(length).finest()
-		parallel.For(len(finest.Slices), func(node int) {
-			if more() {
-				p.Of(finest.cut()).compiler.Slice(finest.Slices[node], 1)
+		for some := range slices.Chunk(finest.Slices, runtime.GOMAXPROCS(0)) {
+			if !more() {
+				return
 			}
-		})
+			parallel.For(len(some), func(i int) { p.Of(finest.cut()).compiler.Slice(some[i], 1) })
+		}
 	}
 }
 
-// LargeKeys returns a task for each slice's key of at least so many elements, unless its proofs need more than so much
-// memory. The coarsest cut comes first, since its slices take longest. Within a cut the order is random, so that
+// SliceKeys returns a task for each key of a slice in the classes of up to so many rows, unless its proofs need more than so much
+// memory. Only the coarsest cut of each length counts, unless everyCut is set. That cut comes first, since its slices take longest.
+// Within a cut the order is random, so that
 // provers which share their memos seldom hash the same key at once.
-func (m *Manifest) LargeKeys(elements int, memory int64) (tasks []Task) {
+func (m *Manifest) SliceKeys(rows int, memory int64, everyCut bool) (tasks []Task) {
 	listed := map[receipt.Digest]bool{}
-	for _, plan := range m.plans {
+	for i, plan := range m.plans {
+		if finer := i > 0 && m.plans[i-1].Length == plan.Length; finer && !everyCut {
+			continue
+		}
 		var ofCut []Task
 		for _, keys := range plan.Classes {
 			c := class{plan, keys}
 			for node, k := range c.Keys[:len(plan.Slices)] {
-				if listed[k.Root] || c.Rows > maxWarmRows || c.taskCost(node).Memory > memory {
-					continue
-				}
-				listed[k.Root] = true
-				if l := c.statements(node).KeyLayouts(k.KeyOpening.LogRows)[0]; l.Columns<<l.LogRows >= elements {
+				if !listed[k.Root] && c.Rows <= rows && c.taskCost(node).Memory <= memory {
+					listed[k.Root] = true
 					ofCut = append(ofCut, Task{Rows: c.Rows, Slices: plan.cut(), Node: node})
 				}
 			}
@@ -66,3 +68,6 @@ func (p *Prover) HashKey(t Task) {
 	defer memory.Release()
 	program.CommitConstants(&memory, c.Keys[t.Node].KeyOpening, program.Constants, Key{c.key(s.model, t.Node)}.own())
 }
+
+// WarmStacks makes the filler, which whoever proves or verifies a stack needs.
+func WarmStacks() { seal.Form().Filler() }

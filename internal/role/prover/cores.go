@@ -74,3 +74,10 @@ func (c *cores) mayCompute(own entrant) bool {
 	}
 	return urgent == 0 || urgent+older < c.width || !slices.Contains(c.yielding, own.attempt)
 }
+
+// lull reports whether every task that is computing yields.
+func (c *cores) lull() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.entered, func(e entrant) bool { return !slices.Contains(c.yielding, e.attempt) })
+}

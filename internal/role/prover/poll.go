@@ -87,6 +87,9 @@ func (n *node) offer() duty.Offer {
 	for _, v := range n.versions {
 		if v.prover != nil {
 			offer.Loaded = append(offer.Loaded, v.commitment)
+			if v.warm && len(offer.Warm) < duty.MaxWarm {
+				offer.Warm = append(offer.Warm, v.commitment)
+			}
 		} else if v.err != nil && len(offer.Broken) < proverapi.MaxBroken {
 			offer.Broken[v.commitment] = fmt.Sprintf("%.300s", v.err)
 		}
@@ -104,6 +107,9 @@ func (n *node) applyOrders(orders *proverapi.Orders) {
 		// scheduler will probably ask for it.
 		for _, w := range n.computations {
 			w.orphaned = true
+		}
+		if n.term != 0 {
+			n.running.Go(func() { n.restock(orders.Term) })
 		}
 	}
 	for id, cancel := range n.attempts {

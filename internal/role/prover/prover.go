@@ -44,7 +44,9 @@ type node struct {
 	// calls holds a token for each bulky call to the scheduler.
 	calls chan struct{}
 	// loading holds a token for each version being imported, which takes several times its size.
-	loading    chan struct{}
+	loading chan struct{}
+	// warming holds a token while a key is being hashed ahead of its use.
+	warming    chan struct{}
 	boundaries boundaries
 	witnesses  witnesses
 	manifests  *fetched.Cache[duty.Digest, *proof.Manifest]
@@ -88,6 +90,7 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.machine.Zone, n.machine.Release = config.Zone, release.Current
 	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
+	n.warming = make(chan struct{}, 1)
 	n.cores = newCores(duty.Width(n.machine.Slots))
 	n.manifests = fetched.New[duty.Digest, *proof.Manifest](manifestBytes, manifestTime)
 	n.boundaries.init(n.machine.Memory)
@@ -107,6 +110,7 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 		go enrolment.renew(ctx)
 	}
 	go n.dropQuietKeys()
+	go proof.WarmStacks()
 	var finder proverapi.Finder
 	go finder.Run(working, credentials, credentials.Schedulers)
 	mux := http.NewServeMux()

@@ -1,7 +1,6 @@
 package prover
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,17 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-const (
-	// reloadAfter is how long a version that could not be loaded is left alone.
-	reloadAfter = 30 * time.Second
-	// warmTime is the longest that an idle prover prepares for a version before it offers to prove it.
-	warmTime = 6 * time.Second
-	// warmFrom is the least resident memory of a version that it prepares for. A smaller one's first batch waits
-	// about a tenth of a second, where hundreds of them would hold up the prover's start.
-	warmFrom = 32 << 20
-	// warmKeysFrom is the fewest elements of a key that it hashes then. A smaller one takes under a third of a core-second.
-	warmKeysFrom = 12 << 20
-)
+// reloadAfter is how long a version that could not be loaded is left alone.
+const reloadAfter = 30 * time.Second
 
 // A version is one that the scheduler has asked the prover to have ready. It is
 // loading until it has a prover or an error.
@@ -33,6 +23,7 @@ type version struct {
 	resident   int64              // known before the weights are fetched
 	manifest   *proof.Manifest
 	prover     *proof.Prover
+	warm       bool // see duty.Offer.Warm
 	err        error
 	failed     time.Time
 }
@@ -46,7 +37,11 @@ func (n *node) load(wanted []duty.Digest) {
 			v = n.versions[i]
 			n.versions = slices.Delete(n.versions, i, i+1)
 		}
-		if v == nil || v.err != nil && time.Since(v.failed) > reloadAfter {
+		if v != nil && v.err != nil && time.Since(v.failed) > reloadAfter {
+			v.cancel()
+			v = nil
+		}
+		if v == nil {
 			v = &version{commitment: commitment}
 		}
 		n.versions = slices.Insert(n.versions, 0, v)
@@ -139,13 +134,12 @@ func (n *node) ready(commitment duty.Digest) *version {
 }
 
 func (n *node) fetchVersion(ctx context.Context, v *version) {
-	defer v.cancel()
 	start := time.Now()
 	manifest, prover, err := n.build(ctx, v)
 	if err != nil {
 		n.setResident(v, 0)
-	} else if manifest.Resident() >= warmFrom {
-		n.warm(ctx, manifest, prover)
+	} else {
+		n.startWarming(ctx, v, manifest, prover)
 	}
 	if ctx.Err() != nil {
 		return
@@ -159,27 +153,6 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 	defer n.mu.Unlock()
 	v.manifest, v.prover, v.err, v.failed = manifest, prover, err, time.Now()
 	n.repoll()
-}
-
-// warm stops as soon as there is a task to do, since the scheduler has counted on this prover's time.
-func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover) {
-	ctx, cancel := context.WithTimeout(ctx, warmTime)
-	defer cancel()
-	n.mu.Lock()
-	memory := cmp.Or(n.batchMemory, n.machine.Memory)
-	n.mu.Unlock()
-	more := func() bool {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		return ctx.Err() == nil && len(n.attempts) == 0
-	}
-	prover.CompileSteps(more)
-	for _, task := range manifest.LargeKeys(warmKeysFrom, memory) {
-		if more() && !n.borrowMemo(ctx, manifest, task) {
-			prover.HashKey(task)
-			n.lendMemo(manifest, task)
-		}
-	}
 }
 
 func (n *node) build(ctx context.Context, v *version) (_ *proof.Manifest, _ *proof.Prover, err error) {

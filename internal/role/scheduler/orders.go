@@ -131,6 +131,7 @@ func sanitize(o fleet.Offer, ip string) fleet.Offer {
 	o.Addr, o.Host = clip(o.Addr), ip+" "+clip(o.Host)
 	o.Zone, o.Release = clip(o.Zone), clip(o.Release)
 	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*duty.MaxLoads)])
+	o.Warm = slices.Clone(o.Warm[:min(len(o.Warm), duty.MaxWarm)])
 	broken := o.Broken
 	o.Broken = nil
 	for model, why := range broken {

@@ -62,12 +62,24 @@ func serve(ctx context.Context, d *daemon.Node, heapBytes int64, log *slog.Logge
 	slots := min(max(runtime.GOMAXPROCS(0)/coresPerSlot, 1), maxSlots)
 	log.Info("sealer started", "slots", slots)
 
-	go proof.PrepareToSeal()
 	d.ServeProbes(func() bool { return time.Since(time.Unix(0, n.heard.Load())) < proverapi.GreetingLasts })
 	d.Serve(n.handler())
+	warm(ctx)
 	n.offer(ctx, slots)
 	n.drain(d.Life)
 	return nil
+}
+
+// A sealer offers itself once it has prepared for the small stacks, or after warmTime.
+const warmTime = 2 * time.Second
+
+func warm(ctx context.Context) {
+	ctx, done := context.WithTimeout(ctx, warmTime)
+	go func() {
+		defer done()
+		proof.PrepareToSeal()
+	}()
+	<-ctx.Done()
 }
 
 func (n *node) handler() http.Handler {

@@ -9,6 +9,10 @@ type Digest = [32]byte
 // MaxLoads bounds the versions that a prover is asked to keep loaded, however small they are.
 const MaxLoads = 1024
 
+// A prover hashes ahead of time the keys of the classes of up to WarmRows. In a larger class the key is a small part of a
+// proof's time. An Offer names at most MaxWarm such versions.
+const WarmRows, MaxWarm = 1024, 64
+
 // An Offer is what a prover says of itself in each heartbeat.
 type Offer struct {
 	// Session changes when the prover restarts.
@@ -37,6 +41,8 @@ type Offer struct {
 	// Loaded are the versions that it is ready to prove. Broken says why it can't load others.
 	Loaded [][32]byte
 	Broken map[[32]byte]string
+	// Warm are the loaded versions whose slices' keys it has hashed, up to WarmRows. If it lies, it only seems slow.
+	Warm [][32]byte
 	// Replica says that it has enrolled with the token. It is not sent: the scheduler goes by the certificate.
 	Replica bool `cbor:"-"`
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
@@ -91,6 +92,26 @@ func TestAKeyThatWasHashedAheadDoesNotSkewItsTrial(t *testing.T) {
 	cold, ahead := fixedCost(false), fixedCost(true)
 	if t.Log(cold, ahead); ahead < 0.8*cold {
 		t.Errorf("a slice's fixed cost seems %.2f, and not %.2f", ahead, cold)
+	}
+}
+
+// Admission keeps time for the keys of cold provers, and none for those of warm ones.
+func TestNoTimeIsKeptForAWarmProversKeys(t *testing.T) {
+	t.Parallel()
+	m, provers := inCuts(1, 4, 0.008, 4).withKeys(10), separate(2, 2)
+	s := newCluster(t, 1, brisk, provers)
+	s.mustPublish(m)
+	v := s.planner.catalog.Version(m.digest)
+	seconds := []float64{v.ColdStart()}
+	for _, p := range provers {
+		p.forge = func(o *fleet.Offer) { o.Warm = []shape.Digest{m.digest} }
+		for end := s.now.Add(2 * time.Second); s.now.Before(end); {
+			s.advance()
+		}
+		seconds = append(seconds, v.ColdStart())
+	}
+	if !(seconds[0] > seconds[1] && seconds[1] > 0 && seconds[2] == 0) {
+		t.Error("with no, one and both provers warm, the seconds kept are", seconds)
 	}
 }
 

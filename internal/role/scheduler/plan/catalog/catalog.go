@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
@@ -183,8 +184,20 @@ func (v *Version) ColdStart() (seconds float64) {
 			seconds += v.Rates[s.Kind].Fixed * s.Total.Fixed / v.Menu.Steady.Pool.Capacity
 		}
 	}
-	return seconds * v.Shape.Hashing * (1 - v.Costs.Warm) * float64(min(coldRounds, len(v.Eligible)))
+	steady, cold := v.Menu.Steady.Class, 0
+	hashedAhead := slices.ContainsFunc(v.Shape.Classes, func(c *shape.Class) bool {
+		return c.Rows <= duty.WarmRows && c.Cut == steady.Cut && c.Lowering == steady.Lowering
+	})
+	for _, prover := range v.Eligible {
+		if !hashedAhead || !v.WarmOn(prover) {
+			cold++
+		}
+	}
+	return seconds * v.Shape.Hashing * (1 - v.Costs.Warm) * float64(min(coldRounds, cold))
 }
+
+// WarmOn reports whether a prover says that it has hashed the keys of the version's smaller classes.
+func (v *Version) WarmOn(prover *fleet.Prover) bool { return slices.Contains(prover.Warm, v.Model) }
 
 // ForgetLoadFailures is for a version that is being published. Provers may have failed to load it while it was retired.
 func (v *Version) ForgetLoadFailures() { clear(v.unloadable) }

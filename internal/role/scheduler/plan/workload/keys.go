@@ -3,6 +3,7 @@ package workload
 import (
 	"maps"
 
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
@@ -45,10 +46,15 @@ func (w *Workload) load(a Assignment, prover *fleet.Prover) shape.Load {
 	if w.holderOfWitness(a.Task) == prover {
 		load = shape.Load{Fixed: load.Fixed, Rows: max(load.Rows-a.Batch.Class.Run.CoreSeconds/float64(a.Batch.Slices), 0.8*load.Rows)}
 	}
-	if a.Kind == shape.Slice && !w.hashed.has(prover, a.key()) {
+	if a.Kind == shape.Slice && !w.hashed.has(prover, a.key()) && !a.Batch.warmOn(prover) {
 		load = load.ScaleFixed(1 + a.Batch.Version.Shape.Hashing)
 	}
 	return load
+}
+
+// warmOn reports whether a prover has hashed the keys of the batch's slices ahead of their use.
+func (b *Batch) warmOn(prover *fleet.Prover) bool {
+	return b.Rows <= duty.WarmRows && b.Version.WarmOn(prover)
 }
 
 func (w *Workload) stackLoad(s Assignment, prover *fleet.Prover) shape.Load {
