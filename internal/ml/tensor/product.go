@@ -22,6 +22,9 @@ const (
 	// Below this many columns a tile would be mostly padding.
 	fewColumns = 7
 
+	// Up to this many rows of one element, a loop is quicker than a call.
+	fewRows = 4
+
 	// A task of fewer multiply-adds would not pay for waking a core.
 	minTaskWork = 1 << 22
 )
@@ -38,8 +41,9 @@ type product struct {
 	leftGrid           *Grid // a column for each k, and a row for each (g, m)
 	rightGrid          *Grid // a column for each (g, n), and a row for each k
 	byG, byM, byN      []int32
-	packed             bool // whether left is already lines of k shorts
-	rowsEach, requests int  // the requests that share a left factor, and how many such sets there are
+	bias               []int32 // nil, or what each element of a fresh acc starts from
+	packed             bool    // whether left is already lines of k shorts
+	rowsEach, requests int     // the requests that share a left factor, and how many such sets there are
 }
 
 // newProduct returns nil for a term that isn't worth taking as a matrix product, or whose values are too wide.
@@ -173,7 +177,9 @@ func (b *band) readRight(dst []int32, k int) {
 	b.right.Gather(dst, b.sources[:b.elements], b.row, b.rows)
 }
 
-// store puts line m's sums in their places.
+var zeroSums [taskColumns]int32
+
+// store puts line m's sums in their places. It may change them.
 func (b *band) store(m int, sums []int32) {
 	line := int(b.byG[b.group] + b.byM[m])
 	for i, element := range b.byN[b.first:][:b.elements] {
@@ -183,7 +189,11 @@ func (b *band) store(m int, sums []int32) {
 			for r, sum := range sums[i*b.rows:][:b.rows] {
 				dst[r] += b.coef * sum
 			}
-		case b.coef == 1 && b.rows > 4:
+		case b.bias != nil:
+			own := sums[i*b.rows:][:b.rows]
+			ScaleAdd(own, b.coef, zeroSums[:], b.bias[line+int(element)])
+			copy(dst, own)
+		case b.coef == 1 && b.rows > fewRows:
 			copy(dst, sums[i*b.rows:])
 		default:
 			for r, sum := range sums[i*b.rows:][:b.rows] {

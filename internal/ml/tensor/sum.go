@@ -9,23 +9,37 @@ import (
 // Sum computes a sum of terms, on every core. It works modulo 2^32, which is harmless
 // since out must be able to hold the true result.
 func Sum(out *Array, terms []Term, array func(ID) *Array) {
-	var products *Array // the sum of the terms that are products of matrices
+	var products []*product
 	var others []Term
 	acc := &Array{Shape: out.Shape, Rows: out.Rows, Ints: out.Ints}
 	for _, t := range terms {
-		p := newProduct(acc, t, array)
-		if p == nil {
+		if p := newProduct(acc, t, array); p != nil {
+			products = append(products, p)
+		} else {
 			others = append(others, t)
-			continue
 		}
-		if acc.Ints == nil {
-			acc.Ints = make([]int32, out.Len())
-		}
-		p.run(products == nil)
-		products = acc
 	}
-	if products == nil || others != nil || out.Ints == nil {
-		addTerms(out, products, others, array)
+	if products == nil {
+		addTerms(out, nil, others, array)
+		return
+	}
+	if acc.Ints == nil {
+		acc.Ints = make([]int32, out.Len())
+	}
+	// A bias is added as the first product is stored, which saves a pass over the sums.
+	varies := func(t Term) bool {
+		return slices.ContainsFunc(t.Factors, func(v View) bool { return array(v.Tensor).Rows > 1 })
+	}
+	if others != nil && products[0].rowsEach > fewRows && !slices.ContainsFunc(others, varies) {
+		products[0].bias = make([]int32, out.Shape.Len())
+		addTerms(Ints(out.Shape, products[0].bias), nil, others, array)
+		others = nil
+	}
+	for i, p := range products {
+		p.run(i == 0)
+	}
+	if others != nil || out.Ints == nil {
+		addTerms(out, acc, others, array)
 	}
 }
 

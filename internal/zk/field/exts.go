@@ -26,13 +26,16 @@ func Repack(v Vec, exts []Ext) {
 	}
 }
 
-// Scatter adds each weights[i] to bins[indices[i]], and passes over an index that is out of range.
-func Scatter(bins []Ext, indices []int32, weights []Ext) {
-	mustFit(len(weights) == len(indices))
+// Scatter adds each weights[i] to bins[i%2][indices[i]], and passes over an index that is out of range.
+//
+// The two sets of bins are equally long, and may be the same. Half of a layer's values can be one, as after a ReLU,
+// and additions to one bin must wait for each other. With two sets they wait half as long.
+func Scatter(bins [2][]Ext, indices []int32, weights []Ext) {
+	mustFit(len(weights) == len(indices) && len(bins[0]) == len(bins[1]))
 	if cpu.AVX2 {
-		avx2{}.scatter(bins, indices, weights)
+		avx2{}.scatter(bins[0], bins[1], indices, weights)
 	} else {
-		plain{}.scatter(bins, indices, weights)
+		plain{}.scatter(bins[0], bins[1], indices, weights)
 	}
 }
 
@@ -48,11 +51,12 @@ func (plain) repack(v Vec, exts []Ext) {
 	}
 }
 
-func (plain) scatter(bins []Ext, indices []int32, weights []Ext) {
+func (plain) scatter(bins, others []Ext, indices []int32, weights []Ext) {
 	for i, index := range indices {
 		if uint(index) < uint(len(bins)) {
 			bins[index] = bins[index].Add(weights[i])
 		}
+		bins, others = others, bins
 	}
 }
 

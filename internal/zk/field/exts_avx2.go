@@ -40,13 +40,20 @@ func (avx2) repack(v Vec, exts []Ext) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx2) scatter(bins []Ext, indices []int32, weights []Ext) {
-	p := archsimd.BroadcastUint32x4(P)
-	for i, index := range indices[:len(weights)] {
-		if uint(index) < uint(len(bins)) {
-			bin := (*archsimd.Uint32x4)(unsafe.Pointer(&bins[index]))
-			sum := bin.Add(*(*archsimd.Uint32x4)(unsafe.Pointer(&weights[i])))
-			*bin = sum.Min(sum.Sub(p))
+func (avx2) scatter(bins, others []Ext, indices []int32, weights []Ext) {
+	type quad = archsimd.Uint32x4
+	even, odd := unsafe.Slice((*quad)(unsafe.Pointer(unsafe.SliceData(bins))), len(bins)), unsafe.Slice((*quad)(unsafe.Pointer(unsafe.SliceData(others))), len(bins))
+	p, pairs, w := archsimd.BroadcastUint32x4(P), view[[2]int32](indices), view[[2]quad](weights)
+	w = w[:len(pairs)]
+	for i := range pairs {
+		if index := uint(pairs[i][0]); index < uint(len(even)) {
+			sum := even[index].Add(w[i][0])
+			even[index] = sum.Min(sum.Sub(p))
+		}
+		if index := uint(pairs[i][1]); index < uint(len(odd)) {
+			sum := odd[index].Add(w[i][1])
+			odd[index] = sum.Min(sum.Sub(p))
 		}
 	}
+	plain{}.scatter(bins, others, indices[2*len(pairs):], weights[2*len(pairs):])
 }

@@ -2,6 +2,7 @@ package logup
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
@@ -181,24 +182,24 @@ func (g *baseGates) add(dst []strip, b int, s *scratch) {
 	}
 	const n = blockLeaves / 8
 	hands := g.deal(b*blockLeaves, n, 8, s)
-	var values [2][maxTerms][]field.Elem
+	var values [2][maxTerms]*[n / field.Lanes]field.Row
 	for odd := range values {
 		var f gateFeatures
 		f.set(hands[4*odd:], odd*n, s)
 		for i := range g.terms {
-			values[odd][i] = f.value(s.base.terms[i][odd*n:][:n], &g.terms[i])
+			values[odd][i] = (*[n / field.Lanes]field.Row)(unsafe.Pointer((*[n]field.Elem)(f.value(s.base.terms[i][odd*n:][:n], &g.terms[i]))))
 		}
 	}
-	for i := range dst {
-		for table := range g.tables {
-			a, x := &g.tables[table], &values[table%2]
-			for half := range 2 {
-				at, sum, from := (2*i+half)*field.Lanes, &dst[i][table][half], a.start
-				for j, k := range a.maps {
-					t := a.terms[4*j:][:4]
-					k.AddColumns(sum, from, (*field.Row)(x[t[0]][at:]), (*field.Row)(x[t[1]][at:]), (*field.Row)(x[t[2]][at:]), (*field.Row)(x[t[3]][at:]))
+	for table := range g.tables {
+		a, x := &g.tables[table], &values[table%2]
+		for j, k := range a.maps {
+			x0, x1, x2, x3 := x[a.terms[4*j]], x[a.terms[4*j+1]], x[a.terms[4*j+2]], x[a.terms[4*j+3]]
+			for at := range x0 {
+				sum, from := &dst[at/2][table][at%2], a.start
+				if j > 0 {
 					from = sum
 				}
+				k.AddColumns(sum, from, &x0[at], &x1[at], &x2[at], &x3[at])
 			}
 		}
 	}
