@@ -22,9 +22,8 @@ type roundSum struct {
 	atZero            bool
 }
 
-// newRoundSum takes the entries of eq within a block, and the challenge of the round before.
-func newRoundSum(l *layerSum, eq field.Vec, round int, previous field.Ext) *roundSum {
-	r := field.NewAligned[roundSum]()
+// start readies r for a round. It takes the entries of eq within a block, and the challenge of the round before.
+func (r *roundSum) start(l *layerSum, eq field.Vec, round int, previous field.Ext) {
 	r.lambda, r.t, r.atZero = l.lambda, l.t, round > 0
 	r.timesLambda.SetProduct(l.lambda)
 	r.fold.SetProduct(previous)
@@ -33,7 +32,6 @@ func newRoundSum(l *layerSum, eq field.Vec, round int, previous field.Ext) *roun
 		r.lessT2.Splat(l.t.Square().Neg())
 		field.Scale(r.eqT2[:len(eq)], eq, l.t.Square())
 	}
-	return r
 }
 
 // lines are a strip's tables, split by their first variable.
