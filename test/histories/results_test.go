@@ -78,7 +78,7 @@ func (c caller) call(method, path, body string, passing ...int) (int, string) {
 
 func (c caller) send(r request, value int, passing ...int) (int, string) {
 	inputs := fmt.Sprintf(`"inputs": [{"name": "claim", "shape": [1, 4], "datatype": "FP32", "data": [%d, 0, -1, 0.5]}]`, value)
-	if value%2 == 0 {
+	if c.hasLengths.Load() && value%2 == 0 {
 		inputs += `, "parameters": {"least_length": 9}`
 	}
 	if r.isJob {

@@ -57,6 +57,7 @@ func (w *world) generateModel() {
 	seed := len(w.compiled) + 1
 	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
 	if w.release == "" && len(w.compiled)%3 != 1 {
+		w.hasLengths.Store(true)
 		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(synth.Total(uint64(seed), 4, 2, 4, 9))), 0o600))
 		return
 	}

@@ -52,6 +52,7 @@ type world struct {
 	masterKey  masterKey
 	model      string            // the file of the version that the operator wants
 	compiled   map[string]string // each commitment, by its file and release
+	hasLengths atomic.Bool       // once a version has taken any length. Earlier releases refuse least_length.
 
 	past
 	accounts
