@@ -190,6 +190,19 @@ func (t *term) withdraw() {
 // then is dropped, and its requests wait for a new one, so one version's trouble stops no other.
 const recoveryTime = 10 * time.Second
 
+// piecesTime is how long a new term waits for the lines of the recorded batches. At a peak those are hundreds of megabytes, and every
+// request waits meanwhile. So jobs give way: they get half of the shortest target of an open live request, and their batches are made again if that is too little.
+func piecesTime(open []store.Request) time.Duration {
+	const shortTarget = 2 * time.Second // A longer one is not worth the work that would be lost.
+	wait := recoveryTime
+	for _, r := range open {
+		if target := r.Due.Sub(r.Accepted); r.Class == service.Live && target > 0 && target <= shortTarget {
+			wait = min(wait, target/2)
+		}
+	}
+	return wait
+}
+
 // takeOver rebuilds the planner from the first listing of what is open.
 func (t *term) takeOver(change store.Change) bool {
 	// The recorded batches' versions are needed at once. The planner starts only
@@ -205,7 +218,9 @@ func (t *term) takeOver(change store.Change) bool {
 			reading.Go(func() { t.library.read(ctx, v) })
 		}
 	}
-	feedRecorded := t.feeder.readRecorded(ctx, change, &reading)
+	forPieces, cancel := context.WithTimeout(ctx, piecesTime(change.Accepted))
+	defer cancel()
+	feedRecorded := t.feeder.readRecorded(forPieces, change, &reading)
 	reading.Wait()
 	if t.ctx.Err() != nil {
 		return false
