@@ -286,3 +286,14 @@ func BenchmarkFullBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestAShortRequestPaysForItsOwnClassOfLength(t *testing.T) {
+	inputs := []receipt.Port{{Name: "x", Datatype: "UINT8", Shape: []int{1, receipt.Varying}, Lengths: []int{2, 8}}}
+	m := Member{Card: receipt.PortsCard(inputs, nil), Cost: 18 * time.Second}
+	for _, length := range []int{8, 1, 3} {
+		m.Requests = append(m.Requests, &store.Request{Codes: make([]byte, receipt.WidthAt(inputs, length))})
+	}
+	if got := m.costs(); !slices.Equal(got, []time.Duration{8 * time.Second, 2 * time.Second, 8 * time.Second}) {
+		t.Errorf("they pay %v", got)
+	}
+}

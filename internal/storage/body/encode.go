@@ -95,6 +95,19 @@ func (d Draft) jobsAccepted() []time.Time {
 	return slices.Collect(maps.Keys(times))
 }
 
+// costs divides the batch's cost among its requests. Each pays for its own class of length, though it may have joined a longer one.
+func (m Member) costs() []time.Duration {
+	shares, total := make([]time.Duration, len(m.Requests)), time.Duration(0)
+	for i, r := range m.Requests {
+		shares[i] = time.Duration(max(1, m.Card.LengthOf(len(r.Codes))))
+		total += shares[i]
+	}
+	for i := range shares {
+		shares[i] *= m.Cost / total
+	}
+	return shares
+}
+
 // rows returns each tenant's, with its lone requests first. Like outcomes are together, which a segment stores in fewer bytes.
 func (d Draft) rows() map[string][]*Row {
 	byTenant := map[string][]*Row{}
@@ -103,9 +116,10 @@ func (d Draft) rows() map[string][]*Row {
 		byTenant[r.Header.Key.Tenant] = append(byTenant[r.Header.Key.Tenant], r)
 	}
 	for i, m := range d.Members {
+		costs := m.costs()
 		for slot, request := range m.Requests {
 			secret := m.Batch.Secret(request.Header.Key.Tenant)
-			add(request, &Row{Outcome: store.Outcome{Row: slot, Cost: m.Cost / time.Duration(len(m.Requests))}, Batch: i, Output: m.Batch.Entries[slot].Output, secret: secret})
+			add(request, &Row{Outcome: store.Outcome{Row: slot, Cost: costs[slot]}, Batch: i, Output: m.Batch.Entries[slot].Output, secret: secret})
 		}
 	}
 	for _, f := range d.Failures {

@@ -22,6 +22,8 @@ class Proved:
     security_bits: int
     #: As one claim's in ``Scores.saturated``. It names values of the inputs only if those were given.
     saturated: list[tuple[str, int]]
+    #: A bound on the request's length, if the version takes any. Otherwise 0.
+    length_class: int = 0
 
 
 def extract(folder: str | os.PathLike[str], id: str | int, *, tenant: str | None = None) -> bytes:
@@ -72,7 +74,7 @@ def verify(
         a = _verify(receipt, commitment, args)
     saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
     warn_if_saturated("the claim has", [a.get("saturated", [])], 2, ": see Proved.saturated")
-    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated)
+    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated, a.get("length_class", 0))
 
 
 def _verify(receipt: bytes | str | os.PathLike[str], commitment: str, flags: list[str]) -> dict[str, Any]:
