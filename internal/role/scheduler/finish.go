@@ -42,7 +42,7 @@ func (t *term) finish(s *command.Stack) {
 		costs = t.bill.charge(p.Shares(s), results) // a trial's cost is nobody's
 		p.Sealed(now, s, took)
 	})
-	var draft body.Draft
+	draft := body.Draft{Verified: sealed.verified}
 	var recorded []string
 	for i, proved := range s.Batches {
 		b := contents(proved.Batch)
@@ -50,7 +50,7 @@ func (t *term) finish(s *command.Stack) {
 			"trial", b.Trial(), "took", proved.Took.Round(time.Millisecond), "forecast", proved.Forecast.Round(time.Millisecond), "stack_units", s.Units,
 			"live", proved.Live, "open", proved.Open.Round(time.Millisecond), "stacking", proved.Stacking.Round(time.Millisecond), "sealing", sealedAt.Sub(provedAt).Round(time.Millisecond))
 		if !b.Trial() {
-			draft.Members = append(draft.Members, body.Member{Card: b.version.manifest.Card(), Batch: sealed[i], Requests: b.members(), Cost: costs[i]})
+			draft.Members = append(draft.Members, body.Member{Card: b.version.manifest.Card(), Batch: sealed.batches[i], Requests: b.members(), Cost: costs[i]})
 			recorded = append(recorded, b.ID)
 		}
 	}
@@ -70,25 +70,31 @@ func (t *term) finish(s *command.Stack) {
 	})
 }
 
-// seal returns a stack's batches as they are to be stored, and how long its sealer took. The stack goes no further: only
+// A sealedStack is a stack's batches as they are to be stored.
+type sealedStack struct {
+	batches  []*receipt.Batch
+	verified body.VerifiedSeal
+}
+
+// seal has a stack sealed, and also returns how long its sealer took. The stack goes no further: only
 // its seal does. The seal's secret is drawn here, is sent only to sealers, and is kept nowhere.
-func (t *term) seal(s *command.Stack) ([]*receipt.Batch, time.Duration, error) {
+func (t *term) seal(s *command.Stack) (*sealedStack, time.Duration, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, max(sealMark*t.Node.Deadline.Duration, minSealLimit))
 	defer cancel()
 	task := &proof.SealTask{Stack: s.Proof}
 	rand.Read(task.Seed[:])
 	call := sealerapi.SealCall.Prepare(task)
-	return sealers.Do(ctx, &t.seals, s.Due, func(ctx context.Context, to cluster.Peer) ([]*receipt.Batch, error) {
+	return sealers.Do(ctx, &t.seals, s.Due, func(ctx context.Context, to cluster.Peer) (*sealedStack, error) {
 		sealed, err := call(ctx, t.Credentials, to)
 		if err != nil {
 			return nil, t.sealerFailed(ctx, to, err)
 		}
-		batches, err := underSeal(s, sealed)
+		stack, err := underSeal(s, sealed)
 		if err != nil {
 			t.metrics.badSeals.Inc()
 			return nil, t.sealerFailed(ctx, to, fmt.Errorf("its seal does not verify: %w", err))
 		}
-		return batches, nil
+		return stack, nil
 	})
 }
 
@@ -104,7 +110,8 @@ var errOtherPlaces = errors.New("its places are not those of the stack's members
 
 // underSeal gives each of a stack's batches its place and the seal, and checks them as a client will check its receipt.
 // The stack has been verified once already, but this way the promise doesn't rest on the scheduler's bookkeeping.
-func underSeal(s *command.Stack, sealed *proof.Sealed) (batches []*receipt.Batch, _ error) {
+func underSeal(s *command.Stack, sealed *proof.Sealed) (_ *sealedStack, err error) {
+	stack := new(sealedStack)
 	var shared receipt.Statement
 	for i, proved := range s.Batches {
 		if proved.Place >= len(sealed.Places) {
@@ -120,7 +127,8 @@ func underSeal(s *command.Stack, sealed *proof.Sealed) (batches []*receipt.Batch
 		if i > 0 && statement != shared {
 			return nil, errOtherPlaces
 		}
-		shared, batches = statement, append(batches, &results)
+		shared, stack.batches = statement, append(stack.batches, &results)
 	}
-	return batches, shared.Verify(sealed.Seal)
+	stack.verified, err = body.VerifySeal(shared, sealed.Seal)
+	return stack, err
 }

@@ -16,7 +16,9 @@ import (
 
 // A Draft is what one segment is to decide.
 type Draft struct {
-	Members  []Member // which all have the same seal
+	Members []Member // which all have the same seal
+	// Verified lets the seal be stored thin. Unless it is of the members' seal, that is stored whole.
+	Verified VerifiedSeal
 	Failures []Failure
 	// These are as in store.Segment.
 	Notices [][]byte

@@ -43,8 +43,8 @@ func (d Draft) EncodeUntil(ring *keyring.Ring, now, latest time.Time) (store.Fin
 	}
 	if len(d.Members) > 0 {
 		f.Seal = sha256.Sum256(p.Seal)
-		if p.Thin = thin(trees[0], p.Seal); p.Thin != nil {
-			p.Seal = nil
+		if d.Verified.sum == f.Seal {
+			p.Seal, p.Thin = nil, d.Verified.thin
 		}
 	}
 	byTenant := d.rows()

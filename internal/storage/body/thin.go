@@ -24,21 +24,27 @@ type thinSeal struct {
 
 const elementBits = 31
 
-// thin returns the thin form of a batch's seal. It returns nil if the seal's kind has none, or the seal does not verify.
-func thin(tree *receipt.Tree, proof []byte) *thinSeal {
-	statement, err := tree.Statement()
-	if err != nil || statement.Kind == 0 || !seal.Kinds()[statement.Kind-1].CanThin() {
-		return nil
+// A VerifiedSeal has the form in which to store a seal that has verified.
+type VerifiedSeal struct {
+	sum  store.Digest // of the whole seal
+	thin *thinSeal    // or nil, if its kind has no thin form
+}
+
+// VerifySeal is Statement.Verify, and learns on the way what may be left out of the seal.
+func VerifySeal(statement receipt.Statement, proof []byte) (VerifiedSeal, error) {
+	kinds := seal.Kinds()
+	if statement.Kind < 1 || statement.Kind > len(kinds) || !kinds[statement.Kind-1].CanThin() {
+		return VerifiedSeal{}, statement.Verify(proof)
 	}
 	exts, err := hash.Decode(proof)
-	if err != nil {
-		return nil
+	var t whir.ThinProof
+	if err == nil {
+		t, err = kinds[statement.Kind-1].Thin(exts, hash.Reduce(statement.Public))
 	}
-	t, err := seal.Kinds()[statement.Kind-1].Thin(exts, hash.Reduce(statement.Public))
 	if err != nil {
-		return nil
+		return VerifiedSeal{}, fmt.Errorf("%w: %w", receipt.ErrProof, err)
 	}
-	return &thinSeal{Kind: statement.Kind, Start: t.Start, Rows: t.Rows, Rest: pack(t.Rest)}
+	return VerifiedSeal{sha256.Sum256(proof), &thinSeal{Kind: statement.Kind, Start: t.Start, Rows: t.Rows, Rest: pack(t.Rest)}}, nil
 }
 
 // restore returns the seal, which must have the hash that the segment's header gives.

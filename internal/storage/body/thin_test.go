@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -45,9 +44,14 @@ var sealedMember = sync.OnceValue(func() Member {
 	return m
 })
 
+func verifiedDraft() Draft {
+	m := sealedMember()
+	return Draft{Members: []Member{m}, Verified: must(VerifySeal(must(m.Batch.Tree(m.Card).Statement()), m.Batch.Proof))}
+}
+
 func TestAThinSealGivesTheSameReceipt(t *testing.T) {
 	m := sealedMember()
-	data := stored(Draft{Members: []Member{m}})
+	data := stored(verifiedDraft())
 	if 4*len(data) > 3*len(m.Batch.Proof) {
 		t.Errorf("the segment has %d bytes, and its seal %d", len(data), len(m.Batch.Proof))
 	}
@@ -60,13 +64,17 @@ func TestAThinSealGivesTheSameReceipt(t *testing.T) {
 	must(receipt.Verify(file, receipt.Expect{Model: m.Card.Commitment()}))
 }
 
-func TestASealThatDoesNotVerifyIsStoredWhole(t *testing.T) {
-	m := sealedMember()
+func TestAChangedSealIsRefusedAndNotTakenForTheVerifiedOne(t *testing.T) {
+	m, d := sealedMember(), verifiedDraft()
+	statement := must(m.Batch.Tree(m.Card).Statement())
 	for at := 0; at < len(m.Batch.Proof); at += len(m.Batch.Proof) / 40 {
 		spoiled, b := m, *m.Batch
 		spoiled.Batch, b.Proof = &b, bytes.Clone(b.Proof)
 		b.Proof[at] ^= 1
-		if !bytes.Contains(stored(Draft{Members: []Member{spoiled}}), b.Proof) {
+		if _, err := VerifySeal(statement, b.Proof); !errors.Is(err, receipt.ErrProof) {
+			t.Errorf("with byte %d changed: %v", at, err)
+		}
+		if d.Members[0] = spoiled; !bytes.Contains(stored(d), b.Proof) {
 			t.Errorf("a change of byte %d would be lost", at)
 		}
 	}
@@ -81,7 +89,7 @@ func TestAChangedThinSealGivesNoReceipt(t *testing.T) {
 		"the kind":   func(s *thinSeal) { s.Kind-- },
 		"all of it":  func(s *thinSeal) { *s = thinSeal{} },
 	} {
-		s := must(store.ParseSegment(stored(Draft{Members: []Member{m}})))
+		s := must(store.ParseSegment(stored(verifiedDraft())))
 		var p payload
 		must(0, codec.Unmarshal(s.Payload, &p))
 		spoil(p.Thin)
@@ -107,12 +115,12 @@ func TestTheEncodingOfAThinSeal(t *testing.T) {
 }
 
 func BenchmarkThinSeal(b *testing.B) {
-	d := Draft{Members: []Member{sealedMember()}}
+	d := verifiedDraft()
 	s := must(store.ParseSegment(stored(d)))
 	must(must(Open(s, ring)).Proof())
-	b.Run("encode", func(b *testing.B) {
+	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
-			must(d.Encode(ring, time.Now()))
+			verifiedDraft()
 		}
 	})
 	b.Run("restore", func(b *testing.B) {

@@ -46,7 +46,7 @@ var Bugs = []Bug{{
 		{"internal/role/scheduler/finish.go", "t.Credentials, to)\n", "t.Credentials, to)\nif err != nil { sealed, err = &proof.Sealed{Seal: s.Proof}, nil\n" +
 			"for range s.Taken { sealed.Places = append(sealed.Places, receipt.Place{Kind: 1, Path: make([]receipt.Digest, 1)}) } }\n"},
 		{"internal/role/scheduler/finish.go", "if i > 0 &&", "if i < 0 &&"},
-		{"internal/role/scheduler/finish.go", "return batches, shared.Verify(sealed.Seal)", "return batches, nil"},
+		{"internal/role/scheduler/finish.go", "stack.verified, err = body.VerifySeal(shared, sealed.Seal)", ""},
 		{"internal/role/gateway/results/result.go", "err = r.VerifySeal(", "_ = r.VerifySeal("},
 	},
 }, {
