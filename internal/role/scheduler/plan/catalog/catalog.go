@@ -197,7 +197,9 @@ func (v *Version) ColdStart() (seconds float64) {
 }
 
 // WarmOn reports whether a prover says that it has hashed the keys of the version's smaller classes.
-func (v *Version) WarmOn(prover *fleet.Prover) bool { return slices.Contains(prover.Warm, v.Model) }
+func (v *Version) WarmOn(prover *fleet.Prover) bool {
+	return slices.Contains(prover.Warm, v.Commitment)
+}
 
 // ForgetLoadFailures is for a version that is being published. Provers may have failed to load it while it was retired.
 func (v *Version) ForgetLoadFailures() { clear(v.unloadable) }
