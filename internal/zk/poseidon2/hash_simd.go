@@ -55,9 +55,7 @@ func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, co
 		states[i+1] = states[0]
 	}
 	for ; len(columns) > 0; columns = columns[min(p.Rate(), len(columns)):] {
-		for _, column := range columns[:min(p.Rate(), len(columns))] {
-			field.Warm(column[offset:][:rows]) // one column after another, which is twice as fast as side by side
-		}
+		warm(columns[:min(p.Rate(), len(columns))], offset, rows)
 		for n := range states {
 			for i := range p.Rate() {
 				src := &zero
@@ -73,6 +71,19 @@ func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, co
 		}
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+// warm brings some rows of the columns into the cache, with many loads in flight where the
+// permutation would wait for each. The result only keeps them from being compiled away.
+//
+//go:noinline
+func warm(columns [][]field.Elem, offset, rows int) (x field.Elem) {
+	for row := offset; row < offset+rows; row += cacheLine / 4 {
+		for _, column := range columns {
+			x ^= column[row]
+		}
+	}
+	return x
 }
 
 func (p *Instance) compressEachBatched(parents, children []Digest) (done int) {
