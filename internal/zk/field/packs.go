@@ -29,56 +29,74 @@ func (d *Pack) Splat(x Ext) { d.vec().Fill(x) }
 
 // Add sets d = a + b.
 func (d *Pack) Add(a, b *Pack) {
-	if cpu.AVX512 {
+	switch {
+	case cpu.AVX512:
 		avx512{}.addPack(d, a, b)
-	} else {
+	case cpu.AVX2:
+		avx2{}.addPack(d, a, b)
+	default:
 		Add(d.vec(), a.vec(), b.vec())
 	}
 }
 
 // Sub sets d = a - b.
 func (d *Pack) Sub(a, b *Pack) {
-	if cpu.AVX512 {
+	switch {
+	case cpu.AVX512:
 		avx512{}.subPack(d, a, b)
-	} else {
+	case cpu.AVX2:
+		avx2{}.subPack(d, a, b)
+	default:
 		Sub(d.vec(), a.vec(), b.vec())
 	}
 }
 
 // Mul sets d = a·b.
 func (d *Pack) Mul(a, b *Pack) {
-	if wideProducts() {
+	switch {
+	case wideProducts():
 		avx512{}.mulPack(d, a, b)
-	} else {
-		Mul(d.vec(), a.vec(), b.vec())
+	case cpu.AVX2:
+		avx2{}.mulPack(d, a, b)
+	default:
+		plain{}.mul(d.vec(), a.vec(), b.vec())
 	}
 }
 
 // MulSum sets d = a·b + x·y.
 func (d *Pack) MulSum(a, b, x, y *Pack) {
-	if wideProducts() {
+	switch {
+	case wideProducts():
 		avx512{}.mulSumPack(d, a, b, x, y)
-	} else {
-		MulSum(d.vec(), a.vec(), b.vec(), x.vec(), y.vec())
+	case cpu.AVX2:
+		avx2{}.mulSumPack(d, a, b, x, y)
+	default:
+		plain{}.mulSum(d.vec(), a.vec(), b.vec(), x.vec(), y.vec())
 	}
 }
 
 // SplitPacks is Split for one pack of each.
 func SplitPacks(even, odd *Pack, src *[2]Pack) {
-	if cpu.AVX512 {
+	switch {
+	case cpu.AVX512:
 		avx512{}.splitPacks(even, odd, src)
-	} else {
-		Split(even.vec(), odd.vec(), src[:])
+	case cpu.AVX2:
+		avx2{}.splitPacks(even, odd, src)
+	default:
+		plain{}.split(even.vec(), odd.vec(), src[:])
 	}
 }
 
 // Line is SplitPacks, and also sets slope = odd - even. No destination may be in src.
 func Line(slope, even, odd *Pack, src *[2]Pack) {
-	if cpu.AVX512 {
+	switch {
+	case cpu.AVX512:
 		avx512{}.line(slope, even, odd, src)
-	} else {
-		Split(even.vec(), odd.vec(), src[:])
-		Sub(slope.vec(), odd.vec(), even.vec())
+	case cpu.AVX2:
+		avx2{}.line(slope, even, odd, src)
+	default:
+		plain{}.split(even.vec(), odd.vec(), src[:])
+		slope.Sub(odd, even)
 	}
 }
 

@@ -45,6 +45,72 @@ func (avx512) line(slope, even, odd *Pack, src *[2]Pack) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func (d *Pack) eighths() *[8]u32x8 { return (*[8]u32x8)(unsafe.Pointer(d)) }
+
+func (avx2) addPack(dst, a, b *Pack) {
+	p, d, x, y := k8.p, dst.eighths(), a.eighths(), b.eighths()
+	d[0], d[1], d[2], d[3] = add8(x[0], y[0], p), add8(x[1], y[1], p), add8(x[2], y[2], p), add8(x[3], y[3], p)
+	d[4], d[5], d[6], d[7] = add8(x[4], y[4], p), add8(x[5], y[5], p), add8(x[6], y[6], p), add8(x[7], y[7], p)
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) subPack(dst, a, b *Pack) {
+	p, d, x, y := k8.p, dst.eighths(), a.eighths(), b.eighths()
+	d[0], d[1], d[2], d[3] = sub8(x[0], y[0], p), sub8(x[1], y[1], p), sub8(x[2], y[2], p), sub8(x[3], y[3], p)
+	d[4], d[5], d[6], d[7] = sub8(x[4], y[4], p), sub8(x[5], y[5], p), sub8(x[6], y[6], p), sub8(x[7], y[7], p)
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) splitPacks(even, odd *Pack, src *[2]Pack) {
+	e, o, s := even.eighths(), odd.eighths(), (*[16]u32x8)(unsafe.Pointer(src))
+	e[0], o[0] = split8(s[0], s[1])
+	e[2], o[2] = split8(s[2], s[3])
+	e[4], o[4] = split8(s[4], s[5])
+	e[6], o[6] = split8(s[6], s[7])
+	e[1], o[1] = split8(s[8], s[9])
+	e[3], o[3] = split8(s[10], s[11])
+	e[5], o[5] = split8(s[12], s[13])
+	e[7], o[7] = split8(s[14], s[15])
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) line(slope, even, odd *Pack, src *[2]Pack) {
+	lineHalf(slope.halves(), even.halves(), odd.halves(), src[0].eighths())
+	lineHalf(advance(slope.halves(), firstStep), advance(even.halves(), firstStep), advance(odd.halves(), firstStep), src[1].eighths())
+	archsimd.ClearAVXUpperBits()
+}
+
+func lineHalf(slope, even, odd *halfPack, s *[8]u32x8) {
+	p := k8.p
+	e, o := split8(s[0], s[1])
+	slope[0], even[0], odd[0] = sub8(o, e, p), e, o
+	e, o = split8(s[2], s[3])
+	slope[2], even[2], odd[2] = sub8(o, e, p), e, o
+	e, o = split8(s[4], s[5])
+	slope[4], even[4], odd[4] = sub8(o, e, p), e, o
+	e, o = split8(s[6], s[7])
+	slope[6], even[6], odd[6] = sub8(o, e, p), e, o
+}
+
+func (avx2) mulPack(dst, a, b *Pack) {
+	var space evenSpace
+	even := aligned[[4]u32x8](space[:])
+	mulAdd8(dst.halves(), a.halves(), b.halves(), 2, false, even, even)
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) mulSumPack(dst, a, b, x, y *Pack) {
+	if dst == x || dst == y {
+		avx2{}.mulSum(dst.vec(), a.vec(), b.vec(), x.vec(), y.vec())
+		return
+	}
+	var space evenSpace
+	even := aligned[[4]u32x8](space[:])
+	mulAdd8(dst.halves(), a.halves(), b.halves(), 2, false, even, even)
+	mulAdd8(dst.halves(), x.halves(), y.halves(), 2, true, even, even)
+	archsimd.ClearAVXUpperBits()
+}
+
 func (avx512) prepare(k *Map) {
 	k.prepared.wide.set(*(*u32x16)(unsafe.Pointer(&k.columns)), k16.columnFactors, &zeroExt)
 	archsimd.ClearAVXUpperBits()
