@@ -91,7 +91,7 @@ func sampleTasks(b *testing.B, p *Prover, rows int) []sample {
 		}
 		samples[c.last()] = sample{c.runWork(rows), usage{time: took(func() { p.Run(batch.Slices, inputs) })}}
 	}
-	return samples
+	return slices.DeleteFunc(samples, func(s sample) bool { return s.work == work{} }) // ends in the clear prove nothing
 }
 
 // fitTimes scales each unit's time by how far off the samples are, each counting by that unit's share of it, until
