@@ -72,7 +72,7 @@ The store's went from about 200 to 255 or 276, while 1.9 million results came to
 ## The records of ended jobs
 
 A job's record is deleted when its last segment expires. Until then it is in the ledger: 578 bytes of a snapshot for a job of two runs, and as much of a backup's memory, measured with 200,000.
-At 6,000 jobs a day that is 1.3 GB a year. This is not solved.
+At 6,000 jobs a day that is 1.3 GB a year. Release 0.3.0 [files them in the log](filing-jobs.md), by the second way.
 
 | Way out | What it needs |
 |---|---|

@@ -6,7 +6,7 @@ The sizes of the catalog, a file, a grant and a job were measured on made-up rec
 
 | What | Each takes | Its limit | In ten years | At the limit |
 |---|---|---|---|---|
-| Ended jobs' records | 0.6 KB of the ledger, and 2.9 KB of memory while a backup is updated | The operator's memory | 13 GB, and **63 GB** | 16 GB lasts for 2.5 years. [KN37](bugs/KN37-ended-jobs-stay-in-the-ledger.md) is open |
+| Ended jobs' records | 0.5 KB of the log, and as much of the index | The disk, or a bucket | 11 GB each | They [are filed](filing-jobs.md), so no snapshot has over 32 for long |
 | Open jobs | 23 µs of the scheduler's every second | Had none. Now 25,000 | Up to 2 million were allowed | Busy ([SA17](bugs/fixed/SA17-open-jobs-had-no-bound.md)) |
 | Open jobs' pieces, in a store's inventory | An item for up to 2 MiB | A million items | Up to 16 million were allowed | Busy at 512 GiB. Uploads that are not yet jobs have only their tenant's bound |
 | Open lone requests | 2 KiB, or their size | 480 MiB | Don't grow | Busy |

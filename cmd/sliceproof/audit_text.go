@@ -63,6 +63,14 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	for _, s := range r.Switches {
 		fmt.Fprintf(&text, "\nAt %s, %s was switched to %v for %s.", s.Time.Format(time.RFC3339), s.Name, s.Commitment, cmp.Or(strings.Join(s.Tenants, ", "), "all"))
 	}
+	for _, l := range r.Losses {
+		at := l.Time.Format(time.RFC3339)
+		if l.Last == 0 {
+			fmt.Fprintf(&text, "\nLOSS At %s the operator gave up the inputs of some lines of a job of %q.", at, l.Tenant)
+		} else if fmt.Fprintf(&text, "\nLOSS At %s the operator gave up segments %d to %d, whose outcomes can't be verified.", at, l.First, l.Last); l.FreesIDs {
+			text.WriteString(" Their IDs may have been used again.")
+		}
+	}
 	if r.Expired > 0 {
 		fmt.Fprintf(&text, "\nOutcomes that have expired, under a retention of at least %v: %d.", time.Duration(r.Retention*float64(time.Second)), r.Expired)
 	}

@@ -99,7 +99,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			return errLockedStorage
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
-		if f.Skipped > 0 {
+		if line += describeLost(f); f.Skipped > 0 {
 			line += fmt.Sprintf("; the first %d segments are left out", f.Skipped)
 		}
 		if f.Cold > 0 {
@@ -131,6 +131,13 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
 	return nil
+}
+
+func describeLost(f *fsck.Findings) string {
+	if f.Lost == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d segments are lost", f.Lost)
 }
 
 // whoAsks returns the operator's configuration or, on a store's host, that store's.

@@ -22,6 +22,7 @@ func init() {
 		Store struct {
 			Replace replaceCmd `cmd:"" logged:"" help:"Replace a store that is gone for good."`
 			GoOn    goOnCmd    `cmd:"" logged:"" help:"Restart a waiting cluster without the stores that it waits for, or on stores or a database that have gone back. May lose data."`
+			GiveUp  giveUpCmd  `cmd:"" logged:"" help:"Find the segments and jobs' pieces that have no copy left, and record their loss in the log."`
 			Migrate migrateCmd `cmd:"" logged:"" help:"With the nodes stopped, bring a cluster of an earlier release up to this one. Prints the new commitments."`
 		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with upgrades."`
 	}{})
@@ -100,7 +101,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 		return goOnExternal(ctx, con, operator, c.Without, func() error {
 			_, err := c.finish(ctx, con, operator, given)
 			if err == nil {
-				_, err = c.giveUpLost(ctx, con)
+				err = c.forgetUndoneLosses(ctx, con)
 			}
 			return err
 		})
@@ -118,11 +119,9 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 	if err != nil {
 		return err
 	}
-	switch gaveUp, err := c.giveUpLost(ctx, con); {
-	case err != nil || refusal != nil && !refitted && !gaveUp:
+	switch err := c.forgetUndoneLosses(ctx, con); {
+	case err != nil || refusal != nil && !refitted:
 		return cmp.Or(err, refusal)
-	case refusal != nil && !refitted:
-		con.result(map[string]any{"without": c.Without}, "The stores have a quorum, and no longer wait for the lost segments.")
 	case refusal != nil:
 		con.result(map[string]any{"without": c.Without}, "The stored keys are now under the cluster's master key. "+
 			"Start the gateways, and run this again if `status` says that the stores have gone back.")
@@ -132,16 +131,15 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) (failure error) {
 	return nil
 }
 
-// giveUpLost reports whether any segment was.
-func (c *goOnCmd) giveUpLost(ctx context.Context, con *console) (bool, error) {
-	last, err := access.GiveUpLostSegments(ctx, c.Dir)
+func (c *goOnCmd) forgetUndoneLosses(ctx context.Context, con *console) error {
+	undone, err := access.ForgetUndoneLosses(ctx, c.Dir)
 	if err != nil {
-		return false, unreachableError(fmt.Errorf("the stores have gone on, but lost segments may still hold up the retention, so run this again: %w", err))
+		return unreachableError(fmt.Errorf("the stores have gone on, but their record of losses is unchecked, so run this again: %w", err))
 	}
-	if last > 0 {
-		con.note("warning: segments up to %d are missing. Their results now age as the others do, even if they come back.", last)
+	if undone {
+		con.note("warning: the log no longer has the notice of some losses. Run `store give-up` again.")
 	}
-	return last > 0, nil
+	return nil
 }
 
 var errAllWentBack = errors.New("the stores have gone on, but they and this folder have gone back to a master key that has been retired. " +

@@ -15,9 +15,11 @@ const (
 	erasurePrefix = "sliceproof erasure v1\n"
 	expiryPrefix  = "sliceproof expiry v1\n"
 	switchPrefix  = "sliceproof switch v1\n"
+	lossPrefix    = "sliceproof loss v1\n"
+	piecePrefix   = "sliceproof lost piece v1\n"
 )
 
-// A Notice is an Erasure, an Expiry or a Switch.
+// A Notice is an Erasure, an Expiry, a Switch, a Loss or a LostPiece.
 type Notice interface {
 	// Record is the notice's leaf.
 	Record(Nonce) []byte
@@ -38,6 +40,27 @@ type Switch struct {
 	Model   receipt.Digest
 	Name    string
 	Tenants []string
+}
+
+// A Loss says that the segments from First to Last have no copy left. FreesIDs says that the IDs which they decided may be used again.
+type Loss struct {
+	First, Last uint64
+	FreesIDs    bool
+}
+
+// A LostPiece says that the inputs of some lines of a tenant's job have no copy left, so that those lines will get no outcomes.
+type LostPiece struct {
+	Hash   receipt.Digest
+	Tenant string
+}
+
+func (l Loss) Record(nonce Nonce) []byte {
+	record, _ := binary.Append(slices.Concat([]byte(lossPrefix), nonce[:]), binary.LittleEndian, l) // its size is fixed
+	return record
+}
+
+func (p LostPiece) Record(nonce Nonce) []byte {
+	return slices.Concat([]byte(piecePrefix), nonce[:], p.Hash[:], []byte(p.Tenant))
 }
 
 func (e Erasure) Record(nonce Nonce) []byte {
@@ -67,6 +90,15 @@ func ParseNotice(record []byte) Notice {
 		var e Expiry
 		if n, _ := binary.Decode(fields, binary.LittleEndian, &e); n == len(fields) {
 			return e
+		}
+	case lossPrefix:
+		var l Loss
+		if n, _ := binary.Decode(fields, binary.LittleEndian, &l); n == len(fields) {
+			return l
+		}
+	case piecePrefix:
+		if size := len(receipt.Digest{}); len(fields) > size {
+			return LostPiece{receipt.Digest(fields), string(fields[size:])}
 		}
 	case switchPrefix:
 		if texts := parseTexts(fields[min(40, len(fields)):]); texts != nil {

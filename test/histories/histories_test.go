@@ -69,6 +69,9 @@ var (
 		{"replace the model, and retire the old one", 1, onEither | withSecondRelease, (*world).replaceModel},
 		{"add or replace a node", 2, onEither | withSecondRelease | loaded, (*world).addNode},
 		{"leave work open", 2, onEither | withStoreAway, (*world).leaveWorkOpen},
+		{"end many jobs", 4, onEither | withSecondRelease | withStoreAway, (*world).endManyJobs},
+		{"lose some segments, and give them up", 4, onEither, (*world).loseSegments},
+		{"lose a job's piece, and give it up", 1, onEither, (*world).losePiece},
 		{"erase a tenant", 3, onEither | withSecondRelease | loaded, (*world).erase},
 		{"revoke a tenant or a token", 2, routine, (*world).revoke},
 		{"change who may use a model", 2, onEither | withSecondRelease | loaded, (*world).restrict},
@@ -140,6 +143,9 @@ func (w *world) begin() {
 		w.take(step{name: "migrate", play: (*world).migrate})
 	} else {
 		w.meanwhile(withSecondRelease)
+		if w.toss() {
+			w.take(step{name: "end some jobs", play: (*world).endManyJobs})
+		}
 		w.take(step{name: "migrate", traits: loaded, play: (*world).migrate})
 	}
 }

@@ -36,15 +36,19 @@ type outcome struct {
 	result string
 	// perhaps says that the request was sent while a backup was being taken, which has since been restored. The next check settles it.
 	perhaps bool
+	// lost says that the operator has given up its segment, of which an old disk or a backup may still bring a copy.
+	// If it has no result, then it is a job whose piece was given up.
+	lost bool
 }
 
 // A state is the part of the model that a restore takes back.
 type state struct {
 	kept    map[request]outcome // any other ID must be free
 	deleted map[string]bool     // by the name of each segment that has expired, and of each version that is retired
+	losses  int                 // how many notices of one the log has, at least
 }
 
-func (s state) clone() state { return state{maps.Clone(s.kept), maps.Clone(s.deleted)} }
+func (s state) clone() state { return state{maps.Clone(s.kept), maps.Clone(s.deleted), s.losses} }
 
 type expectations struct {
 	state
@@ -53,7 +57,7 @@ type expectations struct {
 }
 
 func newExpectations() expectations {
-	return expectations{state: state{map[request]outcome{}, map[string]bool{}}, loaded: map[int][]request{}}
+	return expectations{state: state{kept: map[request]outcome{}, deleted: map[string]bool{}}, loaded: map[int][]request{}}
 }
 
 // A caller is a token at one gateway, or at whichever is the newest.
@@ -140,11 +144,15 @@ func (w *world) draw(tenant string) request {
 			return r
 		}
 	}
-	// Release 0.1.0 had no jobs, and 0.2.0 left too little of one in the bucket for a go-on.
-	isJob = isJob && (w.release == "" || w.release == thirdRelease || w.release == secondRelease && w.database == "")
+	isJob = isJob && w.hasJobs()
 	r := request{tenant, fmt.Sprint(idPrefix, len(w.sent)), isJob}
 	w.sent = append(w.sent, r)
 	return r
+}
+
+// hasJobs is false for release 0.1.0, which had none, and for 0.2.0 on a database, which left too little of one in the bucket for a go-on.
+func (w *world) hasJobs() bool {
+	return w.release == "" || w.release == thirdRelease || w.release == secondRelease && w.database == ""
 }
 
 // scoreRound has one tenant send a request, or all at once, so that they share a segment.
@@ -153,11 +161,18 @@ func (w *world) scoreRound() {
 	if w.steps > 1 && w.random.IntN(4) > 0 {
 		tenants = []string{pick(w, tenants)}
 	}
-	requests, outcomes := make([]request, len(tenants)), make([]outcome, len(tenants))
+	var requests []request
+	for _, tenant := range tenants {
+		requests = append(requests, w.draw(tenant))
+	}
+	w.scoreAll(requests)
+}
+
+func (w *world) scoreAll(requests []request) {
+	outcomes := make([]outcome, len(requests))
 	var scoring sync.WaitGroup
-	for i, tenant := range tenants {
-		requests[i] = w.draw(tenant)
-		scoring.Go(func() { outcomes[i] = w.as(tenant, "").score(requests[i], w.steps) })
+	for i, r := range requests {
+		scoring.Go(func() { outcomes[i] = w.as(r.tenant, "").score(r, w.steps) })
 	}
 	if scoring.Wait(); w.t.Failed() {
 		w.t.FailNow()
@@ -222,6 +237,11 @@ func (w *world) check() {
 				w.as(r.tenant, gateway).checkRequest(r)
 			}
 		}
+		for _, tenant := range w.tenants {
+			if w.release == "" {
+				w.as(tenant, gateway).checkJobList(tenant)
+			}
+		}
 	}
 }
 
@@ -241,7 +261,7 @@ func (w *world) checkNothingFalse(gateway string) {
 		if want, isKept := w.kept[r]; !r.isJob && slices.Contains(w.tenants, r.tenant) {
 			asking.Go(func() {
 				ask(w.tokens[r.tenant].secret, "/v1/requests/"+r.id, func(code int, answer string) bool {
-					return isKept && code == 200 && strings.HasPrefix(want.result, answer) || !isKept && code == 404
+					return isKept && code == 200 && strings.HasPrefix(want.result, answer) || !isKept && code == 404 || want.lost && code == 410
 				})
 			})
 		}
@@ -260,13 +280,14 @@ func (c caller) checkRequest(r request) {
 		return
 	case !isKept:
 		c.t.Fatalf("%v is back: %d %s", r, code, result)
+	case want.lost && code == 410:
 	case want.result == "" && code == 202 && c.condition&withNoProver != 0:
 	case want.result == "" && isDone(code, result):
 		c.kept[r] = outcome{step: want.step, result: result}
 	case code != 200 || result != want.result:
 		c.t.Fatalf("%v, of step %d, is lost: %d %s\nIt was %s", r, want.step, code, result, want.result)
 	}
-	if code, answer := c.send(r, 0); code != 409 {
+	if code, answer := c.send(r, 0); code != 409 && !(want.lost && code == 410) {
 		c.t.Fatalf("the ID of %v, of step %d, is not spent: %d %s", r, want.step, code, answer)
 	}
 }

@@ -50,6 +50,9 @@ func (w *world) migrate() {
 	w.persist("store migrate", mayFailOpenWork(), w.dir(), w.masterKey.flag())
 	w.start(w.load()...)
 	w.publish()
+	if *subject == "" && !slices.ContainsFunc(w.sent, func(r request) bool { return r.isJob && w.kept[r].result == "" }) {
+		w.awaitFiled(1)
+	}
 }
 
 // generateModel lets two versions in three take claims of any length, where the release can. The tenants send four values.
@@ -225,5 +228,11 @@ func (w *world) move() {
 
 func (w *world) runCheckers() {
 	w.must("fsck", w.dir())
-	w.must("audit", w.dir(), "--rows rows.parquet --model", strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ","))
+	approved := strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ",")
+	if report := w.must("audit", w.dir(), "--rows rows.parquet --model", approved); (len(report.Losses) > 0) != (w.losses > 0) {
+		w.t.Fatalf("%d losses were given up, and the audit reports %v", w.losses, report.Losses)
+	}
+	if w.losses > 0 && len(w.must("audit --gateway", w.Layout.Gateways[0], "--log-key", w.Layout.LogKeys(), "--model", approved).Losses) == 0 {
+		w.t.Fatal("an audit from outside reports no loss")
+	}
 }

@@ -20,11 +20,8 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
-	"github.com/sliceproof/sliceproof/internal/node/deploy"
-	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
-	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -136,11 +133,7 @@ func (w *world) learn(folder string) (segments []string) {
 
 // learnWeights remembers the pieces of a version's files, as the storage has them.
 func (w *world) learnWeights(version string) {
-	admin := e2e.Must(deploy.LoadAdmin(w.folder))
-	credentials := e2e.Must(rpc.LoadCredentials(admin))
-	defer credentials.Close()
-	stores, closeStores, err := connect.Store(admin, credentials)
-	e2e.Check(w.t, err)
+	stores, closeStores := w.connect()
 	defer closeStores()
 	list, err := modelfile.NewReader(stores).Open(w.t.Context(), store.Digest(e2e.Must(hex.DecodeString(version))))
 	e2e.Check(w.t, err)

@@ -24,6 +24,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/tool/rig"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
@@ -161,6 +164,15 @@ func (w *world) dir() string { return "--dir " + w.folder }
 // objects is the cluster's folder in the bucket.
 func (w *world) objects() string { return e2e.Must(deploy.LoadAdmin(w.folder)).Cluster + "/" }
 
+// connect returns the operator's client of the storage, below the vault.
+func (w *world) connect() (_ store.Store, closeStores func()) {
+	admin := e2e.Must(deploy.LoadAdmin(w.folder))
+	credentials := e2e.Must(rpc.LoadCredentials(admin))
+	stores, disconnect, err := connect.Store(admin, credentials)
+	e2e.Check(w.t, err)
+	return stores, func() { disconnect(); credentials.Close() }
+}
+
 // load reads the list of nodes again. Each will next start with the present Program.
 func (w *world) load() []deploy.Node {
 	w.Layout = e2e.Must(deploy.Load(w.folder))
@@ -249,6 +261,7 @@ func (w *world) run(limit time.Duration, args ...any) ([]byte, error) {
 // An output has the fields that any step needs of any command's.
 type output struct {
 	Token, Commitment string
+	Losses            []struct{ First, Last uint64 }
 	Models            []struct {
 		Name     string
 		Versions []string

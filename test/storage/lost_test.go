@@ -54,7 +54,8 @@ func TestAClusterOutlivesItsLostSegments(t *testing.T) {
 				_, status := e.Call(e.Layout.AdminToken, "GET", e.Layout.Gateways[0]+"/v1/admin/status", "")
 				return strings.Contains(string(status), "segment 1 is missing")
 			})
-			e.Run(t, 0, nil, "store go-on --dir cluster --accept-loss")
+			e.Run(t, 0, nil, "store give-up --dir cluster --accept-loss")
+			e.Run(t, 0, nil, "backup --dir cluster --out backup")
 			e.until(t, "GET", "requests/claim-0", "", 404)
 			e.until(t, "GET", "requests/claim-1", "", 404)
 

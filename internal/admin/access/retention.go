@@ -56,12 +56,3 @@ func writeRetentions(l *deploy.Layout, settings retention.Settings, added string
 	}
 	return changed, nil
 }
-
-// GiveUpLostSegments is retention.GiveUpLost.
-func GiveUpLostSegments(ctx context.Context, dir string) (last uint64, _ error) {
-	err := withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) (err error) {
-		last, err = retention.GiveUpLost(ctx, stores)
-		return err
-	})
-	return last, err
-}

@@ -36,6 +36,7 @@ var steps = []step{
 	giveMasterKey,
 	failUnprovableWork,
 	encryptFirstRelease,
+	fileEndedJobs,
 	findSuccessors,
 	switchToSuccessors,
 	dropUnneededSuccessors,

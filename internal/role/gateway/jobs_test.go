@@ -119,6 +119,41 @@ func TestALostJobKeepsItsDecidedLines(t *testing.T) {
 	after.call(bob, "GET /v1/jobs/night/requests/l1", "").is(404)
 }
 
+// givenUp stores have lost one segment, and recorded that.
+type givenUp struct {
+	store.Store
+	segment uint64
+}
+
+func (s givenUp) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	if number == s.segment {
+		return nil, fmt.Errorf("%w: %w", store.ErrGivenUp, store.Unavailable(store.ErrColdLost))
+	}
+	return s.Store.Segment(ctx, number)
+}
+
+func TestALostSegmentHidesOnlyItsOwnLines(t *testing.T) {
+	h := newHarness(t)
+	before, card := h.start(), h.activate(2)
+	before.call(alice, putNight, jobFile(2)).is(202)
+	h.finishRequests(card, nil, h.lines("night", 1))
+	h.finishRequests(card, nil, h.lines("night", 2))
+	h.wrapStores = func(s store.Store) store.Store {
+		head, err := s.Head(t.Context())
+		h.must(err)
+		return givenUp{s, head - 1}
+	}
+	after := h.start()
+	after.call(alice, "GET /v1/jobs/night", "").is(200, `"done":2`)
+	after.call(alice, "GET /v1/jobs/night/requests/l2", "").is(200)
+	after.call(alice, "GET /v1/jobs/night/requests/l1", "").is(410, "outcome_lost")
+	after.call(alice, "GET /v1/jobs/night/results", "").is(410, "outcome_lost")
+	after.call(alice, "GET /v1/jobs/night/results?from=1", "").is(200, "l2")
+	if listed := after.call(alice, "GET /v1/requests", "").is(200, "l2").body; strings.Contains(listed, "l1") {
+		t.Errorf("the listing is %s", listed)
+	}
+}
+
 func TestALostJobsCursorHasExpired(t *testing.T) {
 	h := newHarness(t)
 	before := h.start()

@@ -88,6 +88,12 @@ func (c *Candidate) Run(ctx, life context.Context) {
 	}
 }
 
+// Leads reports whether the candidate is serving a term.
+func (c *Candidate) Leads() bool {
+	t := c.serving.Load()
+	return t != nil && t.ctx.Err() == nil
+}
+
 func (c *Candidate) revoked() bool { return c.Credentials.Roster().Bars(c.Node.Name, c.Node.Role) }
 
 // finishTime bounds the wait for the last seals of a scheduler that has handed over or been deposed. Its successor makes them too.

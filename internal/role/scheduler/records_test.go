@@ -12,7 +12,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -207,7 +206,7 @@ func (s lossyStore) Piece(ctx context.Context, tenant string, hash store.Digest)
 }
 
 // cancelWithLostPieces cancels a job whose first six lines are lost, and waits until its other four have failed.
-func cancelWithLostPieces(t *testing.T) *store.JobStatus {
+func cancelWithLostPieces(t *testing.T) (*rig, *store.JobStatus) {
 	r := newRig(t, roomy)
 	r.stop("scheduler-1")
 	job := must(r.store.CancelJob(t.Context(), r.acceptJob(2, 1, 1, 1, 1, 2, 2)))
@@ -220,7 +219,7 @@ func cancelWithLostPieces(t *testing.T) *store.JobStatus {
 		job = must(r.store.Job(t.Context(), job.Key))
 		return job.Failed >= 4
 	})
-	return job
+	return r, job
 }
 
 func TestALostPieceHoldsUpNoOtherOfItsJob(t *testing.T) {
@@ -230,8 +229,18 @@ func TestALostPieceHoldsUpNoOtherOfItsJob(t *testing.T) {
 
 func TestACancelledJobEndsThoughAPieceIsLost(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "SA13")
-	if job := cancelWithLostPieces(t); job.Open() {
+	r, job := cancelWithLostPieces(t)
+	lost := store.PiecesOf([]store.JobStatus{*job})
+	if err := r.store.Store.(store.Burier).GiveUpJobs(t.Context(), lost); err != nil {
+		t.Fatal(err)
+	}
+	if job = must(r.store.Job(t.Context(), job.Key)); job.Open() || job.Failed != 4 {
 		t.Errorf("%d of its %d lines have failed", job.Failed, job.Lines)
 	}
+	if err := r.store.Drain(t.Context(), job.Key.Tenant); err != nil {
+		t.Errorf("its tenant can't be erased: %v", err)
+	}
+	next := r.acceptJob(1)
+	must(r.store.CancelJob(t.Context(), next))
+	r.eventually("the scheduler goes on to another job", func() bool { return !must(r.store.Job(t.Context(), next)).Open() })
 }

@@ -15,7 +15,9 @@ type Disclosure struct {
 	Expired bool
 	// ErasedRow, unless it is empty, says why a twin does not come as its original.
 	ErasedRow ErasedRow `cbor:",omitempty"`
-	// Notices are the numbers of the segments that say why any key is missing.
+	// Lost says that the segment has been given up. Segment then has only its header.
+	Lost bool `cbor:",omitempty"`
+	// Notices are the numbers of the segments that say why the body or any key is missing.
 	Notices []uint64
 }
 

@@ -23,6 +23,7 @@ type Draft struct {
 	// These are as in store.Segment.
 	Notices [][]byte
 	Expiry  store.Position
+	Filed   []store.JobStatus
 }
 
 // A Member is one batch of a stack.

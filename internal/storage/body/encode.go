@@ -28,7 +28,7 @@ func (d Draft) Encode(ring *keyring.Ring, now time.Time) (store.Finish, error) {
 // EncodeUntil is Encode for a segment that the log may date as late as some time. That is its period, so
 // retention can destroy all keys from before any segment's time, and harm no later segment.
 func (d Draft) EncodeUntil(ring *keyring.Ring, now, latest time.Time) (store.Finish, error) {
-	f, p := store.Finish{Time: now, Notices: d.Notices, Expiry: d.Expiry, Period: ring.Period(latest)}, payload{}
+	f, p := store.Finish{Time: now, Notices: d.Notices, Expiry: d.Expiry, Filed: d.Filed, Period: ring.Period(latest)}, payload{}
 	f.Period.Time = max(f.Period.Time, ring.Record().Disposal.Before)
 	f.JobsAccepted = d.jobsAccepted()
 	rand.Read(f.Seed[:])

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
@@ -68,19 +69,26 @@ func readOldest(ctx context.Context, v *vault.Vault) error {
 	if err = cmp.Or(noHead, err); err != nil || expired.Segment >= head {
 		return err
 	}
-	lost, err := givenUp(ctx, v)
-	if oldest := max(expired.Segment, lost) + 1; err == nil && oldest <= head {
-		if _, err = v.Segment(ctx, oldest); store.IsLoss(err) {
-			return lostError(oldest)
+	for _, read := range []func(context.Context) (*keyring.Ring, error){v.Ring, v.StoredRing} { // the second knows of all that has been given up
+		ring, locked := read(ctx)
+		oldest := expired.Segment + 1
+		if ring != nil {
+			oldest = ring.Record().GivenUp.Next(oldest)
 		}
+		if locked != nil || oldest > head {
+			return locked
+		}
+		if _, err = v.Segment(ctx, oldest); !store.IsLoss(err) {
+			return err
+		}
+		err = lostError(oldest)
 	}
-	_, locked := v.Ring(ctx)
-	return cmp.Or(err, locked)
+	return err
 }
 
 // A lostError is the number of the segment.
 type lostError uint64
 
 func (e lostError) Error() string {
-	return fmt.Sprintf("no outcome ages while segment %d is missing: put it back, or give it up with `store go-on`", uint64(e))
+	return fmt.Sprintf("no outcome ages while segment %d is missing: put it back, or give it up with `store give-up`", uint64(e))
 }

@@ -108,10 +108,10 @@ func (k *Keeper) checkAgreed(ctx context.Context) error {
 }
 
 // withOutcomes returns the heading of the first segment that has any, going from one number to another in either direction, or nil.
-// One whose body is lost may have.
+// Filed jobs count as outcomes, and a segment whose body is lost may have some.
 func (k *Keeper) withOutcomes(ctx context.Context, from, to uint64) (*store.Heading, error) {
 	for step := uint64(cmp.Compare(to, from)); ; from += step {
-		if s, err := k.Vault.Segment(ctx, from); store.IsLoss(err) || err == nil && len(s.Outcomes) > 0 {
+		if s, err := k.Vault.Segment(ctx, from); store.IsLoss(err) || err == nil && len(s.Outcomes)+len(s.Filed) > 0 {
 			h, err := store.HeadingOf(ctx, k.Vault, from)
 			return &h, err
 		} else if err != nil || from == to {

@@ -393,18 +393,13 @@ func TestOutcomesAgeAgainOnceALossIsGivenUp(t *testing.T) {
 				w.decide(w.accept(i, 1))
 			}
 			w.run(0)
-			if last := must(GiveUpLost(w.ctx, unreadable{w.below, store.ErrCold, lost})); last != 0 {
-				t.Errorf("an outage gave up %d segments", last)
-			}
 			fault := unreadable{w.below, store.ErrColdLost, lost}
 			w.keeper.Vault.Store, w.gateway.Store = fault, fault
 			var outcomes Probe
 			if outcomes.try(w.ctx, w.gateway, time.Hour); (outcomes.Loss() != nil) != (lost > 0) {
 				t.Error("the status would say:", outcomes.Loss())
 			}
-			if last, again := must(GiveUpLost(w.ctx, fault)), must(GiveUpLost(w.ctx, fault)); last != lost || again != 0 {
-				t.Errorf("it gave up %d segments, and then %d", last, again)
-			}
+			w.giveUp(1, lost)
 			w.run(98)
 			w.gateway.Store = w.below
 			w.expect("just before its age", store.Decided)
@@ -412,6 +407,17 @@ func TestOutcomesAgeAgainOnceALossIsGivenUp(t *testing.T) {
 			w.run(10)
 			w.expect("just after", slices.Repeat([]store.State{store.Absent}, 7)...)
 		})
+	}
+}
+
+// giveUp records the loss of some segments, if there are any.
+func (w *world) giveUp(first, last uint64) {
+	var found vault.Losses
+	for number := first; number <= last; number++ {
+		found.Segments = append(found.Segments, store.LostSegment{Number: number, Buried: true})
+	}
+	if err := w.newVault().GiveUp(w.ctx, nil, found); err != nil {
+		panic(err)
 	}
 }
 
@@ -451,8 +457,8 @@ func TestNoLostSegmentKeepsAKeyForGood(t *testing.T) {
 			}
 			fault.Store = w.below
 			w.keeper.Vault.Store, w.gateway.Store = fault, fault
+			w.giveUp(fault.number, fault.number)
 			for range 60 {
-				must(GiveUpLost(w.ctx, fault))
 				w.sleep(2)
 				w.keeper.Pass(w.ctx)
 				ring, expired := must(w.below.Keyring(w.ctx, store.Keyring{})), must(w.below.Expired(w.ctx))

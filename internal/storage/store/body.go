@@ -57,6 +57,9 @@ func (l *list) tenants() (tenants []string) {
 func (s *Segment) parts() parts {
 	l, names := s.list()
 	ps := parts{{data: codec.Marshal(l)}, {data: codec.Marshal(names)}, {data: s.Payload}}
+	if len(s.Filed) > 0 {
+		ps[namesPart].data = append(ps[namesPart].data, codec.Marshal(s.Filed)...)
+	}
 	for _, section := range s.Sections {
 		ps = append(ps, part{data: section})
 	}
@@ -128,8 +131,11 @@ func (s *Segment) parseBody(data []byte) error {
 		return err
 	}
 	names := make([]runNames, len(l.Runs))
-	if !s.Expired() && (codec.Unmarshal(ps[namesPart].data, &names) != nil || len(names) != len(l.Runs)) {
-		return errMalformedBody
+	if !s.Expired() {
+		filed, err := codec.UnmarshalFirst(ps[namesPart].data, &names)
+		if err != nil || len(names) != len(l.Runs) || len(filed) > 0 && codec.Unmarshal(filed, &s.Filed) != nil {
+			return errMalformedBody
+		}
 	}
 	s.Seed, s.Notices, s.Dense, s.Payload = l.Seed, l.Notices, l.Dense, ps[payloadPart].data
 	return s.parseRuns(&l, names)

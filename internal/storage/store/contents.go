@@ -67,17 +67,18 @@ type Contents struct {
 	// WentBack says that a gateway has shown this ledger to have lost something. No backup is taken of it.
 	WentBack bool
 
-	Head    Head
-	Time    time.Time // of the head's segment
-	Expired Position
-	Open    []Request   // oldest first
-	Jobs    []JobStatus // all that have not expired, oldest first
-	Catalog Catalog
-	Changes []string // names each switch that was ever made, and each LimitsChange
-	Tokens  Tokens
-	Cached  map[ModelKey][]byte
-	Files   []FileBlobs
-	Keyring Keyring
+	Head      Head
+	Time      time.Time // of the head's segment
+	Expired   Position
+	Open      []Request   // oldest first
+	Jobs      []JobStatus // all that have neither expired nor been filed, oldest first
+	JobCounts JobCounts
+	Catalog   Catalog
+	Changes   []string // names each switch that was ever made, and each LimitsChange
+	Tokens    Tokens
+	Cached    map[ModelKey][]byte
+	Files     []FileBlobs
+	Keyring   Keyring
 }
 
 // A ModelKey names a model file or a cached value.
@@ -111,10 +112,20 @@ func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (
 			return false, nil
 		}
 	}
-	lasting := c.lasting(Position{}, nil)
-	for change := range other.lasting(c.Expired, c.Catalog.Lives) {
-		if !lasting[change] {
+	// What c lacks may only be jobs, which a later segment must have filed.
+	lacking := other.lasting(c.Expired, c.Catalog.Lives)
+	for change := range c.lasting(Position{}, nil) {
+		delete(lacking, change)
+	}
+	unfiled := (&Contents{Jobs: other.Jobs}).lasting(Position{}, nil)
+	for change := range lacking {
+		if !unfiled[change] {
 			return false, nil
+		}
+	}
+	meet := func(filed []JobStatus) {
+		for change := range (&Contents{Jobs: filed}).lasting(Position{}, nil) {
+			delete(lacking, change)
 		}
 	}
 	for tenant, limits := range other.Tokens.Limits {
@@ -136,13 +147,14 @@ func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (
 	for _, r := range c.Open {
 		delete(open, r.Header.Abridged())
 	}
-	for number := other.Head.Number + 1; number <= c.Head.Number && len(open) > 0; number++ {
+	for number := other.Head.Number + 1; number <= c.Head.Number && len(open)+len(lacking) > 0; number++ {
 		data, err := blobs.Get(ctx, Blob{Number: number})
 		if lost, ok := errors.AsType[*LostBody](err); ok {
 			remains, err := lost.Read(ctx)
 			if err != nil {
 				return false, err
 			}
+			meet(remains.Filed)
 			maps.DeleteFunc(open, func(h Header, _ bool) bool { return slices.Contains(remains.Keys, h.Key) })
 			continue
 		} else if err != nil {
@@ -152,13 +164,14 @@ func (c *Contents) Includes(ctx context.Context, blobs Blobs, other *Contents) (
 		if err != nil {
 			return false, err
 		}
+		meet(segment.Filed)
 		for _, o := range segment.Outcomes {
 			if delete(open, o.Header.Abridged()); segment.Twin() {
 				dropOneLike(open, o.Header)
 			}
 		}
 	}
-	return len(open) == 0, nil
+	return len(open)+len(lacking) == 0, nil
 }
 
 // dropOneLike is for a twin's outcome. With no key, its tenant and version are all that tie it to a request of release 0.1.0.
@@ -205,7 +218,7 @@ func (c *Contents) lasting(expired Position, later map[Digest]Life) map[string]b
 		if cmp.Or(j.Ended(), c.Head.Number+1) <= expired.Segment {
 			continue
 		}
-		if add("job", j.Key.Tenant, j.Key.ID); !j.Lost {
+		if add("job", j.Key.Tenant, j.Key.ID); !j.Lost || j.GivenUp {
 			add("job", j.Key.Tenant, j.Key.ID, j.Accepted.UTC(), j.Model, j.Details)
 		}
 		if j.Cancelled {

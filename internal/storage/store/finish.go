@@ -27,6 +27,7 @@ type Finish struct {
 	Seal, Seed  Digest
 	Notices     [][]byte
 	Expiry      Position
+	Filed       []JobStatus `cbor:",omitempty"`
 	Payload     []byte
 	Sections    [][]byte
 	Period      Period
@@ -46,7 +47,7 @@ func (f *Finish) Stale() bool { return !f.By.IsZero() && time.Now().After(f.By) 
 func (f *Finish) unplaced() *Segment {
 	return &Segment{
 		Time: f.Time.UTC(), Incarnation: f.Incarnation, Seal: f.Seal, Seed: f.Seed, Outcomes: f.Outcomes,
-		Notices: f.Notices, Expiry: f.Expiry, Payload: f.Payload, Sections: f.Sections, Period: f.Period,
+		Notices: f.Notices, Expiry: f.Expiry, Filed: f.Filed, Payload: f.Payload, Sections: f.Sections, Period: f.Period,
 	}
 }
 
@@ -91,14 +92,14 @@ func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*
 		}
 		s.Outcomes, seen[o.Subject()] = append(s.Outcomes, o), true
 	}
-	if len(s.Outcomes)+len(s.Notices) == 0 {
+	if len(s.Outcomes)+len(s.Notices)+len(s.Filed) == 0 {
 		return nil, nil
 	}
 	s.Root = s.Leaves().Root()
 	if s.Time.Before(notBefore) {
 		s.Time, s.Clock = notBefore.UTC(), new(s.Time)
 	}
-	if len(s.Sections) > 0 && PositionAt(s.Time, 0).Time > s.Period.Time {
+	if len(s.Sections)+len(s.Filed) > 0 && PositionAt(s.Time, 0).Time > s.Period.Time {
 		return nil, ErrPeriod
 	}
 	return s, nil

@@ -55,11 +55,11 @@ func CheckJob(j Job, v Version) error {
 
 // line is the status of one of the job's lines, with the job's key. j may be nil, for a job that is not known.
 func (j *JobStatus) line(number int) Status {
-	if j == nil || number > j.Lines || j.Lost {
+	if j == nil || number > j.Lines || j.Lost && !j.GivenUp {
 		return Status{}
 	}
 	status := Status{State: Open, Header: Header{Key: j.Key, ModelName: j.ModelName, Model: j.Model}, Accepted: j.Accepted}
-	if run, decided := j.Run(number); decided {
+	if run, decided := j.Run(number); decided || j.GivenUp { // a scheduler may have read a piece before it was lost
 		status.State, status.Segment = Decided, run.Segment
 	}
 	return status

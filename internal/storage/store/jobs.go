@@ -10,8 +10,7 @@ package store
 //
 // As a lone request, each line would cost a call, a signature, a record, an entry in the index of IDs, and the scheduler's memory
 // while it waits. A job pays those once. The price is that a gateway which is asked for one line by its ID reads all of the job's
-// segments and pieces, and keeps four bytes a line. An ended job's record takes about 600 bytes in the ledger, and so in each
-// snapshot and backup, until its last line expires.
+// segments and pieces, and keeps four bytes a line. The record of a job that has ended moves into the log (filing.go).
 
 import (
 	"cmp"
@@ -44,6 +43,8 @@ type Jobs interface {
 	ListJobs(ctx context.Context, tenant string, after uint64, limit int) ([]JobStatus, error)
 	// CancelJob is Job, after it has set Cancelled on one that is open. The scheduler then fails the lines that have not started.
 	CancelJob(ctx context.Context, key Key) (*JobStatus, error)
+	// EndedJobs returns the next records for Finish.Filed, or none unless the ledger has so many. They are as the stores have them.
+	EndedJobs(ctx context.Context, atLeast int) ([]JobStatus, error)
 	// Piece returns what PutPiece stored. Once its lines are decided it may be deleted, and is then unavailable.
 	Piece(ctx context.Context, tenant string, hash Digest) ([]byte, error)
 }
@@ -133,6 +134,8 @@ type JobStatus struct {
 	// Lost says that an operator has gone on without the job's record, or without a piece. Its other lines will have no
 	// outcomes. It is kept, perhaps with only its Key and Number, so that the lines which have one can't get another.
 	Lost bool
+	// GivenUp says that the job is Lost by a notice in the log, and that nothing was undone. So its record is still its own.
+	GivenUp bool `cbor:",omitempty"`
 }
 
 // Open reports whether some line is yet to be decided.

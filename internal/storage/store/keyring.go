@@ -15,6 +15,8 @@ type Keyring struct {
 	Disposal Disposal `cbor:",omitzero"`
 	// Notices has the segment that announced each tenant's erasure, and under OfExpiry the last expiry. An audit of one period needs those.
 	Notices map[string]uint64 `cbor:",omitempty"`
+	// GivenUp are the segments that the operator has recorded as lost (losses.go).
+	GivenUp GivenUp `cbor:",omitzero"`
 	Wrapped []byte
 }
 

@@ -13,6 +13,9 @@ type Remains struct {
 	Heading Heading
 	Keys    []Key // of the lone requests
 	Usage   []Usage
+	// Jobs are the ledger's records of those with lines in the segment. Only a bucket keeps them.
+	Jobs  []JobStatus `cbor:",omitempty"`
+	Filed []JobStatus `cbor:",omitempty"`
 }
 
 // A LostBody is the error with which Blobs give what they can of a segment.
@@ -31,12 +34,12 @@ func (r Remains) Lost(cause error) *LostBody {
 	return &LostBody{cause, r.Heading, func(context.Context) (Remains, error) { return r, nil }}
 }
 
-// StandIn returns a segment with the same header, Keys and Usage, for an index. It has no body to encode.
+// StandIn returns a segment with the same header, Keys, Usage and Filed, for an index. It has no body to encode.
 func (r Remains) StandIn() *Segment {
 	h := r.Heading
 	s := &Segment{
 		Number: h.Number, Parent: h.Parent, Time: h.Time, Clock: h.Clock, Incarnation: h.Incarnation,
-		Seal: h.Seal, Root: h.Root, Period: h.Period, Expiry: h.Expiry,
+		Seal: h.Seal, Root: h.Root, Period: h.Period, Expiry: h.Expiry, Filed: r.Filed,
 	}
 	if h.Twin() {
 		s.Was, s.Dense = h.Hash, make([]Digest, h.Leaves)
@@ -59,5 +62,19 @@ func (r Remains) StandIn() *Segment {
 			s.Outcomes = append(s.Outcomes, o)
 		}
 	}
+	for _, key := range r.Keys { // those of a segment whose counts are lost
+		if left := ids[key.Tenant]; len(left) > 0 {
+			s.Outcomes, ids[key.Tenant] = append(s.Outcomes, Outcome{Header: Header{Key: Key{Tenant: key.Tenant, ID: left[0]}}}), left[1:]
+		}
+	}
 	return s
+}
+
+// JobsIn returns those of some jobs that have lines in a segment, without their pieces.
+func JobsIn(segment uint64, jobs []JobStatus) []JobStatus {
+	in := Survivors{Jobs: jobs}.In(segment).Jobs
+	for i := range in {
+		in[i].Pieces = nil
+	}
+	return slices.DeleteFunc(in, func(j JobStatus) bool { return j.Lost })
 }

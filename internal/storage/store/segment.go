@@ -41,6 +41,8 @@ type Segment struct {
 	Notices [][]byte
 	// Expiry, unless zero, is the last segment whose outcomes this one deletes. One of its notices says so too.
 	Expiry Position
+	// Filed are the records of ended jobs that the segment takes from the ledger. They are deleted when it expires.
+	Filed []JobStatus
 	// Payload and Sections are opaque to the stores. See package body. Each tenant has a section, in the order of the
 	// outcomes, which is encrypted under Period. It is nil once it has been deleted.
 	Payload  []byte

@@ -97,5 +97,8 @@ func (v *Vault) hasNotice(ctx context.Context, tenant string) (bool, error) {
 		return false, err
 	}
 	s, err := v.Segment(ctx, number)
+	if errors.Is(err, store.ErrGivenUp) {
+		return false, nil
+	}
 	return err == nil && slices.ContainsFunc(s.Notices, func(record []byte) bool { return announces(record, tenant) }), err
 }

@@ -17,13 +17,18 @@ import (
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
-// announce appends a segment that has only notices. The log's times never go back, so a process with no clock that it can
-// trust dates it as the segment before.
+// announce appends a segment that has only notices.
 func (v *Vault) announce(ctx context.Context, notices ...logproof.Notice) error {
 	var d body.Draft
 	for _, notice := range notices {
 		d.Notices = append(d.Notices, notice.Record(keyring.NewKey()))
 	}
+	return v.decideNow(ctx, d)
+}
+
+// decideNow appends a draft that has no outcome. The log's times never go back, so a process with no clock that it can
+// trust dates it as the segment before.
+func (v *Vault) decideNow(ctx context.Context, d body.Draft) error {
 	now, err := time.Time{}, wallclock.ErrClock
 	if v.Clock != nil {
 		now, err = v.Clock.Now(ctx)
@@ -158,11 +163,11 @@ func announces(record []byte, tenant string) bool {
 	return isErasure && erasure.Tenant == tenant
 }
 
-// searchNotices returns the last segment with some notice, or 0 if there is none.
+// searchNotices returns the last segment with some notice, or 0 if there is none. Its pages double, so damage far behind a recent notice is no obstacle.
 func (v *Vault) searchNotices(ctx context.Context, isIt func(record []byte) bool) (uint64, error) {
 	head, err := v.Head(ctx)
 	for left := head; left > 0 && err == nil; {
-		count := min(left, store.MaxHeadings)
+		count := min(left, head-left+1, store.MaxHeadings)
 		left -= count
 		var headings []store.Heading
 		headings, err = v.Headings(ctx, left+1, int(count))

@@ -196,7 +196,7 @@ const datesLast = 5 * time.Second
 // A large segment has a second more for each MiB.
 func (v *Vault) finishFresh(ctx context.Context, f store.Finish) error {
 	began := time.Now()
-	if len(f.Notices) == 0 { // which would be logged twice
+	if len(f.Notices)+len(f.Filed) == 0 { // which would be logged twice
 		f.By = began.Add(max(datesLast, 3*time.Duration(v.lastFinish.Load())))
 		for _, section := range f.Sections {
 			f.By = f.By.Add(time.Duration(len(section)) * time.Second >> 20)

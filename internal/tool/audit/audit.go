@@ -68,6 +68,9 @@ type Report struct {
 	// Expired counts those among them that were deleted for their age. Retention is the shortest that the log records, in seconds.
 	Expired   int     `json:"expired,omitempty"`
 	Retention float64 `json:"retention,omitempty"`
+	// Losses are those that the notices which were read record. LostSegments counts the period's, whose outcomes can't be verified.
+	Losses       []Loss `json:"losses,omitempty"`
+	LostSegments int    `json:"lost_segments,omitempty"`
 	// Switches are those of the period.
 	Switches []Switch `json:"switches,omitempty"`
 	// Earlier counts the outcomes that no earlier audit could see, but that are dated before the period. This

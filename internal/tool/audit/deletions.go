@@ -19,6 +19,8 @@ type deletions struct {
 	unreadable store.Position       // the last segment whose period has no key
 	expired    store.Position       // as the log says
 	times      map[uint64]int64     // of the segments that have not expired
+	lost       []uint64             // the segments that have only their headers
+	givenUp    []logproof.Loss      // as the log says
 }
 
 func newDeletions() *deletions {
@@ -28,6 +30,9 @@ func newDeletions() *deletions {
 func (d *deletions) extend(report *Report, number uint64, f findings) {
 	for _, tenant := range f.keyless {
 		d.keyless[tenant] = true
+	}
+	if f.lost {
+		d.lost = append(d.lost, number)
 	}
 	if f.expired {
 		d.unreadable = store.PositionAt(f.time, number)
@@ -50,9 +55,16 @@ func (d *deletions) takeNotices(report *Report, number uint64, f findings) {
 			if f.inPeriod {
 				report.Switches = append(report.Switches, Switch{f.time.UTC(), notice.Name, notice.Model, notice.Tenants})
 			}
+		case logproof.Loss:
+			d.takeLoss(report, number, f.time, notice)
+		case logproof.LostPiece:
+			report.noteLoss(Loss{Time: f.time.UTC(), Piece: notice.Hash, Tenant: notice.Tenant})
 		default:
 			report.problem("segment %d has a notice of no known kind", number)
 		}
+	}
+	if f.lost && f.expiry.Segment > 0 { // its notice went with it, so the age that its header shows stands for the retention
+		said = logproof.Expiry{Segment: f.expiry.Segment, Retention: f.time.Sub(time.Unix(0, f.expiry.Time))}
 	}
 	if said.Segment > 0 || f.expiry.Segment > 0 {
 		d.expire(report, number, f, said)
@@ -86,6 +98,9 @@ func (d *deletions) unexplained() (problems []string) {
 	}
 	if d.unreadable.Segment > d.expired.Segment || d.unreadable.Time > d.expired.Time {
 		problems = append(problems, fmt.Sprintf("the outcomes of segment %d are gone, and the log does not record that they expired", d.unreadable.Segment))
+	}
+	if number := d.unrecorded(); number > 0 {
+		problems = append(problems, fmt.Sprintf("segment %d is gone, and the log does not record its loss", number))
 	}
 	return problems
 }

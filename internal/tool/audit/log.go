@@ -105,14 +105,23 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		l.Masters = vault.NoMaster
 	}
 	r.keys = vault.NewKeys(l.Source, l.Masters)
-	r.fetch = func(ctx context.Context, number uint64) (*fetched, error) {
-		s, err := l.Source.Segment(ctx, number)
+	var givenUp store.GivenUp
+	r.fetch = func(ctx context.Context, number uint64) (_ *fetched, err error) {
+		var s *store.Segment
+		var lost *fetched
+		if !givenUp.Has(number) {
+			s, err = l.Source.Segment(ctx, number)
+		} else if s, lost, err = fetchGivenUp(ctx, l.Source, number, givenUp); lost != nil {
+			return lost, err
+		}
 		return &fetched{Segment: s, open: func() (*body.Body, error) { return r.keys.Open(ctx, s) }}, err
 	}
 	unlocking, cancel := context.WithTimeout(ctx, readTime)
 	defer cancel()
-	if _, err := r.keys.Ring(unlocking); errors.Is(err, keyring.ErrLocked) { // which is no finding
+	if ring, err := r.keys.Ring(unlocking); errors.Is(err, keyring.ErrLocked) { // which is no finding
 		return nil, err
+	} else if ring != nil {
+		givenUp = ring.Record().GivenUp
 	}
 	report, c := newReport(), newChain(l)
 	defer c.repeats.Close()

@@ -107,8 +107,12 @@ func (out Outside) segment(ctx context.Context, number uint64) (*fetched, error)
 	if err := codec.Unmarshal(data, &d); err != nil {
 		return nil, err
 	}
+	if d.Lost {
+		h, err := store.ParseHeading(d.Segment)
+		return lostSegment(h, d.Notices...), err
+	}
 	s, err := store.ParseSegment(d.Segment)
-	return &fetched{s, func() (*body.Body, error) { return d.Open(s) }, d.Notices, d.ErasedRow}, err
+	return &fetched{Segment: s, open: func() (*body.Body, error) { return d.Open(s) }, explained: d.Notices, erasedRow: d.ErasedRow}, err
 }
 
 // File returns a version's card, which is the only file that an audit reads.

@@ -40,6 +40,7 @@ type findings struct {
 	erased      int
 	keyless     []string // the tenants whose outcomes can't be read
 	expired     bool     // whether none can, for its age
+	lost        bool     // whether the source has only its header
 	explained   []uint64 // the segments whose notices are said to explain that
 	notices     [][]byte
 	expiry      store.Position
@@ -65,6 +66,9 @@ func (r *Report) count(f findings, t *tally) {
 		t.byOwnID.Add(result)
 	}
 	r.Misdated += f.misdated
+	if f.lost && f.inPeriod {
+		r.LostSegments++
+	}
 	if r.Erased += f.erased; f.expired {
 		r.Expired += f.erased
 	} else if f.unbound {
@@ -108,6 +112,8 @@ type fetched struct {
 	open      func() (*body.Body, error)
 	explained []uint64       // as in findings
 	erasedRow body.ErasedRow // as in a body.Disclosure
+	// lost is nil unless the source has only the heading. The Segment is then a stand-in.
+	lost *store.Heading
 }
 
 // newReader leaves fetch and keys to the caller, who must close its tally.
@@ -177,6 +183,9 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
 	}
 	_, head := s.Encode()
+	if s.lost != nil {
+		head = s.lost.Head()
+	}
 	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, clock: s.Time, incarnation: s.Incarnation.Counter, explained: s.explained}
 	f.dense = s.Format1 || s.Twin()
 	if s.Clock != nil && s.Clock.Before(s.Time) {
@@ -202,6 +211,10 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 	}
 	if r.unseen(number) {
 		f.unseen = len(s.Outcomes)
+	}
+	if f.lost = s.lost != nil; f.lost {
+		f.expiry = s.Expiry
+		return f
 	}
 	f.err = r.check(ctx, s, covered, &f)
 	return f

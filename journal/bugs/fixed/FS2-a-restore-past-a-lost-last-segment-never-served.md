@@ -1,6 +1,6 @@
 # FS2. A restore past a lost last segment never served
 
-An independent test of [UO8's fix](../UO8-a-lost-segment-stops-every-backup.md) found it.
+An independent test of [UO8's fix](UO8-a-lost-segment-stops-every-backup.md) found it.
 
 **How it showed.** A backup lacked the body of its last segment. It was restored to PostgreSQL with exit 0, and every call then got 503. `store go-on` refused.
 

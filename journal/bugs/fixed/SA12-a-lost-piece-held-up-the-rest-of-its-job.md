@@ -8,4 +8,4 @@ We found this while tracing why such a job could not be cancelled. The lines aft
 
 **Test.** `TestALostPieceHoldsUpNoOtherOfItsJob`.
 
-**Cost.** None. The lost piece's own lines are [SA13](../SA13-the-lines-of-a-lost-piece-cannot-be-cancelled.md).
+**Cost.** None. The lost piece's own lines are [SA13](SA13-the-lines-of-a-lost-piece-cannot-be-cancelled.md).

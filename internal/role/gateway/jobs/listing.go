@@ -77,7 +77,7 @@ func (h *Handler) Requests(c *call.Call) error {
 		if p.more = p.count == p.most || p.count > 0 && time.Since(began) > pageTime; p.more {
 			break
 		}
-		if err := p.addSegment(position); errors.Is(err, store.ErrExpired) {
+		if err := p.addSegment(position); errors.Is(err, store.ErrExpired) || errors.Is(err, store.ErrGivenUp) {
 			p.more = true // unless a later segment says otherwise
 		} else if err != nil && p.count == 0 {
 			return err

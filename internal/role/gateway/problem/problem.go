@@ -92,6 +92,8 @@ func Explain(err error) *Problem {
 	switch {
 	case errors.Is(err, store.ErrWentBack):
 		return New(Unavailable, "the stores wait for an operator; send it again later")
+	case errors.Is(err, store.ErrGivenUp):
+		return New(RequestFailed, "the outcome is lost, as the operator has recorded in the log; send the request again under another ID").WithCode("outcome_lost")
 	case errors.Is(err, store.ErrExpired):
 		return New(NotFound, "%v", store.ErrExpired).WithCode(NoRequest)
 	case errors.Is(err, keyring.ErrErased): // as in a new cluster that has given the name a token, and then taken a backup

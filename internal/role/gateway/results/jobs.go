@@ -28,9 +28,18 @@ func (r *Reader) AwaitLine(ctx context.Context, job *store.JobStatus, line int, 
 // A lineIndex has a hash of each of a job's IDs, in the order of the lines. The stores keep no such index, since few callers ask for one line.
 type lineIndex []uint32
 
+// A jobNumber names a job for good, whereas its name may be used again. After a go-on, two tenants' jobs may have one number.
+type jobNumber struct {
+	tenant string
+	number uint64
+}
+
 var lineSeed = maphash.MakeSeed()
 
-func hashLine(id string) uint32 { return uint32(maphash.String(lineSeed, id)) }
+// lostLine is in the place of a line whose segment has been given up. It is no ID's hash.
+const lostLine = 2
+
+func hashLine(id string) uint32 { return uint32(maphash.String(lineSeed, id)) | 1 }
 
 // lineIndexTime allows for reading all of a large job's segments and pieces. The reading outlasts a caller who gives up.
 const lineIndexTime = 5 * time.Minute
@@ -43,7 +52,9 @@ func (r *Reader) Line(ctx context.Context, job *store.JobStatus, key store.Key) 
 	}
 	for after := 0; ; {
 		i := slices.Index(index[after:], hashLine(key.ID))
-		if i < 0 {
+		if i < 0 && slices.Contains(index, lostLine) { // so the job may have had that ID
+			return 0, store.Status{}, store.ErrGivenUp
+		} else if i < 0 {
 			return 0, store.Status{}, nil
 		}
 		after += i + 1
@@ -86,16 +97,17 @@ func (r *Reader) lineIfAt(ctx context.Context, job *store.JobStatus, key store.K
 }
 
 func (r *Reader) lineIndex(ctx context.Context, job *store.JobStatus) (lineIndex, error) {
+	key := jobNumber{job.Key.Tenant, job.Number}
 	get := func(ctx context.Context) (lineIndex, error) {
-		return r.lineIndexes.Get(ctx, job.Number, func(ctx context.Context) (lineIndex, int, error) {
+		return r.lineIndexes.Get(ctx, key, func(ctx context.Context) (lineIndex, int, error) {
 			index, err := r.indexLines(ctx, job)
 			return index, 512 + 4*len(index), err
 		})
 	}
-	if r.lineIndexes.Has(job.Number) {
+	if r.lineIndexes.Has(key) {
 		return get(ctx)
 	}
-	return r.indexing.Do(ctx, job.Key.Tenant, job.Number, get)
+	return r.indexing.Do(ctx, job.Key.Tenant, key, get)
 }
 
 func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineIndex, error) {
@@ -109,7 +121,10 @@ func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineInde
 			continue
 		}
 		first, lines, err := r.linesAround(ctx, job, i+1)
-		if run, decided := job.Run(i + 1); decided && errors.Is(err, store.ErrExpired) {
+		if run, decided := job.Run(i + 1); decided && (errors.Is(err, store.ErrExpired) || errors.Is(err, store.ErrGivenUp)) {
+			if errors.Is(err, store.ErrGivenUp) {
+				index[i] = lostLine
+			}
 			copy(known[run.First-1:], slices.Repeat([]bool{true}, run.Count))
 			continue
 		}

@@ -70,8 +70,8 @@ type Reader struct {
 	verifying quota.Loads[batchName, verifiedBatch]
 	searching quota.TenantLock // held while one segment is searched
 
-	lineIndexes *cache.Cache[uint64, lineIndex] // by the job's number, since its name may be used again
-	indexing    quota.Loads[uint64, lineIndex]
+	lineIndexes *cache.Cache[jobNumber, lineIndex]
+	indexing    quota.Loads[jobNumber, lineIndex]
 	finding     quota.TenantLock    // held while a piece is read for one line
 	finders     *semaphore.Weighted // counts those of all tenants
 }
@@ -82,7 +82,7 @@ func NewReader(config Config) *Reader {
 		Config:      config,
 		asking:      latest.New(20*time.Millisecond, func(ctx context.Context) (uint64, error) { return config.Stores.Head(ctx) }),
 		segments:    cache.New[uint64, *segment](limit.SegmentCacheBytes, limit.StoreTime),
-		lineIndexes: cache.New[uint64, lineIndex](limit.LineIndexBytes, lineIndexTime),
+		lineIndexes: cache.New[jobNumber, lineIndex](limit.LineIndexBytes, lineIndexTime),
 		holding:     semaphore.NewWeighted(limit.HeldSegmentBytes),
 		finders:     semaphore.NewWeighted(maxWorkers),
 		verifiers:   make(chan struct{}, maxWorkers),

@@ -45,7 +45,7 @@ func (r *Reader) search(ctx context.Context, tenant string, sought match, after,
 		switch {
 		case errors.Is(err, body.ErrMalformed): // which must not hide the segments after it
 			r.withheld.Add(1)
-		case err != nil && !errors.Is(err, keyring.ErrErased) && !errors.Is(err, store.ErrExpired):
+		case err != nil && !errors.Is(err, keyring.ErrErased) && !errors.Is(err, store.ErrExpired) && !errors.Is(err, store.ErrGivenUp):
 			return after, false, err
 		}
 	}

@@ -51,6 +51,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 			return nil
 		}
 		n.Go(stores.KeepSwitchesLogged)
+		n.Go(func(ctx context.Context) { stores.KeepJobsFiled(ctx, candidate.Leads, log) })
 		keeper := retention.Keeper{Vault: stores, Stopwatch: retention.GatewaysStopwatch(n.Credentials), Roster: n.Config.Roster()}
 		n.Go(func(context.Context) { keeper.Run(n.Life, log) })
 		n.Go(func(ctx context.Context) { stores.KeepErased(ctx, held.Tokens.Committed, log) })

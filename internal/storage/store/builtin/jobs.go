@@ -16,6 +16,7 @@ var (
 	JobCall         = call[store.Key, store.JobStatus]("job/read", 0, maxJob)
 	CancelJobCall   = call[store.Key, store.JobStatus]("job/cancel", 0, maxJob)
 	ListJobsCall    = call[JobListing, []store.JobStatus]("job/list", 0, store.MaxSegment)
+	EndedJobsCall   = call[int, []store.JobStatus]("job/ended", 0, 2*maxJob)
 )
 
 // maxJob allows for a job whose every line is in a run of its own.
@@ -73,6 +74,10 @@ func (c *Client) ListJobs(ctx context.Context, tenant string, after uint64, limi
 
 func (c *Client) CancelJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
 	return ask(ctx, c, CancelJobCall, &key, quick)
+}
+
+func (c *Client) EndedJobs(ctx context.Context, atLeast int) ([]store.JobStatus, error) {
+	return value(ask(ctx, c, EndedJobsCall, &atLeast, bulky))
 }
 
 func (c *Client) Piece(ctx context.Context, _ string, hash store.Digest) ([]byte, error) {

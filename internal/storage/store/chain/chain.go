@@ -172,7 +172,7 @@ func newPlace(f *store.Finish, s *store.Segment, parent, head store.Head) *place
 
 // isPlain reports whether f only decides requests. Notices, expiries and whatever else a segment may carry are rare, and go alone.
 func isPlain(f *store.Finish) bool {
-	return len(f.Outcomes) > 0 && len(f.Notices) == 0 && f.Expiry == store.Position{}
+	return len(f.Outcomes) > 0 && len(f.Notices) == 0 && len(f.Filed) == 0 && f.Expiry == store.Position{}
 }
 
 // mayPrecede reports whether f's segment can be made from the statuses before this place's segment.

@@ -131,7 +131,7 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	var tokens []store.Tokens
 	var rings []store.Keyring
 	seen, err := s.snapshot(ctx, readValue(&c.Index, `SELECT counter FROM state`),
-		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes), readAllJobs(&c.Jobs),
+		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes), readUnfiledJobs(&c.Jobs),
 		readCatalog(&c.Catalog), readTokens(&tokens), readCached(&c.Cached), readKeyring(&rings))
 	if err != nil {
 		return nil, err
@@ -144,6 +144,7 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	}
 	c.Incarnation, c.Promises, c.Head, c.Time = seen.Incarnation, uint64(seen.Changes), seen.Head, seen.Time
 	c.Format, c.Expired, c.Keyring = seen.Format, seen.Expired, only(rings)
+	c.JobCounts = store.JobCounts{Last: seen.Jobs, Reach: seen.JobReach}
 	for _, record := range tokens {
 		c.Tokens.Merge(record)
 	}
@@ -190,7 +191,7 @@ func readCached(into *map[store.ModelKey][]byte) read {
 // Get implements store.Blobs.
 func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error) {
 	if blob.Number > 0 {
-		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readNumbered(ctx, blob.Number); return err })
+		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readOrMend(ctx, blob.Number); return err })
 		if err != nil && !errors.Is(err, store.ErrUnavailable) {
 			err = r.store.whatRemains(ctx, blob.Number, err)
 		}

@@ -20,7 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestABackupThatARetirementOvertakesHasThatRetirement(t *testing.T) {
@@ -130,22 +129,6 @@ func TestABackupNeedsNoBodyWhoseResultsHaveExpired(t *testing.T) {
 	}
 }
 
-func TestALostBodyIsNoFaultOnceItsResultsHaveExpired(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "GX2")
-	config, ctx := found(t, shared.Primary), t.Context()
-	s := open(t, config)
-	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
-	must(s.Finish(ctx, f))
-	must(s.Finish(ctx, store.Finish{Notices: [][]byte{{1}}, Expiry: store.Position{Time: 10, Segment: 1}}))
-	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: store.Disposal{Before: 20}}))
-	lose(t, config, blobs.BodyName(store.BodyHash(must(f.Body()))))
-	open(t, config).Segment(store.Unasked(ctx), 1)
-	if bucket := open(t, config).Health(ctx).Stores[1]; !bucket.Sound {
-		t.Error(bucket.Detail)
-	}
-}
-
 func TestABackupGoesOnPastALostBody(t *testing.T) {
 	t.Parallel()
 	config, ctx, dir := found(t, shared.Primary), t.Context(), t.TempDir()
@@ -210,10 +193,12 @@ func TestAnUnaskedReadEndsAtALoss(t *testing.T) {
 
 func TestABackupGoesOnPastALostHeader(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "UO8")
-	if _, err := backUp(t, withLostHeader(t), t.TempDir()); err == nil || !strings.Contains(err.Error(), "the backup is written") {
-		t.Error(err)
+	s, dir := withLostHeader(t), t.TempDir()
+	must(backUp(t, s, dir))
+	if f := must(history.Fsck(t.Context(), dir, time.Time{})); len(f.Problems) > 0 || f.Results != 2 || f.Lost > 0 {
+		t.Errorf("the backup has %+v", f)
 	}
+	must(s.Segment(t.Context(), 1))
 }
 
 func TestABackupWhoseLastBodyIsLostRestoresToStorageThatServes(t *testing.T) {

@@ -48,6 +48,7 @@ func (s *Store) Maintain(ctx context.Context) {
 	var counting sync.WaitGroup
 	defer counting.Wait()
 	counting.Go(func() { s.countOld(ctx) })
+	counting.Go(func() { s.copyOldHeaders(ctx) })
 	counting.Go(func() { s.keepThin(ctx) })
 	counting.Go(func() { s.sweepWeights(ctx) })
 	counting.Go(func() { s.copyRestrictions(ctx) })

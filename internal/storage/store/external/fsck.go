@@ -55,7 +55,7 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 		err = f.SkipUntil(searching, s, from)
 	}
 	if err == nil {
-		err = f.CheckLog(ctx, markedLog{s, f, ring.Disposal}, head, func(segment *store.Segment, _ store.Head) error {
+		err = f.CheckLog(ctx, markedLog{s, f, ring.Disposal, ring.GivenUp}, head, func(segment *store.Segment, _ store.Head) error {
 			progress(int(head.Number-segment.Number+1), int(head.Number))
 			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
 		})
@@ -84,6 +84,7 @@ type markedLog struct {
 	*Store
 	findings *fsck.Findings
 	disposal store.Disposal
+	givenUp  store.GivenUp
 }
 
 func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err error) {
@@ -104,7 +105,16 @@ func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err e
 		}
 		return err
 	})
-	return data, err
+	if err == nil || errors.Is(err, store.ErrUnavailable) || !l.givenUp.Has(want.Number) {
+		return data, err
+	}
+	remains, unread := l.bucket.ReadRemains(ctx, want)
+	if unread != nil {
+		return nil, store.Unavailable(unread)
+	} else if remains == nil {
+		return nil, errors.New("it has been given up, and the bucket lacks its remains: run sliceproof store give-up again")
+	}
+	return nil, &fsck.Unread{Heading: remains.Heading, Usage: remains.Usage, Lost: true}
 }
 
 // headAt is for a segment whose child can't be read. It asks the database, or else the bucket's marker.

@@ -193,16 +193,18 @@ func (r *repair) committed(ctx context.Context, number uint64, query func(contex
 
 // backTo makes an earlier segment the head. It gives up the jobs that had outcomes in the later ones.
 func (r *repair) backTo(ctx context.Context, head store.Head) error {
-	var jobs []store.JobStatus
+	var jobs, unfiled []store.JobStatus
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		t.Queue(`UPDATE jobs SET filed = 0 WHERE filed > $1`, head.Number)
 		t.Queue(`DELETE FROM outcomes WHERE segment > $1`, head.Number)
 		t.Queue(`DELETE FROM segments WHERE number > $1`, head.Number)
 		t.Queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
 		t.uncount(head.Number)
 		t.Head, t.Expired.Segment, t.Thinned = head, min(t.Expired.Segment, head.Number), min(t.Thinned, head.Number)
-		t.lose(jobs, nil)
+		t.forgetHeaders()
+		t.lose(append(jobs, unfiled...), nil)
 		return nil
-	}, readAllJobs(&jobs))
+	}, readUnfiledJobs(&jobs), readRecords(&unfiled, `SELECT record FROM jobs WHERE filed > $1`, head.Number))
 }
 
 // markOrRewind undoes the last segment if another has its marker. Such a segment was never shown. Its
@@ -227,6 +229,13 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 			return len(heads), err
 		}
 		segment, err := parsed(r.bucket.ReadSegment(ctx, heads[0]))
+		var remains *store.Remains
+		if err != nil {
+			if remains, err = r.orBuried(ctx, heads[0], err); err == nil {
+				segment = remains.StandIn()
+				err = r.knowJobs(ctx, remains.Jobs)
+			}
+		}
 		if errors.Is(err, store.ErrNotFound) {
 			return 0, cmp.Or(r.checkEnd(ctx, heads[0].Number), err)
 		}

@@ -4,12 +4,10 @@ package external
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
-	"github.com/sliceproof/sliceproof/internal/storage/store/coalesce"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 )
 
@@ -59,17 +57,18 @@ func readOpenJobs(into *[]store.JobStatus) read {
 	return readRecords(into, `SELECT record FROM jobs WHERE open`)
 }
 
-func readAllJobs(into *[]store.JobStatus) read {
-	return readRecords(into, `SELECT record FROM jobs ORDER BY number`)
+// readUnfiledJobs reads the ledger's own. A backup may be taken before the migration that adds the column filed, and then finds the outer one.
+func readUnfiledJobs(into *[]store.JobStatus) read {
+	return readRecords(into, `SELECT record FROM (SELECT 0 AS filed) AS unmigrated, LATERAL (SELECT record, number FROM jobs WHERE filed = 0) AS j ORDER BY number`)
 }
 
 // putJob is the one way that a job's record is written. It numbers a new job.
 func (t *txn) putJob(j *store.JobStatus) {
-	if t.Jobs++; j.Number == 0 {
+	if t.Jobs = max(t.Jobs+1, j.Number); j.Number == 0 {
 		j.Number = t.Jobs
 	}
 	t.Queue(`INSERT INTO jobs VALUES ($1, $2, $3, $4, $5, $6, $7, $8)
-		ON CONFLICT (tenant, id) DO UPDATE SET number = $3, revision = $4, open = $5, bytes = $6, record = $7, ended = $8`,
+		ON CONFLICT (tenant, id) DO UPDATE SET number = $3, revision = $4, open = $5, bytes = $6, record = $7, ended = $8, filed = 0`,
 		[]byte(j.Key.Tenant), []byte(j.Key.ID), j.Number, t.Jobs, j.Open(), j.Bytes(), codec.Marshal(j), j.Ended())
 	t.fill("jobs")
 }
@@ -80,20 +79,25 @@ func (t *txn) expireJobs() {
 	t.Filled = slices.DeleteFunc(slices.Clone(t.Filled), func(table string) bool { return table == "jobs" })
 }
 
-// lineJobs are the jobs that have lines among some outcomes.
+// lineJobs are the jobs that have lines among some outcomes, or that a segment files.
 type lineJobs struct {
 	known map[store.Key]*store.JobStatus
-	reads []read // of those jobs, if there are any. A transaction with no read can share its turn with more others
+	// rivals are the jobs that have the numbers of those which are filed.
+	rivals []store.JobStatus
+	reads  []read // of those jobs, if there are any. A transaction with no read can share its turn with more others
 	// Only a repair has survivors, whose lines the outcomes may no longer name.
 	survivors store.Survivors
 }
 
-func jobsOf(outcomes []store.Outcome) *lineJobs { return jobsAmong(outcomes, store.Survivors{}) }
+func jobsOf(f *store.Finish) *lineJobs { return jobsAmong(f, store.Survivors{}) }
 
-func jobsAmong(outcomes []store.Outcome, survivors store.Survivors) *lineJobs {
+func jobsAmong(f *store.Finish, survivors store.Survivors) *lineJobs {
 	l := &lineJobs{survivors: survivors}
-	if keys := append(store.JobKeys(outcomes), survivors.Keys()...); len(keys) > 0 {
+	if keys := append(f.JobKeys(), survivors.Keys()...); len(keys) > 0 {
 		l.reads = []read{readJobs(&l.known, keys)}
+	}
+	if len(f.Filed) > 0 {
+		l.reads = append(l.reads, readRivals(&l.rivals, f.Filed))
 	}
 	return l
 }
@@ -105,6 +109,11 @@ func (t *txn) decideLines(segment *store.Segment, jobs *lineJobs) {
 		j.Lost, jobs.known[d.Job] = j.Lost && !isWhole(j), j
 		t.putJob(j)
 	}
+}
+
+// anyGivenUp reports whether a segment decides a line of a job that has been given up since the segment was made. That moves no head.
+func (l *lineJobs) anyGivenUp(segment *store.Segment) bool {
+	return slices.ContainsFunc(store.JobKeys(segment.Outcomes), func(key store.Key) bool { return l.known[key] != nil && l.known[key].GivenUp })
 }
 
 // begunIn returns those whose first outcomes are in a segment that is yet to be appended.
@@ -141,35 +150,24 @@ func (r *repair) loadJobs(ctx context.Context, c *store.Contents, from store.Blo
 			return err
 		}
 	}
-	earlier := r.now.Jobs
-	for jobs := range slices.Chunk(c.Jobs, coalesce.MaxGroup) {
-		err := r.step(ctx, func(t *txn) error {
-			for _, j := range jobs {
-				j.Number = 0
-				t.putJob(&j)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		t.Queue(`DELETE FROM jobs WHERE filed = 0`)
+		for _, j := range c.Jobs {
+			t.putJob(&j)
 		}
-	}
-	return r.stepWithin(ctx, scanTime, func(t *txn) error { t.Queue(`DELETE FROM jobs WHERE revision <= $1`, earlier); return nil })
+		return nil
+	})
 }
 
 // loseJobs gives up those that had outcomes after the head, or whose pieces the bucket lacks.
 func (r *repair) loseJobs(ctx context.Context) error {
 	var jobs []store.JobStatus
-	if err := r.scan(ctx, readAllJobs(&jobs)); err != nil {
+	if err := r.scan(ctx, readUnfiledJobs(&jobs)); err != nil {
 		return err
 	}
-	var lost []store.Digest
-	for _, hash := range store.PiecesOf(jobs) {
-		if _, err := r.examinePiece(ctx, hash); errors.Is(err, store.ErrUnavailable) {
-			return err
-		} else if err != nil {
-			lost = append(lost, hash)
-		}
+	lost, err := (&jobCalls{ledger: r.ledger}).LostPieces(ctx, store.PiecesOf(jobs))
+	if err != nil {
+		return err
 	}
 	return r.stepWithin(ctx, scanTime, func(t *txn) error { t.lose(jobs, lost); return nil })
 }

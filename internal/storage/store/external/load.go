@@ -50,6 +50,9 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 	if _, err := r.Migrate(ctx); err != nil { // further, if the database was an earlier release's
 		return err
 	}
+	if err := r.stepWithin(ctx, scanTime, forgetLater); err != nil {
+		return err
+	}
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
@@ -62,8 +65,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 	begun := map[uint64][]store.JobStatus{} // by their first segments
 	for _, j := range c.Jobs {
 		if len(j.Runs) > 0 && !j.Lost {
-			first := slices.MinFunc(j.Runs, func(a, b store.Run) int { return cmp.Compare(a.Segment, b.Segment) }).Segment
-			begun[first] = append(begun[first], j)
+			begun[j.Begun()] = append(begun[j.Begun()], j)
 		}
 	}
 	for r.origin = c.Incarnation.Counter; ; {
@@ -73,7 +75,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 		if r.now.Head.Number >= c.Head.Number {
 			break
 		}
-		if err := r.loadSegment(ctx, from, r.now.Head.Number+1, c.Head.Number, begun[r.now.Head.Number+1]); err != nil {
+		if err := r.loadSegment(ctx, from, r.now.Head.Number+1, c, begun[r.now.Head.Number+1]); err != nil {
 			return err
 		}
 	}
@@ -152,13 +154,14 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
 		t.Leader.Served = 0                           // by which the backup's requests were not stamped
+		t.Jobs, t.JobReach = max(t.Jobs, c.JobCounts.Last), max(t.JobReach, c.JobCounts.Reach)
 		t.setFormat(c.Format.Restored())
 		if !resumes {
 			t.forgetLog()
 			t.Loading = backup
 		}
 		return nil
-	}, readKeyring(&keyrings), readHeaders(&held.Open), readChanges(&held.Changes), readAllJobs(&held.Jobs), readLives(&held.Catalog))
+	}, readKeyring(&keyrings), readHeaders(&held.Open), readChanges(&held.Changes), readUnfiledJobs(&held.Jobs), readLives(&held.Catalog))
 }
 
 // forgetLog empties all that is derived from the segments. The open requests and the jobs stay until the backup's replace them,
@@ -167,6 +170,13 @@ func (t *txn) forgetLog() {
 	t.Queue(`TRUNCATE outcomes, segments, recent_segments, tallies, usage`)
 	t.Head, t.Time, t.Expired = store.Head{}, time.Time{}, store.Position{}
 	t.Uncounted, t.Counted, t.Thinned, t.Erasing, t.Erased = 0, 0, 0, 0, 0
+}
+
+// forgetLater completes forgetLog, in the tables that an earlier release's database gets only after that.
+func forgetLater(t *txn) error {
+	t.Queue(`DELETE FROM jobs WHERE filed > $1`, t.Head.Number)
+	t.forgetHeaders()
+	return nil
 }
 
 // fitsKeyring reports whether one keyring can serve for both a backup and the storage that has this one.
@@ -212,10 +222,10 @@ func (s *ledger) survey(ctx context.Context, backup store.Head) (last store.Head
 }
 
 // loadSegment undoes nothing that the keyring says has been done to the bucket's copy: its encryption, an erasure or an expiry.
-func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number, last uint64, begun []store.JobStatus) error {
+func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint64, c *store.Contents, begun []store.JobStatus) error {
 	data, err := from.Get(ctx, store.Blob{Number: number})
 	if lost, ok := errors.AsType[*store.LostBody](err); ok {
-		return r.loadRemains(ctx, lost, begun, number == last)
+		return r.loadRemains(ctx, lost, c, begun)
 	} else if err != nil {
 		return err
 	}

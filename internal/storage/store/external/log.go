@@ -48,10 +48,10 @@ func (s *outcomes) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 		return 0, err
 	}
 	for {
-		jobs := jobsOf(f.Outcomes)
+		jobs := jobsOf(&f)
 		var base chain.Base
 		link, err := s.finishing.Add(ctx, &f, hash, func() (_ chain.Base, err error) {
-			base, err = s.readBase(ctx, f.Outcomes, jobs)
+			base, err = s.readBase(ctx, &f, jobs)
 			return base, err
 		})
 		if err != nil {
@@ -71,11 +71,11 @@ func (s *outcomes) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 	}
 }
 
-func (s *outcomes) readBase(ctx context.Context, outcomes []store.Outcome, jobs *lineJobs) (base chain.Base, _ error) {
+func (s *outcomes) readBase(ctx context.Context, f *store.Finish, jobs *lineJobs) (base chain.Base, _ error) {
 	var lone []store.Status
-	err := s.look(ctx, func(t *txn) { base.Head, base.Time = t.Head, t.Time }, append(jobs.reads, readStatuses(&lone, store.Keys(outcomes)))...)
+	err := s.look(ctx, func(t *txn) { base.Head, base.Time = t.Head, t.Time }, append(jobs.reads, readStatuses(&lone, store.Keys(f.Outcomes)))...)
 	if err == nil {
-		base.Statuses = store.Statuses(outcomes, lone, jobs.known)
+		base.Statuses, err = store.Statuses(f.Outcomes, lone, jobs.known), f.CheckFiled(jobs.known)
 	}
 	return base, err
 }
@@ -107,8 +107,9 @@ func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.D
 		return false, err
 	}
 	err := s.transact(ctx, func(t *txn) {
-		if t.Head == parent && !f.Stale() {
+		if t.Head == parent && !f.Stale() && !jobs.anyGivenUp(segment) {
 			t.append(segment, head, leaf, jobs)
+			t.keepHeader(head.Number, link.Header)
 			t.Queue(dropDraft, body[:])
 			t.dropBatches(f.Batches)
 		}
@@ -134,6 +135,7 @@ func (t *txn) indexAgain(segment uint64, keys []store.Key) {
 // append makes a segment the head, and records its outcomes. After a restore, the database may not know their keys.
 func (t *txn) append(segment *store.Segment, head store.Head, leaf []byte, jobs *lineJobs) {
 	t.decideLines(segment, jobs)
+	t.fileJobs(segment, jobs)
 	t.countNext(segment)
 	keys := store.Keys(segment.Outcomes)
 	tenants, ids := columns(store.Keys(indexedOutcomes(segment)))

@@ -54,15 +54,21 @@ func (s *lossWatch) reportLoss(ctx context.Context, object string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
 	var catalog store.Catalog
+	var rings []store.Keyring
 	s.transact(ctx, func(t *txn) { // if that fails, a later read reports it again
 		switch _, needed := versionOf(object, catalog); {
-		case strings.HasPrefix(object, blobs.ModelFolder) && !needed, slices.Contains(t.Losses, object):
+		case strings.HasPrefix(object, blobs.ModelFolder) && !needed, slices.Contains(t.Losses, object), isGivenUp(object, only(rings)):
 		case len(t.Losses) < maxLosses:
 			t.Losses = append(slices.Clone(t.Losses), object)
 		default:
 			t.Unnamed = t.Counter
 		}
-	}, readCatalog(&catalog))
+	}, readCatalog(&catalog), readKeyring(&rings))
+}
+
+func isGivenUp(object string, ring store.Keyring) bool {
+	segment, isSegment := blobs.SegmentOf(object)
+	return isSegment && ring.GivenUp.Has(segment.Number)
 }
 
 // versionOf returns the published version that an object is a file of, if there is one that needs it.
@@ -93,7 +99,8 @@ func (s *lossWatch) findLosses() (found losses, _ error) {
 	defer cancel()
 	var catalog store.Catalog
 	var now state
-	if err := s.look(ctx, func(t *txn) { now = t.state }, readCatalog(&catalog)); err != nil {
+	var rings []store.Keyring
+	if err := s.look(ctx, func(t *txn) { now = t.state }, readCatalog(&catalog), readKeyring(&rings)); err != nil {
 		return found, err
 	}
 	found.unnamed = now.Unnamed != 0
@@ -101,7 +108,7 @@ func (s *lossWatch) findLosses() (found losses, _ error) {
 		found.beginning = err
 	}
 	for _, object := range now.Losses {
-		if !s.isMended(ctx, object, now.Head, catalog) {
+		if !isGivenUp(object, only(rings)) && !s.isMended(ctx, object, now.Head, catalog) {
 			found.objects = append(found.objects, object)
 			continue
 		}
@@ -158,9 +165,9 @@ func (l losses) show(h *store.StoreHealth) {
 	}
 	switch named := strings.Join(l.objects, ", "); {
 	case len(l.objects) == 1:
-		lines = append(lines, named+" is missing or damaged: run sliceproof fsck, and put back what it names")
+		lines = append(lines, named+" is missing or damaged: run sliceproof fsck, and put back what it names, or run sliceproof store give-up")
 	case len(l.objects) > 1:
-		lines = append(lines, named+" are missing or damaged: run sliceproof fsck, and put back what it names")
+		lines = append(lines, named+" are missing or damaged: run sliceproof fsck, and put back what it names, or run sliceproof store give-up")
 	}
 	if l.unnamed {
 		lines = append(lines, "more objects were lost than could be named: run sliceproof fsck until it finds none")

@@ -24,7 +24,7 @@ type openWork struct {
 func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
 	var requests []store.Request
 	var jobs []store.JobStatus
-	if err := r.scan(ctx, readRecords(&requests, `SELECT record FROM open_requests`), readAllJobs(&jobs)); err != nil {
+	if err := r.scan(ctx, readRecords(&requests, `SELECT record FROM open_requests`), readUnfiledJobs(&jobs)); err != nil {
 		return nil, err
 	}
 	survivors, err := r.bucket.ReadSurvivors(ctx)
@@ -44,6 +44,17 @@ func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
 	_, w.spared = store.OpenByKind(nil, spared)
 	w.plain, _ = store.OpenByKind(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
 	return w, nil
+}
+
+// knowJobs adds to the survivors, for a segment that is lost, and so names no line.
+func (r *repair) knowJobs(ctx context.Context, jobs []store.JobStatus) (err error) {
+	if r.open == nil {
+		r.open, err = r.readOpenWork(ctx)
+	}
+	if err == nil {
+		r.open.survivors.Jobs = append(r.open.survivors.Jobs, jobs...)
+	}
+	return err
 }
 
 const dropRequest = `DELETE FROM open_requests WHERE tenant = $1 AND id = $2`

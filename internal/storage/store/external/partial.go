@@ -42,7 +42,7 @@ const (
 )
 
 // indexes is how many the migrations make.
-const indexes = 24
+const indexes = 26
 
 // checkSchema refuses a database that lacks what a dump has last. Its transactions would fail, or take very long.
 func checkSchema(ctx context.Context, conn *pgx.Conn) error {

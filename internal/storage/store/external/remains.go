@@ -5,12 +5,10 @@ package external
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
-	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
 // whatRemains returns a store.LostBody, or else the cause if the header can't be read either.
@@ -31,7 +29,10 @@ func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Rema
 	if err := s.lookAtTallies(ctx, func(batch) {}); err != nil {
 		return r, err
 	}
-	_, err := s.snapshot(ctx, func(b batch) {
+	// Before the migration that adds the column filed, the query finds the outer one.
+	filed := readRecords(&r.Filed, `SELECT record FROM (SELECT 0 AS filed) AS unmigrated, LATERAL (SELECT record FROM jobs WHERE filed = $1) AS j`, h.Number)
+	var unfiled []store.JobStatus
+	_, err := s.snapshot(ctx, filed, readUnfiledJobs(&unfiled), func(b batch) {
 		r.Keys, r.Usage = nil, nil
 		var tenant, id, model []byte
 		var u store.Usage
@@ -50,23 +51,24 @@ func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Rema
 	if err != nil {
 		return r, store.Unavailable(err)
 	}
+	r.Jobs = store.JobsIn(h.Number, unfiled)
 	return r, nil
 }
 
-// loadRemains replaces no body, since the bucket may have that again. The last segment gets an empty one, which reads as damaged.
-// A bucket that had none would seem to be behind the database.
-func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, begun []store.JobStatus, last bool) error {
+// loadRemains props up the last segment, or the bucket would seem to be behind the database.
+func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, c *store.Contents, begun []store.JobStatus) error {
 	remains, err := lost.Read(ctx)
 	if err != nil {
 		return err
 	}
 	h := remains.Heading
-	if last {
-		if err := r.bucket.Create(ctx, blobs.BodyName(h.Body), nil); err != nil && !errors.Is(err, bucket.ErrExists) {
-			return err
-		}
+	if h.Number == c.Head.Number {
+		err = r.propUp(ctx, h.Body)
 	}
-	if err := cmp.Or(r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun)); err != nil {
+	if remains.Jobs = store.JobsIn(h.Number, c.Jobs); err == nil && r.ring.GivenUp.Has(h.Number) {
+		err = r.bucket.WriteRemains(ctx, remains, r.ring.Disposal)
+	}
+	if err := cmp.Or(err, r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun)); err != nil {
 		return err
 	}
 	return r.extend(ctx, remains.StandIn(), h.Head())

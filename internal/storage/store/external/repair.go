@@ -109,7 +109,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 	if segment.Expiry.Segment == 0 {
 		survivors = survivors.In(head.Number)
 	}
-	jobs, begun := jobsAmong(segment.Outcomes, survivors), survivors.Begun(head.Number)
+	jobs, begun := jobsAmong(&store.Finish{Outcomes: segment.Outcomes, Filed: segment.Filed}, survivors), survivors.Begun(head.Number)
 	if len(jobs.reads) > 0 && !segment.Expired() {
 		if begun, err = r.bucket.ReadJobs(ctx, head); err != nil {
 			return err

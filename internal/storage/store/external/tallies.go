@@ -99,7 +99,7 @@ func (s *outcomes) countOld(ctx context.Context) {
 		segments := make([]*store.Segment, min(readAtOnce, last))
 		var reading errgroup.Group
 		for i := range segments {
-			reading.Go(func() (err error) { segments[i], err = s.Segment(ctx, last-uint64(i)); return err })
+			reading.Go(func() (err error) { segments[i], err = s.segmentOrStandIn(ctx, last-uint64(i)); return err })
 		}
 		if err := reading.Wait(); err != nil {
 			process.Sleep(ctx, time.Second)

@@ -87,7 +87,7 @@ func (s *outcomes) thinSome(ctx context.Context, again *lap) (busy bool, _ error
 // saveSurvivors writes only what is durable, and has been marked.
 func (s *outcomes) saveSurvivors(ctx context.Context, d store.Disposal) error {
 	var jobs []store.JobStatus
-	seen, err := s.snapshot(ctx, readAllJobs(&jobs))
+	seen, err := s.snapshot(ctx, readUnfiledJobs(&jobs))
 	if err == nil {
 		err = s.look(ctx, onlyRead)
 	}

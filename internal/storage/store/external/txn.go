@@ -35,6 +35,7 @@ type state struct {
 	Changes  int64 // how many transactions have made one; see changes.go
 	Open     int
 	Jobs     uint64   // counts the uploads and the changes to jobs, and so numbers them
+	JobReach uint64   // that of store.JobCounts
 	Filled   []string // tables that must have rows; see partial.go
 	// The tallies have the segments after Uncounted, up to Counted; see tallies.go.
 	Uncounted, Counted uint64
@@ -45,6 +46,9 @@ type state struct {
 	Erased           int
 	// Rekeyed is the incarnation in which the keyring was made. Its table's file has no row before serial number Rewritten; see keyring.go.
 	Rekeyed, Rewritten uint64
+
+	// Headed is the segment up to which the table headers has all that it can; see headers.go.
+	Headed uint64
 
 	Losses []string // the objects that were found missing or damaged; see losses.go
 	// Unnamed is the counter of the last transaction that had no room there for another, until a later fsck finds none.

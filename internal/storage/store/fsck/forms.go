@@ -15,8 +15,13 @@ type Forms struct {
 	erased               map[string]uint64 // by the tenant whose rows it lacks
 	before               int64             // what the expired one needs of a store.Disposal
 	generations          map[uint32]uint64 // by the keys that it needs
-	// lost is the last that has only its store.Remains.
-	lost store.SegmentHeader
+	// lost are those that have only their store.Remains.
+	lost []lostSegment
+}
+
+type lostSegment struct {
+	number uint64
+	period store.Period
 }
 
 // Add takes a segment's heading, and what store.Deleted says of it.
@@ -42,17 +47,21 @@ func (f *Forms) Add(h store.Heading, deleted store.Disposal) {
 
 // AddLost takes the heading of a segment that has only its store.Remains.
 func (f *Forms) AddLost(h store.Heading) {
-	if h.Number > f.lost.Number {
-		f.lost = h.SegmentHeader
-	}
+	f.lost = append(f.lost, lostSegment{h.Number, h.Period})
 }
 
-// Lost says which segment's body is missing, unless all such have expired.
+// Lost says which segment's body is missing, unless all such have expired or been given up.
 func (f *Forms) Lost(ring store.Keyring) string {
-	if f.lost.Number == 0 || ring.Disposal.Expires(f.lost) {
+	var last uint64
+	for _, s := range f.lost {
+		if !ring.GivenUp.Has(s.number) && !ring.Disposal.Expires(store.SegmentHeader{Period: s.period}) {
+			last = max(last, s.number)
+		}
+	}
+	if last == 0 {
 		return ""
 	}
-	return fmt.Sprintf("segment %d, and perhaps earlier ones, were lost by a bucket before they were backed up", f.lost.Number)
+	return fmt.Sprintf("segment %d, and perhaps earlier ones, were lost by a bucket before they were backed up, and `store give-up` has not recorded that", last)
 }
 
 // Misfits says why a cluster with some keyring could not use the segments.

@@ -29,6 +29,8 @@ type Findings struct {
 	// Cold counts the segments that are in the cold bucket, and Unread those whose packs were only seen to be there.
 	Cold   uint64 `json:"cold,omitempty"`
 	Unread uint64 `json:"unread,omitempty"`
+	// Lost counts the segments that have only their remains. Those are among the Problems unless they have expired or been given up.
+	Lost uint64 `json:"lost,omitempty"`
 	// IndexChecked is false for a running store, since that holds its index's lock.
 	IndexChecked bool     `json:"index_checked"`
 	Problems     []string `json:"problems"`
@@ -167,6 +169,7 @@ func (f *Findings) read(ctx context.Context, blobs store.Blobs, want store.Blob)
 	data, err := blobs.Get(ctx, want)
 	if unread, passed := errors.AsType[*Unread](err); passed {
 		if unread.Lost {
+			f.Lost++
 			f.Forms.AddLost(unread.Heading)
 		} else {
 			f.Unread++

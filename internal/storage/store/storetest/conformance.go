@@ -44,6 +44,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"segments stored at once decide once":   segmentsStoredAtOnceDecideEachRequestOnce,
 		"headings find a period":                headingsFindAPeriod,
 		"an expiry frees IDs and jobs":          anExpiryFreesIDsAndJobs,
+		"a filed job is as before":              aFiledJobIsAsBeforeUntilItExpires,
 		"tokens only grow":                      tokensOnlyGrow,
 		"a lease has every revocation":          aLeaseHasEveryRevocation,
 		"a renewal reads no token again":        aRenewalReadsNoTokenAgain,

@@ -26,7 +26,7 @@ import (
 
 // GoOn restarts a cluster that is waiting, from the best log among the stores other
 // than those named. Whatever only they knew is lost, so nothing but an operator's
-// command calls it. It refuses if a named store answers, or if the cluster has a quorum that no lost segment or piece holds up.
+// command calls it. It refuses if a named store answers, or if the cluster has a quorum that no lost segment holds up.
 // It succeeds only once the cluster answers again. The gateways need not be told, since their leases end.
 func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	// The stores convene no round of their own once they have heard of this one. But one that is under way may still overtake it.

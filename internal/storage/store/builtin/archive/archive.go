@@ -48,6 +48,8 @@ type Archive struct {
 	pieces sync.Map // the hashes of those that it has
 
 	scrubbed scrubCursor
+	// These copy the headings of the segments that enter the index, and of those that the scrub reads.
+	newHeadings, oldHeadings headingCopier
 
 	keyring atomic.Pointer[store.Keyring] // as it was last saved
 	plain   atomic.Uint64                 // the last segment of format 1 that has entered the index
@@ -79,6 +81,7 @@ func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
 	a.trouble.lost = map[cold.Pack]loss{}
 	a.scrubbed.listAgain.Store(true)
 	a.keyring.Store(new(a.dir.keyring()))
+	a.trouble.excuse(a.Keyring().GivenUp)
 	a.dir.dropPartial()
 	a.findMoved()
 	err := a.findPieces()
@@ -263,7 +266,10 @@ func (a *Archive) Headings(first uint64, count int) ([]store.Heading, error) {
 		if h, err := a.Find(number); err != nil || h != headings[i].Head() {
 			k, err := a.committed(w, number)
 			if err != nil {
-				return nil, err
+				var copied bool
+				if k.Heading, copied = a.copiedHeading(number); !copied {
+					return nil, err
+				}
 			}
 			headings[i] = k.Heading
 		}
@@ -365,6 +371,7 @@ func (a *Archive) advanceTo(k kept) error {
 	}
 	a.mayMove(k.Number)
 	defer a.noteForm(k)
+	defer a.newHeadings.copy(a.dir, k) // once the readers have been woken
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setProgress(m)
@@ -386,11 +393,17 @@ func (a *Archive) IndexBeyond(committed store.Head) error {
 }
 
 // IndexBefore is IndexBeyond for the segments before a committed one that is damaged. It follows their hashes back
-// for as long as the damage has spared them. Damage can't turn a hash into that of another segment.
+// for as long as the damage has spared them, or their copies. Damage can't turn a hash into that of another segment.
 func (a *Archive) IndexBefore(committed store.Head) error {
-	for head, _ := a.Head(); committed.Number > head.Number+1; {
+	for head, _ := a.Head(); committed.Number > head.Number; {
 		parent, found := store.SalvageParent(segmentFile.Salvage(a.dir.segment(committed.Number), committed.Hash))
-		if !found {
+		if _, err := a.dir.walk().readExactly(committed); err != nil {
+			if h, copied := a.dir.copiedHeadings(committed.Number)[committed]; copied { // so the archive once had it
+				a.recordDamage(committed, err)
+				parent, found = h.Parent, true
+			}
+		}
+		if !found || committed.Number == head.Number+1 {
 			break
 		}
 		committed = store.Head{Number: committed.Number - 1, Hash: parent}

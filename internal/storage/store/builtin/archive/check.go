@@ -129,7 +129,10 @@ func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Di
 	if err := c.SkipUntil(ctx, &Reader{dir: c.dir}, c.From); err != nil {
 		return err
 	}
-	c.log, c.keyring = c.dir.walk(), want.Keyring
+	c.log, c.keyring, c.givenUp = c.dir.walk(), want.Keyring, want.Keyring.GivenUp
+	if want.Keyring.IsNone() {
+		c.givenUp = c.dir.keyring().GivenUp
+	}
 	if err := c.CheckLog(ctx, Source(c.read), want.Head, c.checkEntries); err != nil {
 		return err
 	}
@@ -175,6 +178,7 @@ type checker struct {
 	index    *index
 	progress progress
 	keyring  store.Keyring
+	givenUp  store.GivenUp
 
 	log  *walk
 	last kept // that read has read
@@ -205,7 +209,8 @@ func (c *checker) read(ctx context.Context, item Item) (_ []byte, err error) {
 	if c.expired = max(c.expired, c.last.Expiry.Segment); c.last.stub == nil || ctx.Err() != nil {
 		return c.dir.orTwin(item.Number, c.last.data, c.keyring), cmp.Or(ctx.Err(), err)
 	}
-	if c.last.stub.Lost {
+	lost := c.last.stub.Lost || c.givenUp.Has(item.Number)
+	if lost {
 		c.onDisk.AddLost(c.last.Heading)
 	} else if data := c.checkPack(ctx, c.last.stub); data != nil {
 		return data, nil
@@ -214,7 +219,7 @@ func (c *checker) read(ctx context.Context, item Item) (_ []byte, err error) {
 	if err == nil {
 		err = c.checkIndex(c.last.Head(), e)
 	}
-	return nil, cmp.Or[error](err, &fsck.Unread{Heading: c.last.Heading, Usage: e.Usage, Lost: c.last.stub.Lost})
+	return nil, cmp.Or[error](err, &fsck.Unread{Heading: c.last.Heading, Usage: e.Usage, Lost: lost})
 }
 
 func (c *checker) checkEntries(s *store.Segment, head store.Head) error {
@@ -238,6 +243,11 @@ func (c *checker) checkIndex(head store.Head, e entries) error {
 	c.index.get(hashKey(head.Number), &hash)
 	if head.Number <= c.expired {
 		e.Keys = nil
+	}
+	for _, j := range e.Filed {
+		if own, _ := c.index.job(j.Key); j.Ended() > c.expired && !bytes.Equal(codec.Marshal(own), codec.Marshal(&j)) {
+			return errors.New("the index disagrees with a job that it has filed")
+		}
 	}
 	c.indexed += len(e.Keys)
 	statuses, err := c.index.lookup(e.Keys)

@@ -89,6 +89,14 @@ type troubles struct {
 	mu              sync.Mutex
 	moving, reading error // how the last attempt ended
 	lost            map[cold.Pack]loss
+	givenUp         store.GivenUp // the keyring's, which are no trouble
+}
+
+func (t *troubles) excuse(g store.GivenUp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.givenUp = g
+	maps.DeleteFunc(t.lost, func(_ cold.Pack, l loss) bool { return g.Has(l.segment) })
 }
 
 type loss struct {
@@ -112,7 +120,7 @@ func (t *troubles) noteRead(ctx context.Context, s *Stub, err error) {
 		if t.reading = nil; t.lost[s.Pack].segment == s.Number { // a damaged pack may still give its other segments
 			delete(t.lost, s.Pack)
 		}
-	case errors.Is(err, store.ErrColdLost) && s.isSpent():
+	case errors.Is(err, store.ErrColdLost) && (s.isSpent() || t.givenUp.Has(s.Number)):
 		t.reading = nil
 	case errors.Is(err, store.ErrColdLost):
 		t.reading, t.lost[s.Pack] = nil, loss{s.Number, err}
@@ -134,7 +142,9 @@ func (t *troubles) anyLost() uint64 {
 func (t *troubles) noteLoss(s *Stub, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lost[s.Pack] = loss{s.Number, err}
+	if !t.givenUp.Has(s.Number) {
+		t.lost[s.Pack] = loss{s.Number, err}
+	}
 }
 
 func (t *troubles) lostPacks() []cold.Pack {

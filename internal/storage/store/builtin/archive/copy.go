@@ -266,11 +266,7 @@ func (c *Copy) copyRemains(ctx context.Context, lost *store.LostBody, d store.Di
 	if err != nil {
 		return none, fmt.Errorf("segment %d: %w", lost.Heading.Number, err)
 	}
-	e := entries{Keys: r.Keys, Usage: r.Usage}
-	if e.Expired = d.Expires(r.Heading.SegmentHeader); e.Expired {
-		e.Keys = nil
-	}
-	k := kept{Heading: r.Heading, stub: new(lostStub(r.Heading, e))}
+	k := kept{Heading: r.Heading, stub: new(lostStub(r.Heading, entriesLeft(r, d)))}
 	path := folder(c.Dir).segment(k.Number)
 	if _, _, err = segmentFile.Read(path); errors.Is(err, checksummed.ErrDamaged) { // which would hide the stub
 		err = os.Remove(path)

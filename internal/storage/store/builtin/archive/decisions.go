@@ -14,7 +14,8 @@ import (
 // Decided is what a segment did to the state.
 type Decided struct {
 	store.Heading
-	Keys []store.Key
+	Keys  []store.Key
+	Filed []store.JobStatus
 	// Expired says that the segment names no request and no job.
 	Expired bool
 	Work
@@ -59,13 +60,13 @@ func workOf(s *store.Segment) Work {
 	return w
 }
 
-// Decided is for a committed segment. It needs the cold bucket only if release 0.2.0 made the stub.
+// Decided is for a committed segment. It needs the cold bucket only if release 0.2.0 made the stub. A lost segment has no Work.
 func (a *Archive) Decided(ctx context.Context, number uint64) (Decided, error) {
 	k, err := a.committed(a.dir.walk(), number)
-	if k.stub != nil && k.stub.Work != nil {
+	if k.stub != nil && (k.stub.Work != nil || k.stub.Lost) {
 		e, err := k.entries()
-		d := Decided{Heading: k.Heading, Keys: e.Keys, Expired: e.Expired}
-		if err != nil {
+		d := Decided{Heading: k.Heading, Keys: e.Keys, Filed: e.Filed, Expired: e.Expired}
+		if err != nil || k.stub.Work == nil {
 			return d, err
 		}
 		return d, codec.Unmarshal(k.stub.Work, &d.Work)
@@ -80,7 +81,7 @@ func (a *Archive) Decided(ctx context.Context, number uint64) (Decided, error) {
 	if err != nil {
 		return Decided{}, err
 	}
-	return Decided{k.Heading, store.Keys(s.Outcomes), s.Expired(), workOf(s)}, nil
+	return Decided{k.Heading, store.Keys(s.Outcomes), s.Filed, s.Expired(), workOf(s)}, nil
 }
 
 const survivorsFile = "survivors"

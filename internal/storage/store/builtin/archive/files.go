@@ -25,6 +25,7 @@ import (
 //
 //	segments/000012/000012345.seg   a committed segment
 //	stubs/000000/000012200.stubs    what is left of a hundred that have moved to the cold bucket
+//	headings/000000/000012300.headings  a second copy of the headers of a hundred that have not
 //	staged/000012346-HASH.seg       one that may yet be committed
 //	blobs/HASH                      a piece of a model file
 //	pieces/HASH                     a piece of a job
@@ -35,7 +36,7 @@ import (
 //	offers/                         links to the index's tables, for a peer to copy
 //	index/                          Pebble: derived from the segments, and expendable
 //
-// Every file but the index's is its content followed by the content's hash.
+// Every file but the index's and the headings' is its content followed by the content's hash.
 type folder string
 
 func (f folder) join(names ...string) string {

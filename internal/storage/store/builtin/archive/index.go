@@ -147,11 +147,12 @@ type entries struct {
 	Keys  []store.Key
 	Usage []store.Usage
 	// Expired says that the segment has been thinned for its age. It then has no Keys, and is listed for no tenant.
-	Expired bool `cbor:",omitempty"`
+	Expired bool              `cbor:",omitempty"`
+	Filed   []store.JobStatus `cbor:",omitempty"`
 }
 
 func entriesOf(s *store.Segment) entries {
-	return entries{store.Keys(s.Outcomes), s.Usage(), s.Expired()}
+	return entries{store.Keys(s.Outcomes), s.Usage(), s.Expired(), s.Filed}
 }
 
 // add enters a segment, after which the index's progress is m.
@@ -164,6 +165,9 @@ func (x *index) add(s store.Heading, e entries, m progress) error {
 	value := codec.Marshal(s.Number)
 	for _, k := range e.Keys {
 		batch.Set(entryKey(k), value, nil)
+	}
+	if err := x.addJobs(batch, s.Number, e.Filed); err != nil {
+		return err
 	}
 	if m.Head.Number == s.Number { // one beyond a gap is entered again later
 		if err := x.count(batch, s, e); err != nil {
@@ -197,6 +201,9 @@ func (x *index) forget(s expiry) error {
 	for _, u := range s.Usage {
 		batch.Delete(positionKey(u.Tenant, store.PositionAt(s.Time, s.Number)), nil)
 	}
+	if err := x.forgetJobs(batch, s.Filed); err != nil {
+		return err
+	}
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -217,6 +224,9 @@ func (x *index) remember(s expiry) error {
 	}
 	for _, u := range s.Usage {
 		batch.Set(positionKey(u.Tenant, store.PositionAt(s.Time, s.Number)), nil, nil)
+	}
+	if err := x.addJobs(batch, s.Number, s.Filed); err != nil {
+		return err
 	}
 	return batch.Commit(pebble.NoSync)
 }

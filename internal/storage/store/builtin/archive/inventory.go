@@ -70,6 +70,7 @@ func (a *Archive) SaveKeyring(k store.Keyring) error {
 	err := a.dir.saveKeyring(k)
 	if err == nil && k.Serial > 0 {
 		a.keyring.Store(&k)
+		a.trouble.excuse(k.GivenUp)
 	}
 	return err
 }

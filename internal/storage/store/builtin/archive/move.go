@@ -136,6 +136,9 @@ func (f folder) leave(stubs []Stub) error {
 		if dir := filepath.Dir(f.segment(s.Number)); dir != filepath.Dir(f.segment(s.Number+1)) {
 			os.Remove(dir) // unless something was passed over
 		}
+		if (s.Number+1)%cold.Hundred == 0 {
+			os.Remove(f.headingFile(s.Number)) // and the scrub copies again the heading of any that was passed over
+		}
 	}
 	return nil
 }

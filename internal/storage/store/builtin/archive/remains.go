@@ -18,8 +18,16 @@ func lostStub(h store.Heading, e entries) Stub {
 	return Stub{Heading: h, Pack: cold.Pack{First: h.Number, Last: h.Head()}, Entries: compressor.EncodeAll(codec.Marshal(e), nil), Lost: true}
 }
 
+// entriesLeft are those of a lost segment.
+func entriesLeft(r store.Remains, d store.Disposal) entries {
+	if d.Expires(r.Heading.SegmentHeader) {
+		return entries{Usage: r.Usage, Expired: true}
+	}
+	return entries{Keys: r.Keys, Usage: r.Usage, Filed: r.Filed}
+}
+
 func (s *Stub) errLost() error {
-	return fmt.Errorf("%w segment %d, before it was backed up", store.ErrColdLost, s.Number)
+	return fmt.Errorf("%w segment %d: put it back, or record that with `store give-up`", store.ErrColdLost, s.Number)
 }
 
 // isSpent reports whether the stub is of a lost segment that has expired.
@@ -52,7 +60,7 @@ func (f folder) dropStubs(number uint64, drop func(Stub) bool) error {
 
 func (k kept) remains() (store.Remains, error) {
 	e, err := k.entries()
-	return store.Remains{Heading: k.Heading, Keys: e.Keys, Usage: e.Usage}, err
+	return store.Remains{Heading: k.Heading, Keys: e.Keys, Usage: e.Usage, Filed: e.Filed}, err
 }
 
 // Remains returns those of a committed segment.

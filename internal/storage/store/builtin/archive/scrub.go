@@ -38,10 +38,11 @@ func (a *Archive) Scrub(ctx context.Context) (read int64) {
 		at.segment, read = head.Number, a.scrubLoose(ctx)
 	}
 	for w, left := a.dir.walk(), scrubBytes; at.segment > 0 && left > 0 && ctx.Err() == nil; at.segment-- {
-		size := a.scrubSegment(w, at.segment)
+		size := a.scrubSegment(w, at.segment, &a.oldHeadings)
 		read, left = read+size, left-size
 	}
 	if at.segment == 0 {
+		a.oldHeadings.forget()
 		at.allSegments.Store(true)
 	}
 	a.scrubIndex(ctx, at)
@@ -54,9 +55,12 @@ func (a *Archive) Checked() bool {
 	return a.scrubbed.allSegments.Load() && a.scrubbed.allTables.Load() && !a.scrubbed.unlisted.Load()
 }
 
-// scrubSegment returns how many bytes the segment counts as.
-func (a *Archive) scrubSegment(w *walk, number uint64) int64 {
+// scrubSegment returns how many bytes the segment counts as. headings may be nil.
+func (a *Archive) scrubSegment(w *walk, number uint64, headings *headingCopier) int64 {
 	k, _ := a.committed(w, number)
+	if headings != nil {
+		headings.copy(a.dir, k)
+	}
 	if a.noteForm(k); k.stub != nil {
 		return scrubShare * int64(k.stub.size())
 	}
@@ -84,7 +88,7 @@ func (a *Archive) SpotCheck(ctx context.Context) {
 	})
 	head, _ := a.Head()
 	w, loose := a.dir.walk(), append(a.dir.blobs(), a.knownPieces()...)
-	readSome(head.Number, func(i uint64) int64 { return a.scrubSegment(w, i+1) })
+	readSome(head.Number, func(i uint64) int64 { return a.scrubSegment(w, i+1, nil) })
 	readSome(uint64(len(loose)), func(i uint64) int64 {
 		data, _ := a.Blob(loose[i])
 		return int64(len(data))

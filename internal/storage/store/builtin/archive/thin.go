@@ -134,7 +134,7 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 		unlisted := len(k.Overtaken) > 0 && !e.Expired // a stub does not say whose those rows are
 		if k.stub == nil {
 			files = append(files, k.Head())
-		} else if k.stub.Lost {
+		} else if k.stub.Lost || t.Expires(k.SegmentHeader) && a.Keyring().GivenUp.Has(number) && a.lacksPack(ctx, k.stub) {
 			lost = append(lost, k)
 		} else if t.again || unlisted || k.tooFull(t.Disposal) {
 			packs[k.stub.Pack] = append(packs[k.stub.Pack], *k.stub)

@@ -225,7 +225,7 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) (archive.Held
 }
 
 func errNotAtHand(item archive.Item) error {
-	return fmt.Errorf("no store that answers has item %d %x", item.Number, item.Hash)
+	return fmt.Errorf("no store that answers has item %d %x: put it back, or see `store give-up`", item.Number, item.Hash)
 }
 
 // allCopies returns the other stores' copies of a segment. It also fails, unless each of them has answered.

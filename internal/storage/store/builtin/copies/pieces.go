@@ -60,7 +60,7 @@ func (s *Syncer) fetchPieces(ctx context.Context, target archive.Inventory) (fai
 			continue
 		}
 		if _, err := s.HoldPieces(ctx, target.Pieces[i:i+1]); err != nil {
-			failure = fmt.Errorf("a job's piece is missing, and if no store has it `store go-on` gives that job up: %w", err)
+			failure = fmt.Errorf("a job's piece is missing, and if no store has it `store give-up` gives that job up: %w", err)
 		}
 		if now := s.Wanted(); now.Head != target.Head || now.Revision != target.Revision {
 			break

@@ -145,7 +145,11 @@ func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 		held, err := s.archive.Get(target)
 		if err != nil {
 			if held, err = s.fromPeers(ctx, target); err != nil {
+				damaged := slices.Contains(s.archive.Damage(), target)
 				for _, later := range chain {
+					if damaged { // the gap may be for good, and the notice that gives it up comes after it
+						s.archive.Promote(later) // which fails unless it is staged
+					}
 					err = cmp.Or(s.archive.IndexBeyond(later), err)
 				}
 				return cmp.Or(s.archive.IndexBefore(target), err)

@@ -29,7 +29,7 @@ func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head
 			return m.Syncer.Diverge()
 		}
 		m.Log.Warn("the log is behind an archive", "head", meta.Head.Number, "archive", floor.Number)
-		commit := state.NewCommit(meta, &store.Segment{Number: segment.Number, Parent: segment.Parent, Time: segment.Time, Expiry: segment.Expiry}, segment.Head(), nil)
+		commit := state.NewCommit(meta, &store.Segment{Number: segment.Number, Parent: segment.Parent, Time: segment.Time, Expiry: segment.Expiry, Filed: segment.Filed}, segment.Head(), nil)
 		commit.Decided = segment.Keys
 		if commit.Lines, err = r.linesOf(ctx, segment); err != nil {
 			return err

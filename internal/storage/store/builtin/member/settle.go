@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +51,7 @@ func (m *Member) attend(ctx context.Context, v *voter.Voter, floor floor) error 
 
 // settle does what must come before a voter's first answer. It may be called again after a failure.
 func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error {
+	unhurried := ctx
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := v.Sync(ctx); err != nil {
@@ -60,7 +60,7 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	if err := m.CompareDigests(ctx, v); err != nil {
 		return err
 	}
-	if err := m.beginIncarnation(ctx, v); err != nil {
+	if err := m.beginIncarnation(ctx, unhurried, v); err != nil {
 		return err
 	}
 	if start := m.Peers.Incarnation().Start; start.Number > floor.committed.Number {
@@ -91,8 +91,8 @@ func (m *Member) raiseKeyring(ctx context.Context, v *voter.Voter) error {
 
 // beginIncarnation proposes the incarnation's first command, unless that has been applied. If an operator
 // went on from old copies of disks, the state may name segments and blobs that no store has. Waiting for
-// those would stop the cluster for good, so they are given up.
-func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
+// those would stop the cluster for good, so they are given up. unhurried is for work that an attempt's time may not cover.
+func (m *Member) beginIncarnation(ctx, unhurried context.Context, v *voter.Voter) error {
 	record := m.Peers.Incarnation()
 	inventory, err := voter.Read(v, ReadInventory)
 	if err != nil || v.Machine().Meta().Incarnation == record.Incarnation {
@@ -114,6 +114,13 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 	}
 	if len(lost.Pieces) > 0 {
 		m.Log.Warn("jobs' pieces are lost, so those jobs are given up", "pieces", len(lost.Pieces))
+	}
+	if meta := v.Machine().Meta(); begin.Head.Number < meta.Filed {
+		m.Syncer.Want(record, archive.Inventory{Head: begin.Head})
+		ctx = unhurried
+		if begin.Orphans, err = m.Syncer.Orphans(ctx, begin.Head.Number, begin.Head.Number, meta.Reach, meta.Expired.Segment); err != nil {
+			return err
+		}
 	}
 	_, err = v.Propose(ctx, state.Command{Begin: begin}) // which is refused if another store was first
 	return err
@@ -205,7 +212,7 @@ func (m *Member) Inventory(ctx context.Context, _ builtin.None) (Committed, erro
 	})
 }
 
-// StuckCall asks a store with a quorum whether its index stops at a segment that no store has, or a job waits for such a piece.
+// StuckCall asks a store with a quorum whether its index stops at a segment that no store has.
 var StuckCall = rpc.Method[builtin.None, bool]{Path: "/peer/stuck", Callers: peers.StoresAndAdmin}
 
 // Stuck answers StuckCall.
@@ -215,10 +222,6 @@ func (m *Member) Stuck(ctx context.Context, none builtin.None) (bool, error) {
 	if err := cmp.Or(noQuorum, err); err != nil {
 		return false, err
 	}
-	lost, err := m.Syncer.NewSearch(ctx).Secure(ctx, archive.Inventory{Head: committed.Head, Pieces: committed.Pieces}, has)
-	if lost.Segment || lost.Pieces == nil || err != nil {
-		return lost.Segment, err
-	}
-	committed, err = m.Inventory(ctx, none) // since a piece is deleted once its lines are decided
-	return slices.ContainsFunc(lost.Pieces, func(piece store.Digest) bool { return slices.Contains(committed.Pieces, piece) }), err
+	lost, err := m.Syncer.NewSearch(ctx).Secure(ctx, archive.Inventory{Head: committed.Head}, has)
+	return lost.Segment, err
 }

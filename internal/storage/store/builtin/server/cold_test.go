@@ -70,6 +70,8 @@ func TestColdTier(t *testing.T) {
 		"a lost pack is reported, and a backup mends it": {1, aLostPackIsMendedByABackup},
 		"a backup goes on past a lost pack":              {3, aBackupGoesOnPastALostPack},
 		"a go-on gives up what is cold too":              {3, aGoOnGivesUpWhatIsCold},
+		"filed jobs need no bucket":                      {1, filedJobsNeedNoBucket},
+		"a lost pack is given up":                        {3, aLostPackIsGivenUp},
 		"packs are thinned":                              {3, packsAreThinned},
 		"a store that was left out thins no pack":        {3, aStoreThatWasLeftOutThinsNoPack},
 		"a pack that is too thin is reported":            {3, aPackThatIsTooThinIsReported},

@@ -20,7 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/fsck"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func (d *drill) files(i int, pattern string) []string {
@@ -166,6 +165,7 @@ func TestAStoreThatCannotReadItsStateStillTellsOfRevocations(t *testing.T) {
 // rebuildBeside returns an only store of some segments, which must rebuild its index beside some damaged segments.
 func rebuildBeside(t *testing.T, segments int, damaged ...int) *drill {
 	d := layOut(t, 1).begin()
+	must(d.vault().WritingRing(d.ctx))
 	for i := 1; i <= segments; i++ {
 		d.decide(fmt.Sprint(i), "proof")
 	}
@@ -201,10 +201,9 @@ func TestTwoDamagedSegmentsHideNoneBetweenThem(t *testing.T) {
 	rebuildBeside(t, 6, 2, 5).expectSoon("1", "3", "4", "6")
 }
 
-// No committed hash leads to them, so they can't be told from files of another history.
+// Only the copies of the headers lead to them.
 func TestTwoMissingSegmentsHideNoneBetweenThem(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "S10")
 	d := rebuildBeside(t, 6)
 	d.stop(0)
 	files := d.files(0, segmentFiles)
@@ -263,15 +262,22 @@ func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed(t *testing.T) {
 	}
 }
 
-// The state has only the latest segments' IDs, so any other might be in the one that is damaged.
+// The state has only the latest segments' IDs, so any other might be in the one that is damaged. Only an operator can free those.
 func TestAnOnlyStoreAcceptsBesideADamagedSegment(t *testing.T) {
-	knownbug.Expect(t, "S10")
-	d := rebuildBeside(t, 50, 2)
+	t.Parallel()
+	d := rebuildBeside(t, 60, 2, 59)
+	d.expectSoon("1")
 	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
 	defer cancel()
-	if _, err := d.client.Accept(ctx, request("new", d.version), d.version); err != nil {
-		t.Error(err)
+	if status, err := d.client.Accept(ctx, request("2", d.version), d.version); err == nil {
+		t.Fatalf("an ID that may be spent is %+v", status)
 	}
+	if got, want := d.giveUp(), []store.Loss{{First: 2, Last: 2, FreesIDs: true}, {First: 59, Last: 59}}; !slices.Equal(got, want) {
+		t.Errorf("the losses are %+v", got)
+	}
+	d.expectAcceptance("new", time.Minute)
+	d.expectGivenUp("59", 59)
+	d.expectSoon("1", "3", "60")
 }
 
 func TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment(t *testing.T) {

@@ -33,7 +33,7 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 		for caughtUp := false; ; caughtUp = true {
 			var at state.Meta
 			link, err := s.finishing.Add(ctx, &f, hash, func() (base chain.Base, err error) {
-				base, at, err = s.readBase(ctx, v, f.Outcomes)
+				base, at, err = s.readBase(ctx, v, &f)
 				return base, err
 			})
 			switch {
@@ -56,20 +56,21 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 }
 
 // readBase reads this store's own state, which may be behind.
-func (s *server) readBase(ctx context.Context, v *voter.Voter, outcomes []store.Outcome) (chain.Base, state.Meta, error) {
-	l, err := s.lookUp(ctx, v, store.Keys(outcomes))
+func (s *server) readBase(ctx context.Context, v *voter.Voter, f *store.Finish) (chain.Base, state.Meta, error) {
+	l, err := s.lookUp(ctx, v, store.Keys(f.Outcomes))
 	if err != nil {
 		return chain.Base{}, l.meta, err
 	}
 	// The jobs may be of a later head. If the chain passes through that head, no link up to it decides these lines. If it does not,
 	// the Commit will be refused.
-	jobs, err := voter.Read(v, func(view *state.View) (map[store.Key]*store.JobStatus, error) {
-		return view.Jobs(store.JobKeys(outcomes))
-	})
+	jobs, err := s.jobs(ctx, v, f.JobKeys())
+	if err == nil {
+		err = f.CheckFiled(jobs)
+	}
 	if err != nil {
 		return chain.Base{}, l.meta, err
 	}
-	return chain.Base{Head: l.meta.Head, Time: l.meta.Time, Statuses: store.Statuses(outcomes, l.statuses, jobs)}, l.meta, nil
+	return chain.Base{Head: l.meta.Head, Time: l.meta.Time, Statuses: store.Statuses(f.Outcomes, l.statuses, jobs)}, l.meta, nil
 }
 
 // commit copies a link's segment beside the earlier links' copies, and proposes it after those links. The command has

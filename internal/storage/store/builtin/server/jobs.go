@@ -52,6 +52,14 @@ func (s *server) acceptJob(ctx context.Context, j builtin.NewJob) (store.JobStat
 				uploads, err := view.Uploads()
 				return slices.ContainsFunc(uploads, func(u store.UploadRecord) bool { return u.Number == j.Job.Upload }), err
 			})
+			if err != nil {
+				return store.JobStatus{}, err
+			}
+			accept.Checked = v.Machine().Meta().Filed
+			known, err := s.jobs(ctx, v, []store.Key{j.Job.Key})
+			if first := known[j.Job.Key]; first != nil {
+				return *first, nil
+			}
 			if whole && err == nil {
 				err = s.syncer.HoldPiecesOnMajority(ctx, store.PiecesOf([]store.JobStatus{{Job: j.Job}}))
 			}
@@ -72,16 +80,68 @@ func jobOf(result state.Result, err error) (store.JobStatus, error) {
 	return *result.Job, nil
 }
 
+// jobs returns those of some jobs that are known: to this store's own state, or else to its archive.
+func (s *server) jobs(ctx context.Context, v *voter.Voter, keys []store.Key) (map[store.Key]*store.JobStatus, error) {
+	var meta state.Meta
+	known, err := voter.Read(v, func(view *state.View) (map[store.Key]*store.JobStatus, error) {
+		meta = view.Meta
+		return view.Jobs(keys)
+	})
+	for i := 0; i < len(keys) && err == nil && meta.Filed > meta.Expired.Segment; i++ {
+		if known[keys[i]] == nil {
+			known[keys[i]], err = s.syncer.FiledJob(ctx, meta.Filed, keys[i], meta.Expired.Segment)
+		}
+	}
+	return known, err
+}
+
 func (s *server) job(ctx context.Context, key store.Key) (store.JobStatus, error) {
-	return query(ctx, s, func(view *state.View) (store.JobStatus, error) { return view.Job(key) })
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none store.JobStatus, _ error) {
+		if err := v.Sync(ctx); err != nil {
+			return none, err
+		}
+		known, err := s.jobs(ctx, v, []store.Key{key})
+		if known[key] == nil {
+			return none, cmp.Or[error](err, store.ErrNotFound)
+		}
+		return *known[key], nil
+	})
 }
 
 func (s *server) cancelJob(ctx context.Context, key store.Key) (store.JobStatus, error) {
-	return jobOf(s.propose(ctx, state.Command{CancelJob: &key}))
+	j, err := jobOf(s.propose(ctx, state.Command{CancelJob: &key}))
+	if !errors.Is(err, store.ErrNotFound) {
+		return j, err
+	}
+	if j, err = s.job(ctx, key); j.Open() { // so it was accepted after the cancellation
+		return store.JobStatus{}, store.ErrNotFound
+	}
+	return j, err
 }
 
+// listJobs merges the state's jobs with the archive's. The archive may be ahead, and so have some of the state's too, or later ones.
 func (s *server) listJobs(ctx context.Context, l builtin.JobListing) ([]store.JobStatus, error) {
-	return query(ctx, s, func(view *state.View) ([]store.JobStatus, error) { return view.ListJobs(l) })
+	var meta state.Meta
+	jobs, err := query(ctx, s, func(view *state.View) ([]store.JobStatus, error) {
+		meta = view.Meta
+		return view.ListJobs(l)
+	})
+	if err != nil || meta.Filed <= meta.Expired.Segment {
+		return jobs, err
+	}
+	if _, err := s.syncer.Reach(ctx, meta.Filed); err != nil {
+		return nil, err
+	}
+	filed, err := s.archive.ListFiled(meta.Filed, l, meta.Expired.Segment)
+	jobs = slices.DeleteFunc(append(jobs, filed...), func(j store.JobStatus) bool { return j.Number > meta.Jobs })
+	slices.SortStableFunc(jobs, func(a, b store.JobStatus) int { return cmp.Compare(a.Number, b.Number) })
+	jobs = slices.CompactFunc(jobs, func(a, b store.JobStatus) bool { return a.Number == b.Number })
+	return jobs[:min(len(jobs), max(l.Limit, 0))], err
+}
+
+func (s *server) endedJobs(ctx context.Context, atLeast int) ([]store.JobStatus, error) {
+	whole, err := query(ctx, s, (*state.View).WholeJobs)
+	return store.ToFile(whole, atLeast), err
 }
 
 // sweepPieces deletes this store's copies of the pieces that nothing names, until ctx ends.

@@ -100,12 +100,13 @@ func TestGoingOnGivesUpAJobWhoseRecordOrPieceIsLost(t *testing.T) {
 	}
 }
 
-func TestGoingOnEndsAJobThatWaitsForALostPiece(t *testing.T) {
+func TestGivingUpEndsAJobThatWaitsForALostPiece(t *testing.T) {
 	t.Parallel()
 	for _, stores := range []int{1, 3} {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			t.Parallel()
 			d := layOut(t, stores).begin()
+			must(d.vault().WritingRing(d.ctx))
 			whole, stuck := d.acceptJob("whole"), d.acceptJob("stuck")
 			d.awaitRedundant()
 			d.refuses(d.tryGoOn(time.Minute), "not waiting")
@@ -117,8 +118,19 @@ func TestGoingOnEndsAJobThatWaitsForALostPiece(t *testing.T) {
 			d.await("all have a quorum", func(h store.Health) bool {
 				return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool { return !s.Quorum })
 			})
-			check(d.tryGoOn(time.Minute))
+			d.refuses(d.tryGoOn(time.Minute), "not waiting")
+			if found := must(d.findLosses()); len(found.Jobs) > 0 || len(found.Busy) != 1 {
+				t.Fatalf("while another of its pieces has a copy, the search finds %+v", found)
+			}
+			must(d.client.Finish(d.ctx, storetest.Lines(stuck, 1)))
+			backup := t.TempDir()
+			d.refuses(d.takeBackup(backup), "piece")
+			d.giveUp()
 			d.awaitRedundant()
+			check(d.takeBackup(backup))
+			if late := must(d.client.Finish(d.ctx, storetest.Lines(stuck, 2))); late != 0 {
+				t.Errorf("a line that was given up has an outcome in segment %d", late)
+			}
 			if must(d.client.Job(d.ctx, stuck.Key)).Open() || !must(d.client.Job(d.ctx, whole.Key)).Open() {
 				t.Error("the job still waits, or another was given up")
 			}

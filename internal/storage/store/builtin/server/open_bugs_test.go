@@ -1,14 +1,11 @@
 package server_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/storage/store/history"
-	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -36,16 +33,4 @@ func TestACopyOfAClusterGivesNoIDASecondOutcome(t *testing.T) {
 	d.decide("x", "first")
 	copied.decide("x", "second")
 	copied.expect("x", "first")
-}
-
-func TestTheLedgerKeepsNoJobThatHasEnded(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "KN37")
-	d := layOut(t, 1).begin()
-	for i := range 10 {
-		must(d.client.Finish(d.ctx, storetest.Lines(d.acceptJob(fmt.Sprint("job-", i)), 1, 2)))
-	}
-	if jobs := must(must(history.Open(d.newBackup())).Contents(false)).Jobs; len(jobs) > 0 {
-		t.Errorf("the state has the records of %d jobs, and none is open", len(jobs))
-	}
 }

@@ -39,6 +39,8 @@ func (t *txn) apply(c Command) Result {
 		return t.acceptJob(c.AcceptJob)
 	case c.CancelJob != nil:
 		return t.cancelJob(*c.CancelJob)
+	case c.GiveUp != nil:
+		t.giveUp(c.GiveUp)
 	case c.Link != nil:
 		return t.link(c.Link)
 	case c.Cached != nil:
@@ -139,6 +141,7 @@ func (t *txn) commit(c *Commit) Result {
 	for _, d := range c.Lines {
 		t.putJob(d.Apply(c.Head.Number, t.job(d.Job)))
 	}
+	t.fileJobs(c.Head.Number, c.Filed)
 	t.insert(recentTable.numbered(c.Head.Number), codec.Marshal(keys))
 	for _, id := range append(c.Batches, c.Batch) {
 		t.delete(batchTable.key(id))
@@ -316,7 +319,8 @@ func (t *txn) begin(b *Begin) Result {
 			t.forget(number)
 		}
 		t.meta.Head, t.meta.Horizon = b.Head, min(t.meta.Horizon, b.Head.Number)
-		t.meta.Expired.Segment = min(t.meta.Expired.Segment, b.Head.Number)
+		t.meta.Expired.Segment, t.meta.Filed = min(t.meta.Expired.Segment, b.Head.Number), min(t.meta.Filed, b.Head.Number)
+		t.adopt(b.Orphans)
 	}
 	for _, file := range b.Lost {
 		t.delete(fileKey(file))

@@ -36,6 +36,7 @@ type Command struct {
 	Life *builtin.LifeChange `cbor:"20,keyasint,omitempty"`
 	// Format raises Meta.Format. No earlier release can apply it.
 	Format *store.Format `cbor:"21,keyasint,omitempty"`
+	GiveUp *GiveUp       `cbor:"30,keyasint,omitempty"`
 }
 
 // A Result is what Apply tells a command's proposer.
@@ -103,6 +104,8 @@ type Commit struct {
 	Horizon uint64
 	// Expiry is the segment's.
 	Expiry store.Position `cbor:",omitzero"`
+	// Filed are the jobs whose records the segment has.
+	Filed []FiledJob `cbor:",omitempty"`
 }
 
 // window is how many segments a proposer's archive may be behind before its Accept is refused.
@@ -113,7 +116,7 @@ func NewCommit(at Meta, s *store.Segment, head store.Head, batches []string) *Co
 	return &Commit{
 		Parent: store.Head{Number: s.Number - 1, Hash: s.Parent}, Head: head, Epoch: at.Epoch, Time: s.Time,
 		Decided: store.Keys(s.Outcomes), Lines: store.Decisions(s.Outcomes),
-		Batches: batches, Horizon: head.Number - min(head.Number, window), Expiry: s.Expiry,
+		Batches: batches, Horizon: head.Number - min(head.Number, window), Expiry: s.Expiry, Filed: filedJobs(s.Filed),
 	}
 }
 
@@ -145,6 +148,8 @@ type Begin struct {
 	Head        store.Head
 	Lost        []store.ModelKey
 	LostPieces  []store.Digest `cbor:",omitempty"`
+	// Orphans stand in for the records that the segments after Head had filed.
+	Orphans []store.JobStatus `cbor:",omitempty"`
 }
 
 // Seal ends the stores' history for good. Only release 0.1.0 proposed it, for a move to other storage. No later command raises
@@ -212,5 +217,5 @@ func ParseForLease(data []byte) (Command, bool) {
 // Promises reports whether a command may raise Meta.Promises.
 func (c Command) Promises() bool {
 	return c.Accept != nil || c.Commit != nil || c.Link != nil || c.Catalog != nil || c.Tokens != nil ||
-		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelJob != nil || c.Format != nil
+		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelJob != nil || c.Format != nil || c.GiveUp != nil
 }

@@ -80,7 +80,7 @@ func (c *collector) add(key, value []byte) (err error) {
 
 func (c *collector) finish(m Meta) *store.Contents {
 	c.Term, c.Index, c.Promises, c.Sealed, c.Head, c.Time = m.Applied.Term, m.Applied.Index, m.Promises, m.Sealed, m.Head, m.Time
-	c.Format = m.Format
+	c.Format, c.JobCounts = m.Format, store.JobCounts{Last: m.Jobs, Reach: m.Reach}
 	c.Catalog.Published, c.WentBack, c.Expired = inOrder(c.publications), m.Stop != Stop{}, m.Expired
 	slices.SortFunc(c.Jobs, func(a, b store.JobStatus) int { return cmp.Compare(a.Number, b.Number) })
 	return &c.Contents
@@ -150,10 +150,13 @@ func WriteContents(to io.Writer, c *store.Contents) (Meta, error) {
 	return t.meta, cmp.Or(t.err, w.end(t.meta))
 }
 
-// load sets all but the open requests. It leaves every decided one to the archives.
+// load sets all but the open requests. It leaves every decided one, and every filed job, to the archives.
 func (t *txn) load(c *store.Contents) {
 	t.meta.Format = c.Format.Restored()
 	t.meta.Head, t.meta.Time, t.meta.Horizon, t.meta.Expired = c.Head, c.Time, c.Head.Number, c.Expired
+	if t.meta.Jobs, t.meta.Reach = c.JobCounts.Last, c.JobCounts.Reach; t.meta.Reach > 0 {
+		t.meta.Filed = c.Head.Number
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Catalog.Published)) {
 		for _, model := range c.Catalog.Published[name] {
 			t.meta.Applied.Index++ // which orders the publications

@@ -22,6 +22,8 @@ type Upload struct {
 // AcceptJob records a job whose pieces a majority hold. It is refused unless the epoch is still Epoch.
 type AcceptJob struct {
 	Epoch uint64
+	// Checked is the segment up to which no job of that name has been filed, or else it has expired. The command is refused if that is short of Meta.Filed.
+	Checked uint64 `cbor:",omitempty"`
 	builtin.NewJob
 }
 
@@ -95,7 +97,7 @@ func (t *txn) acceptJob(a *AcceptJob) Result {
 	t.decode(uploadTable.numbered(a.Job.Upload), &u)
 	j := u.Accept(a.Job, t.meta.Expired)
 	switch {
-	case a.Epoch != t.meta.Epoch:
+	case a.Epoch != t.meta.Epoch, a.Checked < t.meta.Filed:
 		return refused
 	case active.Since == 0 || active.Model != a.Job.Model || active.Since != a.Since:
 		return Result{Err: store.ErrSwitched}
@@ -138,12 +140,12 @@ func (t *txn) loseJobs(head uint64, pieces []store.Digest) {
 	}
 }
 
-// putJob is the one way that a job's record is written, so it keeps the other tables in step. It numbers a new job.
+// putJob is the one way that a job's record is written, so it keeps the other tables in step. It numbers a new job, unless a backup has.
 func (t *txn) putJob(j *store.JobStatus) {
-	t.meta.Jobs++
+	t.meta.Jobs = max(t.meta.Jobs+1, j.Number)
 	was := t.job(j.Key)
 	if was == nil {
-		was, j.Number = new(store.JobStatus), t.meta.Jobs
+		was, j.Number = new(store.JobStatus), cmp.Or(j.Number, t.meta.Jobs)
 		t.insert(jobOrderKey(j.Key.Tenant, j.Number), []byte(j.Key.ID))
 	}
 	t.set(jobTable.of(j.Key), codec.Marshal(j))
@@ -176,18 +178,27 @@ func (t *txn) expireJobs() {
 	t.eachBefore(endedJobTable, endedJobTable.numbered(t.meta.Expired.Segment+1), func(value []byte) { t.fail(appendDecoded(&keys, value)) })
 	for _, key := range keys {
 		if j := t.job(key); j != nil {
-			t.delete(endedJobKey(j))
-			t.delete(jobOrderKey(key.Tenant, j.Number))
-			t.delete(jobTable.of(key))
+			t.dropJob(*j)
 		}
 	}
+}
+
+// dropJob takes a record out of all the tables.
+func (t *txn) dropJob(j store.JobStatus) {
+	if j.Open() { // which only a go-on over a lost segment drops
+		j.Lost, j.Pieces = true, nil
+		t.putJob(&j)
+	}
+	t.delete(endedJobKey(&j))
+	t.delete(jobOrderKey(j.Key.Tenant, j.Number))
+	t.delete(jobTable.of(j.Key))
 }
 
 func jobOrderKey(tenant string, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(jobOrderTable.of(store.Key{Tenant: tenant}), number)
 }
 
-// Job returns a job's status, or store.ErrNotFound.
+// Job returns a job's status, or store.ErrNotFound. Like Jobs and ListJobs, it leaves the filed jobs to the archive.
 func (v *View) Job(key store.Key) (j store.JobStatus, _ error) {
 	found, err := v.decode(jobTable.of(key), &j)
 	if err == nil && !found {

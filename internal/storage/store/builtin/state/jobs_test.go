@@ -39,3 +39,44 @@ func TestATenantsWaitingBytesAreBounded(t *testing.T) {
 	s.do(Command{Upload: &Upload{Number: second}})
 	put("once an upload is dropped", upload("acme"), 1, half, nil)
 }
+
+// acceptJob proposes one of a line, and returns its piece.
+func (s *story) acceptJob(id int, checked uint64) (Result, store.Digest) {
+	upload := s.do(Command{Upload: &Upload{BeginFor: "acme"}}).Upload.Number
+	p := store.Piece{Span: store.Span{First: 1, Count: 1}, Hash: store.Digest{byte(upload)}, Bytes: 1}
+	s.do(Command{Upload: &Upload{Number: upload, Piece: &p}})
+	job := store.Job{Key: key(id), ModelName: "fraud", Model: s.version.Model, Lines: 1, Upload: upload, Pieces: []store.Piece{p}}
+	return s.do(Command{AcceptJob: &AcceptJob{Epoch: s.Meta().Epoch, Checked: checked, NewJob: builtin.NewJob{Job: job, Since: s.version.Since}}}), p.Hash
+}
+
+func (s *story) commitOf(segment store.Segment) Command {
+	segment.Number, segment.Parent = s.Meta().Head.Number+1, s.Meta().Head.Hash
+	_, head := segment.Encode()
+	return Command{Commit: NewCommit(s.Meta(), &segment, head, nil)}
+}
+
+func lineOf(id int) store.Segment {
+	return store.Segment{Outcomes: []store.Outcome{{Header: store.Header{Key: key(id)}, Line: 1}}}
+}
+
+func TestAJobIsRefusedUnlessItsProposerHasSeenTheLastFiling(t *testing.T) {
+	s := begin(t)
+	s.acceptJob(1, 0)
+	s.do(s.commitOf(lineOf(1)))
+	s.do(s.commitOf(store.Segment{Filed: read(s.Machine, (*View).WholeJobs)}))
+	if late, _ := s.acceptJob(1, 1); !late.Refused {
+		t.Errorf("a name that has just been filed is given to %+v", late.Job)
+	}
+	if other, _ := s.acceptJob(2, 2); other.Job == nil {
+		t.Errorf("a new name gets %+v", other)
+	}
+}
+
+func TestACommitOnItsWayDecidesNoLineThatIsGivenUp(t *testing.T) {
+	s := begin(t)
+	_, piece := s.acceptJob(1, 0)
+	late := s.commitOf(lineOf(1))
+	if s.do(Command{GiveUp: &GiveUp{Pieces: []store.Digest{piece}}}); !s.do(late).Refused {
+		t.Error("a tenant may have been told that the job is lost, and its line has an outcome")
+	}
+}

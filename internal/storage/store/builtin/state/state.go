@@ -10,6 +10,8 @@
 //  2. A request's summary and its record, which has the input, are there exactly while the request is open.
 //  3. Meta.Sum is the sum of the hashes of all other keys and values. So a copy of the state can be checked
 //     by itself, and two stores can compare their states by comparing their Metas.
+//  4. A job has a record from its acceptance until a segment files it. Later it is only in the archives. So a command that
+//     accepts a job says up to which segment its proposer has looked there, and is refused if that is short of Meta.Filed.
 //
 // It imports packages store, builtin, kv and recovery.
 package state
@@ -36,7 +38,7 @@ type Meta struct {
 	Applied recovery.Position
 	// Incarnation is the last one whose Begin has been applied.
 	Incarnation recovery.Incarnation
-	// Epoch changes whenever a store may have lost its copies of segments and blobs. See Barrier.
+	// Epoch changes whenever a store may have lost its copies of segments and blobs (see Barrier), and when a job is given up.
 	Epoch uint64
 
 	// Head is the last segment, and Time its time.
@@ -54,6 +56,8 @@ type Meta struct {
 	Files uint64
 	// Jobs counts the uploads and the changes to jobs, and so numbers them.
 	Jobs uint64 `cbor:",omitempty"`
+	// Filed is the last segment that may have filed a job, and Reach is that of store.JobCounts.
+	Filed, Reach uint64 `cbor:",omitempty"`
 	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see store.Contents.Includes.
 	Promises uint64
 	Sum      uint64

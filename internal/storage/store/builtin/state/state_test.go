@@ -224,7 +224,7 @@ func everyKind(t *testing.T, seed uint64, steps int) *story {
 			s.do(Command{Barrier: &Barrier{}})
 		case 10:
 			head := store.Head{Number: meta.Head.Number - min(meta.Head.Number, uint64(id%2))}
-			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []store.ModelKey{file}[:id%2], nil}})
+			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []store.ModelKey{file}[:id%2], nil, nil}})
 		}
 	}
 	return s

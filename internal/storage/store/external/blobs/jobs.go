@@ -18,6 +18,8 @@ const jobFolder = "jobs/"
 type begunJobs struct {
 	Period store.Period // the segment's
 	Jobs   []store.JobStatus
+	// Remains are in an object of their own, beside a segment that has been given up. They are thinned in the same pass.
+	Remains *store.Remains `cbor:",omitempty"`
 }
 
 // beside turns a segment's name, or its prefix, into that of its jobs' object.
@@ -57,7 +59,8 @@ func (b *Bucket) ThinJobs(ctx context.Context, d store.Disposal, first, last uin
 		begun.Jobs = slices.DeleteFunc(begun.Jobs, func(j store.JobStatus) bool {
 			return d.Expires(store.SegmentHeader{Period: begun.Period}) || slices.Contains(d.Erased, j.Key.Tenant)
 		})
-		return codec.Marshal(begun), len(begun.Jobs) < had
+		thinner := thinRemains(begun.Remains, d)
+		return codec.Marshal(begun), len(begun.Jobs) < had || thinner
 	}
 	for name, err := range b.List(ctx, jobFolder, beside(SegmentPrefix(first))) {
 		if err != nil || name > beside(SegmentPrefix(last+1)) {

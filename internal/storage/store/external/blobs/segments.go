@@ -42,7 +42,7 @@ func (b *Bucket) CheckSegment(ctx context.Context, head store.Head) error {
 	}
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return fmt.Errorf("%w %d, which the database has; if it won't come back, run sliceproof store go-on", ErrBehind, head.Number)
+		return fmt.Errorf("%w %d, which the database has; if it won't come back, run sliceproof store give-up --accept-loss, or if that fails, sliceproof store go-on", ErrBehind, head.Number)
 	case errors.Is(err, bucket.ErrDamaged): // which is for whoever reads it to report
 		return nil
 	}

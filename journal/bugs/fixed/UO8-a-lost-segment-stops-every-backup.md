@@ -23,3 +23,5 @@ Release 0.2.0 can't read such a backup. A cluster that is restored from it is no
 
 **What is left.** On PostgreSQL a header is an object of its own, and its loss still stops the backup. The database has only the header's hash and its leaf, and without the header nothing names the body.
 To keep each header there too needs a new column that 0.2.0 would not fill. `TestABackupGoesOnPastALostHeader` is expected to fail.
+
+**Fixed in 0.3.0**, by [one record of a loss](../../one-record-of-a-loss.md). The database has a copy of each header, which a backup puts back. The test passes, and the backup then lacks nothing.

@@ -8,7 +8,7 @@
 
 **Fix.** The store follows the chain back from its state's head, and indexes all that it passes before it meets the gap. The archive's head stays before the gap, so no ID is said to be absent.
 
-That leaves out the segments between two damaged ones, to which no chain of hashes leads. A second fix indexed them because they were in their places, at first unless the next one contradicted them, and then unless either neighbour did. Independent reviews broke both forms: a file from a backup of another history was served ([S26](fixed/S26-a-file-of-another-history-was-trusted.md)). A wrong answer is worse than none, so that fix was undone.
+That leaves out the segments between two damaged ones, to which no chain of hashes leads. A second fix indexed them because they were in their places, at first unless the next one contradicted them, and then unless either neighbour did. Independent reviews broke both forms: a file from a backup of another history was served ([S26](S26-a-file-of-another-history-was-trusted.md)). A wrong answer is worse than none, so that fix was undone.
 
 The third fix goes on along the chain, through the damaged file. That file ends in its own hash, which shows that it is the committed one, and near its start it has its parent's. Damage can't turn either into the hash of another segment. So if both have survived, the segment before it is vouched for as surely as any. If the file is missing, or the damage has hit one of those hashes, the results before it stay unavailable until it is put back. The incarnation that a file names would not do for those: a store whose disk was once rolled back has two histories in one incarnation, and a backup may hold the other. Only a further copy of every hash would, and the index is that copy already.
 
@@ -20,3 +20,5 @@ One more thing is left, and has no safe fix. Nothing new is accepted until the f
 
 **In 0.2.1.** A plain kill took up to 256 segments from the index, so one damaged file among those was enough. An only store now saves its index after each segment, and less often as that grows past 50,000 outcomes.
 `TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment` shows it. What is left takes the loss of both a file and its entries in the index.
+
+**Fixed in 0.3.0**, by [one record of a loss](../../one-record-of-a-loss.md). A second copy of each header leads past a missing file, and `store give-up` lets the store accept again. Both tests pass.

@@ -1,0 +1,135 @@
+package archive
+
+// This file is one archive's part in giving up a segment (store/losses.go). A cold segment's stub is its remains already. Any other gets a stub.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/base/codec"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+)
+
+// Lacking returns the segments from first to last, in one hundred, that are neither in this archive nor in their packs.
+// It fails if a file or the bucket can't say.
+func (a *Archive) Lacking(ctx context.Context, first, last uint64) (lacking []store.LostSegment, _ error) {
+	var stubs []Stub
+	for w, number := a.dir.walk(), first; number <= last; number++ {
+		k, err := w.read(number)
+		committed, unindexed := a.Find(number)
+		switch sound := err == nil && (unindexed != nil || k.Head() == committed); {
+		case unreadable(err):
+			return nil, whyMissing(err)
+		case sound && k.stub != nil:
+			stubs = append(stubs, *k.stub)
+		case !sound:
+			lost := store.LostSegment{Number: number}
+			if h, copied := a.copiedHeading(number); copied {
+				lost.Heading = &h
+			}
+			lacking = append(lacking, lost)
+		}
+	}
+	unlisted, err := a.missing(ctx, stubs)
+	if err != nil {
+		return nil, noVerdict(err)
+	}
+	for _, s := range stubs {
+		if !slices.Contains(a.trouble.lostPacks(), s.Pack) && !slices.ContainsFunc(unlisted, func(other Stub) bool { return other.Pack == s.Pack }) {
+			continue
+		}
+		if _, err := a.readCold(ctx, &s); errors.Is(err, store.ErrColdLost) {
+			lacking = append(lacking, store.LostSegment{Number: s.Number, Heading: &s.Heading, Buried: true})
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return lacking, nil
+}
+
+// lacksPack is true only by the bucket's own word.
+func (a *Archive) lacksPack(ctx context.Context, s *Stub) bool {
+	_, err := a.readCold(ctx, s)
+	return errors.Is(err, store.ErrColdLost)
+}
+
+// Salvage looks everywhere that a segment's hash leads: among the staged, those set aside, and the other packs of its hundred. If it finds no copy,
+// it returns what the archive knows of the segment. Unless the segment has a stub, that takes a pass over the whole index.
+func (a *Archive) Salvage(ctx context.Context, h store.Heading) (s builtin.Salvage, _ error) {
+	held, err := a.Get(h.Head())
+	if err != nil && !errors.Is(err, ErrMissing) {
+		return s, err
+	}
+	if s.HasCopy = held.Data != nil || a.FindAside(h.Head()) != nil; s.HasCopy {
+		return s, nil
+	}
+	if s.HasCopy, err = a.isInAnyPack(ctx, h.Head()); s.HasCopy || err != nil {
+		return s, err
+	}
+	if len(held.Stubs) > 0 {
+		k := kept{Heading: h, stub: &held.Stubs[len(held.Stubs)-1]}
+		e, _ := k.entries()
+		s.Remains, err = k.remains()
+		s.Complete = !k.stub.Lost || e.Expired || len(e.Keys)+len(e.Usage)+len(e.Filed) > 0
+		return s, err
+	}
+	s.Remains.Heading = h
+	if indexed, _ := a.Find(h.Number); indexed != h.Head() {
+		return s, nil
+	}
+	s.Complete = true
+	return s, a.withIndex(func(x *index) error { return x.gather(&s.Remains) })
+}
+
+func (a *Archive) isInAnyPack(ctx context.Context, segment Item) (bool, error) {
+	if a.tier == nil {
+		return false, nil
+	}
+	packs, err := a.tier.List(ctx, segment.Number)
+	for _, p := range packs {
+		if p.First <= segment.Number && segment.Number <= p.Last.Number {
+			segments, err := a.tier.ReadPack(ctx, p)
+			if err != nil && !errors.Is(err, store.ErrColdLost) {
+				return false, noVerdict(err)
+			} else if err == nil && store.SegmentHash(segments[segment.Number-p.First]) == segment.Hash {
+				return true, nil
+			}
+		}
+	}
+	return false, noVerdict(err)
+}
+
+// gather adds the IDs and the jobs that the index has from a segment.
+func (x *index) gather(r *store.Remains) error {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: []byte("r"), UpperBound: []byte("s")})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		var e entry
+		if err = codec.Unmarshal(it.Value(), &e); uint64(e) == r.Heading.Number {
+			length, width := binary.Uvarint(it.Key()[1:])
+			name := it.Key()[1+width:]
+			r.Keys = append(r.Keys, store.Key{Tenant: string(name[:length]), ID: string(name[length:])})
+		}
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
+		return err
+	}
+	return x.eachJob([]byte("j"), []byte("k"), func(f filedJob) bool {
+		if f.Segment == r.Heading.Number {
+			r.Filed = append(r.Filed, f.Record)
+		}
+		return true
+	})
+}
+
+// Bury gives a segment a stub, unless the archive has a sound file or stub of it.
+func (a *Archive) Bury(r store.Remains) error {
+	return a.PutStubs([]Stub{lostStub(r.Heading, entriesLeft(r, a.Keyring().Disposal))})
+}

@@ -1,0 +1,137 @@
+package builtin
+
+// This file is store.Burier. Each question goes to every store, since any one may have the last copy.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+var _ store.Burier = (*Client)(nil)
+
+// The calls of store.Burier. A store answers the first three for its own archive.
+var (
+	LackingCall       = call[HeadingsQuery, []store.LostSegment]("loss/segments", 0, store.MaxSegment)
+	SalvageCall       = call[store.Heading, Salvage]("loss/salvage", store.MaxSegment, store.MaxSegment)
+	LackingPiecesCall = call[[]store.Digest, []store.Digest]("loss/pieces", 0, 0)
+	// BuryCall is for every store. AdoptCall is for any one, and takes a segment whose filed jobs are not known.
+	BuryCall       = call[store.Remains, None]("loss/bury", store.MaxSegment, 0)
+	AdoptCall      = call[uint64, None]("loss/adopt", 0, 0)
+	GiveUpJobsCall = call[[]store.Digest, None]("loss/jobs", 64<<20, 0)
+)
+
+// A Salvage is what one store has of a segment.
+type Salvage struct {
+	HasCopy bool
+	Remains store.Remains
+	// Complete says that the Remains have all of the segment's IDs and filed jobs. HasIDs says that they have at least the IDs.
+	Complete, HasIDs bool
+	// AskedState says that the store votes, and has looked for the IDs in its state too.
+	AskedState bool
+}
+
+// askEach makes one attempt on each store, and fails unless all succeed.
+func askEach[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Request, Reply], request Request) ([]Reply, error) {
+	stores := c.credentials.Stores()
+	replies := make([]Reply, len(stores))
+	var asking errgroup.Group
+	for i, peer := range stores {
+		asking.Go(func() (err error) {
+			if replies[i], err = value(m.Call(ctx, c.fence, peer, &request)); err != nil {
+				return fmt.Errorf("%w: %s may have the last copy of something: %v", store.ErrUnavailable, peer.Name, err)
+			}
+			return nil
+		})
+	}
+	return replies, asking.Wait()
+}
+
+func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []store.LostSegment, _ error) {
+	lists, err := askEach(ctx, c, LackingCall, HeadingsQuery{First: first, Count: int(last - first + 1)})
+	if err != nil {
+		return nil, err
+	}
+	for number := first; number <= last; number++ {
+		s, lackers := store.LostSegment{Number: number, Buried: true}, 0
+		for _, list := range lists {
+			if i := slices.IndexFunc(list, func(s store.LostSegment) bool { return s.Number == number }); i >= 0 {
+				s.Heading, s.Buried, lackers = cmp.Or(s.Heading, list[i].Heading), s.Buried && list[i].Buried, lackers+1
+			}
+		}
+		if lackers < len(lists) {
+			continue
+		}
+		var best Salvage
+		if s.Heading != nil {
+			if best, err = c.salvage(ctx, *s.Heading); err != nil {
+				return nil, err
+			}
+		}
+		if s.FreesIDs = !best.HasIDs; !best.HasCopy {
+			lost = append(lost, s)
+		}
+	}
+	return lost, nil
+}
+
+// salvage returns the most that any store has.
+func (c *Client) salvage(ctx context.Context, h store.Heading) (Salvage, error) {
+	all, err := askEach(ctx, c, SalvageCall, h)
+	for _, holds := range []func(Salvage) bool{
+		func(s Salvage) bool { return s.HasCopy }, func(s Salvage) bool { return len(s.Remains.Usage) > 0 },
+		func(s Salvage) bool { return s.Complete }, func(s Salvage) bool { return s.HasIDs }, func(s Salvage) bool { return s.AskedState },
+	} {
+		if i := slices.IndexFunc(all, holds); i >= 0 {
+			return all[i], err
+		}
+	}
+	return Salvage{}, cmp.Or(err, fmt.Errorf("%w: no store votes", store.ErrUnavailable))
+}
+
+func (c *Client) LostPieces(ctx context.Context, pieces []store.Digest) ([]store.Digest, error) {
+	lists, err := askEach(ctx, c, LackingPiecesCall, pieces)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(pieces), func(piece store.Digest) bool {
+		return slices.ContainsFunc(lists, func(lacking []store.Digest) bool { return !slices.Contains(lacking, piece) })
+	}), nil
+}
+
+// Bury leaves the stores to copy a segment that has come back. It first keeps the names of any jobs that only the segment had filed.
+func (c *Client) Bury(ctx context.Context, segment store.Heading) error {
+	for {
+		if err := c.tryBury(ctx, segment); !errors.Is(err, store.ErrUnavailable) || !process.Sleep(ctx, 500*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (c *Client) tryBury(ctx context.Context, segment store.Heading) error {
+	best, err := c.salvage(ctx, segment)
+	if err != nil || best.HasCopy {
+		return err
+	}
+	if mayHaveFiled := segment.Seal == (store.Digest{}); mayHaveFiled && !best.Complete {
+		if _, err := ask(ctx, c, AdoptCall, &segment.Number, bulky); err != nil {
+			return err
+		}
+	}
+	_, err = askEach(ctx, c, BuryCall, best.Remains)
+	return err
+}
+
+func (c *Client) GiveUpJobs(ctx context.Context, lost []store.Digest) error {
+	_, err := ask(ctx, c, GiveUpJobsCall, &lost, quick)
+	return err
+}
