@@ -41,13 +41,16 @@ const (
 	lacksUsage = `NOT EXISTS (SELECT FROM usage) AND (EXISTS (SELECT FROM tallies) OR ` + expiredSegment + ` > 0)`
 )
 
-// indexes is how many the migrations make.
-const indexes = 26
+// indexes is how many the migrations make, and unnumberedIndexes is how many those up to lastUnnumbered do.
+const indexes, unnumberedIndexes = 26, 24
 
 // checkSchema refuses a database that lacks what a dump has last. Its transactions would fail, or take very long.
-func checkSchema(ctx context.Context, conn *pgx.Conn) error {
-	var whole bool
-	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1`, indexes).Scan(&whole)
+func checkSchema(ctx context.Context, conn *pgx.Conn, version int64) error {
+	whole, least := false, indexes
+	if version <= lastUnnumbered {
+		least = unnumberedIndexes
+	}
+	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1`, least).Scan(&whole)
 	if err == nil && !whole {
 		err = errors.New("the database lacks an index, as when it was only partly restored: restore it again, or use an empty one")
 	}

@@ -1,6 +1,7 @@
 package external
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -164,14 +165,12 @@ func (s *ledger) migrate(ctx context.Context, conn *pgx.Conn, first state) (vers
 	if err != nil {
 		return 0, fmt.Errorf("migrating the database: %w", err)
 	}
-	if err := checkSchema(ctx, conn); err != nil {
+	version, err = migrator.GetDBVersion(ctx)
+	if err := cmp.Or(err, checkSchema(ctx, conn, version)); err != nil {
 		return 0, err
 	}
 	first.Cluster = s.cluster
 	first.setFormat(store.CurrentFormat) // since this release will write all of the ledger
 	_, err = conn.Exec(ctx, `INSERT INTO sliceproof.state (counter, record) VALUES (0, $1) ON CONFLICT DO NOTHING`, first)
-	if err != nil {
-		return 0, err
-	}
-	return migrator.GetDBVersion(ctx)
+	return version, err
 }
