@@ -257,7 +257,7 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 			defer panic(http.ErrAbortHandler)
 		} else if err != nil {
 			p := problem.Explain(err)
-			if p != err && r.Context().Err() == nil {
+			if p != err && p.Kind != problem.RequestFailed && r.Context().Err() == nil {
 				g.log.warnSometimes("answering 503", "call", name, "error", err)
 			}
 			if p.Kind == problem.NoRoom {
