@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -80,5 +81,21 @@ func BenchmarkTokens(b *testing.B) {
 		prove()
 		b.Run(class, func(b *testing.B) { b.ReportMetric(1e3*measure(b, prove)/float64(rows*length), "core-ms/token") })
 		p.DropKeys()
+	}
+}
+
+// The prover is loaded from its files, as a cluster's is.
+func TestALoadedTransformerProvesEachClassOfLength(t *testing.T) {
+	m := must(importer.Import(synth.Encoder{Vocabulary: 50, Width: 24, Hidden: 40, Heads: 3, Layers: 2, Lengths: []int{2, 5}}.Generate()))
+	var file bytes.Buffer
+	m.Encode(&file)
+	p := must(LoadProver(must(compile(t.Context(), m, []int{2}, []int{2}, nil)), file.Bytes()))
+	if p.model.Digest() != m.Digest() {
+		t.Fatal("the prover has loaded another model")
+	}
+	for _, class := range p.manifest.card.Classes {
+		batch, claims := fullNotes(p.Of(class.Cut()), 2)
+		must(0, p.ProveBatch(t.Context(), batch, claims, nil))
+		must(0, batch.Tree(p.manifest.card).Verify())
 	}
 }

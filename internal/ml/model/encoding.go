@@ -116,6 +116,9 @@ func (m *Model) code(c *coder) {
 	if number(c, &m.Length); m.Length < 1 {
 		c.fail(errors.New("bytes follow its end"))
 	}
+	if c.reading() {
+		constants{}.shareAll(m) // as the writer's model did. Both the places below and a slice's statements go by that.
+	}
 	var earlier []*tensor.Array
 	places := map[*tensor.Array]int{} // among those, from 1
 	note := func(t *Tensor) {

@@ -101,11 +101,7 @@ func OfLengths(lengths []int, build func(length int) (*Model, error)) (longest *
 		if m.Length != length || !slices.Equal(receipt.Lengths(m.Inputs), lengths) {
 			return nil, errors.New("no input varies in length")
 		}
-		for i, t := range m.Tensors {
-			if t.Constant != nil {
-				m.Tensors[i].Constant = known.share(t.Constant)
-			}
-		}
+		known.shareAll(m)
 		if longest == nil {
 			longest = m
 			continue
@@ -154,6 +150,14 @@ func (m *Model) runEach(inputs [][]byte) [][]byte {
 type constants map[uint64][]*tensor.Array
 
 var constantSeed = maphash.MakeSeed()
+
+func (c constants) shareAll(m *Model) {
+	for i, t := range m.Tensors {
+		if t.Constant != nil {
+			m.Tensors[i].Constant = c.share(t.Constant)
+		}
+	}
+}
 
 // share returns the first array that was equal to a.
 func (c constants) share(a *tensor.Array) *tensor.Array {
