@@ -12,6 +12,7 @@ import pandas as pd
 
 import sliceproof
 from cases import Array, f32, model, normal, random
+from sliceproof._prepare.lines import classes
 
 PORTS = "(int64[N, L] kind, float[N, L, 2] amounts, float[N, 1] age) => (float[N, 2] y)"
 LINES = "e = Gather(table, kind) m = MatMul(amounts, w) s = Add(e, m) x = Relu(s)"
@@ -68,6 +69,9 @@ class Lengths(unittest.TestCase):
         weights = "r = ReduceSum(x, two) t = Transpose<perm = [0, 2, 1]>(r) a = Softmax(t) b = MatMul(a, x) c = Squeeze(b, one)"
         self.prepare(lines_model(f"{weights} zero = Constant<value_int = 0>() f = Gather<axis = 1>(x, zero) p = Add(c, f)"))
         np.testing.assert_array_equal(sliceproof.run(self.out, given := claims(5))["y"], self.unpadded(given))
+
+    def test_the_classes_are_closer_where_padding_is_dear(self) -> None:
+        self.assertEqual([classes(n) for n in (1, 5, 100, 512)], [[1], [4, 5], [4, 8, 16, 32, 64, 100], [16, 32, 64, 128, 192, 256, 384, 512]])
 
     def test_what_could_not_keep_one_answer_is_refused(self) -> None:
         for reason, original, options in [

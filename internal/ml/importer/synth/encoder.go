@@ -20,7 +20,7 @@ type Encoder struct {
 }
 
 // MiniLM has the shape of MiniLM-L6, with 22M parameters.
-var MiniLM = Encoder{Vocabulary: 30522, Width: 384, Hidden: 1536, Heads: 12, Layers: 6, Lengths: []int{16, 32, 64, 128, 256, 512}}
+var MiniLM = Encoder{Vocabulary: 30522, Width: 384, Hidden: 1536, Heads: 12, Layers: 6, Lengths: []int{16, 32, 64, 128, 192, 256, 384, 512}}
 
 // A ScaledGraph is a file in the operators of package scaled.
 type ScaledGraph struct{ onnx.Graph }

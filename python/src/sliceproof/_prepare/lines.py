@@ -23,13 +23,15 @@ from .report import Report, compare, misses
 
 KEY, AXIS = "sliceproof.lengths", "length"
 _PRIMES = 101, 103, 107, 109, 113, 127, 131, 137
-_MOST_CLASSES, _MAX_TRIED = 6, 200
+_MAX_TRIED = 200
 _ADVICE = "With max_length, a model in floats may do the same for each position, and then take their sum, mean, maximum or softmax"
 
 
 def classes(max_length: int) -> list[int]:
-    """Returns the classes of length: the greatest, and up to five of the powers of two below it. None is less than 4."""
-    return [*[1 << k for k in range(2, (max_length - 1).bit_length())][1 - _MOST_CLASSES :], max_length]
+    """Returns the classes of length: the greatest, up to five powers of two from 4 on, and up to two between the dearest of those."""
+    powers = [1 << k for k in range(2, (max_length - 1).bit_length())][-5:]
+    between = [length for power in powers if 96 <= (length := power * 3 // 2) < 0.9 * max_length][-2:]
+    return sorted([*powers, *between, max_length])
 
 
 def read_samples(model: onnx.ModelProto, samples: Any, max_length: int) -> tuple[list[dict[str, Array]], dict[str, int]]:
