@@ -34,7 +34,7 @@ def softmax(x: Value) -> Value:
     return y
 
 
-def _hides(c: Array, scale: float) -> Array:
+def hides(c: Array, scale: float) -> Array:
     """Says which constants belong to an attention mask: huge negative ones, low multiples of 1,000, and float16's least.
 
     A learned bias can be as low as a mask, but it won't be one of those values."""
@@ -43,7 +43,7 @@ def _hides(c: Array, scale: float) -> Array:
 
 
 def _is_hidden(x: Value, scale: float) -> bool:
-    return not isinstance(x, Tensor) and bool(_hides(x, scale).all())
+    return not isinstance(x, Tensor) and bool(hides(x, scale).all())
 
 
 def _unmask(x: Value, scale: float, checks: list[Value]) -> tuple[Value, Value]:
@@ -51,7 +51,7 @@ def _unmask(x: Value, scale: float, checks: list[Value]) -> tuple[Value, Value]:
 
     The softmax is of at least scale times x. The checks gain values that are 0 wherever such a number was added."""
     if not isinstance(x, Tensor):
-        hidden = _hides(x, scale)
+        hidden = hides(x, scale)
         return np.where(hidden, 0, x), g.compact(np.where(hidden, 0.0, 1.0))
     leaf, gain, bias = algebra.affine(x)
     if leaf.integer and gain.ndim == bias.ndim == 0 and -abs(gain) <= min(HIDDEN, _SCALED / scale):

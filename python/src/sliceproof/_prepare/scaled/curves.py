@@ -1,0 +1,79 @@
+"""Functions of one value, and products of two."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ..graph import Array, Unsupported
+from . import sums
+from .program import AIM, WIDE, Node, Program
+from .reals import Integers, Real
+
+_DIGITS = 13  # of an argument
+_FINEST = 2.0**-12  # the step between small arguments
+_MAX_RUN_LOG = 16
+
+
+@dataclass(frozen=True, eq=False)
+class Function:
+    """A function of each of base's values, which may still grow by more nodes."""
+
+    base: Real
+    f: Callable[[Array], Array]
+
+
+def _middles(finest: int) -> Array:
+    """Lists the middle of each run from 0 up, as model.Grid cuts them."""
+    logs = np.repeat(np.arange(finest, _MAX_RUN_LOG + 1), 1 << (_DIGITS - 1))
+    logs = np.concatenate([logs[: 1 << (_DIGITS - 1)], logs, np.full(WIDE >> _MAX_RUN_LOG, _MAX_RUN_LOG)])
+    lengths = 2.0**logs
+    starts = np.cumsum(lengths) - lengths
+    return np.asarray((starts + (lengths - 1) / 2)[starts <= WIDE])
+
+
+def _curve(p: Program, y: Function, most: float) -> tuple[Node, float]:
+    """Returns the function's values, as integers of at most some size, and their unit."""
+    x, unit = sums.fixed(p, y.base)
+    finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, _MAX_RUN_LOG))
+    middles = _middles(finest)
+    with np.errstate(all="ignore"):
+        values = np.asarray(y.f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
+    if not np.isfinite(values).all():
+        raise Unsupported("a function of an activation can be infinite or NaN")
+    step = max(float(np.abs(values).max()), 1e-30) / most
+    table = p.constant(values / step)
+    return p.node("Curve", [x, table], x.shape, table.lo, table.hi, finest=finest, digits=_DIGITS, first=-len(middles)), step
+
+
+def computed(p: Program, y: Function) -> Real:
+    """Its integers are small enough that no token overflows its fit."""
+    root = math.sqrt(len(y.base.columns(y.base.bias)))
+    node, step = _curve(p, y, 0.9 * AIM / root)
+    return Real.of(Integers(node, node.size * root), y.base.shape, y.base.token, step)
+
+
+def _factor(p: Program, x: Real | Function, bits: int) -> tuple[Node, Array]:
+    """Returns integers of so many bits, and each channel's unit."""
+    by = 1 << (30 - bits)
+    if isinstance(x, Function):
+        node, step = _curve(p, x, AIM / by)
+        return node, np.full(node.shape[0], step)
+    if layer := sums.single_layer(p, x):
+        units = sums.reach(layer) / AIM
+        return p.rounded("o" + x.letter, by, AIM * 1.01, *sums.terms_of(p, layer, units, units.shape, "o")), units * by
+    raise Unsupported("it multiplies two activations, of which one is neither a function's result nor a layer's straight after a normalization")
+
+
+def product(p: Program, x: Real | Function, y: Real | Function) -> Real:
+    """Is elementwise, as in a gated layer. A function has one unit for all channels, and so needs the more bits."""
+    x, y = (y, x) if isinstance(y, Function) and not isinstance(x, Function) else (x, y)
+    first, second = (v.base if isinstance(v, Function) else v for v in (x, y))
+    if (first.shape, first.token) != (second.shape, second.token):
+        raise Unsupported("it multiplies activations of two shapes")
+    bits = 16 if isinstance(x, Function) and not isinstance(y, Function) else 15
+    (a, a_units), (b, b_units) = _factor(p, x, bits), _factor(p, y, 30 - bits)
+    node = p.sum(a.letters, a.size * b.size, (1, (a, a.letters), (b, a.letters)))
+    real = Real.of(Integers(node, node.size * math.sqrt(len(a_units))), first.shape, first.token)
+    return real.times((a_units * b_units).reshape(real.parts[0].rows.shape))

@@ -1,0 +1,122 @@
+"""Writing the integer program. internal/ml/importer/scaled says what each operator computes, and proves every range again."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any, TypeAlias
+
+import numpy as np
+import onnx
+from onnx import helper, numpy_helper
+
+from ..graph import Array, Shape, Unsupported
+
+DOMAIN = "sliceproof.scaled"
+NORM = 32000  # bounds the norm of a token that has been fitted
+NORMALIZED = NORM - 256  # the norm of one that has been normalized
+WIDE = 2**30 - 2**24  # bounds every value
+AIM = 1.03e9  # what sums are scaled to, which leaves room for roundings
+MAX_SHIFT = 14
+
+
+@dataclass(frozen=True)
+class Node:
+    """A tensor of integers, and the range that the importer will find at most."""
+
+    name: str
+    shape: Shape
+    lo: int
+    hi: int
+
+    @property
+    def size(self) -> int:
+        return max(-self.lo, self.hi)
+
+    @property
+    def token(self) -> str:
+        """The letter of the last axis. A pooled value is a single token."""
+        return "z" if self.shape[-1] == 1 else "T"
+
+    @property
+    def letters(self) -> str:
+        return "abcd"[: len(self.shape) - 1] + self.token
+
+
+Factor: TypeAlias = tuple[Node, str]
+Term: TypeAlias = tuple[Any, ...]  # a coefficient, and up to two factors
+
+
+class Program:
+    """The nodes and constants so far. The letters T and K name axes of tokens."""
+
+    def __init__(self, tokens: int, varies: bool) -> None:
+        self.tokens, self.varies = tokens, varies
+        self.nodes: list[onnx.NodeProto] = []
+        self.constants: dict[str, Array] = {}
+        self._made: dict[str, list[str]] = {}  # so that nothing is computed twice
+
+    def constant(self, values: Any) -> Node:
+        values = np.rint(values)
+        lo, hi = float(values.min()), float(values.max())
+        if not -WIDE <= lo <= hi <= WIDE:
+            raise Unsupported("a constant is not finite, or is too great for its scale")
+        values = np.ascontiguousarray(values, np.int16 if -(2**15) <= lo and hi < 2**15 else np.int32)
+        name = "scaled/" + hashlib.sha256(f"{values.dtype}{values.shape}".encode() + values.tobytes()).hexdigest()[:24]
+        self.constants[name] = values
+        return Node(name, values.shape, int(lo), int(hi))
+
+    def emit(self, op: str, inputs: Sequence[str], outputs: int = 1, **attributes: Any) -> list[str]:
+        key = repr((op, inputs, attributes))
+        if key not in self._made:
+            self._made[key] = names = [f"scaled/{op}_{len(self.nodes)}" + "_exponent" * i for i in range(outputs)]
+            self.nodes.append(helper.make_node(op, inputs, names, domain=DOMAIN, **attributes))
+        return self._made[key]
+
+    def node(self, op: str, inputs: Sequence[Node], shape: Shape, lo: int, hi: int, **attributes: Any) -> Node:
+        return Node(self.emit(op, [x.name for x in inputs], **attributes)[0], shape, lo, hi)
+
+    def sum(self, result: str, bounds: float | tuple[int, int], *terms: Term) -> Node:
+        """bounds is a range, or the size of the greatest value."""
+        terms = tuple(term for term in terms if term[0] or len(term) > 1)
+        factors = [factor for term in terms for factor in term[1:]]
+        lengths = {"T": self.tokens, "K": self.tokens} | {letter: n for x, letters in factors for letter, n in zip(letters, x.shape, strict=True)}
+        equation = "+".join(",".join(letters for _, letters in term[1:]) for term in terms) + "->" + result
+        lo, hi = bounds if isinstance(bounds, tuple) else (-int(bounds) - 1, int(bounds) + 1)
+        shape, coefficients = tuple(lengths.get(letter, 1) for letter in result), [int(term[0]) for term in terms]
+        return self.node("Sum", [x for x, _ in factors], shape, lo, hi, equation=equation if self.varies else equation.lower(), coefficients=coefficients)
+
+    def rounded(self, result: str, by: int, size: float, *terms: Term) -> Node:
+        """Divides a sum of at most some size, to the nearest integer."""
+        return self.divide(self.sum(result, size + by // 2, *terms, (by // 2,)), by)
+
+    def divide(self, x: Node, by: int) -> Node:
+        return self.node("Divide", [x], x.shape, x.lo // by, x.hi // by, by=by)
+
+    def gather(self, table: Any, index: Node) -> Node:
+        values = self.constant(table)
+        return self.node("Gather", [values, index], values.shape[:-1] + index.shape, values.lo, values.hi)
+
+    def fit(self, x: Node) -> tuple[Node, Node]:
+        """Returns m and e, where x is about m·2^(e + 1)."""
+        m, e = self.emit("Fit", [x.name], 2)
+        return Node(m, x.shape, -NORM, NORM), Node(e, x.shape[-1:], 0, MAX_SHIFT + 1)
+
+    def marked(self, x: Node, ones: Node) -> Node:
+        """Returns x, whose use now marks the result if ones has a 1."""
+        return replace(x, name=self.emit("Mark", [x.name, ones.name])[0])
+
+    def write(self, name: str, x: Node, exponent: int, then: str) -> None:
+        self.nodes.append(helper.make_node("Write", [x.name], [name], domain=DOMAIN, exponent=exponent, then=then))
+
+    def model(self, inputs: Sequence[onnx.ValueInfoProto], outputs: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
+        needed, nodes = {value.name for value in outputs}, []
+        for node in reversed(self.nodes):
+            if needed.intersection(node.output):
+                needed.update(node.input)
+                nodes.append(node)
+        constants = {name: values for name, values in self.constants.items() if name in needed}
+        if (size := sum(values.nbytes for values in constants.values())) > 2**31 - 2**26:
+            raise Unsupported(f"its weights would take {size / 2**30:.1f} GiB, and one file holds 2")
+        graph = helper.make_graph(nodes[::-1], "scaled", inputs, outputs, [numpy_helper.from_array(values, name) for name, values in constants.items()])
+        opsets = [helper.make_opsetid("", 18), helper.make_opsetid(DOMAIN, 1)]
+        return helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")

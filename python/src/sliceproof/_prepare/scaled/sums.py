@@ -1,0 +1,199 @@
+"""Rounding a linear form to integers.
+
+An operand and each row of weights have a norm of about 2^15. By Cauchy and Schwarz no sum then passes 2^30, whatever its
+length and wherever its outliers are. So no samples are needed.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from ..graph import Array, Shape, Unsupported
+from . import codes
+from .codes import Coded
+from .program import AIM, MAX_SHIFT, NORM, NORMALIZED, WIDE, Node, Program, Term
+from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
+
+_TINY = 1e-30  # stands for the size of a row of zeros
+# Each row of a layer's weights has a whole gain, so that small rows keep their bits. But a token's update is dropped once its unit
+# is below that of the residual sum, which great gains bring about sooner. So a typical row gets this gain, within a limit.
+_TYPICAL_GAIN, _MAX_GAIN = 3, 32
+
+
+def norms(rows: Array) -> Array:
+    return np.asarray(np.sqrt(np.einsum("...i,...i", rows, rows, dtype=np.float64)))
+
+
+def _spectral(matrix: Array) -> float:
+    """Estimates how far a matrix can lengthen a vector, by the power method. Too low a figure could cause a mark, but no wrong result."""
+    y = np.random.default_rng(0).standard_normal(len(matrix), np.float32)
+    for _ in range(10):
+        x = y @ matrix
+        y = matrix @ (x / np.float32(norms(x) + _TINY))
+    return 1.05 * float(norms(y))
+
+
+def reach(layer: Dense) -> Array:
+    """Bounds each result. The importer adds the greatest bias to the greatest product, so each has its own share."""
+    product, bias = norms(layer.weights) * NORM, np.abs(layer.bias)
+    share = float((bias / (product + bias + _TINY)).max().clip(0, 0.1))
+    return np.asarray(np.maximum(np.maximum(product / (1 - share), bias / max(share, _TINY)), _TINY))
+
+
+def terms_of(p: Program, layer: Dense, units: Array | float, shape: Shape, letters: str) -> list[Term]:
+    """Gives a layer's results, each in its own unit, some axes. It leaves out the operand's exponent."""
+    x, units = layer.operand.node, np.broadcast_to(units, layer.bias.shape)
+    weights = p.constant((layer.weights / units[:, None].astype(np.float32)).reshape(shape + x.shape[:-1]))
+    terms: list[Term] = [(1, (weights, letters + x.letters[:-1]), (x, x.letters))]
+    if layer.bias.any():
+        terms.append((1, (p.constant((layer.bias / units).reshape(shape)), letters)))
+    return terms
+
+
+def single_layer(p: Program, x: Real) -> Dense | None:
+    """Returns x as one layer whose operand has no exponent, with a row for each channel, if it is one."""
+    (part, *others) = x.parts
+    if others or not isinstance(part.source, Dense) or part.source.operand.exponent or x.columns(x.bias).shape[1] > 1:
+        return None
+    layer = as_dense(p, part.source, x.vector(part.rows), x.vector(part.gain))
+    return replace(layer, bias=layer.bias + x.vector(x.bias))
+
+
+@dataclass
+class _Piece:
+    """One summand: node·2^(exponent + shift). It may be multiplied by 2^room."""
+
+    node: Node
+    letters: str
+    norm: float  # of the node's tokens, at most
+    size: float  # bounds the norm of what it stands for
+    shift: int
+    room: int
+    exponent: Coded | None = None
+
+
+def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None) -> _Piece:
+    size = max(float(norms(columns.T).max()), _TINY)
+    shift = math.ceil(math.log2(max(size / 2**17, float(np.abs(columns).max()) / 32767)))
+    node = p.gather(columns / 2.0**shift, index) if index else p.constant((columns if len(letters) > 1 else columns[:, 0]) / 2.0**shift)
+    return _Piece(node, letters, size / 2.0**shift, size, shift, math.floor(math.log2(2**27 / (size / 2.0**shift))))
+
+
+def _dense_piece(p: Program, layer: Dense, is_fixed: bool) -> _Piece:
+    """Rounds a layer without its bias."""
+    x, layer = layer.operand, replace(layer, bias=np.zeros(len(layer.bias)))
+    units, letters = reach(layer) / AIM, "o" + x.node.token
+    shift = math.ceil(math.log2(units.max() / (1 if is_fixed else _MAX_GAIN)))
+    shift = shift if is_fixed else max(shift, math.floor(math.log2(np.median(units) / _TYPICAL_GAIN)))
+    gains = np.ceil(units / 2.0**shift)
+    q = p.rounded(letters, 1 << 15, AIM * 1.01, *terms_of(p, layer, gains * 2.0**shift, gains.shape, "o"))
+    if not is_fixed:
+        q = p.sum(letters, q.size * gains.max(), (1, (q, letters), (p.constant(gains), "o")))
+    size = float(norms(layer.weights.ravel())) * x.size * 1.1 + 2.0 ** (shift + 15 + (x.exponent.values.max() if x.exponent else 0)) * float(norms(gains))
+    norm = max(_spectral(layer.weights) * NORM / 2.0 ** (shift + 15), q.size)
+    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(0.3 * WIDE / norm)), x.exponent)
+
+
+def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Array]:
+    """Also returns the bias that the piece leaves out."""
+    source, rows, gain, letters = part.source, x.vector(part.rows), x.vector(part.gain), "o" + x.letter
+    if isinstance(source, Lookup):
+        return _table_piece(p, source.table[rows] * gain[:, None].astype(np.float32), letters, source.index), np.zeros(())
+    if isinstance(source, Dense) or len(source.node.shape) > 2 or not np.array_equal(rows, np.arange(source.rows)):
+        layer = as_dense(p, source, rows, gain)
+        return _dense_piece(p, layer, is_fixed), layer.bias[:, None]
+    source, top = fitted(p, source), max(float(np.abs(gain).max()), _TINY)
+    shift = math.ceil(math.log2(top))
+    if (gain != 2.0**shift).any():
+        shift -= 14
+        node = p.sum(letters, NORM << 14, (1, (source.node, letters), (p.constant(gain / 2.0**shift), "o")))
+        source = Integers(node, source.size * (top / 2.0**shift + 1), False, source.exponent)
+        source = source if is_fixed else fitted(p, source)
+    room = 14 if source.is_fitted else 0
+    return _Piece(source.node, letters, source.node.size, source.size * 2.0**shift, shift, room, source.exponent), np.zeros(())
+
+
+def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
+    found = [_piece(p, x, part, is_fixed) for part in x.parts]
+    pieces, bias = [piece for piece, _ in found], x.columns(x.bias) + sum(bias for _, bias in found)
+    if bias.any():
+        pieces.append(_table_piece(p, bias, "oT" if bias.shape[1] > 1 else "o"))
+    return pieces
+
+
+def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[Node, Coded | int]:
+    """Returns the sum, and the exponent of its unit. That is the least for which no piece passes its room, for each token or for all."""
+    varying = [piece for piece in pieces if piece.exponent]
+    exponents = codes.joined(p, *(piece.exponent for piece in varying if piece.exponent)) if varying else []
+    own = {id(piece): exponent.values for piece, exponent in zip(varying, exponents, strict=True)}
+    shifts = [own.get(id(piece), np.zeros(1)) + piece.shift for piece in pieces]
+    # No token is to overflow its fit. A sum with a fixed unit is never fitted, and may fill the whole range.
+    extra = math.floor(math.log2(0.95 * WIDE / sum((piece.node.size if is_fixed else piece.norm) * 2.0**piece.room for piece in pieces)))
+    rooms = [piece.room + (extra if is_fixed else min(extra, 0)) for piece in pieces]
+    unit = np.max(np.broadcast_arrays(*(shift - room for shift, room in zip(shifts, rooms, strict=True))), 0)
+    unit = unit.max(keepdims=True) if is_fixed else unit
+    terms: list[Term] = []
+    for piece, shift in zip(pieces, shifts, strict=True):
+        by = np.floor(2.0 ** (shift - unit))
+        if len(by) == 1:
+            terms.append((int(by[0]), (piece.node, piece.letters)))
+        else:
+            terms.append((1, (piece.node, piece.letters), (codes.whole(p, replace(exponents[0], values=by)), x.letter)))
+    y = p.sum("o" + x.letter, WIDE - 1, *terms)
+    for shift in shifts:
+        if is_fixed and np.ptp(shift) > MAX_SHIFT:  # A token far below the greatest possible would be lost.
+            y = codes.marked(p, y, replace(exponents[0], values=1.0 * (shift < shift.max() - MAX_SHIFT)))
+    return y, replace(exponents[0], values=unit) if len(unit) > 1 else int(unit[0])
+
+
+def settle(p: Program, x: Real) -> tuple[Integers, float]:
+    """Returns fitted integers with a row for each channel, and their gain. x becomes just those, so a residual sum is rounded once."""
+    (part, *others), channels = x.parts, len(x.columns(x.bias))
+    is_plain = not others and not x.bias.any() and part.gain.min() == part.gain.max() > 0
+    if is_plain and isinstance(part.source, Integers) and np.array_equal(x.vector(part.rows), np.arange(part.source.rows)):
+        return fitted(p, part.source), float(part.gain.min())
+    pieces = _pieces(p, x, False)
+    y, unit = _add_up(p, x, pieces, False)
+    size, gain = sum(piece.size for piece in pieces) * 1.01, 1.0
+    if isinstance(unit, int):
+        size, gain = size / 2.0**unit, 2.0**unit
+    source = fitted(p, Integers(y, size, False, None if isinstance(unit, int) else unit))
+    assert source.rows == channels
+    settled = Real.of(source, x.shape, x.token, gain)
+    x.parts, x.bias = settled.parts, settled.bias
+    return source, gain
+
+
+def fixed(p: Program, x: Real, is_output: bool = False) -> tuple[Node, float]:
+    """Returns integers with a row for each channel, and the one unit of all tokens. An output's is a power of two."""
+    if layer := single_layer(p, x):
+        unit = float(reach(layer).max()) / AIM
+        unit = 2.0 ** math.ceil(math.log2(unit)) if is_output else unit
+        return p.sum("o" + x.letter, WIDE - 1, *terms_of(p, layer, unit, layer.bias.shape, "o")), unit
+    y, exponent = _add_up(p, x, _pieces(p, x, True), True)
+    assert isinstance(exponent, int)
+    return y, 2.0**exponent
+
+
+def times_matrix(p: Program, x: Real, matrix: Array) -> Real:
+    """Is x @ matrix, where the last axis has all the channels."""
+    if len(x.columns(x.bias)) != x.shape[-1] or x.token == len(x.shape) - 1 or matrix.ndim != 2:
+        raise Unsupported("its weights multiply along the tokens, or only some of a token's values")
+    if len(x.parts) > 1 or isinstance(x.parts[0].source, Lookup) or x.columns(x.bias).shape[1] > 1:
+        settle(p, x)
+    (part,) = x.parts
+    layer = as_dense(p, part.source, x.vector(part.rows), x.vector(part.gain), matrix.T)
+    bias = layer.bias + x.vector(x.bias).astype(np.float32) @ matrix if x.bias.any() else layer.bias
+    return Real.of(replace(layer, bias=bias), (*x.shape[:-1], matrix.shape[1]), x.token)
+
+
+def normalized(p: Program, x: Real, epsilon: float, centered: bool) -> Real:
+    if len(x.columns(x.bias)) != (width := x.shape[-1]) or x.token == len(x.shape) - 1:
+        raise Unsupported("it normalizes along the tokens, or only some of a token's values")
+    source, gain = settle(p, x)
+    exponent = source.exponent or codes.of_tokens(p.sum(x.letter, (0, 0), (0, (source.node, source.node.letters))))
+    floor = exponent.map(lambda e: np.rint(epsilon * width / (gain * 2.0**e) ** 2))
+    m = codes.marked(p, source.node, floor.map(lambda v: v > WIDE))
+    y = p.node("Normalize", [m, codes.whole(p, floor.map(lambda v: np.minimum(v, WIDE)))], m.shape, -NORM, NORM, centered=int(centered))
+    return Real.of(Integers(y, NORM, True, None, centered), x.shape, x.token, math.sqrt(width) / NORMALIZED)

@@ -1,0 +1,113 @@
+"""Samples of tokens, which may differ in length, and the comparison with the original on them."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import ArrayLike
+from onnx import helper
+from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
+
+from .. import ports
+from ..graph import Array, Unsupported
+from ..preparation import run_file
+from ..report import Report, compare, misses
+from ..writer import session
+
+_MAX_TOKENS, _LEAST_TRIED = 8192, 32  # More samples would take long, and change no verdict.
+_MAX_MARKED = 0.02
+
+
+class NoTransformer(Unsupported):
+    """A model is not of the kind that norm-scaled rows are for."""
+
+
+class _Report(Report):
+    def __str__(self) -> str:
+        _, figures = super().__str__().split("\n", 1)
+        return f"Each token is scaled by its norm, so nothing was calibrated. Against ONNX Runtime, on {self.held_out} samples:\n{figures}"
+
+
+def _rows_of(samples: Any, name: str) -> list[Array]:
+    """Returns one input's tokens for each request, from an array, a tensor or lists of any lengths."""
+    if name not in samples:
+        raise ValueError(f"samples lacks the model's input {name!r}: give it as {{{name!r}: rows}}")
+    rows = [np.asarray(row) for row in samples[name]]
+    if any(row.size == 0 or row.size != max(row.shape, default=0) for row in rows):
+        raise NoTransformer(f"a sample of {name!r} is not one row of tokens")
+    return [row.ravel() for row in rows]
+
+
+class Texts:
+    """Each request has a row of one length for every input."""
+
+    def __init__(self, model: onnx.ModelProto, samples: Mapping[str, Any], labels: ArrayLike | None, max_length: int | None) -> None:
+        values = ports.declared_inputs(model)
+        self.types = {value.name: np.dtype(helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type)) for value in values}
+        columns = {name: [row.astype(dtype) for row in _rows_of(samples, name)] for name, dtype in self.types.items()}
+        if len({len(rows) for rows in columns.values()}) > 1 or len(next(iter(columns.values()))) < 2:
+            raise ValueError("samples must have the same number of rows for each input, and at least two")
+        self.requests = [dict(zip(columns, rows, strict=True)) for rows in zip(*columns.values(), strict=True)]
+        self._labels = None if labels is None else np.asarray(labels).reshape(-1)
+        if self._labels is not None and len(self._labels) != len(self.requests):
+            raise ValueError(f"there are {len(self._labels)} labels for {len(self.requests)} samples")
+        shapes = [[d.dim_value for d in value.type.tensor_type.shape.dim] for value in values]
+        if any(len(shape) != 2 or shape[0] > 1 for shape in shapes) or any(len({len(row) for row in x.values()}) > 1 for x in self.requests):
+            raise NoTransformer("its inputs don't all have the shape [batch, tokens]")
+        self._fixed, lengths = max(shape[1] for shape in shapes), {self._length(x) for x in self.requests}
+        self.varies, self.length = max_length is not None, max_length or max(lengths)
+        if self._fixed and self.varies and self._fixed != max_length:
+            raise ValueError(f"the model takes just {self._fixed} tokens: give max_length={self._fixed}, or export it with that axis left open")
+        if len(lengths) > 1 and not self.varies:
+            raise ValueError("the samples differ in length: pad them, or give max_length=")
+        if self._fixed and lengths != {self._fixed}:
+            raise ValueError(f"the model takes just {self._fixed} tokens, so pad every sample to that")
+        if self.length < 2:
+            raise NoTransformer("it takes a single token")
+
+    @staticmethod
+    def _length(request: Mapping[str, Array]) -> int:
+        return len(next(iter(request.values())))
+
+    def _trials(self) -> list[tuple[int, dict[str, Array], dict[str, Array]]]:
+        """Lists some samples: each one's number, what the original gets, and what the new file gets."""
+        mask, random = next((name for name in self.types if "mask" in name.lower()), None), np.random.default_rng(0)
+        trials: list[tuple[int, dict[str, Array], dict[str, Array]]] = []
+        tokens = 0
+        for number in random.permutation(len(self.requests)):
+            theirs = ours = self.requests[number]
+            if self.varies:
+                kept = np.flatnonzero(ours[mask]) if mask and ours[mask].any() else np.arange(self._length(ours))
+                first, end = 0 if self._fixed else kept[0], kept[-1] + 1
+                # The graph is traced at one length. So if the samples all have that one, some are cut short.
+                if not self._fixed and len(trials) % 8 == 7 and self._labels is None:
+                    end = random.integers(first + 1, end + 1)
+                ours = {name: row[first:end][: self.length] for name, row in ours.items()}
+                theirs = theirs if self._fixed else ours
+            trials.append((int(number), theirs, ours))
+            if (tokens := tokens + self._length(ours)) > _MAX_TOKENS and len(trials) >= _LEAST_TRIED:
+                break
+        return trials
+
+    def compare(self, model: onnx.ModelProto, path: Path, tolerance: float) -> Report:
+        trials, names = self._trials(), [value.name for value in model.graph.output]
+        proved = run_file(path, {f"sample-{number}": {name: row[None] for name, row in ours.items()} for number, _, ours in trials}, names)
+        original = session(model)
+        try:
+            runs = [original.run(None, {name: row[None] for name, row in theirs.items()}) for _, theirs, _ in trials]
+        except (Fail, InvalidArgument) as error:
+            raise ValueError(f"ONNX Runtime refuses a sample: {error}") from None
+        if (marked := int(proved.marked.sum())) > _MAX_MARKED * len(trials):
+            raise Unsupported(f"{marked} of {len(trials)} samples would be marked, for a token that overflows or is faint, or a mask that hides all")
+        kept = np.flatnonzero(~proved.marked)
+        labels = None if self._labels is None else self._labels[[trials[i][0] for i in kept]]
+        measured = {}
+        for name, ours, theirs in zip(names, proved.outputs, zip(*runs, strict=True), strict=True):
+            expected = np.stack(theirs)[kept]
+            measured[name] = compare(expected, ours[kept].reshape(expected.shape), labels)
+        if missed := misses(measured, tolerance):
+            raise Unsupported(f"it would differ from the original. {'; '.join(missed)}. A greater tolerance= writes the file anyway")
+        notes = [f"It takes 1 to {self.length} tokens. That cost is of the longest request."] * self.varies
+        return _Report(measured, 16, 0, len(trials), notes, saturated=marked, row_cost=proved.row_cost)
