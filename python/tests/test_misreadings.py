@@ -118,9 +118,9 @@ class MisreadingsTest(test_fidelity.FidelityTest):
                 self.prepare(model(f"(float[N, 3, 3] x, int64[N] k) => (float[N, 3, 3] y) {{ {nodes} }}", 25), samples)
 
     def test_a_shape_that_depends_on_the_request_is_refused_by_name(self) -> None:
-        text = "(float[1, 4] x) => (float[1] y) { n = NonZero(x) t = Transpose(n) g = GatherND(x, t) y = Gather(g, last) }"
-        with self.assertRaisesRegex(sliceproof.Refused, r"node 'n' \(NonZero\)"):
-            self.prepare(model(text, last=[-1]), {"x": normal(2, 4)})
+        text = "(float[1, 4] x) => (float[1] y) { n = NonZero(x) t = Transpose(n) g = GatherND(x, t) y = Gather(g, second) }"
+        with self.assertRaisesRegex(sliceproof.Refused, r"node 'y' \(Gather\): it reads what a NonZero selects"):
+            self.prepare(model(text, second=[1]), {"x": normal(2, 4)})
 
     def test_a_remainder_of_floats_has_the_sign_of_its_divisor(self) -> None:
         for day in (24.0, -24.0):

@@ -26,11 +26,13 @@ BLOCK = """
     f0 = MatMul(n, up) f1 = Gelu(f0) f = MatMul(f1, down) t = Add(f, n) h = LayerNormalization(t, gain, bias) each = Unsqueeze(kept, two)
 """
 FIRST = "p = Gather<axis = 1>(h, first)"
+LAST_END = "b = Equal(mask, one) i = NonZero(b) j = Transpose(i) g = GatherND(h, j) u = Reshape(g, rows) p = Gather<axis = 1>(u, last)"
 HEADS = {
     "the first token": f"{FIRST} y = MatMul(p, out)",
     "the last token": "p = Gather<axis = 1>(h, last) y = MatMul(p, out)",
     "the last that the mask keeps": "c = ReduceSum<keepdims = 0>(mask, one) i = Add(c, last) g = Gather<axis = 1>(h, i) p = Squeeze(g, one) y = MatMul(p, out)",
     "the greatest word": "i = ArgMax<axis = 1, keepdims = 0>(ids) g = Gather<axis = 1>(h, i) p = Squeeze(g, one) y = MatMul(p, out)",
+    "the last end token": f"{LAST_END} y = MatMul(p, out)",
     "a mean": "p = ReduceMean<keepdims = 0>(h, one) y = MatMul(p, out)",
     "a masked mean": "m = Mul(h, each) u = ReduceSum<keepdims = 0>(m, one) c = ReduceSum<keepdims = 0>(each, one) d = Max(c, tiny) p = Div(u, d) y = MatMul(p, out)",
     "a sum of length 1": "m = Mul(h, each) u = ReduceSum<keepdims = 0>(m, one) l = ReduceL2(u, one) p = Div(u, l) y = MatMul(p, out)",
@@ -43,13 +45,13 @@ HEADS = {
 }
 
 
-def encoder(head: str, output: str = "float[N, 3] y") -> onnx.ModelProto:
+def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L") -> onnx.ModelProto:
     constants: dict[str, Any] = {name: normal(WIDTH, WIDTH) / f32(WIDTH**0.5) for name in ("wq", "wk", "wv", "wo")}
     constants |= {"table": normal(WORDS, WIDTH), "place_table": normal(LONGEST, WIDTH), "gain": 1 + normal(WIDTH) / 4, "bias": normal(WIDTH) / 4}
     constants |= {"up": normal(WIDTH, 64) / 6, "down": normal(64, WIDTH) / 8, "out": normal(WIDTH, 3) / 6, "query": normal(WIDTH, 1) / 6}
     constants |= {"zero": [0], "one": [1], "two": [2], "middle": [1, 2], "first": 0, "last": -1, "heads": [0, 0, 2, -1], "flat": [0, 0, -1]}
-    constants |= {"unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9}
-    return model(f"(int64[N, L] ids, int64[N, L] mask) => ({output}) {{ {BLOCK} {head} }}", **constants)
+    constants |= {"rows": [1, -1, WIDTH], "unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9}
+    return model(f"(int64[{shape}] ids, int64[{shape}] mask) => ({output}) {{ {BLOCK} {head} }}", **constants)
 
 
 def texts(count: int, length: int = 0) -> dict[str, Any]:
@@ -59,7 +61,9 @@ def texts(count: int, length: int = 0) -> dict[str, Any]:
 
 
 def each_alone(path: Path, given: dict[str, Any]) -> Array:
-    session = onnxruntime.InferenceSession(path)
+    options = onnxruntime.SessionOptions()
+    options.log_severity_level, options.intra_op_num_threads = 3, 1
+    session = onnxruntime.InferenceSession(path, options)
     return np.stack([session.run(None, dict(zip(given, (row[None] for row in rows), strict=True)))[0][0] for rows in zip(*given.values(), strict=True)])
 
 
@@ -119,7 +123,14 @@ class Scaled(unittest.TestCase):
 
     def test_a_mask_that_hides_everything_marks_only_its_own_request(self) -> None:
         self.prepare(encoder(HEADS["the first token"]))
-        self.assertEqual(list(sliceproof.run(self.out, {"ids": [[1, 2], [1, 2, 3], [5]], "mask": [[0, 1], [0, 0, 0], [1]]}).marked), [1])
+        with self.assertWarns(UserWarning):
+            scores = sliceproof.run(self.out, {"ids": [[1, 2], [1, 2, 3], [5]], "mask": [[0, 1], [0, 0, 0], [1]]})
+        self.assertEqual(list(scores.marked), [1])
+
+    def test_the_last_end_token_in_floats(self) -> None:
+        samples = {"ids": random.integers(0, WORDS, (30, 6)), "mask": np.int64(np.arange(6) < random.integers(1, 7, (30, 1)))}
+        self.prepare(encoder(HEADS["the last end token"], shape="1, 6"), samples, bits=None, max_length=None)
+        self.check(samples)
 
     def test_what_depends_on_the_traced_length_is_refused(self) -> None:
         for head, reason in {

@@ -16,8 +16,6 @@ import onnx
 
 from .graph import Unsupported
 
-_EXAMPLE = 7  # tokens. The exporter takes a length of 1 for a fixed one.
-
 
 def is_module(model: Any) -> bool:
     """Never imports PyTorch, since whoever has a module has done so."""
@@ -63,7 +61,7 @@ def export(module: Any, samples: Any, varies: bool, folder: Path) -> tuple[onnx.
     example = {}
     for name, rows in samples.items():
         row = np.asarray(rows.iloc[0] if hasattr(rows, "iloc") else rows[0])
-        row = np.resize(row, (_EXAMPLE, *row.shape[1:])) if varies and row.ndim else row
+        row = np.concatenate([row] * 3) if varies and row.ndim and len(row) < 3 else row  # The exporter takes a length of 1 for a fixed one.
         example[name] = torch.tensor(row[None], dtype=torch.float32 if row.dtype.kind == "f" else None)
 
     class Named(torch.nn.Module):  # type: ignore[name-defined,misc]

@@ -78,6 +78,9 @@ class Program:
     def sum(self, result: str, bounds: float | tuple[int, int], *terms: Term) -> Node:
         """bounds is a range, or the size of the greatest value."""
         terms = tuple(term for term in terms if term[0] or len(term) > 1)
+        missing = set(result) & set("TK") - {letter for term in terms for _, letters in term[1:] for letter in letters}
+        if not self.varies:  # Only a factor can say how long such an axis is.
+            terms += tuple((0, (self.constant(np.zeros(self.tokens)), letter)) for letter in sorted(missing))
         factors = [factor for term in terms for factor in term[1:]]
         lengths = {"T": self.tokens, "K": self.tokens} | {letter: n for x, letters in factors for letter, n in zip(letters, x.shape, strict=True)}
         equation = "+".join(",".join(letters for _, letters in term[1:]) for term in terms) + "->" + result

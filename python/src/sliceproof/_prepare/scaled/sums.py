@@ -100,12 +100,16 @@ def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Arr
     source, rows, gain, letters = part.source, x.vector(part.rows), x.vector(part.gain), "o" + x.letter
     if isinstance(source, Lookup):
         return _table_piece(p, source.table[rows] * gain[:, None].astype(np.float32), letters, source.index), np.zeros(())
-    if isinstance(source, Dense) or len(source.node.shape) > 2 or not np.array_equal(rows, np.arange(source.rows)):
+    top = max(float(np.abs(gain).max()), _TINY)
+    shift = math.ceil(math.log2(top))
+    has_gains = (gain != 2.0**shift).any()
+    is_in_order = isinstance(source, Integers) and len(source.node.shape) == 2 and np.array_equal(rows, np.arange(source.rows))
+    # In a fixed unit, the product with the gains leaves no room for the token's exponent.
+    if isinstance(source, Dense) or not is_in_order or is_fixed and has_gains and fitted(p, source).exponent:
         layer = as_dense(p, source, rows, gain)
         return _dense_piece(p, layer, is_fixed), layer.bias[:, None]
-    source, top = fitted(p, source), max(float(np.abs(gain).max()), _TINY)
-    shift = math.ceil(math.log2(top))
-    if (gain != 2.0**shift).any():
+    source = fitted(p, source)
+    if has_gains:
         shift -= 14
         node = p.sum(letters, NORM << 14, (1, (source.node, letters), (p.constant(gain / 2.0**shift), "o")))
         source = Integers(node, source.size * (top / 2.0**shift + 1), False, source.exponent)
