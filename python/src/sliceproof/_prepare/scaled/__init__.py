@@ -59,6 +59,8 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
     everything = g.ancestors([*plain.results, *plain.required])
     if not texts.varies and not any(t.op == "Softmax" and t.shape[-2:] == (p.tokens, p.tokens) for t in everything):
         raise NoTransformer("it has no attention among its tokens")
+    if plain.liberties:
+        raise NoTransformer(plain.liberties[0])
     inputs = {}
     for name, t in tensors.items():
         greatest = _greatest(t, everything, [request[name] for request in texts.requests])

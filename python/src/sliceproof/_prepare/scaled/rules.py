@@ -70,8 +70,8 @@ class Lowering:
             if t not in self._values:
                 try:
                     self._values[t] = self._apply(spelled, t)
-                except Unsupported as reason:
-                    raise Unsupported(f"{t.origin}: {reason}") from None
+                except (Unsupported, ValueError) as reason:  # NumPy raises ValueError for a layout that is not handled
+                    raise Unsupported(f"{t.origin or t.op}: {reason}") from None
             pending.pop()
         return self._values[result]
 

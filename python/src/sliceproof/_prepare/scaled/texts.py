@@ -30,6 +30,10 @@ class _Report(Report):
         return f"Each token is scaled by its norm, so nothing was calibrated. Against ONNX Runtime, on {self.held_out} samples:\n{figures}"
 
 
+def _is_mask(name: str) -> bool:
+    return "mask" in name.lower()
+
+
 def _rows_of(samples: Any, name: str) -> list[Array]:
     """Returns one input's tokens for each request, from an array, a tensor or lists of any lengths."""
     if name not in samples:
@@ -46,6 +50,8 @@ class Texts:
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, Any], labels: ArrayLike | None, max_length: int | None) -> None:
         values = ports.declared_inputs(model)
         self.types = {value.name: np.dtype(helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type)) for value in values}
+        if floats := [name for name, dtype in self.types.items() if dtype.kind == "f" and not _is_mask(name)]:
+            raise NoTransformer(f"its input {floats[0]!r} is of floats, and not of tokens")
         columns = {name: [row.astype(dtype) for row in _rows_of(samples, name)] for name, dtype in self.types.items()}
         if len({len(rows) for rows in columns.values()}) > 1 or len(next(iter(columns.values()))) < 2:
             raise ValueError("samples must have the same number of rows for each input, and at least two")
@@ -73,7 +79,7 @@ class Texts:
 
     def _trials(self) -> list[tuple[int, dict[str, Array], dict[str, Array]]]:
         """Lists some samples: each one's number, what the original gets, and what the new file gets."""
-        mask, random = next((name for name in self.types if "mask" in name.lower()), None), np.random.default_rng(0)
+        mask, random = next((name for name in self.types if _is_mask(name)), None), np.random.default_rng(0)
         trials: list[tuple[int, dict[str, Array], dict[str, Array]]] = []
         tokens = 0
         for number in random.permutation(len(self.requests)):
