@@ -5,6 +5,7 @@ package scheduler
 import (
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -33,9 +34,11 @@ func (c *lengthClass) costsName() string {
 // readLengths returns the classes of a version whose manifest has been read, the longest first.
 func (l *library) readLengths(v *version) (classes []*lengthClass) {
 	card := v.manifest.Card()
+	var reading sync.WaitGroup // since a new term waits for these, and each is a round trip between regions
+	defer reading.Wait()
 	for _, length := range slices.Backward(v.manifest.Lengths()) {
 		c := &lengthClass{commitment: v.commitment, length: length, shortened: card.Shortened(receipt.WidthAt(card.Inputs, length))}
-		l.measurements.load(v.commitment, c.costsName(), &c.costs)
+		reading.Go(func() { l.measurements.load(v.commitment, c.costsName(), &c.costs) })
 		classes = append(classes, c)
 	}
 	return classes
