@@ -110,12 +110,12 @@ var Bugs = []Bug{{
 			"hash := store.BodyHash(body)\nif ctx.Value(0) == nil && len(f.Notices) == 0 { go s.finish(context.WithValue(ctx, 0, 0), f) }\n"},
 	},
 }, {
-	Name: "segment-judged-unsynced", Breaks: history.OneOutcome, Run: "--faults=none",
+	Name: "segment-judged-unsynced", Breaks: history.OneOutcome, Run: "--faults=none --duration=30s",
 	Story: "A store that has not heard of an acceptance takes its outcome for one that decides nothing, and does not catch up first.",
 	Edits: []Edit{
 		{builtin + "server/finish.go", "case caughtUp:", "case caughtUp || true:\nerr = nil"},
 		// A store seldom lags by as long as a proof takes.
-		{builtin + "server/finish.go", "\t\t\t\treturn base, err\n", "if !caughtUp && hash[0] < 64 { clear(base.Statuses) }\nreturn base, err\n"},
+		{builtin + "server/finish.go", "\t\t\t\treturn base, err\n", "if !caughtUp && hash[0] < 128 { clear(base.Statuses) }\nreturn base, err\n"},
 	},
 }, {
 	Name: "rival-job-taken", Breaks: history.OneOutcome, Shows: "job-", Run: withJobs,

@@ -25,8 +25,8 @@ const (
 
 // Sending more to stores that are slow only makes them slower. So a group also waits, and goes
 // on growing, while others are in flight. One that is full can gain nothing by waiting, and has more leeway.
-// Each slow answer takes some of that away, and each quick one gives some back: results are committed one segment at a
-// time, each behind all the groups in flight, so with a long queue the stores would accept much and finish little.
+// Each slow answer takes some of that away, and each quick one gives some back: each segment of results is committed
+// behind all the groups in flight, so with a long queue the stores would accept much and finish little.
 const (
 	maxInFlight     = 2
 	maxFullInFlight = 8

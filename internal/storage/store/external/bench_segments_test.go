@@ -3,19 +3,55 @@
 package external_test
 
 import (
+	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 )
 
-// BenchmarkSegments finishes segments of 200 KB, sixteen at a time, with a bucket that is 24 ms away.
+// BenchmarkSegments finishes segments of 200 KB, sixteen at a time, with a bucket that is 24 ms away, and a database that is near or far.
 func BenchmarkSegments(b *testing.B) {
-	const segments, writers = 160, 16
-	ctx, config := b.Context(), found(b, shared.Primary)
+	for _, roundTrip := range []time.Duration{0, 30 * time.Millisecond} {
+		b.Run(roundTrip.String(), func(b *testing.B) { finishSegments(b, roundTrip) })
+	}
+}
+
+// distant returns a configuration whose database's answers come so much later.
+func distant(b *testing.B, config *cluster.Config, delay time.Duration) *cluster.Config {
+	database, relay := must(url.Parse(config.External.Database)), must(net.Listen("tcp", "127.0.0.1:0"))
+	b.Cleanup(func() { relay.Close() })
+	go func(addr string) {
+		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
+			far := must(net.Dial("tcp", addr))
+			go func() { defer far.Close(); io.Copy(far, near) }()
+			go func() {
+				defer near.Close()
+				for buffer := make([]byte, 1<<20); ; {
+					size, err := far.Read(buffer)
+					if time.Sleep(delay); err != nil {
+						return
+					}
+					near.Write(buffer[:size])
+				}
+			}()
+		}
+	}(database.Host)
+	behind := *config
+	database.Host, behind.External = relay.Addr().String(), new(*config.External)
+	behind.External.Database = database.String()
+	return &behind
+}
+
+func finishSegments(b *testing.B, roundTrip time.Duration) {
+	const segments, writers = 64, 16
+	ctx, config := b.Context(), distant(b, found(b, shared.Primary), roundTrip)
 	s := open(b, proxied(b, config, func(http.ResponseWriter, *http.Request) bool { time.Sleep(24 * time.Millisecond); return false }))
 	v := storetest.Activate(ctx, s, "v1")
 	requests := storetest.Rows("a", segments, v)
