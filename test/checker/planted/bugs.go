@@ -110,7 +110,7 @@ var Bugs = []Bug{{
 			"hash := store.BodyHash(body)\nif ctx.Value(0) == nil && len(f.Notices) == 0 { go s.finish(context.WithValue(ctx, 0, 0), f) }\n"},
 	},
 }, {
-	Name: "segment-judged-unsynced", Breaks: history.OneOutcome, Run: "--faults=none --duration=30s",
+	Name: "segment-judged-unsynced", Breaks: history.Logged, Shows: "all that was signed for", Run: "--faults=none --duration=30s",
 	Story: "A store that has not heard of an acceptance takes its outcome for one that decides nothing, and does not catch up first.",
 	Edits: []Edit{
 		{builtin + "server/finish.go", "case caughtUp:", "case caughtUp || true:\nerr = nil"},
