@@ -26,8 +26,9 @@ const stackIndex = -1
 type attempt struct {
 	*node
 	proverapi.Order
-	ref     proverapi.Ref
-	version *version // nil if it isn't loaded
+	ref      proverapi.Ref
+	version  *version // nil if it isn't loaded
+	watchdog *watchdog
 }
 
 // A computation is what an attempt starts. It outlives the attempt if the scheduler is replaced, and its
@@ -53,6 +54,7 @@ func (a *attempt) run(ctx context.Context) {
 			return
 		}
 	}
+	a.watchdog.expect(handOver)
 	result = a.tamper(result)
 	if a.faults.happens(a.faults.Stall) {
 		// It is sent even if it has been cancelled, as a real straggler's might be.
@@ -66,6 +68,7 @@ func (a *attempt) run(ctx context.Context) {
 	if size := int64(len(result.Data) + len(result.Hashes)); size > proverapi.ResultCall.MaxRequest-1024 {
 		result = &proverapi.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
 	}
+	a.watchdog.rest()
 	call(ctx, a.node, proverapi.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
 }
 
@@ -178,6 +181,8 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	defer a.memory.leave(need)
 	ctx, leave := a.cores.enter(ctx, a.Attempt, a.Memory)
 	defer leave()
+	ctx = a.watched(ctx)
+	defer a.watchdog.rest()
 	witness := a.witnesses.take(a.Task, in.Sources)
 	if witness != nil {
 		defer witness.Release()

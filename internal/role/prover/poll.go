@@ -35,7 +35,7 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 		n.scheduler, n.repoll = scheduler, cancel
 		poll := proverapi.Poll{Offer: n.offer(), AtOnce: answered}
 		if last != nil {
-			poll.Term, poll.Revision = last.Term, last.Revision
+			poll.Term, poll.Revision, poll.Stalled = last.Term, last.Revision, slices.Clone(n.stalled)
 		} else {
 			poll.Kept, poll.KeptStacks = n.kept(), n.keptStacks()
 		}
@@ -118,6 +118,7 @@ func (n *node) applyOrders(orders *proverapi.Orders) {
 			delete(n.attempts, id)
 		}
 	}
+	n.stalled = slices.DeleteFunc(n.stalled, func(id uint64) bool { return n.attempts[id] == nil })
 	n.term = orders.Term
 	n.load(orders.Load)
 	if orders.Placed && n.loadedAll() {
@@ -136,7 +137,7 @@ func (n *node) applyOrders(orders *proverapi.Orders) {
 		if n.attempts[order.Attempt] == nil {
 			ctx, cancel := context.WithCancel(n.ctx)
 			n.attempts[order.Attempt] = cancel
-			a := &attempt{n, order, proverapi.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model)}
+			a := &attempt{n, order, proverapi.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model), n.watch(order.Attempt, order.MaxGap)}
 			n.running.Go(func() { a.run(ctx) })
 		}
 	}

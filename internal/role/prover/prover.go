@@ -69,6 +69,8 @@ type node struct {
 	versions     []*version // the most recently wanted first
 	batchMemory  int64      // as in an Offer
 	draining     bool       // likewise
+	// stalled are the attempts that each poll reports as stalled, until they are no longer ordered.
+	stalled []uint64
 	// repoll cuts the current poll short, so that the next can bring the scheduler news.
 	repoll    context.CancelFunc
 	lastProof []byte // for Faults.Replay

@@ -72,6 +72,8 @@ type Poll struct {
 	AtOnce bool `cbor:",omitempty"`
 	// Spent is what the prover's process has spent since its last poll.
 	Spent Spending
+	// Stalled are the attempts of that Term which have stopped making progress.
+	Stalled []uint64 `cbor:",omitempty"`
 }
 
 // Spending is a prover's own word on its costs. Nobody has a list of the replicas' addresses, and a replica may be gone
@@ -110,6 +112,8 @@ type Order struct {
 	Yields bool
 	// Input, unless it is nil, spares the prover its InputCall. It is sent once.
 	Input *Input `cbor:",omitempty"`
+	// MaxGap, unless it is zero, is how long the task may compute with no progress before its prover reports it as stalled.
+	MaxGap time.Duration `cbor:",omitempty"`
 }
 
 // A Ref names an attempt.

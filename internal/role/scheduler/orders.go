@@ -51,6 +51,9 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 			p.HearStacks(from.Name, poll.KeptStacks)
 			p.SetDistance(from.Name, distance)
 		}
+		if heard && poll.Term == t.number {
+			p.HearStalled(now, from.Name, poll.Stalled)
+		}
 		orders, news, suspects = p.Orders(from.Name), t.gate.news(from.Name), t.suspects
 	})
 	if !heard {
@@ -81,7 +84,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		}
 		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume, Stack: a.Kind == shape.Stack, Yields: orders.Yielding[a.ID],
-			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}, Members: members,
+			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}, Members: members, MaxGap: a.MaxGap,
 		})
 	}
 	// Replicas' polls share one small budget of memory, which a stranger could hold by not reading its inputs.

@@ -83,6 +83,9 @@ type term struct {
 	feeder       *feeder
 	bill         *bill
 
+	// queued counts the steps that wait for the lock.
+	queued atomic.Int32
+
 	mu       sync.Mutex
 	planner  *plan.Planner
 	requests map[queue.Key]*store.Request
@@ -408,9 +411,12 @@ type stepper func(func(p *plan.Planner, now time.Time))
 
 // step gives f the planner, and then carries out the planner's commands.
 func (t *term) step(f func(p *plan.Planner, now time.Time)) {
+	t.queued.Add(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.planner.SetBurst(t.queued.Add(-1) > 0)
 	f(t.planner, time.Now())
+	t.planner.SetBurst(t.queued.Load() > 0)
 	for _, c := range t.planner.Commands() {
 		if t.office.Err() == nil {
 			t.execute(c)

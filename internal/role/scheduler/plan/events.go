@@ -40,11 +40,26 @@ func (p *Planner) Tick(now time.Time) {
 	}
 	p.trials.Tick()
 	p.judge.ReferUncheckable()
+	p.dispatchOwed = false
 	p.dispatcher.Dispatch()
 	if p.feed(); refresh {
 		p.makeRoom()
 	}
 	p.batcher.CloseBatches()
+}
+
+// SetBurst says whether more events are waiting their turn. Looking for tasks to start takes longer than any other part of an
+// event, so the planner does that once, at the end of the burst or at the next tick.
+func (p *Planner) SetBurst(more bool) {
+	if p.burst = more; p.dispatchOwed {
+		p.dispatch()
+	}
+}
+
+func (p *Planner) dispatch() {
+	if p.dispatchOwed = p.burst; !p.burst {
+		p.dispatcher.Dispatch()
+	}
 }
 
 // Accept queues requests. Those that are open already are ignored.

@@ -21,7 +21,7 @@ type inLineSim struct {
 const inLineModels = 6
 
 func newInLineSim(t *testing.T, seed uint64, within time.Duration) *inLineSim {
-	provers := with(faults{stall: 0.005}, separate(6, 5))
+	provers := with(faults{stall: 0.005, reports: true}, separate(6, 5))
 	for i, p := range provers {
 		p.zone, p.taskCores = fmt.Sprint(i%3), 4
 	}

@@ -86,6 +86,8 @@ type Planner struct {
 	served, held      time.Duration
 	counted           time.Time
 	noQuorum, holding bool
+	// burst is what SetBurst last said, and dispatchOwed says that an event has since left its dispatching for later.
+	burst, dispatchOwed bool
 }
 
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from

@@ -55,6 +55,18 @@ func (p *Planner) HearStacks(name string, stacks [][]string) {
 	}
 }
 
+// HearStalled takes the attempts that their own prover says have stopped making progress. They get copies at once.
+func (p *Planner) HearStalled(now time.Time, name string, attempts []uint64) {
+	p.clock.Advance(now)
+	prover := p.fleet.Prover(name)
+	if prover == nil || len(attempts) == 0 {
+		return
+	}
+	if p.dispatcher.SetStalled(prover, attempts) {
+		p.dispatch()
+	}
+}
+
 // EndWarmup says that the provers which still run have had time to find this scheduler.
 func (p *Planner) EndWarmup() { p.clock.EndWarmup() }
 
@@ -96,7 +108,7 @@ func (p *Planner) Leave(now time.Time, name string, session uint64) {
 	p.clock.Advance(now)
 	if prover := p.fleet.EndSession(name, session); prover != nil {
 		p.lose(prover, "it stopped")
-		p.dispatcher.Dispatch()
+		p.dispatch()
 	}
 }
 
@@ -131,7 +143,7 @@ func (p *Planner) Deliver(now time.Time, name string, id uint64) (_ *command.Att
 		return nil, false
 	}
 	p.work.Deliver(a)
-	p.dispatcher.Dispatch()
+	p.dispatch()
 	return a.Order, p.judge.Trusts(a)
 }
 
@@ -139,7 +151,7 @@ func (p *Planner) Deliver(now time.Time, name string, id uint64) (_ *command.Att
 func (p *Planner) Conclude(now time.Time, a *command.Attempt, result command.Result) {
 	p.clock.Advance(now)
 	if p.judge.Conclude(a, result) {
-		p.dispatcher.Dispatch()
+		p.dispatch()
 	}
 }
 
@@ -148,7 +160,7 @@ func (p *Planner) Refereed(now time.Time, c command.Referee, truth *dispute.Answ
 	p.clock.Advance(now)
 	if b := p.work.InFlight(c.Batch); b != nil {
 		p.judge.Refereed(b, c.Chunk, truth)
-		p.dispatcher.Dispatch()
+		p.dispatch()
 	}
 }
 
@@ -156,7 +168,7 @@ func (p *Planner) Refereed(now time.Time, c command.Referee, truth *dispute.Answ
 func (p *Planner) Arbitrated(now time.Time, c command.Arbitrate, v dispute.Verdict) {
 	p.clock.Advance(now)
 	p.judge.Arbitrated(c, v)
-	p.dispatcher.Dispatch()
+	p.dispatch()
 }
 
 // Checked answers the command Check. The proof has verified if why is empty.
@@ -164,6 +176,6 @@ func (p *Planner) Checked(now time.Time, c command.Check, why string) {
 	p.clock.Advance(now)
 	if b := p.work.InFlight(c.Batch); b != nil {
 		p.judge.Checked(b, c, why)
-		p.dispatcher.Dispatch()
+		p.dispatch()
 	}
 }

@@ -25,6 +25,8 @@ const sendTime = 40 * time.Millisecond
 type faults struct {
 	stall, corrupt, lie float64
 	hold                time.Duration // of a stall, or 0 for two minutes
+	// reports says that the prover reports its stalls, as a real one does unless it is frozen or lies.
+	reports bool
 }
 
 type simProver struct {
@@ -99,8 +101,10 @@ type job struct {
 	planner *Planner // that ordered it
 	left    float64  // core-seconds
 	due     time.Time
-	sent    bool
-	paused  bool
+	// reportAt is when its stall is reported, or zero.
+	reportAt time.Time
+	sent     bool
+	paused   bool
 }
 
 func idOf(a *command.Attempt) duty.TaskID {
@@ -236,6 +240,9 @@ func (s *sim) compute() {
 				}
 			case j.planner != s.planner:
 				p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
+			case !j.reportAt.IsZero() && !s.now.Before(j.reportAt):
+				j.reportAt = time.Time{}
+				s.planner.HearStalled(s.now, p.name, []uint64{j.ID})
 			case !j.sent && !s.now.Before(j.due):
 				j.sent = true
 				s.deliver(p, j)
@@ -246,7 +253,11 @@ func (s *sim) compute() {
 
 func (s *sim) computed(p *simProver, j *job) {
 	p.kept[idOf(j.Attempt)], j.due = true, s.now.Add(sendTime+2*p.distance)
-	switch stalls := s.rand.Float64() < p.faults.stall; {
+	stalls := s.rand.Float64() < p.faults.stall
+	if stalls && p.faults.reports && j.MaxGap > 0 {
+		j.reportAt = j.due.Add(50 * time.Millisecond)
+	}
+	switch {
 	case stalls && p.faults.hold > 0:
 		j.due = s.now.Add(p.faults.hold)
 	case stalls:

@@ -49,6 +49,33 @@ func TestStragglerLosesToItsCopy(t *testing.T) {
 	s.only(command.Cheated)
 }
 
+func TestAReportedStallGetsItsCopyAtOnce(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	s.do("run 0", "ends 0", "slice 1", "slice 3", "join 5")
+	stalled := s.latest("slice 2")
+	for _, other := range s.beating {
+		if other != stalled.Prover.Name {
+			s.planner.HearStalled(s.now, other, []uint64{stalled.Order.ID})
+		}
+	}
+	s.expect(len(s.attempts("slice 2")) == 1, "only its own prover may report it")
+	s.planner.HearStalled(s.now, stalled.Prover.Name, []uint64{stalled.Order.ID})
+	s.expect(s.do("slice 2") != stalled.Prover.Name, "the copy should go to another prover")
+	s.finish()
+}
+
+func TestABurstOfAnswersIsDispatchedAtItsEnd(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.accept(1)
+	s.planner.SetBurst(true)
+	s.do("run 0")
+	s.expect(len(s.attempts("ends 0")) == 0, "nothing should start while more events wait")
+	s.planner.SetBurst(false)
+	s.expect(len(s.attempts("ends 0")) == 1, "the next tasks should start with no tick")
+	s.finish()
+}
+
 func TestOnlyProverGetsTheCopyItself(t *testing.T) {
 	s := newStory(t, "a")
 	s.accept(1)

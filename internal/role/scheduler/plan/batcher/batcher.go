@@ -62,6 +62,7 @@ type Batcher struct {
 	pressed bool
 
 	pacer, inLinePacer pacer
+	convoyPacers       map[*catalog.Version]*convoyPacer
 	inLineLoad         queue.Rate              // seconds of the provers' time
 	loads              [queue.Lanes]queue.Rate // seconds of the cluster's time
 	liveRows           queue.Rate              // the part of the live lane's that is no overhead
@@ -80,7 +81,7 @@ type Batcher struct {
 func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, dispatcher *dispatch.Dispatcher) *Batcher {
 	return &Batcher{
 		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher,
-		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
+		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{}, convoyPacers: map[*catalog.Version]*convoyPacer{},
 	}
 }
 
@@ -89,6 +90,7 @@ func (c *Batcher) CloseBatches() {
 	clear(c.waiting)
 	c.mergeLengths()
 	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
+	maps.DeleteFunc(c.convoyPacers, func(v *catalog.Version, _ *convoyPacer) bool { return v.Forgotten })
 	_, done := c.work.MeasureBacklog()
 	c.work.ExpectClosed()
 	l := c.measure()
@@ -295,7 +297,7 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
 		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare(p))
 	} else if p.lane == queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
-		c.pacerOf(p).charge(c.clock.Now, c.clock.Target, c.overhead(p, f), c.fixedShare(p))
+		c.chargeFixed(p, c.overhead(p, f))
 	}
 	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team), f.Storing))
 	if p.inLine {

@@ -22,57 +22,55 @@ func (c *Batcher) InLineWait() time.Duration { return min(inLineWait, c.clock.Ta
 // joinsConvoy reports whether a batch closes with a convoy, and not by its own clock.
 func (c *Batcher) joinsConvoy(p pending) bool { return p.inLine && c.meter.AffordsConvoys() }
 
+// maxUnproved is how many of a version's batches may be with the provers before its next must wait. Two or three are usual.
+const maxUnproved = 4
+
 // closeConvoys closes the convoys whose time has come.
 func (c *Batcher) closeConvoys(l line) {
 	var open []pending
+	var batches []convoy.Batch
 	overdue := false
 	for i, p := range l.list {
-		if p.first == 0 && c.joinsConvoy(p) {
-			open, overdue = append(open, p), overdue || i < l.overdue && !c.hasJustPassed(l, p)
+		if p.first != 0 || !c.joinsConvoy(p) {
+			continue
 		}
+		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
+		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
+		open, batches = append(open, p), append(batches, convoy.Batch{
+			Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),
+			Classes: p.menu().ForConvoys(), Leads: p.version.Leads, Held: why != Filling && !nearDeadline,
+		})
 	}
-	for len(open) > 0 {
-		batches := make([]convoy.Batch, len(open))
-		for i, p := range open {
-			batches[i] = c.openBatch(p)
-		}
+	for slices.ContainsFunc(batches, func(b convoy.Batch) bool { return !b.Held }) {
 		plan := c.meter.Convoys(clock.Tick.Seconds()).Plan(batches)
-		if why, waits := c.convoyWaits(plan, open, batches, overdue); waits {
-			for _, p := range open {
-				c.waiting[p.waiting()] = why
-			}
+		if plan.CloseIn > clock.Tick.Seconds()/2 && !overdue && !c.isAlone(open[plan.Members[0].Batch], batches) {
 			return
 		}
 		c.closeConvoy(plan, open)
-		left := slices.Clone(open)
-		open = slices.DeleteFunc(open, func(p pending) bool {
-			return slices.ContainsFunc(plan.Members, func(m convoy.Member) bool { return left[m.Batch] == p })
-		})
+		_, storesAfford := c.inLinePacer.allows(c.clock.Now, c.clock.Target)
+		if !storesAfford {
+			return
+		}
+		slices.SortFunc(plan.Members, func(a, b convoy.Member) int { return b.Batch - a.Batch })
+		for _, m := range plan.Members {
+			open, batches = slices.Delete(open, m.Batch, m.Batch+1), slices.Delete(batches, m.Batch, m.Batch+1)
+		}
 	}
 }
 
-func (c *Batcher) openBatch(p pending) convoy.Batch {
-	return convoy.Batch{
-		Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),
-		Classes: p.menu().ForConvoys(), Leads: p.version.Leads,
-	}
-}
-
-// convoyWaits reports whether a convoy should stay open, and why. An overdue convoy is one that is about to miss a deadline.
-func (c *Batcher) convoyWaits(plan convoy.Convoy, open []pending, batches []convoy.Batch, overdue bool) (_ Reason, waits bool) {
-	first := plan.Members[0]
-	proversAfford, storesAfford := c.inLinePacer.allows(c.clock.Now, c.clock.Target)
+// heldFor is what keeps a batch from leading a convoy, or Filling if nothing does.
+func (c *Batcher) heldFor(p pending) Reason {
+	proversAfford, _ := c.pacerOf(p).allows(c.clock.Now, c.clock.Target)
+	_, storesAfford := c.inLinePacer.allows(c.clock.Now, c.clock.Target)
 	switch {
-	case overdue:
-		return Filling, false
-	case plan.CloseIn > clock.Tick.Seconds()/2 && !c.isAlone(open[first.Batch], batches):
-		return Filling, true
 	case !storesAfford:
-		return BusyStores, true
+		return BusyStores
 	case !proversAfford:
-		return FixedCosts, true
+		return FixedCosts
+	case c.work.Unproved(p.version) >= maxUnproved:
+		return BusyProvers
 	}
-	return BusyProvers, c.closedBefore(open[first.Batch]) > open[first.Batch].menu().Class(first.Class).Drain
+	return Filling
 }
 
 // isAlone reports whether nothing is gained by waiting: no more requests are coming, and no convoy is under way. A client that
@@ -84,17 +82,14 @@ func (c *Batcher) isAlone(first pending, batches []convoy.Batch) bool {
 
 func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
 	together := &workload.Convoy{LeaveBy: c.clock.Now.Add(clock.Duration(plan.Patience))}
-	// Each batch is charged its share of a full stack's seal and commit. A convoy's stack is smaller, so the rest is charged here.
-	finishing := c.meter.Finishing(c.meter.StackSizes().For(plan.Stack.Units), 0)
 	for _, m := range plan.Members {
 		p := open[m.Batch]
-		f := snug(p, p.menu().Class(m.Class))
-		if b := c.closeWithoutDispatch(p, f); b != nil {
+		if b := c.closeWithoutDispatch(p, snug(p, p.menu().Class(m.Class))); b != nil {
 			b.Join(together, m.Lead)
-			finishing -= f.Storing
 		}
 	}
-	c.inLinePacer.charge(c.clock.Now, c.clock.Target, overhead{stores: max(0, finishing)}, capacity.MaxFixedShare)
+	finishing := c.meter.Finishing(c.meter.StackSizes().For(plan.Stack.Units), 0)
+	c.inLinePacer.charge(c.clock.Now, c.clock.Target, overhead{stores: finishing}, capacity.MaxFixedShare)
 	c.dispatcher.Dispatch()
 }
 

@@ -5,11 +5,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
 // passingShare is the fraction of the cluster's time that small batches may take in order to pass a flood. Any more would
 // come out of what an overloaded cluster delivers.
 const passingShare = 0.15
+
+// idleShare is the fraction of the provers' time that the fixed costs of in-line batches may take if no other work wants it.
+const idleShare = 0.75
 
 // frugalShare is half of what a bulk job with no slack leaves to other work.
 const frugalShare = (1 - clock.LateMark) / 2
@@ -23,22 +27,37 @@ type pacer struct {
 // SetFrugal says whether fixed costs must keep to frugalShare. Live batches then grow, and miss the target, so that fewer requests are refused.
 func (c *Batcher) SetFrugal(frugal bool) { c.frugal = frugal }
 
-// pacerOf gives in-line batches a pacer of their own, so that they never wait for the debts of dearer batches.
+// pacerOf gives in-line batches pacers of their own, so that they never wait for the debts of dearer batches.
 func (c *Batcher) pacerOf(p pending) *pacer {
-	if p.inLine {
+	switch {
+	case c.joinsConvoy(p):
+		return &c.convoyPacer(p.version).pacer
+	case p.inLine:
 		return &c.inLinePacer
 	}
 	return &c.pacer
 }
 
-// fixedShare is the fraction of the provers' time that the fixed costs of a batch's pacer may take. A deadline is a promise
-// and a target is not, so in-line batches grow while the work that they pass is about to be late.
+// chargeFixed adds a batch that is closing to its pacer's debts.
+func (c *Batcher) chargeFixed(p pending, o overhead) {
+	share := c.fixedShare(p)
+	if c.joinsConvoy(p) {
+		share = c.divideShare(p.version, o.provers, share)
+	}
+	c.pacerOf(p).charge(c.clock.Now, c.clock.Target, o, share)
+}
+
+// fixedShare is the fraction of the provers' time that the fixed costs of in-line batches may take, or those of all other batches. A deadline
+// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late.
 func (c *Batcher) fixedShare(p pending) float64 {
 	switch {
 	case c.frugal:
 		return frugalShare
 	case p.inLine && c.pressed:
 		return passingShare
+	case p.inLine:
+		otherWork := max(0, c.Load(queue.Lanes)-c.InLineLoad())
+		return max(capacity.MaxFixedShare, idleShare-otherWork)
 	}
 	return capacity.MaxFixedShare
 }

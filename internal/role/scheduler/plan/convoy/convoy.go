@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// A batch stays open for minOpen of its wait, even if that makes it late. A cluster that can't meet a target would otherwise
+	// A batch stays open for minOpen of the time that the rest of its way takes, even if that makes it late. A cluster that can't meet a target would otherwise
 	// close a batch for every few requests, and fall further behind.
-	minOpen = 0.2
+	minOpen = 0.25
 	// Being on time is worth missPenalty times the cost. Among late plans, a tenth more time must save a fifth of the cost.
 	missPenalty, lateness = 3.0, 2.0
 	// answerTime is what a request spends outside the scheduler's view: being sent, and its result being fetched and verified.
@@ -44,6 +44,8 @@ type Batch struct {
 	Classes []Class
 	// Leads is how the version's leads have compared with their forecasts.
 	Leads Spread
+	// Held says that the batch may close only along with another.
+	Held bool
 }
 
 // A Class is one way to prove a batch as far as its stack.
@@ -93,7 +95,7 @@ type Convoy struct {
 	Stack Stack
 }
 
-// Plan returns the next convoy of one or more open batches. It begins with the batch that must close first, and adds each
+// Plan returns the next convoy of some open batches, of which at least one is not held. It begins with the batch that must close first, and adds each
 // other batch that makes the convoy's requests cheaper, as compared with what they would cost in convoys of one.
 func (c *Cluster) Plan(batches []Batch) Convoy {
 	prices, alone := make([]float64, len(batches)), make([]Convoy, len(batches))
@@ -101,9 +103,10 @@ func (c *Cluster) Plan(batches []Batch) Convoy {
 		alone[i], prices[i] = c.alone(batches, i)
 	}
 	slices.SortStableFunc(alone, func(a, b Convoy) int { return cmp.Compare(a.CloseIn, b.CloseIn) })
-	best := alone[0]
+	first := slices.IndexFunc(alone, func(c Convoy) bool { return !batches[c.Members[0].Batch].Held })
+	best := alone[first]
 	lowest := c.score(batches, best, prices)
-	for _, other := range alone[1:] {
+	for _, other := range slices.Delete(alone, first, first+1) {
 		grown, fits := c.schedule(batches, slices.Concat(best.Members, other.Members))
 		if score := c.score(batches, grown, prices); fits && score < lowest {
 			best, lowest = grown, score
@@ -156,7 +159,7 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 		path, left = max(path, lead+stack+deviations*math.Hypot(deviation, stackDeviation)+answerTime), min(left, b.Wait-b.Age)
 	}
 	first := &batches[members[0].Batch]
-	plan.CloseIn = max(left-path, minOpen*first.Wait-first.Age, 0)
+	plan.CloseIn = max(left-path, minOpen*path-first.Age, 0)
 	if late := plan.CloseIn + path - left; late > c.Tick {
 		plan.Late = late
 	}

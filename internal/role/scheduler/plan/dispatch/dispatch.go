@@ -187,6 +187,10 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	if !r.BackedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Stack) {
 		extra = 1
 	}
+	// A convoy's tasks all come at once, and none has the time to wait for a slot.
+	if t.Batch.Convoy != nil {
+		extra = mostExtraSlots
+	}
 	if r.hasTime(t.Batch) && r.patient <= 0 {
 		return false
 	}

@@ -85,7 +85,7 @@ func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
 		switch a := r.work.Attempts[job.ID]; {
 		case job.Late || job.Repeat || r.outranks(t.Batch, job):
 		case a.Batch.Convoy != nil && t.Batch.Convoy == nil: // the task is paused until that short one is done
-		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && t.Batch.Convoy == nil && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
+		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
 		case t.Kind == shape.Slice && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
 			others++

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // FindStragglers finds the attempts that are late, and makes room for their copies. It goes by time alone, since a
-// stalled prover may go on sending heartbeats.
+// prover may go on sending heartbeats and not report a stall.
 func (d *Dispatcher) FindStragglers() {
 	for _, prover := range d.fleet.Live() {
 		for _, job := range prover.Jobs() {
@@ -28,6 +29,18 @@ func (d *Dispatcher) FindStragglers() {
 		}
 	}
 	d.freeSlots()
+}
+
+// SetStalled makes late those of a prover's attempts that the prover has reported, and says whether any was not late before.
+func (d *Dispatcher) SetStalled(prover *fleet.Prover, attempts []uint64) (news bool) {
+	for _, job := range prover.Jobs() {
+		if !job.Late && slices.Contains(attempts, job.ID) {
+			job.SetStalled()
+			d.out.Emit(command.Incident{Prover: prover.Name, What: command.Straggled, Detail: d.work.Attempts[job.ID].Task.String() + " has stopped making progress"})
+			news = true
+		}
+	}
+	return news
 }
 
 // straggles reports whether an attempt is slower than its prover should be, or its prover than its batch can afford.

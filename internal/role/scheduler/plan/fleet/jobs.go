@@ -14,6 +14,8 @@ type Job struct {
 	Memory int64
 	// Late says that it is more likely stalled than running, and so takes no slot or memory.
 	Late bool
+	// Stalled says that its own prover has reported it as making no progress.
+	Stalled bool
 	// Repeat says that its task has had several attempts already, so it takes none from the start.
 	Repeat bool
 	// Yields says that it is paused while jobs that don't yield need the cores.
@@ -53,6 +55,9 @@ func (j *Job) Stop(now time.Time) bool {
 
 // SetLate says that a job has taken too long.
 func (j *Job) SetLate() { j.Late = true }
+
+// SetStalled says that a job has stopped making progress, and so is late.
+func (j *Job) SetStalled() { j.Stalled, j.Late = true, true }
 
 // SetYields says whether a job that is on a prover yields from now on.
 func (j *Job) SetYields(now time.Time, yields bool) {

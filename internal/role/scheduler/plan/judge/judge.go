@@ -204,7 +204,7 @@ func (j *Judge) missUnlessRepeat(a *workload.Attempt) {
 	}
 }
 
-// Overtake says that a late attempt is about to be given up. Its prover has missed it only if it was much slower than usual.
+// Overtake says that a late attempt is about to be given up. Its prover has missed it only if the attempt stalled, or was much slower than usual.
 func (j *Judge) Overtake(a *workload.Attempt) {
 	if a.Order.Resume {
 		j.work.ForgetKept(a.Prover)
@@ -213,7 +213,7 @@ func (j *Judge) Overtake(a *workload.Attempt) {
 	if service > expected {
 		j.meter.Overtaken(a.Task.Batch.Version.Costs, a.Timing(j.clock.Now))
 	}
-	if service > 2*expected+capacity.LateSlack {
+	if a.Job.Stalled || service > 2*expected+capacity.LateSlack {
 		j.missUnlessRepeat(a)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -60,6 +61,7 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 	w.Attempts[order.ID] = a
 	prover.Start(w.clock.Now, a.Job)
 	w.reviseYielding(prover)
+	order.MaxGap = w.maxGap(a)
 	w.out.Wake(prover.Name)
 }
 
@@ -225,6 +227,19 @@ func (w *Workload) Work(t Assignment, prover *fleet.Prover) float64 {
 // Expected is the seconds that an attempt should take with its prover to itself.
 func (w *Workload) Expected(a *Attempt) float64 {
 	return w.work(a.Task, a.load) / w.meter.Speed(a.Prover.Name)
+}
+
+// gapSlack is the seconds that a task may spend between two challenges beyond its share of maxGap, as in fetching boundaries.
+const gapSlack = 0.1
+
+// maxGap is how long an attempt may compute with no progress. The longest stretch between two of a proof's challenges is its
+// first commitment, which takes under half of its time. It is zero for work that is in no hurry.
+func (w *Workload) maxGap(a *Attempt) time.Duration {
+	if a.Job.Yields || a.Batch.Trial() {
+		return 0
+	}
+	sharing := max(1, float64(len(a.Prover.Jobs()))*a.Prover.Crowding())
+	return clock.Duration(gapSlack + w.Expected(a)*w.meter.Uncertainty(a.Batch.Version.Costs, a.Kind)*sharing/2)
 }
 
 // LateAfter is the service after which an attempt is late. It doubles with each copy after the

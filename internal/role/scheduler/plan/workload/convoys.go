@@ -3,6 +3,8 @@ package workload
 import (
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 )
 
 // A Convoy is batches that closed together in order to share a stack. Package convoy has the reasons.
@@ -19,6 +21,16 @@ func (w *Workload) HasConvoy() bool {
 	isMember := func(b *Batch) bool { return b.Convoy != nil }
 	holdsMember := func(s *Stack) bool { return slices.ContainsFunc(s.Batches, isMember) }
 	return slices.ContainsFunc(w.Batches, isMember) || slices.ContainsFunc(w.Sealing, holdsMember) || slices.ContainsFunc(w.Storing, holdsMember)
+}
+
+// Unproved counts a version's members of convoys that are still being proved.
+func (w *Workload) Unproved(v *catalog.Version) (n int) {
+	for _, b := range w.Batches {
+		if b.Version == v && b.Convoy != nil {
+			n++
+		}
+	}
+	return n
 }
 
 // timeConvoy learns the leads of a proved stack's members, and starts to time the rest of the stack's way, if it is a convoy's.
