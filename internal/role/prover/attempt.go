@@ -179,7 +179,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		return nil
 	}
 	defer a.memory.leave(need)
-	ctx, leave := a.cores.enter(ctx, a.Attempt, a.Memory)
+	ctx, leave := a.cores.enter(ctx, a.Attempt, duty.Takes(a.Memory, a.Narrow))
 	defer leave()
 	ctx = a.watched(ctx)
 	defer a.watchdog.rest()

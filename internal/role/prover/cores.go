@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
-	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
 // cores decides which tasks may compute. Beside any that does not yield, one that does computes only if the others leave some of the width,
@@ -23,7 +22,7 @@ type cores struct {
 // An entrant is an attempt that is computing or paused.
 type entrant struct {
 	attempt uint64
-	memory  int64
+	takes   float64 // see duty.Takes
 }
 
 func newCores(width int) *cores {
@@ -43,8 +42,8 @@ func (c *cores) change(f func()) {
 func (c *cores) setYielding(attempts []uint64) { c.change(func() { c.yielding = attempts }) }
 
 // enter returns the context in which an attempt must compute. It is not paused once that has ended.
-func (c *cores) enter(ctx context.Context, attempt uint64, memory int64) (_ context.Context, leave func()) {
-	own := entrant{attempt, memory}
+func (c *cores) enter(ctx context.Context, attempt uint64, takes float64) (_ context.Context, leave func()) {
+	own := entrant{attempt, takes}
 	c.change(func() { c.entered = append(c.entered, own) })
 	stop := context.AfterFunc(ctx, func() { c.change(func() {}) })
 	pause := func() {
@@ -64,15 +63,15 @@ func (c *cores) enter(ctx context.Context, attempt uint64, memory int64) (_ cont
 }
 
 func (c *cores) mayCompute(own entrant) bool {
-	urgent, older, place := 0, 0, slices.Index(c.entered, own)
+	urgent, older, place := 0.0, 0.0, slices.Index(c.entered, own)
 	for i, other := range c.entered {
 		if !slices.Contains(c.yielding, other.attempt) {
-			urgent += duty.Takes(other.memory)
+			urgent += other.takes
 		} else if i < place {
 			older++
 		}
 	}
-	return urgent == 0 || urgent+older < c.width || !slices.Contains(c.yielding, own.attempt)
+	return urgent == 0 || urgent+older < float64(c.width) || !slices.Contains(c.yielding, own.attempt)
 }
 
 // lull reports whether every task that is computing yields.

@@ -112,6 +112,8 @@ type Order struct {
 	Yields bool
 	// Input, unless it is nil, spares the prover its InputCall. It is sent once.
 	Input *Input `cbor:",omitempty"`
+	// Narrow says that the task needs only half the cores of a usual one.
+	Narrow bool `cbor:",omitempty"`
 	// MaxGap, unless it is zero, is how long the task may compute with no progress before its prover reports it as stalled.
 	MaxGap time.Duration `cbor:",omitempty"`
 }

@@ -146,6 +146,9 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 	for _, r := range network.Refusals {
 		s.Refused = append(s.Refused, api.Refusal{Version: r.Model, Why: r.Why})
 	}
+	for _, m := range network.Misses {
+		s.Missed = append(s.Missed, api.Refusal{Version: m.Model, Why: m.Why})
+	}
 	s.Sound, s.Redundant, s.Restartable = health.Sound, health.Redundant, health.Sound || health.Restartable
 	if _, err := h.Clock.Now(ctx); err != nil {
 		s.Clock = err.Error()

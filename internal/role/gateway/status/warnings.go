@@ -1,12 +1,15 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // oldBackup is a day, and some slack for a nightly backup.
@@ -42,6 +45,9 @@ func warnings(s api.Status, now time.Time) []api.Warning {
 	for _, r := range s.Refused {
 		add("refused", fmt.Sprintf("%v: %s", r.Version, r.Why))
 	}
+	for _, m := range s.Missed {
+		add("target", nameOf(s.Models, m.Version)+": "+m.Why)
+	}
 	add("retention", s.RetentionProblem)
 	if age := now.Sub(s.LastBackup); !s.LastBackup.IsZero() && age > oldBackup {
 		add("backup", fmt.Sprintf("the last was taken %d hours ago", int(age.Hours())))
@@ -55,6 +61,17 @@ func warnings(s api.Status, now time.Time) []api.Warning {
 		add(s.Gateway, "it has yet to hear from enough of the stores that it may answer")
 	}
 	return list
+}
+
+// nameOf lists the names that have a version. If none has, it returns the commitment.
+func nameOf(models []api.Model, version receipt.Digest) string {
+	var names []string
+	for _, m := range models {
+		if slices.Contains(m.Versions, version) {
+			names = append(names, m.Name)
+		}
+	}
+	return cmp.Or(strings.Join(names, ", "), version.String())
 }
 
 func storeTrouble(s api.Store) string {

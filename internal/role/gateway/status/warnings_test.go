@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 func TestEachTroubleIsOneWarning(t *testing.T) {
@@ -23,11 +24,14 @@ func TestEachTroubleIsOneWarning(t *testing.T) {
 		"store-1 it is unreachable": func(s *api.Status) {
 			s.Stores[0], s.Nodes[1].Up = api.Store{Name: "store-1", Phase: "unreachable"}, false
 		},
-		"store-1 it has no quorum":           func(s *api.Status) { s.Stores[0].Quorum = false },
-		"store-1 it is not caught up":        func(s *api.Status) { s.Stores[0].CaughtUp = false },
-		"store-1 its disk is too full":       func(s *api.Status) { s.Stores[0].Full = true },
-		"store-1 damaged":                    func(s *api.Status) { s.Stores[0].Detail = "damaged" },
-		"refused 00":                         func(s *api.Status) { s.Refused = []api.Refusal{{Why: "too large"}} },
+		"store-1 it has no quorum":     func(s *api.Status) { s.Stores[0].Quorum = false },
+		"store-1 it is not caught up":  func(s *api.Status) { s.Stores[0].CaughtUp = false },
+		"store-1 its disk is too full": func(s *api.Status) { s.Stores[0].Full = true },
+		"store-1 damaged":              func(s *api.Status) { s.Stores[0].Detail = "damaged" },
+		"refused 00":                   func(s *api.Status) { s.Refused = []api.Refusal{{Why: "too large"}} },
+		"target fraud: slow": func(s *api.Status) {
+			s.Missed, s.Models = []api.Refusal{{Why: "slow"}}, []api.Model{{Name: "fraud", Versions: make([]receipt.Digest, 1)}}
+		},
 		"retention segment 1 is missing":     func(s *api.Status) { s.RetentionProblem = "segment 1 is missing" },
 		"backup the last was taken 27 hours": func(s *api.Status) { s.LastBackup = now.Add(-27 * time.Hour) },
 		"witness w: no answer":               func(s *api.Status) { s.Witnesses[0].Problem = "no answer" },

@@ -66,9 +66,12 @@ func SlotsFor(cores int) int { return min(max(cores/2, 2), cores, 16) }
 func Width(slots int) int { return max(1, slots/2) }
 
 // Takes is how much of that width a live task keeps from those that yield, by its memory. A large one has long loops, which can
-// use eight cores, and it would take half as long again beside another.
-func Takes(memory int64) int {
-	if memory >= 256<<20 {
+// use eight cores, and it would take half as long again beside another. A narrow one is mostly serial steps, and would be over before another had paused.
+func Takes(memory int64, narrow bool) float64 {
+	switch {
+	case narrow:
+		return 0.5
+	case memory >= 256<<20:
 		return 2
 	}
 	return 1

@@ -3,10 +3,13 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
 )
 
 // An inLineSim has six small models that are asked for within some wait, the 60M model, and an encoder of notes.
@@ -21,14 +24,23 @@ type inLineSim struct {
 const inLineModels = 6
 
 func newInLineSim(t *testing.T, seed uint64, within time.Duration) *inLineSim {
-	provers := with(faults{stall: 0.005, reports: true}, separate(6, 5))
+	return newInLineSimInCut(t, seed, within, 2, faults{stall: 0.005})
+}
+
+// newQuickSim has small models of one slice, and provers that report their stalls.
+func newQuickSim(t *testing.T, seed uint64) *inLineSim {
+	return newInLineSimInCut(t, seed, time.Second, 1, faults{stall: 0.005, reports: true})
+}
+
+func newInLineSimInCut(t *testing.T, seed uint64, within time.Duration, cut int, f faults) *inLineSim {
+	provers := with(f, separate(6, 5))
 	for i, p := range provers {
 		p.zone, p.taskCores = fmt.Sprint(i%3), 4
 	}
 	s := &inLineSim{sim: newCluster(t, seed, prompt, provers), within: within, large: sixtyMillion(10), notes: stacked(11, 1.5, 1.5, 6, 2, 4, 8)}
 	s.sealTime, s.sealers, s.commitTime = 120*time.Millisecond, make([]time.Time, 3), 20*time.Millisecond
 	for id := range byte(inLineModels) {
-		m := stacked(id, 0.05, 0.0004, 1, 2)
+		m := stacked(id, 0.05, 0.0004, 1, cut)
 		m.Resident = 2 << 20
 		s.mustPublish(m)
 	}
@@ -149,5 +161,69 @@ func TestAFloodOfAnInLineVersionIsRefusedRatherThanLate(t *testing.T) {
 	s.serve(time.Minute, s.flood(s.notes, service.Live, time.Second, s.otherTenants))
 	if s.mustKeep(3); sum(s.refused) < 20_000 {
 		t.Error("too few notes were refused:", s.sim)
+	}
+}
+
+func TestInLineCallsMeetATargetOfOneSecond(t *testing.T) {
+	t.Parallel()
+	for name, target := range map[string]time.Duration{"the name's": prompt.Target, "the cluster's": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newQuickSim(t, 2)
+			s.config.Target = target
+			s.elect()
+			s.serve(10*time.Second, func() {})
+			s.reset()
+			s.serve(time.Minute, func() {})
+			if misses := s.planner.Summary().Misses; len(misses) > 0 {
+				t.Error("the operator is told:", misses)
+			}
+			s.mustKeep(1)
+		})
+	}
+}
+
+// No class of the 60M model can be on time. Its batches would take every prover if they closed as often as the small models' do.
+func TestADearModelThatCannotMeetItsTargetDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	s := newQuickSim(t, 2)
+	dear := func() {
+		for range s.arrivals(75) {
+			s.submitAs(s.otherTenants(), s.large, service.Live, time.Second)
+		}
+	}
+	s.serve(10*time.Second, dear)
+	s.reset()
+	s.serve(time.Minute, dear)
+	if !slices.ContainsFunc(s.planner.Summary().Misses, func(m report.Miss) bool {
+		return m.Model == s.large.digest
+	}) {
+		t.Error("the operator is told only:", s.planner.Summary().Misses)
+	}
+	s.mustKeep(1.2)
+}
+
+func TestTheOperatorIsToldThatASealIsTooSlowForATarget(t *testing.T) {
+	t.Parallel()
+	s := newQuickSim(t, 2)
+	s.sealTime = 700 * time.Millisecond
+	s.serve(time.Minute, func() {})
+	if misses := s.planner.Summary().Misses; len(misses) != inLineModels || !strings.Contains(misses[0].Why, "a longer target") {
+		t.Error("the operator is told:", misses, s.sim)
+	}
+}
+
+func TestTheOperatorIsToldThatTooFewProversMissATarget(t *testing.T) {
+	t.Parallel()
+	s := newInLineSim(t, 2, time.Second)
+	s.sealTime = 20 * time.Millisecond
+	s.kill(s.provers[2:]...)
+	s.serve(time.Minute, func() {})
+	if misses := s.planner.Summary().Misses; len(misses) == 0 || !strings.Contains(misses[0].Why, "more provers") {
+		t.Error("the operator is told:", misses, s.sim)
+	}
+	s.join(s.provers[2:]...)
+	if s.serve(3*time.Minute, func() {}); len(s.planner.Summary().Misses) > 0 {
+		t.Error("with all its provers back, the operator is still told:", s.planner.Summary().Misses)
 	}
 }

@@ -194,10 +194,10 @@ func (s *sim) obey(p *simProver) {
 
 // computing counts the jobs that are, and marks those that are paused.
 func (p *simProver) computing() (n float64) {
-	room := duty.Width(p.offer().Slots)
+	room := float64(duty.Width(p.offer().Slots))
 	for _, j := range p.jobs {
 		if j.left > 0 && !j.state.Job.Yields {
-			n, room = n+1, room-duty.Takes(j.Memory)
+			n, room = n+1, room-duty.Takes(j.Memory, j.Narrow)
 		}
 	}
 	urgent := n > 0

@@ -83,7 +83,7 @@ func (c *Batcher) measure() line {
 	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.lane == queue.Overflow }); i >= 0 {
 		l.flood = l.list[i].accepted
 	}
-	c.backlogs, c.pressed = map[*catalog.Team]*Backlog{}, false
+	c.backlogs, c.pressed, c.flooded = map[*catalog.Team]*Backlog{}, false, !l.flood.IsZero()
 	closed := slices.DeleteFunc(slices.Clone(c.work.Batches), func(b *workload.Batch) bool { return b.Passed || b.Service == service.Bulk })
 	// The sealers and the stores work beside the provers, so only what they need beyond those adds to the backlog.
 	storing := c.work.StoringBacklog()

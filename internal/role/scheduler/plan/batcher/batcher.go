@@ -58,6 +58,8 @@ type Batcher struct {
 	backlogs map[*catalog.Team]*Backlog
 	// frugal is what SetFrugal last said.
 	frugal bool
+	// flooded says that some live requests have overflowed, and wait.
+	flooded bool
 	// pressed says that some work which is not in line would not be done by LateMark.
 	pressed bool
 
@@ -75,13 +77,15 @@ type Batcher struct {
 	// waiting is why each lane is not a batch yet, and notice is when the gateways were last told that it is about to be.
 	waiting map[*queue.Waiting]Reason
 	notice  map[*catalog.Version]time.Time
+	delays  map[*catalog.Version]delay
 }
 
 // New returns the batcher of a catalog's queues.
 func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, dispatcher *dispatch.Dispatcher) *Batcher {
 	return &Batcher{
 		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher,
-		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{}, convoyPacers: map[*catalog.Version]*convoyPacer{},
+		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
+		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{},
 	}
 }
 
@@ -91,6 +95,8 @@ func (c *Batcher) CloseBatches() {
 	c.mergeLengths()
 	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
 	maps.DeleteFunc(c.convoyPacers, func(v *catalog.Version, _ *convoyPacer) bool { return v.Forgotten })
+	maps.DeleteFunc(c.delays, func(_ *catalog.Version, d delay) bool { return c.clock.Since(d.at) > delayLasts })
+	defer c.noteDelays()
 	_, done := c.work.MeasureBacklog()
 	c.work.ExpectClosed()
 	l := c.measure()
@@ -276,7 +282,15 @@ func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, afford
 
 // overhead is what a batch would take of the whole cluster's time beyond its requests' rows.
 func (c *Batcher) overhead(p pending, f *capacity.Forecast) overhead {
-	return overhead{f.Overhead(p.version.Queue.From(c.from(p))) * c.catalog.Fleet().Overlap(p.version.Team), f.Storing}
+	return overhead{max(0, f.Overhead(p.version.Queue.From(c.from(p)))*c.catalog.Fleet().Overlap(p.version.Team)-c.shared(p, f)), f.Storing}
+}
+
+// shared is what a batch saves of the whole cluster's time by closing with a convoy.
+func (c *Batcher) shared(p pending, f *capacity.Forecast) float64 {
+	if !c.joinsConvoy(p) {
+		return 0
+	}
+	return f.Shared() * c.catalog.Fleet().Overlap(p.version.Team)
 }
 
 func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
@@ -299,12 +313,13 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 	} else if p.lane == queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
 		c.chargeFixed(p, c.overhead(p, f))
 	}
-	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team), f.Storing))
+	busy := f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team) - c.shared(p, f)
+	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team)-c.shared(p, f), f.Storing))
 	if p.inLine {
-		c.inLineLoad.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team))
+		c.inLineLoad.Add(c.clock.Now, busy+c.shared(p, f)) // admission does not count on narrow tasks finding their pairs
 	}
 	if p.lane == queue.Live {
-		c.liveRows.Add(c.clock.Now, f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team)-c.overhead(p, f).provers)
+		c.liveRows.Add(c.clock.Now, busy-c.overhead(p, f).provers)
 	}
 	return c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && c.Load(queue.Lanes) >= thriftyLoad)
 }

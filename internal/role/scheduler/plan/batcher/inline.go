@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
@@ -19,8 +21,14 @@ const inLineWait = 2 * time.Second
 // of its own, and a cluster of many versions can't afford those for all of its live work.
 func (c *Batcher) InLineWait() time.Duration { return min(inLineWait, c.clock.Target-time.Nanosecond) }
 
-// joinsConvoy reports whether a batch closes with a convoy, and not by its own clock.
-func (c *Batcher) joinsConvoy(p pending) bool { return p.inLine && c.meter.AffordsConvoys() }
+// joinsConvoy reports whether a batch closes with a convoy, and not by its own clock. A convoy counts on finding the provers free. So
+// a batch that is due as soon as an in-line one, but goes before no other work, joins a convoy only while little work is ahead of it.
+func (c *Batcher) joinsConvoy(p pending) bool {
+	if p.lane != queue.Live || c.wait(p) > inLineWait || !c.meter.AffordsConvoys() {
+		return false
+	}
+	return p.inLine || !c.flooded && !c.pressed && c.Backlog(p.version).Ahead < c.wait(p).Seconds()/2
+}
 
 // maxUnproved is how many of a version's batches may be with the provers before its next must wait. Two or three are usual.
 const maxUnproved = 4
@@ -29,11 +37,12 @@ const maxUnproved = 4
 func (c *Batcher) closeConvoys(l line) {
 	var open []pending
 	var batches []convoy.Batch
-	overdue := false
+	versions, overdue := map[*catalog.Version]bool{}, false
 	for i, p := range l.list {
 		if p.first != 0 || !c.joinsConvoy(p) {
 			continue
 		}
+		versions[p.version] = true
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
@@ -41,6 +50,7 @@ func (c *Batcher) closeConvoys(l line) {
 			Classes: p.menu().ForConvoys(), Leads: p.version.Leads, Held: why != Filling && !nearDeadline,
 		})
 	}
+	c.dispatcher.SetConvoyQueues(versions)
 	for slices.ContainsFunc(batches, func(b convoy.Batch) bool { return !b.Held }) {
 		plan := c.meter.Convoys(clock.Tick.Seconds()).Plan(batches)
 		if plan.CloseIn > clock.Tick.Seconds()/2 && !overdue && !c.isAlone(open[plan.Members[0].Batch], batches) {
@@ -84,8 +94,9 @@ func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
 	together := &workload.Convoy{LeaveBy: c.clock.Now.Add(clock.Duration(plan.Patience))}
 	for _, m := range plan.Members {
 		p := open[m.Batch]
-		if b := c.closeWithoutDispatch(p, snug(p, p.menu().Class(m.Class))); b != nil {
-			b.Join(together, m.Lead)
+		f := snug(p, p.menu().Class(m.Class))
+		if b := c.closeWithoutDispatch(p, f); b != nil {
+			b.Join(together, m.Lead, f.Narrow)
 		}
 	}
 	finishing := c.meter.Finishing(c.meter.StackSizes().For(plan.Stack.Units), 0)

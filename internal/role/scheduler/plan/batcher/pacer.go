@@ -5,15 +5,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
 // passingShare is the fraction of the cluster's time that small batches may take in order to pass a flood. Any more would
 // come out of what an overloaded cluster delivers.
 const passingShare = 0.15
-
-// idleShare is the fraction of the provers' time that the fixed costs of in-line batches may take if no other work wants it.
-const idleShare = 0.75
 
 // frugalShare is half of what a bulk job with no slack leaves to other work.
 const frugalShare = (1 - clock.LateMark) / 2
@@ -42,7 +38,7 @@ func (c *Batcher) pacerOf(p pending) *pacer {
 func (c *Batcher) chargeFixed(p pending, o overhead) {
 	share := c.fixedShare(p)
 	if c.joinsConvoy(p) {
-		share = c.divideShare(p.version, o.provers, share)
+		o.provers, share = c.divideShare(p.version, o.provers, share)
 	}
 	c.pacerOf(p).charge(c.clock.Now, c.clock.Target, o, share)
 }
@@ -55,9 +51,6 @@ func (c *Batcher) fixedShare(p pending) float64 {
 		return frugalShare
 	case p.inLine && c.pressed:
 		return passingShare
-	case p.inLine:
-		otherWork := max(0, c.Load(queue.Lanes)-c.InLineLoad())
-		return max(capacity.MaxFixedShare, idleShare-otherWork)
 	}
 	return capacity.MaxFixedShare
 }

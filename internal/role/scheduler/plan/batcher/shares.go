@@ -33,9 +33,10 @@ func (c *Batcher) convoyPacer(v *catalog.Version) *convoyPacer {
 	return c.convoyPacers[v]
 }
 
-// divideShare counts the overhead of a batch that is closing, and returns its version's part of a share. That is the
-// version's due part, or all that the other versions leave, if that is more.
-func (c *Batcher) divideShare(v *catalog.Version, overhead, share float64) float64 {
+// divideShare counts the overhead of a batch that is closing, and returns its version's average overhead, so that padding
+// does not part one version from its convoy. It also returns the version's part of a share: the due part, or all that the
+// other versions leave, if that is more.
+func (c *Batcher) divideShare(v *catalog.Version, overhead, share float64) (average, part float64) {
 	own := c.convoyPacer(v)
 	if own.overhead == 0 {
 		own.overhead = overhead
@@ -54,7 +55,7 @@ func (c *Batcher) divideShare(v *catalog.Version, overhead, share float64) float
 		total += min(o, most)
 	}
 	if total == 0 {
-		return share
+		return 0, share
 	}
-	return max(share*min(own.overhead, most)/total, left)
+	return own.overhead, max(share*min(own.overhead, most)/total, left)
 }

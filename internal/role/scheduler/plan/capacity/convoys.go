@@ -27,15 +27,31 @@ func (m *Meter) StackTime(size shape.StackSize) float64 {
 	return m.stacking(size) + m.record.Relay + m.Sealing(size) + m.Storing(0)
 }
 
+// StackSteps divides the time that a stack of so many units has lately taken into its proving and the rest.
+func (m *Meter) StackSteps(units int) (proving, finishing float64) {
+	size := m.sizes.For(units)
+	whole, _ := m.convoyTimes.Of(m.StackTime(size))
+	finishing = min(whole, m.Sealing(size)+m.Storing(0))
+	return whole - finishing, finishing
+}
+
 // ConvoyStored learns how long a convoy's stack took by the clock, against its StackTime when it had been proved.
 func (m *Meter) ConvoyStored(seconds, forecast float64) { m.convoyTimes.Add(seconds, forecast) }
+
+// Shared is the seconds of the provers' time that a member of a convoy saves, because its narrow tasks run two at a time.
+func (f *Forecast) Shared() float64 {
+	if !f.Narrow {
+		return 0
+	}
+	return f.leadWork / 2 / f.Pool.Capacity
+}
 
 // ForConvoys lists the menu's classes. Class returns the forecast of each.
 func (m *Menu) ForConvoys() []convoy.Class {
 	if m.forConvoys == nil {
 		for _, f := range m.all {
 			m.forConvoys = append(m.forConvoys, convoy.Class{
-				Rows: f.Rows, Units: f.Units, Lead: f.lead, Busy: f.leadWork / f.Pool.total, Cost: f.leadWork / f.Pool.speeds[0],
+				Rows: f.Rows, Units: f.Units, Lead: f.lead, Busy: f.leadWork/f.Pool.total - f.Shared()*f.Pool.Capacity/f.Pool.total, Cost: f.leadWork / f.Pool.speeds[0],
 			})
 		}
 	}

@@ -8,6 +8,8 @@ const (
 	LateSlack  = 0.2
 	// messageTime is the seconds that it takes to order a task, beyond what is measured.
 	messageTime = 0.02
+	// narrowTime is the seconds under which a task is narrow.
+	narrowTime = 0.15
 )
 
 // A Forecast is what one batch of a class would take. Its times are in seconds.
@@ -28,6 +30,9 @@ type Forecast struct {
 	// Fixed is the fraction of the provers' time that a batch of any size would take, and Storing
 	// is its share of the sealers' or the stores' time.
 	Fixed, Storing float64
+	// Narrow says that the tasks before the stack are so short that they are mostly serial steps and messages. Two of them then
+	// share the cores of one usual task.
+	Narrow bool
 	// rowShare is the fraction of the work that is for the rows.
 	rowShare float64
 	// lead is the time from its first task until it is ready for a stack, on an idle cluster. leadWork is the work of those tasks.
@@ -67,7 +72,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 	f := Forecast{Class: c, Pool: pool, Storing: m.finishingShare(c)}
 	stack, share := m.usualStack(c.Units)
 	// path is the longest chain of tasks through a slice, and sharing is what crowding adds to its joins.
-	var fixed, computing, path, sharing float64
+	var fixed, computing, path, sharing, longestSoFar float64
 	// The more of its stack others take, the longer a batch has waited for them. Bulk work makes stacks more frequent, but a live
 	// batch that counted on that would stay open for longer than it gains.
 	outside := (1-share)*max(m.headway(m.notBulk).Seconds(), m.Finishing(stack, 0)/MaxStoringShare) + m.Sealing(stack) + m.Storing(c.Rows)
@@ -75,6 +80,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 		var work, spread, longest float64
 		if stages[0].Kind == shape.Stack {
 			f.lead, f.leadWork = computing+float64(stages[0].Level)*(messageTime/4+m.record.Relay), f.Work
+			f.Narrow = longestSoFar < narrowTime
 		}
 		for level := stages[0].Level; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
 			s := &stages[0]
@@ -94,7 +100,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 				sharing += max(one/2, pool.seconds(1, rates.Work(shape.Slice, s.Longest))-one)
 			}
 		}
-		f.Work += work
+		f.Work, longestSoFar = f.Work+work, max(longestSoFar, longest)
 		computing += max(longest, spread, work/pool.total)
 		outside += messageTime + m.record.Relay
 		f.Stall = max(f.Stall, LateFactor*longest+LateSlack)

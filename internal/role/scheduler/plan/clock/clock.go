@@ -39,12 +39,14 @@ const Warmup = time.Second
 type Clock struct {
 	Deadline, Target time.Duration
 	Started, Now     time.Time
-	warm             bool
+	// AskedTarget is the target latency as the operator set it.
+	AskedTarget time.Duration
+	warm        bool
 }
 
 // New starts a term. A target that admission could not keep is lowered to DueMark.
 func New(now time.Time, deadline, target time.Duration) *Clock {
-	return &Clock{deadline, min(target, Duration(DueMark*deadline.Seconds())), now, now, false}
+	return &Clock{deadline, min(target, Duration(DueMark*deadline.Seconds())), now, now, target, false}
 }
 
 // Advance sets the time of the next event.

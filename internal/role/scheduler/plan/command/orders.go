@@ -59,6 +59,8 @@ type Attempt struct {
 	Memory int64
 	// Resume says that the prover may answer with what it kept.
 	Resume bool
+	// Narrow says that the task needs only half the cores of a usual one.
+	Narrow bool
 	// MaxGap, unless it is zero, is how long the task may compute with no progress before its prover reports it as stalled.
 	MaxGap time.Duration
 	// Pass is nil for a run or a stack. Holders, for a slice, says who has each chunk's

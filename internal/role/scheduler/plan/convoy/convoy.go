@@ -80,6 +80,8 @@ type Member struct {
 	Batch, Class int
 	// Lead is the class's forecast, with the other members' tasks beside its own.
 	Lead float64
+	// Late is by how much the batch's first request is expected to miss its target, or zero if that request is on time.
+	Late float64
 }
 
 // A Convoy is the batches that should close next.
@@ -89,8 +91,6 @@ type Convoy struct {
 	CloseIn float64
 	// Patience is how long after their closing the stack waits for a member that is not ready.
 	Patience float64
-	// Late is by how much the most urgent member is expected to miss its target. It is zero if that member is on time.
-	Late float64
 	// Stack is the size that holds the members.
 	Stack Stack
 }
@@ -98,7 +98,7 @@ type Convoy struct {
 // Plan returns the next convoy of some open batches, of which at least one is not held. It begins with the batch that must close first, and adds each
 // other batch that makes the convoy's requests cheaper, as compared with what they would cost in convoys of one.
 func (c *Cluster) Plan(batches []Batch) Convoy {
-	prices, alone := make([]float64, len(batches)), make([]Convoy, len(batches))
+	prices, alone := make([]price, len(batches)), make([]Convoy, len(batches))
 	for i := range batches {
 		alone[i], prices[i] = c.alone(batches, i)
 	}
@@ -115,9 +115,13 @@ func (c *Cluster) Plan(batches []Batch) Convoy {
 	return best
 }
 
-// alone returns a batch's convoy of one, in its best class, and what each of its requests costs there.
-func (c *Cluster) alone(batches []Batch, i int) (best Convoy, price float64) {
-	b, lowest := &batches[i], math.Inf(1)
+// A price is what each of a batch's requests costs in a convoy of one, and that convoy's penalty for being late.
+type price struct{ each, penalty float64 }
+
+// alone returns a batch's convoy of one, in its best class.
+func (c *Cluster) alone(batches []Batch, i int) (best Convoy, lowest price) {
+	b := &batches[i]
+	lowest = price{math.Inf(1), 1}
 	largest := slices.MaxFunc(b.Classes, func(a, b Class) int { return a.Rows - b.Rows }).Rows
 	for j, class := range b.Classes {
 		// Requests that don't fit share the next batch with those yet to come. If none are coming, they would pay for it alone.
@@ -128,12 +132,12 @@ func (c *Cluster) alone(batches []Batch, i int) (best Convoy, price float64) {
 		if class.Rows == largest && b.Requests >= largest {
 			plan.CloseIn = 0
 		}
-		each := (class.Cost + plan.Stack.Cost) / b.fill(class, plan.CloseIn)
-		if score := each * penalty(plan.Late, b.Wait); score < lowest {
-			best, price, lowest = plan, each, score
+		p := price{(class.Cost + plan.Stack.Cost) / b.fill(class, plan.CloseIn), penalty(plan.Members[0].Late, b.Wait)}
+		if p.each*p.penalty < lowest.each*lowest.penalty {
+			best, lowest = plan, p
 		}
 	}
-	return best, price
+	return best, lowest
 }
 
 // fill is how many requests the batch would have in a class, if it stayed open for so much longer.
@@ -160,8 +164,11 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 	}
 	first := &batches[members[0].Batch]
 	plan.CloseIn = max(left-path, minOpen*path-first.Age, 0)
-	if late := plan.CloseIn + path - left; late > c.Tick {
-		plan.Late = late
+	for i, m := range members {
+		members[i].Late = 0
+		if b := &batches[m.Batch]; b.Age+plan.CloseIn+path > b.Wait+c.Tick {
+			members[i].Late = b.Age + plan.CloseIn + path - b.Wait
+		}
 	}
 	return plan, units <= c.Shared
 }
@@ -171,15 +178,17 @@ func (c *Cluster) stackFor(units int) Stack {
 	return c.Stacks[min(i, len(c.Stacks)-1)]
 }
 
-// score is a convoy's cost over what its requests would cost at the given prices, with the penalty for being late.
-func (c *Cluster) score(batches []Batch, plan Convoy, prices []float64) float64 {
-	cost, worth := plan.Stack.Cost, 0.0
+// score is a convoy's cost over what its requests would cost in convoys of one. The member that the convoy delays most sets
+// the penalty, so a batch that can be on time is not made late for the sake of a dearer batch that can't.
+func (c *Cluster) score(batches []Batch, plan Convoy, prices []price) float64 {
+	cost, worth, delay := plan.Stack.Cost, 0.0, 1.0
 	for _, m := range plan.Members {
-		b := &batches[m.Batch]
+		b, alone := &batches[m.Batch], prices[m.Batch]
 		class := b.Classes[m.Class]
-		cost, worth = cost+class.Cost, worth+prices[m.Batch]*b.fill(class, plan.CloseIn)
+		cost, worth = cost+class.Cost, worth+alone.each*b.fill(class, plan.CloseIn)
+		delay = max(delay, penalty(m.Late, b.Wait)/alone.penalty)
 	}
-	return cost / worth * penalty(plan.Late, batches[plan.Members[0].Batch].Wait)
+	return cost / worth * delay
 }
 
 func penalty(late, wait float64) float64 {

@@ -3,9 +3,13 @@ package dispatch
 import (
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
+
+// SetConvoyQueues lists the versions whose next batches will close with convoys, so that no other stack waits for them.
+func (d *Dispatcher) SetConvoyQueues(versions map[*catalog.Version]bool) { d.convoyQueues = versions }
 
 // ridesWithConvoy reports whether a batch's stack is its convoy's. One whose stack has failed or is late goes by the timetable.
 func ridesWithConvoy(b *workload.Batch) bool { return b.Convoy != nil && !b.LastJoin().Assigned() }

@@ -47,8 +47,9 @@ type Dispatcher struct {
 	congested  bool
 	maxPatient int // see SetLiveLoad
 	// lastStack is who was last given a stack.
-	lastStack *fleet.Prover
-	kept      []keptStack
+	lastStack    *fleet.Prover
+	kept         []keptStack
+	convoyQueues map[*catalog.Version]bool // see SetConvoyQueues
 }
 
 // New returns the dispatcher of a workload.

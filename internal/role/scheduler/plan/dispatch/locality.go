@@ -15,7 +15,7 @@ import (
 // preferred returns the provers that would do a task most cheaply: the one that it is
 // dealt to, in the same runs in every batch, and those of a slice's neighbours.
 func (r *round) preferred(t *workload.Task) []*fleet.Prover {
-	if t.Kind == shape.Run || t.Kind == shape.Stack {
+	if t.Kind == shape.Run || t.Kind == shape.Stack || t.Narrow() {
 		return nil
 	}
 	b := t.Batch
@@ -52,7 +52,7 @@ func (r *round) keeper(t *workload.Task) *fleet.Prover {
 // dealt to it starts in the middle of the longest run of slices that is left, where it can do most neighbours in a
 // row.
 func (r *round) startSlices(waiting []*workload.Task) {
-	for len(waiting) > 0 && !r.full {
+	for len(waiting) > 0 && !r.full && r.hasPlaceFor(waiting[0]) {
 		before := len(waiting)
 		waiting = slices.DeleteFunc(waiting, func(t *workload.Task) bool { return r.start(r.work.Alone(t), true) })
 		if len(waiting) < before {
@@ -65,8 +65,18 @@ func (r *round) startSlices(waiting []*workload.Task) {
 		waiting = slices.Delete(waiting, middle, middle+1)
 	}
 	for _, t := range waiting {
-		r.start(r.work.Alone(t), false)
+		if !r.start(r.work.Alone(t), false) && !r.hasPlaceFor(t) {
+			break
+		}
 	}
+}
+
+// hasPlaceFor reports whether any prover could start a slice's first attempt now, memory and speed aside. The answer is the
+// same for all of a batch's slices, so a backlog of thousands of slices costs one look at the provers for each batch.
+func (r *round) hasPlaceFor(t *workload.Task) bool {
+	return t.Batch.Convoy != nil || slices.ContainsFunc(r.free, func(c candidate) bool {
+		return c.HasSlot(r.extraSlots(t, c.Prover)) && !r.wouldDelayOthers(t, c.Prover)
+	})
 }
 
 func middleOfLongestRun(tasks []*workload.Task) (middle int) {

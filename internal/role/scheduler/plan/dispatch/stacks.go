@@ -73,7 +73,7 @@ func (d *Dispatcher) nextMember() (next time.Time) {
 		}
 	}
 	for _, v := range d.catalog.Versions {
-		if v.Menu != nil && v.Queue.Len() > 0 && !(v.Queue.InLine() && d.meter.AffordsConvoys()) {
+		if v.Menu != nil && v.Queue.Len() > 0 && !d.convoyQueues[v] {
 			expect(v.Queue.Due().Add(-notice))
 		}
 	}

@@ -20,6 +20,8 @@ type Job struct {
 	Repeat bool
 	// Yields says that it is paused while jobs that don't yield need the cores.
 	Yields bool
+	// Narrow says that it needs only half the cores of a usual job.
+	Narrow bool
 
 	prover  *Prover // nil once it has stopped
 	service float64
@@ -67,24 +69,24 @@ func (j *Job) SetYields(now time.Time, yields bool) {
 
 // unpaused lists the jobs that have a share of the cores. One that is late is taken to pause no other.
 func (p *Prover) unpaused() []*Job {
-	urgent, yielding := 0, 0
+	urgent, yielding := 0.0, 0
 	for _, j := range p.jobs {
 		if j.Yields {
 			yielding++
 		} else if !j.Late {
-			urgent += duty.Takes(j.Memory)
+			urgent += duty.Takes(j.Memory, j.Narrow)
 		}
 	}
 	if urgent == 0 || yielding == 0 {
 		return p.jobs
 	}
-	room := duty.Width(p.slots) - urgent
+	room := float64(duty.Width(p.slots)) - urgent
 	return slices.DeleteFunc(slices.Clone(p.jobs), func(j *Job) bool {
 		if !j.Yields || j.Late {
 			return false
 		}
 		room--
-		return room < 0
+		return room <= -1
 	})
 }
 
@@ -112,12 +114,31 @@ func (h *host) serve(now time.Time) {
 	seconds := now.Sub(h.since).Seconds() / max(1, demand)
 	for _, p := range h.provers {
 		jobs := p.unpaused()
+		// Any beyond its slots are late, or were done for an earlier scheduler.
+		each := seconds / max(1, min(breadth(jobs), float64(p.slots+1))/p.width())
 		for _, j := range jobs {
-			// Any beyond its slots are late, or were done for an earlier scheduler.
-			j.service += seconds / max(1, float64(min(len(jobs), p.slots+1))/p.width())
+			j.service += each
 		}
 	}
 	h.since = now
+}
+
+// breadth counts some jobs, and each narrow job as a half.
+func breadth(jobs []*Job) (n float64) {
+	for _, j := range jobs {
+		if n++; j.Narrow {
+			n -= 0.5
+		}
+	}
+	return n
+}
+
+// PairsUp reports whether one more narrow job would have its cores without slowing or pausing any job, because it can take
+// the half that another narrow job leaves.
+func (p *Prover) PairsUp() bool {
+	urgent := slices.DeleteFunc(slices.Clone(p.jobs), func(j *Job) bool { return j.Yields || j.Late })
+	n := breadth(urgent)
+	return n != math.Floor(n) && n < p.width()
 }
 
 // width is how many tasks a prover runs side by side before they slow each other, since one task keeps only a few cores busy.

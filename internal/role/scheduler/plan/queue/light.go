@@ -83,6 +83,9 @@ func (t *Table) heldAgainst(r *request, wait time.Duration) float64 {
 	return 0
 }
 
+// Light reports whether the version is light.
+func (q *Queue) Light() bool { return q.light }
+
 // LightRoom is the seconds of work that could come at once, and leave the version light.
 func (q *Queue) LightRoom(now time.Time) float64 {
 	if !q.light {

@@ -28,6 +28,9 @@ func (r *Rate) Add(at time.Time, amount float64) {
 // At is the rate at the given time.
 func (r *Rate) At(now time.Time) float64 { return r.rate * r.fade(now.Sub(r.at)) }
 
+// Count is about the amount that has come in the last period.
+func (r *Rate) Count(now time.Time) float64 { return r.At(now) * r.period() }
+
 func (r *Rate) period() float64 { return cmp.Or(r.Period, usualPeriod).Seconds() }
 
 func (r *Rate) fade(age time.Duration) float64 { return math.Exp(-max(0, age.Seconds()) / r.period()) }

@@ -40,6 +40,12 @@ type request struct {
 
 func (r *request) waiting() *Waiting { return &r.queue.lanes[r.lane] }
 
+// A Decided request has its outcome. Asked is the wait that it came with.
+type Decided struct {
+	*Request
+	Asked time.Duration
+}
+
 // A Table is all the open requests.
 type Table struct {
 	open     map[Key]*request
@@ -104,7 +110,7 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 }
 
 // Decide removes requests that have their outcomes, and returns those that were open.
-func (t *Table) Decide(keys []Key) (were []*Request) {
+func (t *Table) Decide(keys []Key) (were []Decided) {
 	var decided []*request
 	for _, key := range keys {
 		r := t.open[key]
@@ -118,7 +124,7 @@ func (t *Table) Decide(keys []Key) (were []*Request) {
 		} else {
 			r.queue.lone--
 		}
-		decided, were = append(decided, r), append(were, &r.Request)
+		decided, were = append(decided, r), append(were, Decided{&r.Request, r.asked})
 	}
 	withdraw(decided)
 	return were

@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/headroom"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
@@ -32,8 +33,9 @@ type Reporter struct {
 	headroom *headroom.Headroom
 	demand   *demand.Demand
 
-	history history
-	growth  growth
+	history  history
+	growth   growth
+	punctual map[shape.Digest]*punctuality
 }
 
 // New returns a reporter with no statistics.
@@ -41,14 +43,20 @@ func New(
 	clock *clock.Clock, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter,
 	catalog *catalog.Catalog, work *workload.Workload, batcher *batcher.Batcher, headroom *headroom.Headroom, demand *demand.Demand,
 ) *Reporter {
-	return &Reporter{clock: clock, requests: requests, fleet: fleet, meter: meter, catalog: catalog, work: work, batcher: batcher, headroom: headroom, demand: demand}
+	return &Reporter{
+		clock: clock, requests: requests, fleet: fleet, meter: meter, catalog: catalog, work: work, batcher: batcher, headroom: headroom, demand: demand,
+		punctual: map[shape.Digest]*punctuality{},
+	}
 }
 
 // Decided takes some requests that now have their outcomes.
-func (r *Reporter) Decided(requests []*queue.Request) {
+func (r *Reporter) Decided(requests []queue.Decided) {
 	for _, request := range requests {
 		if request.Class != service.Bulk {
 			r.history.add(r.clock.Now, r.clock.Since(request.Accepted), r.clock.Deadline)
+		}
+		if hasOwnTarget := request.Asked > 0 && request.Asked != r.clock.AskedTarget; request.Class == service.Live && request.Job == "" && hasOwnTarget {
+			r.countPunctual(request)
 		}
 	}
 }
@@ -68,11 +76,14 @@ type Summary struct {
 	Waiting []batcher.Wait
 	// Refusals are the versions that clients ask for and no prover can take.
 	Refusals []command.Refusal
+	// Misses are the versions that keep missing their names' target latencies.
+	Misses []Miss
 }
 
 // Summary describes the planner as of its last event.
 func (r *Reporter) Summary() Summary {
 	s := Summary{Provers: len(r.fleet.Live()), ProversMissing: r.demand.Missing(), BytesPerDay: r.growth.perDay(r.clock.Now), Waiting: r.batcher.Waiting()}
+	s.Misses = r.misses()
 	for _, v := range r.catalog.Versions {
 		if refusal := (command.Refusal{Model: v.Commitment, Why: v.Refusal}); v.Refusal != "" && !slices.Contains(s.Refusals, refusal) {
 			s.Refusals = append(s.Refusals, refusal)

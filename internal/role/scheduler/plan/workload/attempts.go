@@ -36,7 +36,7 @@ const maxHolders = 3
 func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 	w.serial++
 	b, kept := t.Batch, slices.Contains(t.ResumeOn, prover)
-	order := command.Attempt{ID: w.serial, Prover: prover.Name, Batch: b.Batch, Task: t.Task.Task, Memory: t.Memory, Resume: kept}
+	order := command.Attempt{ID: w.serial, Prover: prover.Name, Batch: b.Batch, Task: t.Task.Task, Memory: t.Memory, Resume: kept, Narrow: t.Narrow()}
 	switch t.Kind {
 	case shape.Run:
 	case shape.Stack:
@@ -52,7 +52,7 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 		}
 	}
 	a := &Attempt{
-		Order: &order, Assignment: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory, Repeat: t.Repeat()},
+		Order: &order, Assignment: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory, Repeat: t.Repeat(), Narrow: order.Narrow},
 		Started: w.clock.Now, Atypical: kept, load: w.load(t, prover),
 	}
 	for _, t := range t.Tasks {

@@ -55,6 +55,8 @@ type Batch struct {
 	forecast time.Duration
 	// lead is the seconds that its convoy expected it to take before the stack.
 	lead float64
+	// narrow says that it is in a convoy, and that its class's forecast was Narrow.
+	narrow bool
 	// keepUntil is zero unless it is Whole.
 	keepUntil time.Time
 	// stuckSince is zero unless it is stuck. Its repeats have had so many setbacks since a task was done, and wait until retry.

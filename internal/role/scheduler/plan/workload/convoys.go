@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
 // A Convoy is batches that closed together in order to share a stack. Package convoy has the reasons.
@@ -14,7 +15,12 @@ type Convoy struct {
 }
 
 // Join makes a batch that has just closed a member of a convoy. lead is the forecast seconds until it is ready for the stack.
-func (b *Batch) Join(c *Convoy, lead float64) { b.Convoy, b.lead = c, lead }
+func (b *Batch) Join(c *Convoy, lead float64, narrow bool) {
+	b.Convoy, b.lead, b.narrow = c, lead, narrow
+}
+
+// Narrow reports whether a task needs only half the cores of a usual one.
+func (t *Task) Narrow() bool { return t.Batch.narrow && t.Kind != shape.Stack }
 
 // HasConvoy reports whether any member of a convoy is being proved, sealed or stored.
 func (w *Workload) HasConvoy() bool {
