@@ -23,7 +23,7 @@ type Offer struct {
 	Zone, Release string
 	// Draining says that it is about to stop: it finishes its tasks, and must get no more.
 	Draining bool
-	// Cores is how many it uses. It serves only to turn the cores that an operator has declared into provers.
+	// Cores is how many it uses. It turns the cores that an operator has declared into provers, and says whether short tasks can pair up.
 	Cores int
 	// Slots and Memory bound the tasks that it runs side by side.
 	Slots  int

@@ -28,6 +28,7 @@ func (p *Planner) Tick(now time.Time) {
 		p.expire()
 		p.forgetReplicas()
 		p.requests.Share(p.batcher.Waits())
+		p.requests.Reprice(now)
 		p.demand.Revise()
 		p.headroom.FindUrgent()
 		p.batcher.SetFrugal(p.headroom.BulkIsShort())

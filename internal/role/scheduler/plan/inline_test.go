@@ -227,3 +227,18 @@ func TestTheOperatorIsToldThatTooFewProversMissATarget(t *testing.T) {
 		t.Error("with all its provers back, the operator is still told:", s.planner.Summary().Misses)
 	}
 }
+
+// The new scheduler queues the flood before it knows any price.
+func TestAFloodStillOverflowsAfterAnElection(t *testing.T) {
+	t.Parallel()
+	s := newInLineSim(t, 2, prompt.Target)
+	flood := s.flood(s.large, service.Live, prompt.Target, s.otherTenants)
+	s.serve(time.Minute, flood)
+	s.planner = nil
+	s.serve(2500*time.Millisecond, flood)
+	s.elect()
+	s.serve(30*time.Second, flood)
+	if s.drain(); s.inLine().slowest > deadline.Seconds()/4 {
+		t.Error("the other tenants waited for the flood:", s.inLine())
+	}
+}

@@ -15,15 +15,15 @@ func markIfKnown(t *testing.T) {
 	switch t.Name() {
 	case "TestWorlds/31045":
 		knownbug.Expect(t, "C10")
-	case "TestWorldsWithClasses/31586", "TestWorldsWithClasses/31603", "TestWorldsWithClasses/31700":
+	case "TestWorldsWithClasses/31603":
 		knownbug.Expect(t, "K9")
 	}
 }
 
-// A fleet of under two cores refuses a little of a light load.
-func TestASmallWorldRefusesNoLightLoad(t *testing.T) {
+// Requests wait for the sealers or the stores, beside an idle prover.
+func TestAWorldWithSlowStoresLeavesNoProverIdle(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	playWithClasses(t, 31586)
+	playWithClasses(t, 31603)
 }
 
 // These are the three seeds of the first thirty that still fail.

@@ -27,7 +27,10 @@ func (c *Batcher) joinsConvoy(p pending) bool {
 	if p.lane != queue.Live || c.wait(p) > inLineWait || !c.meter.AffordsConvoys() {
 		return false
 	}
-	return p.inLine || !c.flooded && !c.pressed && c.Backlog(p.version).Ahead < c.wait(p).Seconds()/2
+	backlog := c.Backlog(p.version)
+	littleAhead, othersHaveTime := backlog.Ahead < c.wait(p).Seconds()/2, backlog.Slack > c.clock.Mark(clock.GrowthMark)
+	canBeOnTime := p.menu().Quickest.Makespan < c.wait(p).Seconds()
+	return p.inLine || canBeOnTime && littleAhead && othersHaveTime && !c.flooded
 }
 
 // maxUnproved is how many of a version's batches may be with the provers before its next must wait. Two or three are usual.

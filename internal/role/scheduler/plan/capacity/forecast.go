@@ -8,8 +8,8 @@ const (
 	LateSlack  = 0.2
 	// messageTime is the seconds that it takes to order a task, beyond what is measured.
 	messageTime = 0.02
-	// narrowTime is the seconds under which a task is narrow.
-	narrowTime = 0.15
+	// A task of under narrowTime seconds is narrow, and keeps no more than narrowCores busy.
+	narrowTime, narrowCores = 0.15, 2
 )
 
 // A Forecast is what one batch of a class would take. Its times are in seconds.
@@ -80,7 +80,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 		var work, spread, longest float64
 		if stages[0].Kind == shape.Stack {
 			f.lead, f.leadWork = computing+float64(stages[0].Level)*(messageTime/4+m.record.Relay), f.Work
-			f.Narrow = longestSoFar < narrowTime
+			f.Narrow = pool.wide && longestSoFar < narrowTime
 		}
 		for level := stages[0].Level; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
 			s := &stages[0]

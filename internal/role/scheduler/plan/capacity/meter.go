@@ -147,6 +147,8 @@ type Prover struct {
 	Session uint64
 	// Crowding is its speed at one task over its throughput when all provers are busy.
 	Crowding float64
+	// Cores is how many it says that it uses.
+	Cores int
 }
 
 // NewMeter starts from an earlier scheduler's record, which may be empty.

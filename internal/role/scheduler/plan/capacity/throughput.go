@@ -98,6 +98,8 @@ type Pool struct {
 	total  float64
 	// slowdown is how many times longer a task takes on whichever prover is free than on the fastest.
 	slowdown float64
+	// wide says that most of the provers have the cores for two narrow tasks.
+	wide bool
 	// finish[n-1] is when the last of n tasks of unit work would finish, and next when each prover's next would.
 	finish, next []float64
 }
@@ -106,8 +108,11 @@ type Pool struct {
 // typical, but adds no capacity.
 func (m *Meter) Pool(provers []Prover) *Pool {
 	pool, one, most := &Pool{Spare: 1}, 0.0, 0.0
-	zones := map[string]float64{}
+	zones, wide := map[string]float64{}, 0
 	for _, p := range provers {
+		if p.Cores >= 2*narrowCores {
+			wide++
+		}
 		s, timed := m.record.Provers[p.Name]
 		if !timed {
 			s.Log = m.typical
@@ -137,6 +142,7 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 	if !pool.Measured {
 		pool.Capacity = pool.total
 	}
+	pool.wide = 2*wide > len(provers)
 	slices.Sort(pool.speeds)
 	slices.Reverse(pool.speeds)
 	pool.slowdown = pool.speeds[0] / meanOfFast(pool.speeds)

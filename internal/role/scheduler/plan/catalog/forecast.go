@@ -123,7 +123,7 @@ func (c *Catalog) rankSpeeds(v *Version) {
 func metered(provers []*fleet.Prover) []capacity.Prover {
 	list := make([]capacity.Prover, len(provers))
 	for i, p := range provers {
-		list[i] = capacity.Prover{Name: p.Name, Zone: p.Zone, Session: p.Session, Crowding: p.Crowding()}
+		list[i] = capacity.Prover{Name: p.Name, Zone: p.Zone, Session: p.Session, Crowding: p.Crowding(), Cores: p.Cores}
 	}
 	return list
 }

@@ -14,6 +14,8 @@ type Queue struct {
 	// price is the seconds of the cluster's time that a request takes, and bytes its memory.
 	price float64
 	bytes int
+	// unpriced says that some lone live request came before there was a price, and has none yet.
+	unpriced bool
 	lightness
 	// punctual counts the requests that join the live lane.
 	punctual Rate

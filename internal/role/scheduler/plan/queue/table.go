@@ -94,6 +94,7 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 	} else {
 		if r.Class == service.Live {
 			q.arrive(now, r.Accepted)
+			q.unpriced = q.unpriced || q.price == 0
 		}
 		r.lane, r.Due = t.shares.place(r.Class, t.heldAgainst(r, wait), r.Accepted, r.Accepted.Add(wait))
 		t.arrivals = append(t.arrivals, r)

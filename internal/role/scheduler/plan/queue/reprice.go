@@ -1,0 +1,59 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
+
+// Suppose that a scheduler is elected during a flood of live requests. It queues the open requests before any prover has found
+// it, and so before it knows any price. No tenant then seems to hold any work, and the whole flood joins the live lane. It would
+// stay there, ahead of every later request of every other tenant. So those requests are placed again once their price is known.
+
+// Reprice gives their prices to the lone live requests that came before their versions had any. Those that still wait overflow
+// if their tenants are over their shares. It must follow FindLight and Share.
+func (t *Table) Reprice(now time.Time) {
+	priced := map[*Queue]bool{}
+	for _, q := range t.queues {
+		if q.unpriced && q.price > 0 {
+			priced[q], q.unpriced = true, false
+		}
+	}
+	if len(priced) == 0 {
+		return
+	}
+	var waiting []*request
+	for _, r := range t.arrivals {
+		if priced[r.queue] && t.open[r.Key] == r && r.price == 0 && r.Class == service.Live {
+			t.shares.count(r, -1)
+			r.price = r.queue.price
+			t.shares.count(r, 1)
+			if r.lane == Live && r.group == nil && !r.gone {
+				waiting = append(waiting, r)
+			}
+		}
+	}
+	// The shares go by all that the tenants hold. The requests then come again in their order, so each tenant's oldest keep their lane.
+	// The present wait at the end of the line is no guide, since it was cut short for the sake of these very requests.
+	waits := t.shares.waits
+	waits.Longest = waits.Most
+	t.Share(waits)
+	for _, r := range waiting {
+		t.shares.count(r, -1)
+	}
+	for _, r := range waiting {
+		r.lane, r.Due = t.shares.place(r.Class, t.heldAgainst(r, r.Due.Sub(r.Accepted)), r.Accepted, r.Due)
+		t.shares.count(r, 1)
+	}
+	for q := range priced {
+		live, overflow := &q.lanes[Live], &q.lanes[Overflow]
+		all := live.requests
+		live.requests = nil
+		for _, r := range all {
+			r.waiting().requests = append(r.waiting().requests, r)
+		}
+		live.sort()
+		overflow.sort()
+		overflow.heard = now
+	}
+}
