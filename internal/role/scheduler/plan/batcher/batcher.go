@@ -31,6 +31,8 @@ import (
 //     Behind a backlog of over a deadline nothing is admitted, so nothing grows. Batches then close only as the
 //     provers need them, since the classes that suit a fleet which has mostly gone would outlast its return.
 //
+// A batch whose callers wait on the line closes with a convoy instead (see inline.go).
+//
 // Requests that may wait for longer than the target do so even if no more seem to be coming, unless their batch is cheap
 // already or the cluster has nothing else to do. A bulk batch closes only when the provers are about to run out of work.
 

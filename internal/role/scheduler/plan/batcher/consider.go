@@ -38,7 +38,8 @@ func (r *round) prospect(p pending, ahead float64) prospect {
 	return b
 }
 
-// consider returns the class in which a batch should close now, or else what the batch waits for.
+// consider returns the class in which a batch should close now, or else what the batch waits for. An overdue batch is one that
+// would miss a deadline, or make a batch behind it miss one, if it grew any more.
 func (r *round) consider(p pending, overdue bool) (*capacity.Forecast, Reason) {
 	ahead := r.closedBefore(p)
 	if r.isGathering(p, ahead) {
@@ -49,43 +50,71 @@ func (r *round) consider(p pending, overdue bool) (*capacity.Forecast, Reason) {
 	if r.takesSpareTime(b, f) {
 		return p.menu().Now(b.queue), Filling
 	}
-	switch {
-	case r.holdsHeadroom(b):
-		f, fillsMore = p.menu().Now(b.queue), false
-	case p.lane == queue.Bulk:
-		fillsMore = r.awaitsNextJob(b)
-	case r.hasTimeForCompany(b):
-		fillsMore = f.Patience(b.queue) > 0 && !p.menu().Cheap(f, b.queue.Length)
+	f, fillsMore = r.reviseFilling(b, f, fillsMore)
+	if why, waits := r.waitsWhateverTheProvers(b, f, overdue, fillsMore); waits {
+		return nil, why
 	}
-	switch {
-	case overdue && !b.storesAfford && r.work.StoringBacklog() > b.ahead+f.Makespan+f.Storing:
-		// Closing a batch that would only wait for its seal adds the next batch's seal to the backlog, for nothing.
-		return nil, BusyStores
-	case r.awaitsLines(p):
-		return nil, Filling
-	case overdue:
-		f, b.proversAfford, b.storesAfford = p.menu().Now(b.queue), true, true
-	case fillsMore:
-		return nil, Filling
-	case r.wouldDelayLiveSeals(b, f):
-		return nil, BusyStores
-	case b.full: // the batch would gain nothing by waiting
+	if overdue {
+		f = p.menu().Now(b.queue)
+	}
+	// The pacer makes batches grow. An overdue batch must not grow, and a full batch can't.
+	if overdue || b.full {
 		b.proversAfford, b.storesAfford = true, true
-	case r.awaitsTurnToPass(b, f):
-		return nil, Flooded
 	}
-	if b.alone || b.storesAfford && (r.isNeeded(b, f) || r.isLateBesideIdleProver(b, f)) {
+	if proversWantIt := r.isNeeded(b, f) || r.isLateBesideIdleProver(b, f); b.alone || b.storesAfford && proversWantIt {
 		return f, Filling
 	}
+	return nil, r.bottleneck(b, f)
+}
+
+// reviseFilling takes the menu's choice of a class, and whether the menu would have the batch wait for more requests. The menu knows
+// only the batch's own flow and target, so three kinds of batch overrule it.
+func (r *round) reviseFilling(b prospect, f *capacity.Forecast, fillsMore bool) (*capacity.Forecast, bool) {
+	switch {
+	case r.holdsHeadroom(b):
+		return b.menu().Now(b.queue), false
+	case b.lane == queue.Bulk:
+		return f, r.awaitsNextJob(b)
+	case r.hasTimeForCompany(b):
+		return f, f.Patience(b.queue) > 0 && !b.menu().Cheap(f, b.queue.Length)
+	}
+	return f, fillsMore
+}
+
+// waitsWhateverTheProvers reports whether a batch stays open even if the provers need work, and why.
+func (r *round) waitsWhateverTheProvers(b prospect, f *capacity.Forecast, overdue, fillsMore bool) (_ Reason, waits bool) {
+	switch {
+	case overdue && r.wouldOnlyWaitForItsSeal(b, f):
+		return BusyStores, true
+	case r.awaitsLines(b.pending):
+		return Filling, true
+	case overdue:
+		return Filling, false
+	case fillsMore:
+		return Filling, true
+	case r.wouldDelayLiveSeals(b, f):
+		return BusyStores, true
+	}
+	return Flooded, !b.full && r.awaitsTurnToPass(b, f)
+}
+
+// wouldOnlyWaitForItsSeal reports whether a batch would be proved long before the sealers and the stores could take it. Closing
+// that batch would gain no time, and would add the next batch's seal to their backlog.
+func (r *round) wouldOnlyWaitForItsSeal(b prospect, f *capacity.Forecast) bool {
+	return !b.storesAfford && r.work.StoringBacklog() > b.ahead+f.Makespan+f.Storing
+}
+
+// bottleneck says what a batch waits for, if the batch is ready to close and the cluster is not ready for it.
+func (r *round) bottleneck(b prospect, f *capacity.Forecast) Reason {
 	switch {
 	case b.ahead > f.Drain:
-		r.awaited = r.awaited || p.lane != queue.Bulk
+		r.awaited = r.awaited || b.lane != queue.Bulk
 	case !b.storesAfford:
-		return nil, BusyStores
+		return BusyStores
 	case !b.proversAfford:
-		return nil, FixedCosts
+		return FixedCosts
 	}
-	return nil, BusyProvers
+	return BusyProvers
 }
 
 // isGathering reports whether a batch's first request is still waiting to see whether it is alone.

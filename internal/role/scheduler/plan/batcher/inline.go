@@ -97,6 +97,9 @@ func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
 	together := &workload.Convoy{LeaveBy: c.clock.Now.Add(clock.Duration(plan.Patience))}
 	for _, m := range plan.Members {
 		p := open[m.Batch]
+		if p.waiting().Len() == 0 { // a batch of a longer class has taken its requests
+			continue
+		}
 		f := snug(p, p.menu().Class(m.Class))
 		if b := c.closeWithoutDispatch(p, f); b != nil {
 			b.Join(together, m.Lead, f.Narrow)
