@@ -1,0 +1,58 @@
+# Convoys: one wait on the way to a second
+
+**The problem.** Under a name's target of 1 s the median request took 2.0 s ([the baseline](in-line.md)). It waited three times: 133 ms to be recorded, 255 in its open batch, and 305 for a stack.
+That stack left by the cluster's headway of 650 ms, had gathered every version's batches, and took 850 ms.
+
+## The least wait and cost
+
+Let V versions each close a batch every T seconds, and let m batches share a stack. A batch's first request waits for T, and then for the **path**: the batch's own tasks (its **lead**), the stack, the seal, the commit and the answer.
+Any other wait only shortens T. So
+
+    T(m) = target − record − path(m) − margin        cores = V · (batch + (stack(m) + seal(m)) / m) / T(m)
+
+A larger m shares the seal, and shortens T. With the steps measured on a Zen 3 (a batch 150 core-ms; a stack of three units 500 core-ms and 180 ms, each unit 115 and 37; a seal 520 and 160), six versions and a margin of 90 ms:
+
+| m | T, s | Cores | Core-ms a result at 300 a second, provers and sealers |
+|---|---|---|---|
+| 1 | 0.43 | 13.1 | 44 |
+| 2 | 0.40 | 9.0 | 30 |
+| **3** | 0.36 | **8.2** | **27** |
+| 6 | 0.25 | 9.1 | 30 |
+
+The planner chose m = 3 and T = 0.36 s by itself, and those two roles took 27.0 core-ms. **So the schedule is at the floor of its steps.** What is left is the steps themselves: 10 ms off the path saves 3% of the cost, beside its own core-ms.
+
+## The design
+
+| Choice | Why | What lost |
+|---|---|---|
+| The batches of one stack close at one moment, and the stack leaves when they are proved | The wait for a stack falls from 305 ms to 10 | A shorter headway keeps two waits, which add up in the worst case |
+| No period and no size is computed. The most urgent batch leads, and another joins if the convoy's requests then cost less than each would alone | One rule covers 5 a second, uneven rates, mixed targets and the 60M model. Versions fall into step by themselves | A period for the cluster needs a case for each of those. It was not built |
+| The member that a convoy delays most sets its penalty | At first the leader did. A 60M batch that could not be on time then took small batches along, and their simulated p99 was 1.6 s, against 1.1 | |
+| The margin is three mean deviations of the lead and of the rest, by the clock | The forecasts know no queues and messages, and the old allowances alone were over 0.5 s | Steering by the share of late requests: one stall moves it as far as 150 good batches do |
+| A pacer for each version, with parts in proportion to a batch's cost, up to three times the median | With one pacer, the 60M model at 2 s held the small versions' batches open for up to 1.7 s | Equal parts put the versions out of step: p99 1.55 s in simulation, against 1.3 |
+| Short tasks are **narrow**: two count as one, and one alone pauses nothing | The pacer counted a task of 40 ms on two cores as a whole prover, and held batches back with four fifths of the cores idle | A larger share alone. Beside a flood it left the provers idle, and then took the flood's time |
+| Convoys get 65% of the provers' time, whatever else there is | | 75% less the other work: the callers' wait then depended on that work, 1.4 s against 0.95 |
+| Any live batch that is due within 2 s joins a convoy, while little is ahead of it | A cluster whose own target is 2 s had a simulated p99 of 1.9 s at 5.3 core-ms, against 2.3 s at 7.6 | |
+
+The stores' timers shrink by the power 1.5 of the target, below 4 s (`store.Hurry`). Recording fell from 133 ms to 27. That costs the stores about 2 core-ms a result at 300 a second, and gives T back about 0.2 s.
+
+## Stalls
+
+One task in 200 stalls, so about 2% of convoys have a stall. The rule by time found a stalled stack of 180 ms about 310 ms after it should have ended.
+A prover now reports an attempt that draws no challenge for 0.1 s and half of its expected time, or whose answer has not left 50 ms after it was computed. The stall of `--faults` is of the second kind.
+The report cuts the prover's poll short, so it costs no message while nothing stalls. A count of challenges in every poll would have cost 20 messages a second for each prover.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Start a request's work while its acceptance is committed | The commit takes 5 ms on one site, and it is spent in the open batch in any case. It would lengthen T by 1 to 2%, or a tenth between regions, and the scheduler would have to prove requests that the stores may yet refuse |
+| Tell the scheduler when a task's computing ends, to free its slot | That word would travel as long as the answer does. Convoys get two extra slots instead, so none of their tasks waits for one |
+| Provers kept for convoys alone | Beside files and bulk work the p99 is already that of a cluster without them |
+
+## Other waits
+
+`Dispatch` ran twice for each answer, and looked at every prover for each waiting slice. It now runs once for the events that queued for the planner's lock, and looks once for each batch.
+
+**A flood after an election (IL2).** A new scheduler had no prices, so nothing overflowed, and other tenants waited 75 s in simulation. It now places those requests again once it has their price, and they wait 16 s.
+The rest is IL1: the flood is then past its due time, though not its deadline, and so goes first.
