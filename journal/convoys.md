@@ -19,7 +19,7 @@ A larger m shares the seal, and shortens T. With the steps measured on a Zen 3 (
 | **3** | 0.36 | **8.2** | **27** |
 | 6 | 0.25 | 9.1 | 30 |
 
-The planner chose m = 3 and T = 0.36 s by itself, and those two roles took 27.0 core-ms. **So the schedule is at the floor of its steps.** What is left is the steps themselves: 10 ms off the path saves 3% of the cost, beside its own core-ms.
+Those steps are apportioned from one run, in which the planner chose m = 3 and T = 0.36 s by itself. **So no other m is cheaper, and a margin of zero would save only a fifth.** What is left is the steps themselves: 10 ms off the path saves 3% of the cost, beside its own core-ms.
 
 ## The design
 
