@@ -56,7 +56,7 @@ func (c *Batcher) fixedShare(p pending) float64 {
 	case p.inLine && c.pressed:
 		return passingShare
 	case c.joinsConvoy(p):
-		return convoyShare
+		return convoyShare * nearness(p.version)
 	}
 	return capacity.MaxFixedShare
 }

@@ -44,15 +44,18 @@ func (r *round) outranks(b *workload.Batch, job *fleet.Job) bool {
 	return r.urgency(b) > r.urgency(r.work.Attempts[job.ID].Batch)
 }
 
-// pairDelay is how many times longer a narrow task takes beside another. That is less than it would lose in pausing a long task.
+// pairDelay is how many times longer a narrow task takes beside another urgent task, if the cores suffice for both. That is less
+// than it would lose beside a long task, so narrow tasks gather on few provers.
 const pairDelay = 1.1
 
 // finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
 // share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
 // spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
-	if t.Narrow() && c.PairsUp() {
-		return alone * pairDelay
+	if t.Narrow() {
+		if crowding := c.NarrowCrowding(); crowding > 0 {
+			return alone * max(pairDelay, crowding)
+		}
 	}
 	if t.Kind != shape.Stack && !r.outranksSome(t.Batch) {
 		return float64(len(c.Jobs())+1) * alone

@@ -133,12 +133,13 @@ func breadth(jobs []*Job) (n float64) {
 	return n
 }
 
-// PairsUp reports whether one more narrow job would have its cores without slowing or pausing any job, because it can take
-// the half that another narrow job leaves.
-func (p *Prover) PairsUp() bool {
+// NarrowCrowding is how many times the prover's width the jobs that don't yield would need, with one more narrow job. It is zero if there are none.
+func (p *Prover) NarrowCrowding() float64 {
 	urgent := slices.DeleteFunc(slices.Clone(p.jobs), func(j *Job) bool { return j.Yields || j.Late })
-	n := breadth(urgent)
-	return n != math.Floor(n) && n < p.width()
+	if len(urgent) == 0 {
+		return 0
+	}
+	return (breadth(urgent) + 0.5) / p.width()
 }
 
 // width is how many tasks a prover runs side by side before they slow each other, since one task keeps only a few cores busy.
