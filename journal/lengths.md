@@ -29,7 +29,7 @@ A task, a member, a batch's record and a receipt all name a cut by its slices. A
 | Option | Verdict |
 |---|---|
 | A length in every forecast, menu and price | Not built. It would touch most of the planner |
-| **Each class is a version, with a queue, costs and a price** | Chosen. Admission, quotas and `provers_wanted` then price by length unchanged. The longest class is placed, tried and judged quiet for them all |
+| **Each class is a version, with a queue, costs and a price** | Chosen. Admission, the tenants' fair shares and `provers_wanted` then price by length unchanged. A tenant's rate still counts requests. The longest class is placed, tried and judged quiet for them all |
 
 Separate queues alone pay a batch's fixed cost for nearly every note. So a queue joins a longer one's open batch if that is cheaper than its own, and every batch fills its padding with shorter requests.
 In `TestABatchPaysForItsLength`, a simulation with 7 core-ms a token and about 3 core-seconds a batch, live notes of 16 to 512 tokens cost so many times their own tokens:
@@ -61,7 +61,7 @@ For MiniLM-L6's shape with six lengths, on four busy cores:
 | The manifest | | 10 MB |
 | The compiled model, on disk and in a prover | 46 MB of weights | 47 MB |
 
-Equal constants are held, stored and committed once, and a shorter program is cut where the longest is. So the slices' keys were only 4% of the time. The rest is the joins' circuits, which differ in every class, and a short length has more sizes of batch than a long one.
+Equal constants are held, stored and committed once, and a shorter program is cut where the longest is. So the slices' keys took about a tenth of the time. The rest is the joins' circuits, which differ in every class, and a short length has more sizes of batch than a long one.
 Leaving out a short length's classes that a coarser cut beats should save about a third. It was not tried.
 
 ## Preparing

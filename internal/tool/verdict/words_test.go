@@ -10,7 +10,7 @@ import (
 )
 
 func TestNoValueOrNameIsShownAsAnother(t *testing.T) {
-	v := accept(&receipt.Result{Tenant: "\\u0430  \u0430", Outputs: []receipt.Tensor{
+	v := accept(&receipt.Result{Tenant: "\\u0430  \u0430", Length: 64, Outputs: []receipt.Tensor{
 		{Name: "tie", Datatype: "FP32", Data: []float64{198750.125, math.NaN(), 2}},
 		{Name: "integer", Datatype: "INT64", Data: []float64{1073741824}},
 		{Name: "double", Datatype: "FP64", Data: []float64{0.10000000149011612, math.NaN()}},
@@ -18,6 +18,7 @@ func TestNoValueOrNameIsShownAsAnother(t *testing.T) {
 	}}, nil, time.Time{})
 	for _, want := range []Fact{
 		{"tenant", `"\\u0430  \u0430"`},
+		{"length", "at most 64"},
 		{"output", `"tie" = 198750.12 NaN 2`},
 		{"output", `"integer" = 1073741824`},
 		{"output", `"double" = 0.10000000149011612 NaN`},

@@ -123,6 +123,20 @@ func TestARequestIsPricedByItsLength(t *testing.T) {
 	}
 }
 
+func TestShortNotesWantFewerProvers(t *testing.T) {
+	t.Parallel()
+	wanted := func(class int) int {
+		s := newNotes(t, 40, noteLengths...)
+		rates := make([]float64, len(noteLengths))
+		rates[class] = 15
+		s.steadily(2*time.Minute, rates...)
+		return s.planner.Snapshot().ProversWanted
+	}
+	if long, short := wanted(0), wanted(4); long < 3*short {
+		t.Errorf("notes of 512 tokens want %d provers, and those of 32 want %d", long, short)
+	}
+}
+
 // Counted one by one, the classes would be many quiet versions, and would all give way.
 func TestNotesKeepTheirTargetBesideABusyVersion(t *testing.T) {
 	t.Parallel()
