@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -100,6 +101,45 @@ func TestMergedBatchesOutlastTheirScheduler(t *testing.T) {
 	}
 	if s.expectOnTime(); merged == 0 {
 		t.Error("no batch had a shorter request")
+	}
+}
+
+// Requests move between the queues while tenants flood, provers fail and schedulers change.
+func TestEveryNoteHasAResultThroughFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := newNotes(t, 10, noteLengths...)
+		s.rand = rand.New(rand.NewPCG(seed, 5))
+		with(faults{stall: 0.01, lie: 0.02}, s.provers[:2])
+		for range 12 {
+			m, prover := s.models[s.rand.IntN(len(s.models))], s.provers[2+s.rand.IntN(2)]
+			switch s.rand.IntN(7) {
+			case 0:
+				s.submitJob(5, m, service.Standard, 1+s.rand.IntN(40), deadline)
+			case 1:
+				s.submitJob(6, m, service.Bulk, 1+s.rand.IntN(200), night)
+			case 2:
+				for range 100 {
+					s.submit(7, m)
+				}
+			case 3:
+				s.submitAs(8, m, service.Live, time.Second)
+				s.submitAs(8, m, service.Standard, deadline)
+			case 4:
+				s.kill(prover)
+			case 5:
+				s.join(prover)
+			case 6:
+				s.failOver(0)
+			}
+			s.send(2.5, time.Duration(s.rand.IntN(10_000))*time.Millisecond)
+		}
+		for end := s.now.Add(time.Hour); s.now.Before(end) && slices.ContainsFunc(s.jobs, func(j *simJob) bool { return j.decided < j.lines }); {
+			s.idle(time.Second)
+		}
+		if s.drain(); s.failed > 0 || len(s.open) > 0 || s.planner.Snapshot().Open > 0 {
+			t.Errorf("seed %d leaves %d open: %v", seed, len(s.open), s)
+		}
 	}
 }
 
