@@ -32,14 +32,21 @@ func newNotes(t *testing.T, provers int, lengths ...int) *notes {
 		m := newSimModel(1, flat(8, costs{slice: 0.25, sliceRow: row / 9, runRow: row / 9}, func(int) int { return 8 }, 1, 2, 4, 8, 16, 32))
 		m.Resident, m.Classes[0].Cut.Number = 1<<30, receipt.CutOf(8, length)
 		if len(s.models) == 0 {
-			s.mustPublish(m)
+			s.startPublishing(m)
 			continue
 		}
 		m.longest, m.digest = s.models[0], service.QueueOf(s.models[0].digest, length)
 		m.longest.shorter, s.models = append(m.longest.shorter, m), append(s.models, m)
 		m.describe(s)
 	}
+	for end := s.now.Add(time.Minute); !s.models[0].published && s.now.Before(end); {
+		s.advance()
+	}
 	s.idle(2 * time.Second)
+	if !s.models[0].published || slices.ContainsFunc(s.models[1:], func(m *simModel) bool { return m.published }) {
+		t.Fatal("the longest class of length, and no other, should have passed a trial")
+	}
+	s.reset()
 	return &notes{sim: s}
 }
 

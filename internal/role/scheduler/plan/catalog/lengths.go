@@ -14,6 +14,19 @@ import (
 // The caller must not change the list.
 func (v *Version) Lengths() []*Version { return v.longest.lengths }
 
+// Longest returns the class of length that stands for the whole commitment.
+func (v *Version) Longest() *Version { return v.longest }
+
+// Commitments counts the versions, however many classes of length each has.
+func (c *Catalog) Commitments() (n int) {
+	for _, v := range c.Versions {
+		if v.IsLongest() {
+			n++
+		}
+	}
+	return n
+}
+
 // IsLongest reports whether the Version stands for its whole commitment.
 func (v *Version) IsLongest() bool { return v.longest == v }
 

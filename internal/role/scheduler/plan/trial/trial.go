@@ -137,7 +137,8 @@ func (r *Runner) probe(v *catalog.Version) {
 }
 
 func (r *Runner) needsTrial(v *catalog.Version) (needed, ofCosts bool) {
-	if r.trials[v] != nil || v.Menu == nil || v.Suspended || r.work.Pending(v) > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
+	onTrial := r.trials[v] != nil || r.trials[v.Longest()] != nil // A shorter class of length takes the costs that the longest's trial measures.
+	if onTrial || v.Menu == nil || v.Suspended || r.work.Pending(v) > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
 		return false, false
 	}
 	wanted, quickest := r.clock.Since(v.Wanted) < retrialEvery, v.Menu.Quickest
@@ -170,7 +171,7 @@ func (r *Runner) Proved(v *catalog.Version) {
 	var next *shape.Class
 	if !t.second && v.Menu != nil {
 		// The first versions' trials also measure the provers.
-		next = v.Menu.ForMeasuringRows(r.clock.Mark(1.0/6), t.ofCosts && len(r.catalog.Versions) > fullTrials)
+		next = v.Menu.ForMeasuringRows(r.clock.Mark(1.0/6), t.ofCosts && r.catalog.Commitments() > fullTrials)
 		// A batch that was mostly hashing keys has shown little of what the provers can deliver.
 		if quickest := v.Menu.Quickest; next == nil && v.ColdStart() > quickest.Busy && quickest.Makespan <= r.clock.Mark(1.0/3) {
 			next = quickest.Class
