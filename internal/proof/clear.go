@@ -50,7 +50,7 @@ func (p *plan) program(compiler *lower.Compiler, node, rows int) (*lower.Program
 	if rows > most {
 		return compiler.Slice(p.Slices[node], rows)
 	}
-	program, err := compiler.ClearSlice(p.Slices[node], rows)
+	program, err := compiler.ClearSlice(rows)
 	if err == nil {
 		program.MaxRows = min(program.MaxRows, most)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 )
@@ -105,10 +106,17 @@ const (
 	// maxRangeBits bounds a table of a range. A wider value is split at splitBits.
 	maxRangeBits = 18
 	splitBits    = 15
+	byteBits     = 8
 )
 
 // below asserts that x is from 0 to n - 1, where n is at most 2^maxRangeBits.
-func (b *builder) below(x ID, n int) { b.between(x, 0, n) }
+func (b *builder) below(x ID, n int) {
+	if b.bytewise && n > 1<<byteBits && n&(n-1) == 0 {
+		b.split(x, int64(n-1), byteBits)
+	} else {
+		b.between(x, 0, n)
+	}
+}
 
 // between asserts that x is one of the n integers from least on.
 func (b *builder) between(x ID, least int32, n int) {
@@ -140,15 +148,34 @@ func (b *builder) small(x ID, most int64) {
 		b.below(x, 1<<k)
 		return
 	}
+	b.split(x, most, splitBits)
+}
+
+// split is small, by way of x's lowest bits and the rest.
+func (b *builder) split(x ID, most int64, lowBits int) {
 	high := b.committed(b.shape(x))
 	b.step(func(w *witness) {
-		w.Arrays[high] = tensor.NewArray(w.Alloc, w.Array(x).Shape, w.Rows, tensor.Range{Hi: most >> splitBits})
+		w.Arrays[high] = tensor.NewArray(w.Alloc, w.Array(x).Shape, w.Rows, tensor.Range{Hi: most >> lowBits})
 		tensor.Map(w.Arrays[high], 1, []*tensor.Array{w.Array(x)}, func(_ int, out []int32, in [][]int32) {
 			for i, v := range in[0] {
-				out[i] = v >> splitBits
+				out[i] = v >> lowBits
 			}
 		})
 	})
-	b.below(high, 1<<(k-splitBits))
-	b.below(b.sum(b.shape(x), b.whole(1, x), b.whole(-1<<splitBits, high)), 1<<splitBits)
+	b.below(high, 1<<(bits.Len64(uint64(most))-lowBits))
+	b.below(b.sum(b.shape(x), b.whole(1, x), b.whole(-1<<lowBits, high)), 1<<lowBits)
+}
+
+// hasFewRanges reports whether a request has so few values in ranges that a small batch would pay mostly for those ranges' tables.
+// A forest's sums are such.
+func hasFewRanges(m *model.Model) bool {
+	values := 0
+	for _, op := range m.Ops {
+		switch op.Func.(type) {
+		case *model.Sum, *model.Table, *model.Gather, *model.Forest, model.StepFunc:
+		default:
+			values += m.Tensors[op.In()[0]].Shape.Len()
+		}
+	}
+	return values <= 32
 }
