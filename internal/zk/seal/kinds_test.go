@@ -32,7 +32,7 @@ const earlierKinds = 16
 // A live request waits for a small stack's seal. So that grinds and hashes less, and is longer.
 func tablePrices(units int) Prices {
 	if units <= 12 {
-		return Prices{Stack: 8_000, Seal: 40_000}
+		return Prices{Stack: 8_000, Seal: 70_000}
 	}
 	return Prices{Stack: 8_000, Seal: 200_000}
 }
