@@ -34,8 +34,8 @@ var stackSizes = sync.OnceValue(func() (sizes []StackSize) {
 		n := kind.Stack.Units
 		sizes = append(sizes, StackSize{
 			Units:     n,
-			Stack:     Cost{0.055 + 0.048*float64(n), 56<<20 + int64(n)*32<<20},
-			Seal:      Cost{0.18 + 0.009*float64(n), 136<<20 + int64(n)*10<<20},
+			Stack:     Cost{0.028 + 0.039*float64(n), 56<<20 + int64(n)*32<<20},
+			Seal:      Cost{0.075 + 0.0105*float64(n), 136<<20 + int64(n)*10<<20},
 			SealBytes: kind.SealBytes,
 			Wiring:    0.05,
 		})

@@ -114,7 +114,7 @@ func TestFrozenReceiptsVerifyInWebAssembly(t *testing.T) {
 
 func TestEveryKindHasAFrozenReceipt(t *testing.T) {
 	kinds := frozenKinds(t)
-	for i := range seal.Made()[0].Number - 1 { // the kinds of an unreleased protocol may still change
+	for i := range seal.Kinds() {
 		if !kinds[i+1] {
 			t.Error("none is of kind", i+1)
 		}

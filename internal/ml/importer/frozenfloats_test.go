@@ -11,10 +11,10 @@ import (
 // Those of version 2 also pin which function each node calls. The commitments change only with the protocol.
 func TestStoredFilesInFloatsKeepTheirCommitments(t *testing.T) {
 	for name, want := range map[string]struct{ graph, commitment string }{
-		"1/bert":     {"29e4d8a5bbad5a46b5be6ad87d673230ae8e8d444eb6cdc3c530f814a9d0897f", "590bda0618716717f3acf70370bb8237323461e9399bc2bceb68c1cc88f601aa"},
-		"1/logistic": {"8579fd89e1ca37140b8f6ae80a501d560dbac36c8ec2c362be61e8da3b27372b", "3b6e18c3f27b99643a0bcd60bd5711f9407f038d1ff2ebfd42b2cec739db814d"},
-		"2/bert":     {"83587ce8e8d729bb3c4a08010221ef910febc88f1ff05100d5f830e0537fe67d", "9df4be4c289b8edf15318822e8f9d8957fc3264fe829860ae3914f37085b4955"},
-		"2/logistic": {"7b0ec34e817567906bba5e3eff73e519b7d48fbe82067c86d1f14a4b0c11c132", "49cc424bb5a6855299637a66bd418984403ecf9d2f5c9f1c2348876d75864a2b"},
+		"1/bert":     {"29e4d8a5bbad5a46b5be6ad87d673230ae8e8d444eb6cdc3c530f814a9d0897f", "ebacd787fabdea57a3f1b866597271f4bb39245c7a3de78a5d01b873a6fef081"},
+		"1/logistic": {"8579fd89e1ca37140b8f6ae80a501d560dbac36c8ec2c362be61e8da3b27372b", "f6c9a55b9f8cb5016218f414f9e0f05db95fc5193b83edf2d8063183dcd28c8a"},
+		"2/bert":     {"83587ce8e8d729bb3c4a08010221ef910febc88f1ff05100d5f830e0537fe67d", "10fd8a44d978ca3590a1097a3a5594677d9fe81599a00bf10bf628e00594f369"},
+		"2/logistic": {"7b0ec34e817567906bba5e3eff73e519b7d48fbe82067c86d1f14a4b0c11c132", "a44a77b0d3bfd8ecc381907fd78d229ce8ce15adc2b9d0be019f46386cbb1c97"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
