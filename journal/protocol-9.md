@@ -19,3 +19,16 @@ A slice's key is a matrix that the publisher encoded, so its first oracle is `ho
 - `verify` reads its `fold` as one weight for each limb if the oracle is honest, and otherwise one for each extension element. A hiding opening passes the latter. Only a test of the kinds keeps the two apart, so `Bits` should give zero to an opening that is both hiding and honest.
 - It has no forgery test of its own. It needs a false claim on each limb of an element, on a small block that shares a column, on a second matrix, and two false claims whose errors would cancel without δ.
 - Section 10 of the protocol still says that the fold of a key fails with chance 2/|E|. It should give the argument above.
+
+All three were mended before the merge, and `whir/honest_test.go` has the forgeries.
+
+## What the first real change of protocol showed
+
+The migration had been tested against a program whose number was one higher, and whose proofs were the same. Real changes found four more things.
+
+- **A card of two or three slices looks like one of `--exact`**, since earlier protocols gave such a model only one cut. Its successor would have lacked the cut of one slice, and so all of [its gain](one-unit.md). Such a version now gets the usual cuts.
+- The test of an upgrade under load stopped with work open, which a new protocol refuses. It now lets that work end, as the guide says. Two other tests stop with work open.
+- An earlier release's command can no longer publish, even a version that the cluster has.
+- Two tests pinned whole commitments. They now pin the graph of the earlier release, which must never change, and the commitment of this protocol. One of them was in the importer's package, and was missed for half an hour.
+
+The circuits of kinds 1 to 16 can no longer be recorded, since a stack's bus is checked otherwise. Their keys are constants, which the frozen receipts pin. Release 0.2.1 recomputes them.
