@@ -9,6 +9,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
@@ -91,6 +92,26 @@ func TestASmallBatchProvesAResidualSumWithoutItsTable(t *testing.T) {
 	next, _ := NewCompiler(m).ClearSlice(a.MaxRows + 1)
 	if same.longestTable() != a.longestTable() || next.longestTable() != 1<<16 {
 		t.Errorf("the statements don't change after %d rows", a.MaxRows)
+	}
+}
+
+func TestAResidualSumOfOneTensorTwiceOrOfAConstant(t *testing.T) {
+	for name, other := range map[string]func(b *programs.Maker, x model.TensorID) model.TensorID{
+		"twice": func(_ *programs.Maker, x model.TensorID) model.TensorID { return x },
+		"a constant": func(b *programs.Maker, _ model.TensorID) model.TensorID {
+			return b.Constant(tensor.Shorts(tensor.Shape{3}, []int16{0, 200, 31}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := programs.NewMaker(1)
+			x := b.Input(3)
+			m := b.Finish([]model.TensorID{x}, b.Table2(x, other(b, x), residual(rand.New(rand.NewPCG(3, 3)))))
+			inputs := programs.Inputs(m, 64, 1)
+			if equal, _ := withoutWideTables(m); equal == nil || !reflect.DeepEqual(equal.Run(inputs), m.Run(inputs)) {
+				t.Fatal("it keeps its table, or has other results")
+			}
+			newClearAttempt(t, m, inputs).expect(nil)
+		})
 	}
 }
 
