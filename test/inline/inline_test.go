@@ -28,6 +28,9 @@ func TestEveryWayIn(t *testing.T) {
 
 // measure has Go's client keep a version busy, so that every call waits for a convoy as it would at a real counter.
 func measure(t *testing.T, storage string) {
+	collector := e2e.FreeAddr()
+	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", "http://"+collector)
+	t.Setenv("OTEL_BSP_SCHEDULE_DELAY", "200")
 	n := e2e.StartNetworkOn(t, storage)
 	python := e2e.InstallPackage(t, n.Dir)
 	n.Run(t, 0, nil, "model generate m.onnx --layers 3 --width 64 --requests claims.jsonl --count 1")
@@ -36,7 +39,7 @@ func measure(t *testing.T, storage string) {
 	n.Run(t, 0, nil, "model activate fraud", published.Commitment, "--target-latency 1s --dir cluster")
 	e2e.Check(t, os.WriteFile(n.Path("ways.py"), e2e.Must(os.ReadFile("testdata/ways.py")), 0o600))
 
-	load := n.Command(t.Context(), "load m.onnx --name fraud --dir cluster --rate 100 --burst 1 --warm-up 5s --duration", time.Duration(*seconds)*time.Second)
+	load := n.Command(t.Context(), "load m.onnx --name fraud --dir cluster --rate 100 --burst 1 --warm-up 5s --traces", collector, "--duration", time.Duration(*seconds)*time.Second)
 	var report bytes.Buffer
 	load.Args, load.Stdout = load.Args[:len(load.Args)-1], &report // as text, and not as JSON
 	e2e.Check(t, load.Start())
