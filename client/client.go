@@ -62,6 +62,9 @@ type Config struct {
 	Unsalted bool
 	// LeastLength is that of each request which has none. A receipt shows its batch's class of length, and this keeps it from showing a lesser one.
 	LeastLength int
+	// Sooner leaves the caller 15% of a name's own target latency, if that is at most 2 s. It is off because batches then close earlier,
+	// and cost up to half as much again. Turn it on if the caller is far away, or starts a process for each call. See journal/convoys.md.
+	Sooner bool
 
 	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and believes a
 	// result or a failure only once it is shown to be in the transparency log. Retired keys may
@@ -110,6 +113,7 @@ func (c *Client) checking() *Client {
 
 type shared struct {
 	leastLength int
+	sooner      bool
 	gateways    *gateways
 	pinned      Pins
 	onBusy      func(*Error) error
@@ -140,6 +144,7 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
 		leastLength: config.LeastLength,
+		sooner:      config.Sooner,
 		gateways:    gateways,
 		sharedPolls: sharedPolls{open: map[string]*sharedPoll{}},
 		pinned:      pinned,

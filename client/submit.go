@@ -141,6 +141,9 @@ func (c *Client) put(ctx context.Context, r *receipt.Request, sending call) (s S
 		s, err = c.checking().confirm(ctx, r, a)
 		return err
 	}
+	if c.sooner {
+		sending.path += "?sooner=true"
+	}
 	err := c.send(ctx, sending)
 	return s, err
 }

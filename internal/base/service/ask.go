@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// InLineWait is the longest target latency of a name whose callers are taken to wait on the line for their results.
+const InLineWait = 2 * time.Second
+
 // An Ask is for room for some of one tenant's requests, all or none.
 type Ask struct {
 	Tenant string

@@ -29,11 +29,13 @@ func TestARequestIsRecordedWithItsClassAndDueTime(t *testing.T) {
 	activate("").is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"target_latency_seconds":2`)
 	g.call(alice, "PUT /v1/requests/own", inClass("live", claim("1, 2"))).is(202)
+	g.call(alice, "PUT /v1/requests/sooner?sooner=true", claim("1, 2")).is(202)
+	g.call(alice, "PUT /v1/requests/unsure?sooner=maybe", claim("1, 2")).is(400, "sooner")
 	g.call(alice, "PUT /v1/requests/standard", inClass("standard", claim("1, 2"))).is(202)
 	activate(`, "target_latency_seconds": 0`).is(200)
-	g.call(alice, "PUT /v1/requests/again", claim("1, 2")).is(202)
+	g.call(alice, "PUT /v1/requests/again?sooner=true", claim("1, 2")).is(202)
 
-	waits := map[string]time.Duration{"live": g.intake.Target, "own": 2 * time.Second, "standard": g.deadline, "again": g.intake.Target}
+	waits := map[string]time.Duration{"live": g.intake.Target, "own": 2 * time.Second, "sooner": 1700 * time.Millisecond, "standard": g.deadline, "again": g.intake.Target}
 	ctx, stop := context.WithCancel(t.Context())
 	h.stores.Follow(ctx, func(c store.Change) {
 		for _, r := range c.Accepted {

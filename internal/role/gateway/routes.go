@@ -144,6 +144,7 @@ func (h handlers) routes() []route {
 // parameters has those that a route reads from its query. Any call may also have wait. It refuses all
 // others, since its sender would count on them.
 var parameters = map[string][]string{
+	"PUT /v1/requests/{id}":                      {"sooner"},
 	"GET /v1/requests/{id}/receipt":              {"card", "proof"},
 	"GET /v1/requests/{id}/inclusion":            {"witnessed"},
 	"GET /v1/jobs/{job}/requests/{id}/inclusion": {"witnessed"},

@@ -224,8 +224,12 @@ func (r *run) run(ctx context.Context) (err error) {
 	return r.writeResults()
 }
 
+const fewClaims = 16
+
 func (r *run) clientConfig() client.Config {
 	config := r.Config
+	// Somebody is waiting for so few claims, and this process takes about 0.1 s to start and to end.
+	config.Sooner = config.Sooner || r.input != nil && r.input.count <= fewClaims
 	if len(r.Only) > 0 {
 		config.Pinned = maps.Clone(config.Pinned)
 		config.Pinned[r.Model] = slices.DeleteFunc(slices.Clone(config.Pinned[r.Model]), func(version receipt.Digest) bool { return !slices.Contains(r.Only, version) })

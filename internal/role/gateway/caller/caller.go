@@ -33,6 +33,8 @@ type Caller struct {
 
 	// OwnSalts says that it chooses its requests' salts, and may choose none.
 	OwnSalts bool
+	// Sooner says that it needs a part of the target latency for itself.
+	Sooner bool
 
 	// IsPut says that the call names its request's ID outside its body. So it can be told busy even if it has no room at all.
 	IsPut bool

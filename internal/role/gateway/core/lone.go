@@ -79,7 +79,7 @@ func (co *Core) submit(c *caller.Caller, r *Request, id string, parse func([]byt
 		return err
 	})
 	if err == nil {
-		s.OwnSalts = c.OwnSalts
+		s.OwnSalts, s.Sooner = c.OwnSalts, c.Sooner
 		r.Status, r.Saturated, err = co.intake.Submit(c.Context(), s)
 		r.Salt = s.AddedSalt(r.Status)
 	}

@@ -71,6 +71,8 @@ type Submission struct {
 	Drawn bool
 	// OwnSalts says that its sender chooses its salts, so that it gets none from the gateways.
 	OwnSalts bool
+	// Sooner says that its sender needs a part of the target latency for itself.
+	Sooner bool
 
 	header  store.Header // as it came, without the version and the input commitment
 	salting salting
@@ -240,6 +242,9 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 	class, _ := service.Parse(all[0].request.ServiceClass) // none is live
 	ask := service.Ask{Tenant: all[0].header.Key.Tenant, Model: version.Model, Class: class, Count: len(all), Within: in.Within(class, version)}
 	ask.Length = requests[0].Length // which the rows of one call share
+	if all[0].Sooner {
+		ask.Within = in.sooner(ask.Within)
+	}
 	room, err := in.reserve(ctx, ask)
 	if err != nil {
 		return err

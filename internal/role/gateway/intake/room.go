@@ -20,6 +20,15 @@ func (in *Intake) Within(class service.Class, version store.Version) time.Durati
 	return in.Deadline
 }
 
+// sooner leaves a sender 15% of an in-line target, for starting a process or for a long link. It shortens no other wait, since
+// a tenant could otherwise put its own requests in line.
+func (in *Intake) sooner(within time.Duration) time.Duration {
+	if within <= service.InLineWait && within < in.Target {
+		return within * 85 / 100
+	}
+	return within
+}
+
 // reserve gets a permit for some requests and takes their places in their tenant's rates, or else does none of that.
 // Settling the permit gives all of it back.
 func (in *Intake) reserve(ctx context.Context, ask service.Ask) (service.Permit, error) {

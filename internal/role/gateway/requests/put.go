@@ -17,6 +17,11 @@ func (h *Handler) Put(c *call.Call) error {
 	if err := c.CheckTenant(); err != nil && receipt.CheckID(id) == nil {
 		return err
 	}
+	sooner, err := c.Flag("sooner")
+	if err != nil {
+		return err
+	}
+	c.Sooner = sooner
 	r, err := h.Core.Submit(c.Caller, id, func(body []byte) (*receipt.Request, error) { return parseRequest(body, id) })
 	if err != nil {
 		return err

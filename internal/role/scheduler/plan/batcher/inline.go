@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
@@ -12,19 +13,18 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
-// inLineWait is the longest target latency of a name whose callers are taken to wait on the line for their results.
-const inLineWait = 2 * time.Second
-
 // InLineWait is the longest wait with which a light version's live requests are in line, and so go before all other work.
 //
 // Only names that ask for less than the cluster's target are in line. Work that goes first has small batches and stacks
 // of its own, and a cluster of many versions can't afford those for all of its live work.
-func (c *Batcher) InLineWait() time.Duration { return min(inLineWait, c.clock.Target-time.Nanosecond) }
+func (c *Batcher) InLineWait() time.Duration {
+	return min(service.InLineWait, c.clock.Target-time.Nanosecond)
+}
 
 // joinsConvoy reports whether a batch closes with a convoy, and not by its own clock. A convoy counts on finding the provers free. So
 // a batch that is due as soon as an in-line one, but goes before no other work, joins a convoy only while little work is ahead of it.
 func (c *Batcher) joinsConvoy(p pending) bool {
-	if p.lane != queue.Live || c.wait(p) > inLineWait || !c.meter.AffordsConvoys() {
+	if p.lane != queue.Live || c.wait(p) > service.InLineWait || !c.meter.AffordsConvoys() {
 		return false
 	}
 	backlog := c.Backlog(p.version)

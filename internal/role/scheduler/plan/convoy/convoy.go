@@ -27,8 +27,6 @@ const (
 	minOpen = 0.25
 	// Being on time is worth missPenalty times the cost. Among late plans, a tenth more time must save a fifth of the cost.
 	missPenalty, lateness = 3.0, 2.0
-	// answerTime is what a request spends outside the scheduler's view: being sent, and its result being fetched and verified.
-	answerTime = 0.06
 	// The margin is so many of the steps' deviations.
 	deviations = 3.0
 )
@@ -71,6 +69,8 @@ type Cluster struct {
 	Shared int
 	// Times is how the stacks' times have compared with their forecasts.
 	Times Spread
+	// Answer is what a request spends outside the scheduler's view: being sent, and its result being fetched and verified.
+	Answer float64
 	// Tick is the time between two plans. A convoy that closes so much too late still counts as on time.
 	Tick float64
 }
@@ -160,7 +160,7 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 		members[i].Lead = max(b.Classes[m.Class].Lead, busy)
 		lead, deviation := b.Leads.Of(members[i].Lead)
 		plan.Patience = max(plan.Patience, lead+(deviations+1)*deviation)
-		path, left = max(path, lead+stack+deviations*math.Hypot(deviation, stackDeviation)+answerTime), min(left, b.Wait-b.Age)
+		path, left = max(path, lead+stack+deviations*math.Hypot(deviation, stackDeviation)+c.Answer), min(left, b.Wait-b.Age)
 	}
 	first := &batches[members[0].Batch]
 	plan.CloseIn = max(left-path, minOpen*path-first.Age, 0)

@@ -8,7 +8,7 @@ import (
 
 // A stack takes 0.2 s and 0.04 s a unit, seal included. Its steps have never strayed from their forecasts.
 func steadyCluster() *Cluster {
-	c := &Cluster{Shared: 12, Times: steady(), Tick: 0.025}
+	c := &Cluster{Shared: 12, Times: steady(), Answer: 0.06, Tick: 0.025}
 	for units := 1; units <= 12; units++ {
 		seconds := 0.2 + 0.04*float64(units)
 		c.Stacks = append(c.Stacks, Stack{Units: units, Time: seconds, Cost: seconds})
@@ -67,7 +67,7 @@ func TestWhoClosesTogether(t *testing.T) {
 
 func TestAConvoyClosesAtTheLastMomentThatIsOnTime(t *testing.T) {
 	plan := steadyCluster().Plan([]Batch{small(0.2, 100), small(0.2, 100)})
-	if want := 1 - 0.2 - 0.06 - 0.28 - answerTime; math.Abs(plan.CloseIn-want) > 0.001 || plan.Members[0].Late > 0 {
+	if want := 1 - 0.2 - 0.06 - 0.28 - 0.06; math.Abs(plan.CloseIn-want) > 0.001 || plan.Members[0].Late > 0 {
 		t.Errorf("it should close in %.3f s: %+v", want, plan)
 	}
 }
