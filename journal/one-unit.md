@@ -25,7 +25,7 @@ Hashing the 64 rows takes 1,151 hashes. So the proof of the ends was over three 
 
 ## What each change gains
 
-Core-milliseconds of that stack, on one core of a crowded Zen 5. Each cell is the median of three processes, which differed by up to a third. The provers' kernels changed too, so rows are comparable only within a group.
+Core-milliseconds of that stack, on one core of a crowded Zen 5. Each cell is the median of three processes, which differed by up to a third. The provers' kernels changed too, but rows 2 to 5 have the same ones.
 
 | | Units | Slices and ends | Stack | Seal | All, with the checks |
 |---|---|---|---|---|---|
@@ -36,10 +36,8 @@ Core-milliseconds of that stack, on one core of a crowded Zen 5. Each cell is th
 | Wirings at rate 1/8 (cfc8ae45) | 6 | 237 | 328 | 148 | 760 |
 | Many lists, short tables, a shorter seal, and other kernels again | 6 | 166 | 313 | 157 | 690 |
 
-The third and fourth groups have the second row's kernels. **So the protocol alone made the stack and the seal 2.6 times cheaper, and with the kernels they are 3.6 times cheaper. That misses five.**
+**So the protocol alone made the stack and the seal 2.6 times cheaper, and with the kernels they are 3.6 times cheaper. That misses five.**
 A lone request went from 356 to 229, of which the stack and the seal are 296 and 191.
-
-QUIET
 
 The parts of those rows, by counts, which have no noise:
 
@@ -47,8 +45,8 @@ The parts of those rows, by counts, which have no noise:
 |---|---|
 | **Ends in the clear.** The last join hashes the rows, and one gate for each 12 bytes ties them to the slice's witness | The forest's member loses the ends' proof and a link's tree, about 4,900 hashes and 21,000 gates, and gains 1,151 and 1,800. The ends' task falls from 12 ms to 0.3 |
 | **The Johnson radius.** No link is shared, so the slice needs no unique decoding | 129 queries → 99, at the same rate |
-| **One opening** for a small key and the witness | One later oracle fewer, and one gate for four columns: about 6,000 gates, for 700 more hashes. The compiler takes it only where the unit is short of gates |
-| **A wide transcript** | About 1,350 hashes become 680 wide ones. The narrow table is the one that the rows fill |
+| **One opening** for a small key and the witness | One later oracle fewer, and one gate for four columns: 7,000 to 9,000 gates fewer, for 200 to 400 more hashes. The compiler takes it only where the unit is short of gates |
+| **A wide transcript** | About 1,400 hashes become 700 wide ones. The narrow table is the one that the rows fill |
 | **The compiler counts units.** It records the last join for each choice of rate and height, from the cheapest slice up | Of 30 models of the scene's generator, all take one unit at 16 and at 64 rows. Planning a small model takes a core-second more |
 | **A kind of one unit** | A lone request's stack and seal: 245 → 177 |
 | **Wirings at rate 1/8** | The seal of 6 units: 20,500 hashes → 17,900, and 6 KB less. Of 40 units: 74,449 → 57,807. A cold unit hashes for 50 ms, and not 26, but a member has a third as many |
@@ -61,8 +59,8 @@ The parts of those rows, by counts, which have no noise:
 
 A unit commits to 755,000 elements at rate 1/2. That is 189,000 permutations, or about 10 ms at the 50 ns that this processor's kernel reaches. A unit takes 39, of which hashing is a third and the two sum-checks about 40%. The provers' own pages have the rest.
 
-The protocol's floor is the member's size. After these changes a member fills three quarters of its gates and hashes, and nine tenths of its wide hashes. Of its 25,000 gates, about 8,000 are the bits of its queries, at 7.2 a bit: three to draw a bit, one for its point, and three for its weight at the end.
-Another 4,300 fold the opened rows. Neither shrinks without a lower rate, and halving the rate costs a slice 10 ms. **Half a unit is out of reach with this commitment**, since the rows and the openings alone take 3,000 hashes.
+The protocol's floor is the member's size. After these changes a member fills about four fifths of its gates and hashes, and nine tenths of its wide hashes. Of its 25,000 gates, about 8,000 are the bits of its queries, at 7.2 a bit: three to draw a bit, one for its point, and three for its weight at the end.
+Another 4,300 fold the opened rows. Neither shrinks without a lower rate, and halving the rate costs a slice 10 ms. **Half a unit is out of reach with this commitment**, since the least of those 60 members has 20,900 gates.
 
 A seal of 3 units has 13,511 hashes and 58,236 gates. Three quarters of those gates, and nine tenths of the hashes, are the stack's two openings. The witness's has 210 queries, because a lower rate would cost the stack 10 to 19 ms a unit.
 
@@ -71,7 +69,7 @@ A seal of 3 units has 13,511 hashes and 58,236 gates. Three quarters of those ga
 | Tried | Result |
 |---|---|
 | Small seals at rate 1/4 (c7181a27) | On 32 quiet cores of a Zen 3, three runs of `bench --scene in-line --warm-up 5s --duration 20s` each. Sealers took 4.7, 4.4 and 4.1 core-ms a result, against 5.5, 5.8 and 5.4. All roles took 26.5, 24.2 and 23.1, against 26.0, 26.7 and 25.4. But 2,793, 2,685 and 2,513 bytes were stored, against 2,346, 2,384 and 2,227, and a seal has up to 218 KB |
-| Direct seals (462f22f6) | A prototype on release 0.2.1, which took a lone forest's stack and seal from 642 core-ms to 352 on a Xeon. It shows tenants a model's shapes, and each batch has a seal of its own to store. Stacks now gain nearly as much for a lone batch, and met the second, so it was not built |
+| Direct seals (462f22f6) | A prototype on release 0.2.1, which took a lone forest's stack and seal from 642 core-ms to 352 on a Xeon. It shows tenants a model's shapes, and each batch has a seal of its own to store. Stacks met the second, so it was not built |
 | A rate of 1/8 or 1/16 for every slice | 10 to 30 ms more for a slice, which frees rows that nothing uses |
 | A seal with 18 bits of grinding | 15 KB less, for a quarter more time |
 
