@@ -57,7 +57,7 @@ func (s *story) publish(t *testing.T) {
 		file := fmt.Sprintf("v%d.onnx", seed+1)
 		s.Run(t, 0, nil, "model generate", file, "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", seed)
 		var published struct{ Commitment receipt.Digest }
-		s.Run(t, 0, &published, "model publish", file, "--name fraud --slices 3 --dir cluster")
+		s.Run(t, 0, &published, "model publish", file, "--name fraud --slices 3 --exact --dir cluster")
 		*commitment = published.Commitment
 	}
 	line, _, _ := bytes.Cut(s.Read("claims.jsonl"), []byte("\n"))

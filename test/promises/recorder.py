@@ -24,7 +24,7 @@ args = parser.parse_args()
 scratch = enter()
 cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if args.external else args.stores, args.gateways, provers=4, tenants=9, deadline=args.deadline,
                   net=True, disks=args.power, lies={"prover-4": "stall=0.05,hold=10s,corrupt=0.05,replay=0.05,lie=0.05"}, binary=os.path.abspath(args.clocks or BINARY))
-versions = [cluster.publish(seed) for seed in (1, 2, 3)]
+versions = [cluster.publish(seed, exact=seed != 2) for seed in (1, 2, 3)]  # otherwise a small model runs in one slice
 cluster.activate(versions[0])
 stores, gateways, provers = (cluster.named(role) for role in ("store", "gateway", "prover"))
 storage = Storage.NAMES if args.external else stores

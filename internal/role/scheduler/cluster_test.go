@@ -57,13 +57,13 @@ type published struct {
 	manifest *proof.Manifest
 }
 
-// demo is every rig's model, and rival is another.
-var demo, rival = compiled(synth.Demo, 4), compiled(synth.Sized(4000, 3), 2)
+// demo is every rig's model, and always has boundaries. uncut is the same model in one slice, and rival is another.
+var demo, uncut, rival = compiled(synth.Demo, 2, 4), compiled(synth.Demo, 1), compiled(synth.Sized(4000, 3), 1, 2)
 
-func compiled(spec synth.Spec, slices int) func() published {
+func compiled(spec synth.Spec, cuts ...int) func() published {
 	return sync.OnceValue(func() (p published) {
 		p.model = must(importer.Import(synth.Generate(spec)))
-		p.manifest = must(proof.Compile(context.Background(), p.model, proof.Cuts(slices), nil))
+		p.manifest = must(proof.Compile(context.Background(), p.model, cuts, nil))
 		return p
 	})
 }

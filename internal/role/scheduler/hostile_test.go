@@ -167,7 +167,18 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 // Only a sealer's commitment is ground for blaming a slice's prover. If that were wrong, it would blame the honest ones.
 func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 	t.Parallel()
+	convictALiar(newRig(t, roomy))
+}
+
+func TestTheSchedulerConvictsALiarWhoseLinksAreInTheClear(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, roomy)
+	r.publish("fraud", uncut())
+	r.commitment = uncut().manifest.Card().Commitment()
+	convictALiar(r)
+}
+
+func convictALiar(r *rig) {
 	r.startProver("prover-1", "lie=0.3")
 	r.startProver("prover-2", "")
 	r.startProver("prover-3", "")
@@ -176,7 +187,7 @@ func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 		return r.log.count("prover cheated", "other activations") > 0
 	})
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
-		t.Error("an honest prover was blamed")
+		r.Error("an honest prover was blamed")
 	}
 }
 

@@ -65,6 +65,8 @@ func (m Model) cut(version int) []string {
 		return []string{"--slices=64", "--exact"}
 	case m.isLarge(version):
 		return []string{"--slices=64"}
+	case version%2 == 0: // a small model would otherwise run in one slice, with no boundary
+		return []string{"--slices=2", "--exact"}
 	}
 	return []string{fmt.Sprint("--slices=", m.Layers)}
 }
