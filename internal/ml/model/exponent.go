@@ -102,8 +102,9 @@ func (s Scaling) Squares(coarse, fine []int32, x *tensor.Array, tokens, first in
 	clear(fine)
 	buffer := make([]int32, len(shifts))
 	for at := first; at < x.Len(); at += tokens {
-		for i, v := range x.Line(buffer, at) {
-			z := v >> (shifts[i] & 31)
+		line := x.Line(buffer, at)
+		for i := s.addSquares(coarse, fine, line, shifts); i < len(line); i++ { // which is the plain twin
+			z := line[i] >> (shifts[i] & 31)
 			coarse[i], fine[i] = coarse[i]+s.Square(z>>1), fine[i]+s.Square(z)
 		}
 	}
@@ -139,8 +140,9 @@ func (f *Exponent) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 func (f *Exponent) estimate(x *tensor.Array, tokens, lo, hi int) []int32 {
 	buffer, squares := make([]int32, hi-lo), make([]float32, hi-lo)
 	for at := lo; at < x.Len(); at += tokens {
-		for i, v := range x.Line(buffer, at) {
-			squares[i] += float32(float32(v) * float32(v))
+		line := x.Line(buffer, at)
+		for i := addFloatSquares(squares, line); i < len(line); i++ {
+			squares[i] += float32(float32(line[i]) * float32(line[i]))
 		}
 	}
 	limit := float32(int(f.Cap)+x.Len()/tokens/4) * float32(int(4)<<f.Drop)

@@ -45,6 +45,9 @@ type kernels struct {
 	// dot returns the inner product of equally long vectors.
 	dot func(w, x []int16) int32
 
+	// across writes, for each of a tile's columns, the inner product of its pairs in line and in column.
+	across func(sums *[tileColumns]int32, line, column []pairRow)
+
 	// mulAdd adds coef·a[i]·b[i] to each dst[i].
 	mulAdd func(dst, a, b []int32, coef int32)
 
@@ -65,7 +68,7 @@ type kernels struct {
 }
 
 var plainKernels = kernels{
-	name: "plain", pack: packPlain, tile: tilePlain, dot: dotPlain,
+	name: "plain", pack: packPlain, tile: tilePlain, dot: dotPlain, across: acrossPlain,
 	narrowWeights: narrowWeightsPlain, packQuads: packQuadsPlain, startSums: startSumsPlain, tileBytes: tileBytesPlain,
 	findUnpaired: findUnpairedPlain, tilePairs: tilePairsPlain,
 	mulAdd: mulAddPlain, widen: widenPlain, narrow: narrowPlain, rescale: rescalePlain,

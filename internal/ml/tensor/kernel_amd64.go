@@ -13,7 +13,7 @@ import (
 // scalar code is legacy SSE, which stalls on some processors while they are set.
 func vectorKernels() (sets []kernels) {
 	avx2 := kernels{
-		name: "avx2", pack: packAVX2, tile: tileAVX2, dot: dotAVX2,
+		name: "avx2", pack: packAVX2, tile: tileAVX2, dot: dotAVX2, across: acrossAVX2,
 		narrowWeights: narrowWeightsAVX2, packQuads: packQuadsAVX2, startSums: startSumsAVX2, tileBytes: tileBytesAVX2,
 		findUnpaired: findUnpairedAVX2, tilePairs: tilePairsAVX2,
 		mulAdd: mulAddAVX2, widen: widenAVX2, narrow: narrowAVX2, rescale: rescaleAVX2,
@@ -227,5 +227,18 @@ func rescaleAVX2(dst, src []int32, multiplier float32, lo, hi int32) {
 		v := archsimd.LoadInt32x8(src[i:]).ConvertToFloat32().Mul(m).Max(least).Min(most)
 		v.Round().ConvertToInt32().Store(dst[i:])
 	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func acrossAVX2(sums *[tileColumns]int32, line, column []pairRow) {
+	var a, b, c, d archsimd.Int32x8
+	column = column[:len(line)]
+	for k := range line {
+		x, y := (*[4]archsimd.Int16x16)(unsafe.Pointer(&line[k])), (*[4]archsimd.Int16x16)(unsafe.Pointer(&column[k]))
+		a, b = a.Add(x[0].DotProductPairs(y[0])), b.Add(x[1].DotProductPairs(y[1]))
+		c, d = c.Add(x[2].DotProductPairs(y[2])), d.Add(x[3].DotProductPairs(y[3]))
+	}
+	out := (*[4]archsimd.Int32x8)(unsafe.Pointer(sums))
+	out[0], out[1], out[2], out[3] = a, b, c, d
 	archsimd.ClearAVXUpperBits()
 }

@@ -108,6 +108,10 @@ func (p *product) packLeft(request int) []int16 {
 
 // run adds the product to acc, or if fresh writes it there.
 func (p *product) run(fresh bool) {
+	if p.requests >= leastAcross {
+		p.runAcross(fresh)
+		return
+	}
 	// A band's columns are all the requests of several elements, or some requests of one element.
 	rows := min(p.rowsEach, taskColumns)
 	elements := min(p.n, taskColumns/rows)

@@ -84,6 +84,19 @@ func TestLargeProductsMatchTheDefinition(t *testing.T) {
 	})
 }
 
+func TestProductsOfTwoActivationsMatchTheDefinition(t *testing.T) {
+	tensor.EachKernel(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(3, 5))
+		for _, rows := range []int{7, 8, 32, 70} {
+			shifted := tensor.At(1, 0, 3, 1)
+			shifted.Indices[1].Offset = -1 // so one of the summed places is outside
+			term := tensor.Term{Coef: -3, Summed: []int{5}, Factors: []tensor.View{tensor.At(0, 0, 3, 2), shifted}}
+			arrays := []*tensor.Array{tensortest.Array(random, tensor.Shape{3, 5, 4}, rows, tensor.Int16), tensortest.Array(random, tensor.Shape{3, 5, 9}, rows, ranges[2])}
+			checkSum(t, tensor.Shape{3, 9, 4}, rows, []tensor.Term{term, term, tensor.Times(11)}, arrays)
+		}
+	})
+}
+
 func TestNarrowArraysHoldTheirValues(t *testing.T) {
 	tensor.EachKernel(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(5, 6))
