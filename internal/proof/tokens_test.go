@@ -58,14 +58,14 @@ func TestATransformersReceiptsVerify(t *testing.T) {
 	}
 }
 
-// BenchmarkTokens proves whole batches of a transformer that was prepared with max_length: that of -model, or one of MiniLM's shape.
-// A batch's cost has its forward pass, its joins and its seal.
+// BenchmarkTokens proves whole batches of a transformer that was prepared with max_length: that of -model, or one of MiniLM's shape, or with
+// -model bert one of BERT-base's. A batch's cost has its forward pass, its joins and its seal.
 func BenchmarkTokens(b *testing.B) {
 	KeepKeys(4 << 30)
 	defer KeepKeys(0)
 	var m *model.Model
-	if *modelFile == "" {
-		m = must(importer.Import(synth.MiniLM.Generate()))
+	if shape, ok := map[string]synth.Encoder{"": synth.MiniLM, "bert": synth.BERT}[*modelFile]; ok {
+		m = must(importer.Import(shape.Generate()))
 	} else {
 		m = must(importer.Import(must(onnx.Load(*modelFile))))
 	}

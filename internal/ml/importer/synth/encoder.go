@@ -22,6 +22,9 @@ type Encoder struct {
 // MiniLM has the shape of MiniLM-L6, with 22M parameters.
 var MiniLM = Encoder{Vocabulary: 30522, Width: 384, Hidden: 1536, Heads: 12, Layers: 6, Lengths: []int{16, 32, 64, 128, 192, 256, 384, 512}}
 
+// BERT has the shape of BERT-base, with 110M.
+var BERT = Encoder{Vocabulary: 30522, Width: 768, Hidden: 3072, Heads: 12, Layers: 12, Lengths: MiniLM.Lengths}
+
 // A ScaledGraph is a file in the operators of package scaled.
 type ScaledGraph struct{ onnx.Graph }
 
@@ -82,12 +85,12 @@ func (e Encoder) Generate() []byte {
 	}
 	// add returns the normalized sum of a normalization's result, with its gains, and a layer's result for a wide operand.
 	add := func(x, wide, equation string, dims ...int) string {
-		kept := g.Node("Fit", nil, g.Sum("oT,o->oT", []int{1}, x, g.Constant(onnx.Int16, func(int) float64 { return float64(8000 + random.IntN(8000)) }, e.Width)))
 		m := g.Node("Fit", nil, wide)
 		q := divide(g.Sum(equation, []int{1, 1 << 14}, rows(24000, len(dims)-1, dims...), m), 15)
 		q = g.Sum("oT,o->oT", []int{1}, q, g.Constant(onnx.Int16, func(int) float64 { return float64(32 + random.IntN(32)) }, e.Width))
 		by := ofExponent(m, func(e int) float64 { return math.Floor(math.Ldexp(1, min(e-6, 6))) })
-		return normalize(g.Sum("oT,T+oT,T+o->oT", []int{1, 1, 256}, kept, ofExponent(kept, func(e int) float64 { return math.Ldexp(1, min(e, 13)) }), q, by, rows(30000, 1, e.Width)))
+		gains := g.Node("Gather", nil, g.Constant(onnx.Int16, func(int) float64 { return float64(4000 + random.IntN(4000)) }, e.Width, 16), m+"/e")
+		return normalize(g.Sum("oT,oT+oT,T+o->oT", []int{1, 1, 256}, x, gains, q, by, rows(30000, 1, e.Width)))
 	}
 
 	words := g.Node("Gather", nil, rows(2000*math.Sqrt(float64(e.Vocabulary)), 1, e.Width, e.Vocabulary), g.Read("input_ids", e.Vocabulary-1))

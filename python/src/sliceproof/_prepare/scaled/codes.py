@@ -70,7 +70,12 @@ def whole(p: Program, x: Coded) -> Node:
     if len(slopes) <= 1 and x.is_whole:
         slope = int(slopes.sum())
         return _sum(p, x.axes, x.values.min(), x.values.max(), (slope, (code, x.letters)), (first - slope * code.lo,))
-    return p.gather(x.values, whole(p, replace(x, values=np.arange(len(x.values), dtype=np.float64))))
+    return p.gather(x.values, index(p, x))
+
+
+def index(p: Program, x: Coded) -> Node:
+    """Is the place of each value in the table."""
+    return whole(p, replace(x, values=np.arange(len(x.values), dtype=np.float64)))
 
 
 def _axes(*xs: Coded) -> tuple[int, ...]:

@@ -71,6 +71,7 @@ class _Piece:
     shift: int
     room: int
     exponent: Coded | None = None
+    gains: Array | None = None  # of the channels, each at most 1 in size. They are rounded only once the multiplier is known
 
 
 def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None) -> _Piece:
@@ -109,13 +110,7 @@ def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Arr
         layer = as_dense(p, source, rows, gain)
         return _dense_piece(p, layer, is_fixed), layer.bias[:, None]
     source = fitted(p, source)
-    if has_gains:
-        shift -= 14
-        node = p.sum(letters, NORM << 14, (1, (source.node, letters), (p.constant(gain / 2.0**shift), "o")))
-        source = Integers(node, source.size * (top / 2.0**shift + 1), False, source.exponent)
-        source = source if is_fixed else fitted(p, source)
-    room = 14 if source.is_fitted else 0
-    return _Piece(source.node, letters, source.node.size, source.size * 2.0**shift, shift, room, source.exponent), np.zeros(())
+    return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gain / 2.0**shift if has_gains else None), np.zeros(())
 
 
 def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
@@ -140,7 +135,11 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[
     terms: list[Term] = []
     for piece, shift in zip(pieces, shifts, strict=True):
         by = np.floor(2.0 ** (shift - unit))
-        if len(by) == 1:
+        if piece.gains is not None:
+            table = piece.gains[:, None] * 2.0 ** (shift - unit)
+            gains = (p.constant(table[:, 0]), "o") if len(by) == 1 else (p.gather(table, codes.index(p, exponents[0])), piece.letters)
+            terms.append((1, (piece.node, piece.letters), gains))
+        elif len(by) == 1:
             terms.append((int(by[0]), (piece.node, piece.letters)))
         else:
             terms.append((1, (piece.node, piece.letters), (codes.whole(p, replace(exponents[0], values=by)), x.letter)))
