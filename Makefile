@@ -285,11 +285,12 @@ check-prepare: .venv/torch build
 	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
 		.venv/bin/python -B -m unittest test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
 
-# The guide to pretrained models, and its table. It downloads 2 GB of models from Hugging Face, and takes two core-hours.
+# The guide to pretrained models, and its tables. It downloads 4 GB of models from Hugging Face, and takes two core-hours.
 check-trained: .venv/torch build
 	@test -f /usr/share/games/fortunes/de/witze || { $(call install,fortunes fortunes-de); }
 	mkdir -p .cache/trained
 	SLICEPROOF_BIN=$(CURDIR)/bin/sliceproof PYTHONPATH=$(CURDIR)/python/src .venv/bin/python -B $(CURDIR)/python/tests/run_guide.py
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/notes.py .cache/trained
 	.venv/bin/python -B python/tests/zoo/export_trained.py .cache/trained
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/trained.py .cache/trained
 

@@ -14,7 +14,7 @@ with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
     Path("texts.txt").write_text("\n".join(texts[:256]))
     for block in re.findall(r"(?s)```python\n(.*?)```", (docs / "guides/pretrained.md").read_text()):
         exec(block, names)  # noqa: S102
-expected = names["Embedding"]()(*map(torch.tensor, names["tokens"](["Hail broke the windscreen."]).values()))
+expected = names["Embedding"]()(torch.tensor(names["tokens"](["Hail broke the windscreen."])["input_ids"]))
 cosine = float((expected.detach().numpy() * names["embedding"]).sum())
 print(f"The verified embedding has a cosine of {cosine:.6f} with PyTorch's.")
 assert cosine >= 0.9995 and not names["proofs"].marked

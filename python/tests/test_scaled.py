@@ -99,7 +99,7 @@ class Scaled(unittest.TestCase):
             np.testing.assert_array_equal(sliceproof.verify(receipt, proofs.commitment).outputs["y"][0], want)
 
     def test_exported_models_of_one_length(self) -> None:
-        for name in "bert-dynamo", "roberta-script14", "gpt2-dynamo", "gpt2_classifier-script17", "llama-dynamo":
+        for name in "bert-dynamo", "roberta-script14", "gpt2_classifier-script17", "llama-dynamo":
             with self.subTest(name):
                 samples = dict(np.load(ZOO / f"{name}.npz"))
                 report = self.prepare(onnx.load(ZOO / f"{name}.onnx"), samples, max_length=None)

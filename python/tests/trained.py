@@ -1,6 +1,6 @@
 """Quantizes the models of zoo/export_trained.py, and holds them to the float ones: trained.py FOLDER [NAME...].
 
-It prints the figures of docs/guides/pretrained.md, and leaves each prepared file beside its model, as NAME.prepared.
+It prints the second table of docs/guides/pretrained.md, and leaves each prepared file beside its model, as NAME.prepared.
 ROWS limits the requests of each set. They are run in sliceproof's own arithmetic, which is what would be proved.
 """
 
@@ -17,8 +17,8 @@ from sliceproof._prepare.preparation import Preparation
 from sliceproof._prepare.report import compare
 from sliceproof._prepare.rewrite import rewrite
 
-EMBEDDINGS = "minilm", "e5", "mpnet", "dinov2"
-TIMED = "minilm", "distilbert", "resnet18", "gpt2"
+EMBEDDINGS = ("dinov2",)
+TIMED = "resnet18", "gpt2"
 SLICES = 7
 
 

@@ -2,10 +2,9 @@
 
 Beside each NAME.onnx it writes the samples, NAME.npz, and two sets of requests: NAME.like.npz from other texts or pictures
 of the same sort, and NAME.unlike.npz from German, Perl and drawings in ASCII, or from scans and micrographs.
-The texts are Debian's fortunes and fortunes-de, in the folder that FORTUNES names. The pictures come with scikit-image.
+The texts are those of fortunes.py. The pictures come with scikit-image.
 """
 
-import os
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -16,16 +15,12 @@ import numpy as np
 import timm
 import torch
 import transformers
+from fortunes import TEXTS, texts
 from PIL import Image
 from skimage import data
 from sklearn.datasets import load_sample_image
 
 ROWS, TOKENS = 256, 64
-TEXTS = {
-    "": ["people", "science", "work", "politics", "humorists"],
-    ".like": ["literature", "law", "wisdom", "art", "education", "cookie"],
-    ".unlike": ["de/witze", "perl", "ascii-art", "linux"],
-}
 PICTURES = {
     "": ["astronaut", "coffee", "china.jpg", "camera", "brick", "hubble_deep_field"],
     ".like": ["chelsea", "rocket", "flower.jpg", "coins", "grass", "clock"],
@@ -43,12 +38,6 @@ class Model(torch.nn.Module):
         return self.ending(self.inner, *inputs)
 
 
-def texts(part: str, least: int) -> list[str]:
-    folder = Path(os.environ.get("FORTUNES", "/usr/share/games/fortunes"))
-    found = [" ".join(text.split()) for file in TEXTS[part] for text in (folder / file).read_text(errors="replace").split("\n%\n")]
-    return [found[i] for i in np.random.default_rng(0).permutation(len(found)) if len(found[i]) >= least]
-
-
 def crops(part: str, mean: Any = (0.485, 0.456, 0.406), deviation: Any = (0.229, 0.224, 0.225)) -> dict[str, Any]:
     pictures = [load_sample_image(name) if "." in name else getattr(data, name)() for name in PICTURES[part]]
     random, rows = np.random.default_rng(0), []
@@ -58,36 +47,6 @@ def crops(part: str, mean: Any = (0.485, 0.456, 0.406), deviation: Any = (0.229,
         x, y = (int(random.integers(0, n - side + 1)) for n in picture.size)
         rows.append(np.asarray(picture.crop((x, y, x + side, y + side)).resize((224, 224))))
     return {"pixels": ((np.stack(rows) / 255 - mean) / deviation).transpose(0, 3, 1, 2).astype(np.float32)}
-
-
-def padded(name: str, pairs: bool = False) -> Rows:
-    def rows(part: str) -> dict[str, Any]:
-        found = texts(part, 40)[:ROWS]
-        # Every other question is taken from its own passage.
-        questions = [[" ".join(found[i - i % 2].split()[2:8]) for i in range(ROWS)]] * pairs
-        options = {"padding": "max_length", "truncation": True, "max_length": TOKENS, "return_tensors": "np", "return_token_type_ids": pairs}
-        tokens = transformers.AutoTokenizer.from_pretrained(name)(*questions, found, **options)
-        return {key: tokens[key] for key in ("input_ids", "attention_mask", "token_type_ids") if key in tokens}
-
-    return rows
-
-
-def encoder(name: str) -> tuple[Model, Rows]:
-    def embed(m: Any, ids: Any, mask: Any) -> Any:
-        kept = mask[..., None].float()
-        return torch.nn.functional.normalize((m(ids, attention_mask=mask).last_hidden_state * kept).sum(1) / kept.sum(1).clamp(min=1e-9))
-
-    return Model(transformers.AutoModel.from_pretrained(name), embed), padded(name)
-
-
-def classifier(name: str) -> tuple[Model, Rows]:
-    inner = transformers.AutoModelForSequenceClassification.from_pretrained(name)
-    return Model(inner, lambda m, ids, mask: m(ids, attention_mask=mask).logits), padded(name)
-
-
-def reranker(name: str) -> tuple[Model, Rows]:
-    inner = transformers.AutoModelForSequenceClassification.from_pretrained(name)
-    return Model(inner, lambda m, ids, mask, types: m(ids, attention_mask=mask, token_type_ids=types).logits), padded(name, pairs=True)
 
 
 def convolutional(name: str) -> tuple[Model, Rows]:
@@ -120,11 +79,6 @@ def language(name: str, ending: Callable[..., Any] = next_tokens) -> tuple[Model
 
 
 MODELS = {
-    "minilm": partial(encoder, "sentence-transformers/all-MiniLM-L6-v2"),
-    "e5": partial(encoder, "intfloat/e5-small-v2"),
-    "mpnet": partial(encoder, "sentence-transformers/all-mpnet-base-v2"),
-    "distilbert": partial(classifier, "distilbert/distilbert-base-uncased-finetuned-sst-2-english"),
-    "reranker": partial(reranker, "cross-encoder/ms-marco-MiniLM-L6-v2"),
     "resnet18": partial(convolutional, "resnet18.a1_in1k"),
     "resnet50": partial(convolutional, "resnet50.a1_in1k"),
     "dinov2": partial(picture_encoder, "facebook/dinov2-small"),

@@ -1,4 +1,4 @@
-// Package scaled imports a transformer in norm-scaled rows (docs/reference/models.md). Such a file is a program over integers
+// Package scaled imports a transformer in norm-scaled rows (docs/guides/pretrained.md). Such a file is a program over integers
 // already, which prepare wrote, and whose author may be hostile. So the file states no range, and this package promises two things
 // of any file that it takes:
 //

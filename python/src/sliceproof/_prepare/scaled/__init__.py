@@ -59,6 +59,8 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
     everything = g.ancestors([*plain.results, *plain.required])
     if not texts.varies and not any(t.op == "Softmax" and t.shape[-2:] == (p.tokens, p.tokens) for t in everything):
         raise NoTransformer("it has no attention among its tokens")
+    if not texts.varies and any(t.op in g.JUMPS | {"ArgMax"} and not all(map(g.is_integer, t.tensors)) for t in everything):
+        raise Unsupported("it has a class or a jump, near which only a calibrated model marks its results")
     if plain.liberties:
         raise NoTransformer(plain.liberties[0])
     inputs = {}

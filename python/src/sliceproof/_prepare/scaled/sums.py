@@ -145,8 +145,8 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[
             terms.append((1, (piece.node, piece.letters), (codes.whole(p, replace(exponents[0], values=by)), x.letter)))
     y = p.sum("o" + x.letter, WIDE - 1, *terms)
     for shift in shifts:
-        if is_fixed and np.ptp(shift) > MAX_SHIFT:  # A token far below the greatest possible would be lost.
-            y = codes.marked(p, y, replace(exponents[0], values=1.0 * (shift < shift.max() - MAX_SHIFT)))
+        if is_fixed and (is_lost := shift < shift.max() - MAX_SHIFT - min(extra, 0)).any() and len(shift) > 1:  # far below the greatest possible
+            y = codes.marked(p, y, replace(exponents[0], values=1.0 * is_lost))
     return y, replace(exponents[0], values=unit) if len(unit) > 1 else int(unit[0])
 
 

@@ -19,6 +19,8 @@ from ..writer import session
 _MAX_TOKENS, _LEAST_TRIED = 8192, 32  # More samples would take long, and change no verdict.
 _MAX_MARKED = 0.02
 
+Request = Mapping[str, Array]
+
 
 class NoTransformer(Unsupported):
     """A model is not of the kind that norm-scaled rows are for."""
@@ -74,26 +76,31 @@ class Texts:
             raise NoTransformer("it takes a single token")
 
     @staticmethod
-    def _length(request: Mapping[str, Array]) -> int:
+    def _length(request: Request) -> int:
         return len(next(iter(request.values())))
 
-    def _trials(self) -> list[tuple[int, dict[str, Array], dict[str, Array]]]:
-        """Lists some samples: each one's number, what the original gets, and what the new file gets."""
-        mask, random = next((name for name in self.types if _is_mask(name)), None), np.random.default_rng(0)
-        trials: list[tuple[int, dict[str, Array], dict[str, Array]]] = []
-        tokens = 0
+    def _trial(self, sample: Request, turn: int, random: np.random.Generator) -> tuple[Request, Request]:
+        """Returns what the original gets, and what the new file gets. That is the sample without its padding.
+
+        The graph was traced at one length, and the samples may all have that one, or hide no token. So some are cut short, and some masked."""
+        if not self.varies:
+            return sample, sample
+        mask = next((name for name in self.types if _is_mask(name)), None)
+        kept = np.flatnonzero(sample[mask]) if mask and sample[mask].any() else np.arange(self._length(sample))
+        first, end = 0 if self._fixed else kept[0], min(kept[-1] + 1, kept[0] + self.length)
+        cut = random.integers(kept[0] + 1, end + 1) if self._labels is None else end
+        if mask and turn == 3:
+            sample = {**sample, mask: sample[mask] * (np.arange(self._length(sample)) < cut)}
+        request = {name: row[first : cut if turn == 7 and not self._fixed else end] for name, row in sample.items()}
+        return sample if self._fixed else request, request
+
+    def _trials(self) -> list[tuple[int, Request, Request]]:
+        """Lists some samples, each with its number."""
+        trials: list[tuple[int, Request, Request]] = []
+        random, tokens = np.random.default_rng(0), 0
         for number in random.permutation(len(self.requests)):
-            theirs = ours = self.requests[number]
-            if self.varies:
-                kept = np.flatnonzero(ours[mask]) if mask and ours[mask].any() else np.arange(self._length(ours))
-                first, end = 0 if self._fixed else kept[0], kept[-1] + 1
-                # The graph is traced at one length. So if the samples all have that one, some are cut short.
-                if not self._fixed and len(trials) % 8 == 7 and self._labels is None:
-                    end = random.integers(first + 1, end + 1)
-                ours = {name: row[first:end][: self.length] for name, row in ours.items()}
-                theirs = theirs if self._fixed else ours
-            trials.append((int(number), theirs, ours))
-            if (tokens := tokens + self._length(ours)) > _MAX_TOKENS and len(trials) >= _LEAST_TRIED:
+            trials.append((int(number), *self._trial(self.requests[number], len(trials) % 8, random)))
+            if (tokens := tokens + self._length(trials[-1][2])) > _MAX_TOKENS and len(trials) >= _LEAST_TRIED:
                 break
         return trials
 
