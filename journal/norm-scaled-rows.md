@@ -1,0 +1,90 @@
+# Norm-scaled rows: the arithmetic of transformers
+
+## The problem
+
+A quantized file's ranges came from intervals, which bound a sum by Σ|w| × max|x|. One massive activation then takes everybody's bits. SmolLM2 has a token whose values are 7,000 times the others', and `bits="auto"` kept it in floats, at about 580 core-seconds for 128 tokens.
+Encoders needed products split in two, and a calibration whose ranges a new text could leave.
+
+## The options
+
+A simulation on real weights gave each format's error over the logits' spread, with only the dense layers rounded.
+
+| Format | SmolLM2-135M | GPT-2 | DistilBERT |
+|---|---|---|---|
+| 8 bits, one scale | 48% | 26% | 38% |
+| 8 bits, a scale for each token | 11% | 5.4% | 6.5% |
+| The same, rotated | 4.0% | 1.7% | 2.0% |
+| MXINT8 | 5.4% | 2.5% | 1.8% |
+| A token's maximum, with all the bits that intervals allow | 2.3% | 1.1% | 1.5% |
+| The same, rotated | 0.74% | 0.37% | 0.30% |
+| **A token's norm** | **0.14%** | **0.07%** | **0.08%** |
+
+An operand and a row of weights each get a norm of about 2^15. By Cauchy and Schwarz no sum then passes 2^30, and both are int16, which the kernels had already.
+
+## Who decides what
+
+| Option | |
+|---|---|
+| Python states the ranges, as in the prototype | A hostile author could wrap the field |
+| Go scales a float file | The file is twice as large. Every choice of a scale would be frozen with the importer, and would have to be the same on all processors |
+| **Python writes integers and no range, and Go proves the ranges** | Chosen. `prepare` may get better without changing a stored version |
+
+The importer has one rule for all its bounds: a tensor's norm over some axes, found on demand. Over no axes that is the range. The same rule gives a dense layer's range, a head's norm from its weights' spectral norm, and a rotation's from its 2 × 2 blocks.
+The Frobenius norm would have been simpler, and loses up to three bits of both queries and keys. Squaring the Gram matrix seven times is within 1.1%.
+
+The importer also masks every sum over the tokens, every key and every mark. So the classes of length agree whoever wrote the file.
+
+## What a second reading found in the prototype
+
+| Fault | Cure |
+|---|---|
+| A cut could part a hint from its checks, and a slice then proved 11 exponents for one input | `Exponent` and `Softmax` have their own checks. A `Shift` shares its `Exponent`'s index, or proves the quotients again if it is alone |
+| A head read the class's last position | A negative place counts from the request's length, and a mean divides by that |
+| A token that overflowed had no witness, and failed its batch | Overflow is the exponent 15. It zeroes the token and marks the request |
+| The estimate of an exponent was wrong for wide tokens | Exact sums correct the estimate in both directions |
+
+An additive mask had a fifth fault. If a request hid all its keys, the padding weighed as much as they did, and the class showed in the result. A `Softmax` now takes the mask itself, and such a query gets zeros and a mark.
+The exhaustive search showed nothing missing. The exponent needs no range check of its own, since one out of range reads the divisor 0.
+
+## Where the error came from
+
+An interpreter in doubles rounded one kind of value at a time. The figures are shares of the outputs' spread, on 4 to 12 texts of 24 tokens, so they are rough.
+
+| SmolLM2 | With no rounding at all | With all |
+|---|---|---|
+| At first | 0.99% | 1.17% |
+| The changes below | 0.10% | 0.53% |
+
+- **The greatest error was no rounding.** A residual sum aligns its parts by whole multipliers, and drops an update whose multiplier would be under 1. That was guessed to be harmless, at under 1% of the token. But the token with massive values is every query's sink, and lost sixty updates in turn.
+  Gains of at most 4 for the rows, in place of 64, gave 0.00% and 0.87% by themselves. A typical row now gets a gain of 3, and the stream one more bit.
+- **Queries and keys**, 0.53% to 0.37%: a gain moves between each value of a key and its queries' until their weights have equal norms. A key's bias is dropped.
+- **Values**, 0.39% to 0.23%: they have one more bit, and the weights one less, whose own error rose from 0.02% to 0.05%.
+- **The mean's rounding** was 3.3% of RoBERTa's 4.6%, with an untrained head. It moves all of a token's values alike, and training never sees that direction. Weights after a centred normalization now lose their rows' means.
+- **A residual sum can no longer overflow**, short of a wrong estimate of one spectral norm. The prototype had come within 79% of the limit. The product in a gated layer and attention's result still can, and are marked.
+
+The rest is spread evenly over about ten kinds of rounding, each near 2^-11 of its token. So a model whose outputs vary by only 4% of their size, as RoBERTa's first token does under an untrained head, misses 1% of that spread. It is refused.
+
+## Recognizing a model
+
+The prototype read the weights of three families by name. `prepare` instead has a rule for each operator of its plain graph, on a few kinds of value: small exact integers with a table, linear forms, functions of one activation, and scores.
+Masks, RoBERTa's positions and GPT-2's last token that is no padding all fall out of the first kind. Rotary positions and grouped queries fall out of the second.
+
+The rules were written against MiniLM, DistilBERT, RoBERTa, GPT-2 and SmolLM2. Small random classifiers of other families were then tried, from `transformers` 5.27.
+
+| | |
+|---|---|
+| Taken, with errors of 0.05% to 0.24% | ALBERT, ELECTRA, MPNet, ModernBERT, Qwen2, Mistral, Gemma, GPT-NeoX, GPT-J, GPT-Neo, OPT, Phi, Falcon |
+| Refused | Qwen3 (a norm for each head), Gemma 2 (capped scores), BLOOM (ALiBi), DeBERTa-v2, and BART, which shifts its tokens. BART works in floats |
+
+Every decoder's classifier was wrong at first, since a picked token's exponent had no room beside its gains. The comparison with the original refused each of them.
+
+## Cost
+
+A token of MiniLM-L6 in the class of 64 commits to 49,000 values, and has 95,000 lookups.
+
+## Not built
+
+- **The last layer for one token.** A classifier of the first or last token needs one query there. By count that saves 12% of six layers, and 6% of twelve.
+- **One rounding for a function and its fit.** They are a third of an encoder's values. A table for each exponent would have 2^20 rows, which every slice would pay for.
+- **Skipping the hidden half of causal scores** saved the prototype 9% of its lookups at 512 tokens, and no clear time.
+- **A last bias from the samples.** The weights' rounding is much the same in every request, so that would remove a part of the error. But the samples would then choose something.
