@@ -1,0 +1,38 @@
+# Cold keys that don't show
+
+## The problem
+
+After a restart the 60M model's p99 was 5 to 12 s, and up to 4% of its requests were refused. These are core-seconds in a fresh process, on a busy Zen 5, for 128 rows in two slices:
+
+| | |
+|---|---|
+| Decoding the model | 0.24 |
+| Compiling its step functions | 1.7 |
+| Hashing one cut's keys, for each of its two lowerings | 2.9 |
+| A first batch, once those are done | 3.5 |
+| A batch with whole keys | 2.7 |
+| The fourth batch, which makes them whole | 5.2 |
+
+So nearly all of the harm is in the slices' keys. The model has four cuts, and so 23 core-seconds of them. A prover did hash ahead, for up to 6 s, but:
+
+- it stopped at its first task, so a busy fleet took every rollout cold, and never went on;
+- it left out the keys of the finer cuts, and every small version;
+- the planner expected each prover's first slice under a key to hash it, and refused work to keep time for that;
+- a new scheduler had no [memos](shared-memos.md), so the next new prover hashed everything again.
+
+## The design
+
+A prover hashes one key at a time, whenever no urgent task is computing. It offers a large version when that is done, or after 6 s, and then goes on. Its offer says which versions are warm. The planner keeps no time for a warm prover's keys,
+so a cold prover looks slower and gets live work last. Provers send a new scheduler the memos that it lacks. A sealer prepares its small kinds before it offers itself, for at most 2 s. A gateway's first verification took 5 ms, as its later ones did.
+
+| Option | Verdict |
+|---|---|
+| Only warm provers are eligible, and an activation waits for half of them | It needs a second rule for a fleet that is all cold, and a third for liars. The prover's own bound needs neither |
+| Memos on the provers' disks | It would help only when everything restarts at once, and a retired model's memos would have to be found and deleted |
+| Proving a made-up batch of each class | It would also warm the joins, whose first proof takes about 0.1 core-seconds more. There are 60 classes |
+
+## Measured
+
+RESTART
+
+**What is left.** The batch that makes a cut's keys whole takes 2 core-seconds more, once on each prover and again after 10 quiet seconds. A key that is being hashed can't pause, so an urgent task may share the cores with it for up to 0.4 s.
