@@ -3,7 +3,7 @@ package prover
 // The first proof under a key hashes that key, which makes a live batch of a large model several times slower. So a prover that has
 // loaded a version hashes its keys ahead of their use, or borrows their memos. It does so between the tasks that can't wait.
 //
-// It offers a large version only when that is done, or after warmTime. A version is tried, and so can be activated, once any one prover
+// It offers a large version only when its large keys are done, or after warmTime. A version is tried, and so can be activated, once any one prover
 // offers it. So no slow prover holds up an activation, and a fleet that is all cold starts work after warmTime.
 
 import (
@@ -24,6 +24,8 @@ const (
 	warmLimit = 2 * time.Minute
 	// A version is large from this resident memory on. A smaller one's first batch waits about a tenth of a second.
 	largeFrom = 32 << 20
+	// A key is large if its proofs need this much memory. A smaller one takes under a third of a core-second to hash.
+	largeKeyFrom = 256 << 20
 	// A small version is warmed only if it is among the first busiest of the scheduler's list, where those in use are.
 	busiest = 8
 	// lullEvery is how often a prover that has a key to hash looks for a lull.
@@ -39,10 +41,12 @@ func (n *node) startWarming(ctx context.Context, v *version, manifest *proof.Man
 		return
 	}
 	warming, done := context.WithTimeout(ctx, warmLimit)
+	withheld, offer := context.WithCancel(warming)
 	n.running.Go(func() {
 		defer done()
+		defer offer()
 		start := time.Now()
-		if n.warm(warming, manifest, prover, memory) != nil {
+		if n.warm(warming, manifest, prover, memory, offer) != nil {
 			return
 		}
 		n.log.Debug("warmed a version", "model", receipt.Digest(v.commitment), "took", time.Since(start).Round(time.Millisecond))
@@ -51,7 +55,7 @@ func (n *node) startWarming(ctx context.Context, v *version, manifest *proof.Man
 		v.warm = true
 	})
 	if large {
-		process.Sleep(warming, warmTime)
+		process.Sleep(withheld, warmTime)
 	}
 }
 
@@ -60,20 +64,33 @@ func keysToWarm(manifest *proof.Manifest, memory int64) []proof.Task {
 	return manifest.SliceKeys(duty.WarmRows, memory, manifest.Resident() >= largeFrom)
 }
 
-func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, memory int64) (err error) {
+// warm calls offer once it has done the large keys.
+func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, memory int64, offer func()) (err error) {
 	defer failOnPanic(&err)
 	prover.CompileSteps(func() bool { return n.inLull(ctx, 0, func() {}) })
+	var small []proof.Task
 	for _, task := range keysToWarm(manifest, memory) {
-		if n.borrowMemo(ctx, manifest, task) {
-			continue
+		if manifest.Cost(task).Memory < largeKeyFrom {
+			small = append(small, task)
+		} else {
+			n.warmKey(ctx, manifest, prover, task)
 		}
+	}
+	offer()
+	for _, task := range small {
+		n.warmKey(ctx, manifest, prover, task)
+	}
+	return ctx.Err()
+}
+
+func (n *node) warmKey(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, task proof.Task) {
+	if !n.borrowMemo(ctx, manifest, task) {
 		n.inLull(ctx, manifest.Cost(task).Memory, func() {
 			n.giveWay()
 			prover.HashKey(task)
 			n.lendMemo(manifest, task)
 		})
 	}
-	return ctx.Err()
 }
 
 // inLull runs f with so much memory, once no task that is computing is urgent. It reports false if ctx ends first.
