@@ -10,21 +10,41 @@ Most of that came from lookups in doubles, taken a few packs at a time. Nothing 
 **Both aims are missed on AMD.** Each figure is a batch less a batch of one, with its forward pass, slices, ends and joins, from `BenchmarkPhases`. Both builds ran at once on one core of a Zen 5 whose other
 cores were overloaded, so only the ratios mean anything. They are good to about 3%. The new build also has protocol 9, which changed the joins and the keys' opening.
 
-RESULTS
+| Model and rows | AVX-512 | AVX2 |
+|---|---|---|
+| 60M in 8 slices, 4,096 | 0.93, 0.96 | 0.96 |
+| The same, where both run the model once, as a keeper does | 0.99 | |
+| A transformer of 8 bits, with 2 blocks of width 256 and 32 tokens, 64 | 0.92, 0.94 | 0.97 |
+| 500 trees, 2,048 | 0.91, 0.95 | 0.99 |
+| [Four layers with `Gelu`](exact-floats.md#fewer-ops-for-the-same-bits), each release's own prepared file, 1,024 less 16 | 1.28, 1.29, 1.41 | |
+
+AVX2 is the same processor with `GODEBUG=cpu.avx512f=off`, before it had its own kernels for one pack. `Gelu` still misses its limit of 1.25, and its slices alone take 1.6.
+
+The 60M model at 400 requests a second should cost 0.7 of 0.2.1 over all roles. These are three runs in turn on 32 quiet cores of a Zen 3, at 295914a8, of
+`bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`:
+
+| | 0.2.1 | Now |
+|---|---|---|
+| Core-ms a result | 40.6, 32.5, 32.9 | 29.0, 29.6, 28.8 |
+| Of those, provers | 33.4, 26.6, 26.8 | 24.2, 24.7, 24.0 |
+| Sealers | 3.3, 2.5, 2.8 | 1.1, 1.1, 1.1 |
+| Median and p99, seconds | 3.0 and 7.1; 2.8 and 4.2; 2.7 and 3.9 | 2.4 and 3.4; 2.5 and 3.8; 2.4 and 4.3 |
+
+**That is 0.88, and misses too.** The median request waits only 0.5 s in its open batch, so the batches are small, and we estimate that over half of their proving is fixed. Twice the rows would give about 0.68, for a median of about 3.1 s. That was not run.
 
 **Nothing here was timed on Intel.** The prototypes' kernels in doubles are unchanged, and gave 0.90 there. But they now run in the loops of this page, on another layout. The tests force that path on any processor with AVX-512, and compare whole proofs.
 
 ## The roofline
 
 One core of the Zen 5 does 16 vector operations a ns, of which 8 may be products, and it has the 64-bit product at full speed. When its other thread is busy, each thread gets about 8 in all. It reads a line of memory in 1.8 ns, and in 3.4 when the machine is busy.
-These are ns for each activation, with the other thread busy, from a profile of 0.2.1's kernels.
+These are ns for each activation, with the other thread busy, from a profile before strips.
 
 | Part | Measured | Counted | What counts |
 |---|---|---|---|
 | 1.75 lookups | 25 | 17, or 29 with memory | 64 operations each, or 83 with a point, and two lines of memory |
-| Hashing and encoding | 16 | 12 | 590 operations a wide hash |
+| Hashing and encoding | 17 | 11 | 590 operations a wide hash |
 | The products of the forward pass, twice | 9.4 | 9.5 | 5 operations for 128 products |
-| Runs, histograms, binding, openings, joins and ends | 22 | not counted | No step has 5% of a row |
+| Runs, histograms, binding, openings, joins and ends | 22 | not counted | Many steps of 1 to 4% of a row |
 | **All** | **73** | | |
 
 A core with nothing beside it could go twice as fast, and none was to be had. The kernels by themselves are at the limit of a busy core: a product of two packs is 144 operations in 18 ns, and a fold is 124 in 15.
@@ -55,8 +75,8 @@ Lookups are `BenchmarkLookups` with weights of one, over the code before.
 | Strips, and a block read in one burst | Lookups 1.00 | |
 | **That, and `clear` before writing** | **Lookups 0.89 to 0.98** | 1.10 through the kernels for vectors, and **1.02** with kernels for one pack. Without `clear`, 1.13 |
 | **`MulSum` reduces once**, and `Dot` widens once | 38 to 26 ns a pack, and 12.6 to 11.5. Both are in the rows above | |
-| **Two quads' byte products added in 16 bits** | The forward pass 0.94 | 0.82 |
-| **A bias added as its product is stored**; **two histograms** | Counted at 2% of a row each, and not timed apart. With the row above, the forward pass takes 0.83 | |
+| **Two quads' byte products added in 16 bits** | The forward pass 0.94 | Not timed apart |
+| **A bias added as its product is stored**; **two histograms** | Counted at 2% of a row each, and not timed apart. With the row above, the forward pass takes 0.83 to 0.94 | 0.82 |
 
 Strips stay though they gain AMD little, since one set of loops now serves integers and doubles.
 
@@ -88,3 +108,14 @@ A keeper already runs a standard or bulk batch once ([how](keeper.md)). **Live b
 | The same, with a task for each slice's pass | The same | Disputes, copies and recovery all go by chunks of rows, and would each need a second form. Not built |
 
 The last is the largest gain that is left.
+
+## The predictions
+
+`BenchmarkFit` measured the tasks of six models: perceptrons of 2M and 15M, a forest, a transformer of 8 bits, and a small BERT and a logistic regression in floats. These are the measured times over the predicted,
+at the first, fifth and ninth deciles, for those same tasks on one overloaded core. No other models were tried.
+
+| Before | After |
+|---|---|
+| 0.73, 1.07, 1.52 | 0.68, 0.95, 1.26 |
+
+We divided the new times by 1.13, so that the median task keeps its prediction, and kept the old time of a key's element. Products of activations, gates, and the forward pass's values and weights had been too cheap. No task took over 0.78 of its predicted memory.

@@ -22,7 +22,7 @@ So nearly all of the harm is in the slices' keys. The model has four cuts, and s
 
 ## The design
 
-A prover hashes one key at a time, whenever no urgent task is computing. It offers a large version when that is done, or after 6 s, and then goes on. Its offer says which versions are warm. The planner keeps no time for a warm prover's keys,
+A prover hashes one key at a time, whenever no urgent task is computing. It offers a large version when its large keys are done, or after 6 s, and then goes on. Its offer says which versions are warm. The planner keeps no time for a warm prover's keys,
 so a cold prover looks slower and gets live work last. Provers send a new scheduler the memos that it lacks. A sealer prepares its small kinds before it offers itself, for at most 2 s. A gateway's first verification took 5 ms, as its later ones did.
 
 | Option | Verdict |
@@ -33,6 +33,17 @@ so a cold prover looks slower and gets live work last. Provers send a new schedu
 
 ## Measured
 
-RESTART
+**The runs that we could make show no gain, and a whole cluster's restart still shows.** They had two provers of two cores, which shared four overloaded cores with every other node. Each cell is one run of the 60M model.
+
+| | Before | After |
+|---|---|---|
+| Every node starts cold under 20 requests a second: p99 in the first 12 s | 7.9, 8.6 s | 8.2, 8.3 s |
+| p99 in the last 12 s of 30 | 6.2, 5.2 s | 5.8, 5.2 s |
+| Refused, of 607, all in the first 6 s | 68, 70 | 76, 65 |
+| The scheduler and then one prover restart under 10 a second: p99, with none refused | 4.5 s | 4.2 s |
+| That prover offers the model after | 2.5 s | 2.5 s |
+
+In the first three rows the provers needed all of their 6 s, and 1 s to load, so requests waited for them or were refused. Only more cores, or memos that outlast a restart, can shorten that.
+A rollout on a busy fleet, which is what changed most, was not timed.
 
 **What is left.** The batch that makes a cut's keys whole takes 2 core-seconds more, once on each prover and again after 10 quiet seconds. A key that is being hashed can't pause, so an urgent task may share the cores with it for up to 0.4 s.
