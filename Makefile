@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -131,7 +131,7 @@ SEED ?= 1
 ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
-	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes \
+	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes \
 		check-faults check-drills check-stalls check-noise check-promises check-histories
 
 # What clients feel when one node fails, on one site and across three regions. It needs five idle processors.
@@ -251,6 +251,11 @@ check-frames: .venv/installed build
 	.venv/bin/pip install --quiet --disable-pip-version-check --no-deps --upgrade --target .cache/frames \
 		pyarrow==27.0.0 polars==2.2.0 polars-runtime-32==2.2.0 xarray==2026.9.0
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests:.cache/frames .venv/bin/python -B -m unittest other_frames test_labels test_frames
+
+# Fitted models of each library, with many options, against their own predict. make test takes a few, and none of CatBoost.
+check-fitted: .venv/installed build
+	.venv/bin/pip install --quiet --disable-pip-version-check --no-deps --upgrade --target .cache/fitted catboost==1.2.10
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:.cache/fitted .venv/bin/python -B python/tests/fitted_models.py
 
 # PyTorch takes several GB, so make test goes without it.
 .venv/torch: .venv/installed

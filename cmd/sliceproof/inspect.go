@@ -23,6 +23,7 @@ func init() {
 
 type inspectCmd struct {
 	modelFile
+	Costs bool `default:"true" negatable:"" help:"Estimate what proving would cost, which takes most of the time."`
 }
 
 type inspection struct {
@@ -71,8 +72,10 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 			report.Layers = append(report.Layers, layer)
 		}
 	}
-	if report.Costs, err = proof.EstimateCosts(ctx, m, c.cuts()); err != nil {
-		err = fmt.Errorf("%s: %w", c.File, err)
+	if c.Costs {
+		if report.Costs, err = proof.EstimateCosts(ctx, m, c.cuts()); err != nil {
+			err = fmt.Errorf("%s: %w", c.File, err)
+		}
 	}
 	con.result(report, "%s", report.text())
 	return err

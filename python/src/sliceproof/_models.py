@@ -69,6 +69,10 @@ def inspect(model: File, *, slices: int = 64, columns: Sequence[str] | None = No
     return _answer(["model", "inspect", f"--slices={slices}", *_naming(columns)], model)
 
 
+def _ports(model: File, columns: Sequence[str] | None) -> Ports:
+    return list(_answer(["model", "inspect", "--no-costs", *_naming(columns)], model)["inputs"])
+
+
 def exact(model: File, out: File) -> None:
     """Writes a model's exact form: an ONNX file that any runtime computes as ``run`` and the receipts do, in every bit.
 
@@ -120,7 +124,7 @@ def run(
 
     @cache
     def ports() -> Ports:
-        return list(inspect(model, columns=columns)["inputs"])
+        return _ports(model, columns)
 
     def attempt(shapes: Shapes) -> dict[str, Any]:
         with tempfile.NamedTemporaryFile("w") as requests:
@@ -164,7 +168,7 @@ def prove(
 
     @cache
     def ports() -> Ports:
-        return list(inspect(model, slices=slices, columns=columns)["inputs"])
+        return _ports(model, columns)
 
     def attempt(shapes: Shapes) -> dict[str, Any]:
         with tempfile.NamedTemporaryFile("w") as requests:

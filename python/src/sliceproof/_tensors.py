@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._frames import DTYPES, Port, convert, from_frame
 from ._labels import check_aligned
-from ._objects import as_table, by_name, read
+from ._objects import Table, as_table, by_name, read
 from ._program import Refused
 from ._ragged import is_ragged, ragged, rows_of
 
@@ -34,7 +34,7 @@ class Frame(Protocol):
     def __getitem__(self, name: Any, /) -> Any: ...
 
 
-Inputs = Mapping[str, ArrayLike] | Frame
+Inputs = Mapping[str, ArrayLike] | Frame | NDArray[Any]
 
 Ports = Sequence[Port]
 
@@ -94,8 +94,20 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
     return attempt(shapes)
 
 
+def _from_matrix(rows: NDArray[Any], ports: Ports) -> Arrays:
+    """A matrix is the model's only input. One with strings has the columns x0, x1 and so on, as scikit-learn names them."""
+    if len(ports) == 1 and math.prod(ports[0]["shape"]) == rows.shape[1]:
+        return {ports[0]["name"]: convert(ports[0]["name"], rows, ports[0])}
+    places = {f"x{i}": i for i in range(rows.shape[1])}
+    if not all(port["name"] in places for port in ports):
+        raise TypeError("the model takes its inputs by name, and an array has no names: give a data frame, or map each input to an array")
+    return from_frame(Table(list(places), lambda label: rows[:, places[label]]), ports, False)
+
+
 def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_order: bool = False) -> tuple[Arrays, int]:
-    """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame, or an array of objects, calls ports."""
+    """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame, a bare matrix, or an array of objects, calls ports."""
+    if isinstance(inputs, np.ndarray) and inputs.ndim == 2:
+        inputs, doubles = _from_matrix(inputs, ports()), True
     if (frame := as_table(inputs)) is not None:
         inputs, doubles = from_frame(frame, ports(), in_order), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:

@@ -1,0 +1,213 @@
+"""scikit-learn's models, and those that it makes of other models."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from ..graph import Array, Unsupported
+from . import exporter, forest, libraries, links, steps
+from .features import Feature, Graph, Matrix, Scores
+from .forest import Forest, Tree
+from .steps import kind_of
+
+_LINKS = {"IdentityLink": "Identity", "LogLink": "Exp"}
+_ACTIVATIONS = {"identity": "Identity", "relu": "Relu", "tanh": "Tanh", "logistic": "Sigmoid", "softmax": "Softmax", "exp": "Exp"}
+
+
+def method_of(model: Any) -> str:
+    if hasattr(model, "predict_proba"):
+        return "predict_proba"
+    if hasattr(model, "classes_"):
+        raise Unsupported("it is a classifier with no predict_proba: fit it inside a CalibratedClassifierCV")
+    if not hasattr(model, "predict"):
+        raise Unsupported("it has no predict")
+    return "predict"
+
+
+def names_of(model: Any) -> Any:
+    if hasattr(model, "steps") and len(model.steps) == 1:
+        return libraries.of(model[0]).names_of(model[0])
+    return getattr(model, "feature_names_in_", None)
+
+
+def predict(model: Any, rows: Any, method: str) -> Any:
+    return getattr(model, method)(rows)
+
+
+def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    if hasattr(model, "steps"):
+        for _, step in model.steps[:-1]:
+            x = steps.transform(g, step, x)
+        return _any(g, model.steps[-1][1], x, method)
+    if hasattr(model, "best_estimator_"):
+        return _any(g, model.best_estimator_, x, method)
+    is_linear = type(model).__module__.startswith("sklearn.linear_model") and hasattr(model, "coef_") or kind_of(model) in ("LinearSVC", "LinearSVR", "LinearDiscriminantAnalysis")
+    return _MODELS.get(kind_of(model).removesuffix("Classifier").removesuffix("Regressor"), _linear if is_linear else exporter.read)(g, model, x, method)
+
+
+def _any(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    scores: Scores = libraries.of(model).read(g, model, x, method)
+    return scores
+
+
+def _tree(fitted: Any, values: Array, target: int = 0) -> Tree:
+    return Tree(fitted.children_left, fitted.children_right, fitted.feature, fitted.threshold, fitted.missing_go_to_left, values, fitted.weighted_n_node_samples, target)
+
+
+def _averaged_trees(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    fitted = [each.tree_ for each in getattr(model, "estimators_", [model])]
+    if method == "predict":
+        values = [tree.value[:, :, 0] for tree in fitted]
+    elif model.n_outputs_ > 1:
+        raise Unsupported("it is a classifier of several targets: train a model for each")
+    else:  # Of two classes only the second is added up.
+        values = [(tree.value[:, 0] / tree.value[:, 0].sum(1, keepdims=True))[:, int(model.n_classes_ == 2) :] for tree in fitted]
+    trees = [_tree(tree, each / len(fitted)) for tree, each in zip(fitted, values, strict=True)]
+    scores = forest.write(g, Forest(trees, np.zeros(values[0].shape[1]), forest.as_float32), x.features)
+    return scores if method == "predict" else links.both_classes(g, scores)
+
+
+def _boosted(g: Graph, model: Any, sums: Scores, method: str) -> Scores:
+    if method == "predict_proba":
+        return links.probabilities(g, sums, 2 if model.loss == "exponential" else 1)
+    return links.linked(g, sums, _LINKS[type(model._loss.link).__name__]) if method == "predict" else sums
+
+
+def _gradient_boosting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    if model.init not in (None, "zero"):
+        raise Unsupported("its GradientBoosting starts from another model, by init=")
+    trees = [_tree(each.tree_, each.tree_.value[:, 0] * model.learning_rate, k) for row in model.estimators_ for k, each in enumerate(row)]
+    forest.refuse_gaps(g, x.features)
+    base = model._raw_predict_init(np.zeros((1, len(x.features)), np.float32))[0]
+    return _boosted(g, model, forest.write(g, Forest(trees, base, forest.as_float32), x.features), method)
+
+
+def _histogram_boosting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    def tree(predictor: Any, target: int) -> Tree:
+        nodes = predictor.nodes
+        bits = np.unpackbits(predictor.raw_left_cat_bitsets.astype("<u4").view(np.uint8), axis=1, bitorder="little")
+        members: dict[int, Any] = {int(i): np.flatnonzero(bits[nodes["bitset_idx"][i]]).tolist() for i in np.flatnonzero(nodes["is_categorical"])}
+        yes = np.where(nodes["is_leaf"], -1, nodes["left"].astype(int))
+        return Tree(yes, nodes["right"], nodes["feature_idx"], nodes["num_threshold"], nodes["missing_go_to_left"], nodes["value"][:, None], nodes["count"], target, members)
+
+    features = steps.transform(g, getattr(model, "_preprocessor", None), x).features
+    trees = [tree(predictor, k) for row in model._predictors for k, predictor in enumerate(row)]
+    return _boosted(g, model, forest.write(g, Forest(trees, model._baseline_prediction.ravel(), forest.as_float64), features), method)
+
+
+def _adaboost(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    if method == "predict" or not all(hasattr(each, "tree_") for each in model.estimators_):
+        raise Unsupported("of AdaBoost only a classifier of trees can be proved")
+    count, shares = model.n_classes_, model.estimator_weights_ / model.estimator_weights_.sum()
+    votes = np.array([[-2.0], [2.0]]) if count == 2 else np.where(np.eye(count), 1, -1 / (count - 1))
+    trees = [_tree(each.tree_, share * votes[each.tree_.value[:, 0].argmax(1)]) for each, share in zip(model.estimators_, shares, strict=False)]
+    forest.refuse_gaps(g, x.features)
+    sums = forest.write(g, Forest(trees, np.zeros(votes.shape[1]), forest.as_float32), x.features)
+    return links.probabilities(g, sums, 1 / (count - 1)) if method == "predict_proba" else sums
+
+
+def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    weights = np.atleast_2d(model.coef_.toarray() if hasattr(model.coef_, "toarray") else model.coef_).T
+    sums = Scores(g.product(x.features, weights, model.intercept_), weights.shape[1])
+    if method != "predict_proba":
+        return links.linked(g, sums, _LINKS[type(model._base_loss.link).__name__]) if hasattr(model, "_base_loss") else sums
+    if getattr(model, "loss", "") == "modified_huber":
+        return links.normalized(g, Scores(g.apply("Add", g.apply("Mul", g.apply("Clip", sums.tensor, -1, 1), 0.5), 0.5), sums.width))
+    is_one_against_rest = kind_of(model) == "SGDClassifier" or getattr(model, "multi_class", "") == "ovr" or getattr(model, "solver", "") == "liblinear"
+    return links.normalized(g, links.linked(g, sums, "Sigmoid")) if is_one_against_rest else links.probabilities(g, sums)
+
+
+def _perceptron(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    y = g.product(x.features, model.coefs_[0], model.intercepts_[0])
+    for weights, bias in zip(model.coefs_[1:], model.intercepts_[1:], strict=True):
+        y = g.apply("Add", g.apply("MatMul", g.apply(_ACTIVATIONS[model.activation], y), weights), bias)
+    scores = links.linked(g, Scores(y, model.n_outputs_), _ACTIVATIONS[model.out_activation_])
+    return links.both_classes(g, scores) if method == "predict_proba" else scores
+
+
+def _mean(g: Graph, parts: Sequence[Scores], weights: Any = None) -> Scores:
+    shares = np.ones(len(parts)) if weights is None else np.array(weights, float)
+    terms = [g.apply("Mul", part.tensor, share) for part, share in zip(parts, shares / shares.sum(), strict=True)]
+    return Scores(g.apply("Sum", *terms), parts[0].width) if len(parts) > 1 else parts[0]
+
+
+def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
+    if hasattr(calibrator, "a_"):
+        return g.apply("Sigmoid", g.apply("Sub", g.apply("Mul", x, -calibrator.a_), calibrator.b_))
+    knots, levels = calibrator.X_thresholds_.astype(np.float64), calibrator.y_thresholds_.astype(np.float64)
+    if not len(rising := np.flatnonzero(np.diff(levels))):
+        return g.apply("Add", g.apply("Mul", x, 0), levels[0])
+    shares = g.apply("Clip", g.apply("Div", g.apply("Sub", x, knots[rising]), np.diff(knots)[rising]), 0, 1)
+    return g.apply("Add", g.node("ReduceSum", g.apply("Mul", shares, np.diff(levels)[rising]), np.array([1])), levels[0])
+
+
+def _calibrated(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    def one(pair: Any) -> Scores:
+        has_margins = hasattr(pair.estimator, "decision_function")
+        scores = _any(g, pair.estimator, x, "decision_function" if has_margins else "predict_proba")
+        if pair.method == "temperature":
+            logits = scores.tensor if has_margins else g.apply("Log", g.apply("Add", scores.tensor, 1e-12))
+            return links.probabilities(g, Scores(logits, scores.width), float(pair.calibrators[0].beta_) * (2 if scores.width == 1 else 1))
+        places = range(scores.width)[-len(pair.calibrators) :]
+        parts = [_calibrator(g, calibrator, g.pick(scores.tensor, [k], scores.width)) for k, calibrator in zip(places, pair.calibrators, strict=True)]
+        return links.normalized(g, Scores(g.join(parts), len(parts)))
+
+    return _mean(g, [one(pair) for pair in model.calibrated_classifiers_])
+
+
+def _voting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    return _mean(g, [_any(g, each, x, method) for each in model.estimators_], model._weights_not_none)
+
+
+def _bagging(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    return _mean(g, [_any(g, each, steps.picked(x, places), method) for each, places in zip(model.estimators_, model.estimators_features_, strict=True)])
+
+
+def _stacking(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    g.leave_trees()
+    features: list[Feature] = []
+    for each, own in zip(model.estimators_, [own for own in model.stack_method_ if own != "drop"], strict=True):
+        scores = _any(g, each, x, own)
+        features += g.computed(scores.tensor, scores.width, np.float32)[own == "predict_proba" and scores.width == 2 :]
+    return _any(g, model.final_estimator_, Matrix(features + x.features * model.passthrough, model.transform(x.sample)), method)
+
+
+def _side_by_side(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    if hasattr(model, "classes_") and kind_of(model) != "OneVsRestClassifier":
+        raise Unsupported("it is a classifier of several targets: train a model for each")
+    parts = [_any(g, each, x, method) for each in model.estimators_]
+    scores = Scores(g.join([g.pick(part.tensor, [part.width - 1], part.width) for part in parts]), len(parts))
+    return links.normalized(g, scores) if method == "predict_proba" and not model.multilabel_ else scores
+
+
+def _transformed_target(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    scores, transformer = _any(g, model.regressor_, x, method), model.transformer_
+    y = scores.tensor
+    if kind_of(transformer) == "FunctionTransformer":
+        for op, values in steps.function_steps(transformer.inverse_func) if transformer.inverse_func else []:
+            y = g.apply(op, y, *values)
+    elif kind_of(transformer) in ("StandardScaler", "RobustScaler", "MinMaxScaler", "MaxAbsScaler"):
+        zero, one = transformer.inverse_transform(np.outer([0, 1], np.ones(scores.width)))
+        y = g.apply("Add", g.apply("Mul", y, one - zero), zero)
+    else:
+        raise Unsupported(f"its target has passed a {kind_of(transformer)}, which prepare can't undo")
+    return Scores(y, scores.width)
+
+
+_MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
+    **dict.fromkeys(["DecisionTree", "ExtraTree", "RandomForest", "ExtraTrees"], _averaged_trees),
+    "GradientBoosting": _gradient_boosting,
+    "HistGradientBoosting": _histogram_boosting,
+    "AdaBoost": _adaboost,
+    "MLP": _perceptron,
+    "CalibratedClassifierCV": _calibrated,
+    "Voting": _voting,
+    "Bagging": _bagging,
+    "Stacking": _stacking,
+    "OneVsRest": _side_by_side,
+    "MultiOutput": _side_by_side,
+    "TransformedTarget": _transformed_target,
+    "FrozenEstimator": lambda g, model, x, method: _any(g, model.estimator, x, method),
+    **dict.fromkeys(["FixedThreshold", "TunedThresholdClassifierCV"], lambda g, model, x, method: _any(g, getattr(model, "estimator_", model.estimator), x, method)),
+}

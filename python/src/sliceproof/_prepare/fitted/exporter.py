@@ -1,0 +1,45 @@
+"""scikit-learn's other steps and models, which skl2onnx exports. They take and give float32."""
+
+from typing import Any
+
+import numpy as np
+from onnx import compose
+
+from ..graph import Unsupported
+from ..writer import ML
+from .features import OPSETS, Feature, Graph, Matrix, Scores
+
+
+def _inlined(g: Graph, step: Any, x: Matrix, options: dict[str, Any] | None) -> list[str]:
+    """Returns the outputs."""
+    from skl2onnx import to_onnx
+
+    features = g.dense(x.features)
+    try:
+        exported = to_onnx(step, np.zeros((1, len(x.features)), np.float32), target_opset={"": OPSETS[""], ML: 3}, options=options)
+    except Exception as error:  # noqa: BLE001 The exporter's errors have no other class in common.
+        reason = "has no converter for it" if type(error).__name__.startswith("Missing") else f"says: {str(error).strip().partition(chr(10))[0]:.200}"
+        raise Unsupported(f"prepare doesn't read its {type(step).__name__}, and skl2onnx {reason}") from None
+    graph = compose.add_prefix_graph(exported.graph, f"{len(g.nodes)}/")
+    g.node("Identity", features)
+    g.nodes[-1].output[0] = graph.input[0].name
+    g.nodes += graph.node
+    g.constants |= {tensor.name: tensor for tensor in graph.initializer}
+    return [value.name for value in graph.output]
+
+
+def transform(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
+    width = sample.shape[1]
+    return g.computed(g.reshape(g.cast(_inlined(g, step, x, None)[-1], np.float32), [width]), width, np.float32)
+
+
+def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    options = {"zipmap": False} if hasattr(model, "classes_") else None
+    width = np.asarray(getattr(model, method)(x.sample)).size // x.sample.shape[0]
+    outputs = _inlined(g, model, x, options)
+    if method == "predict" or method == "predict_proba":
+        return Scores(g.reshape(g.cast(outputs[-1 if method == "predict_proba" else 0], np.float32), [width]), width)
+    # A support vector machine of two classes gives its margin as the first score.
+    if width > 1 or getattr(model, "probability", False) is True or not hasattr(model, "support_"):
+        raise Unsupported(f"prepare can't export the {method} of its {type(model).__name__}")
+    return Scores(g.pick(outputs[-1], [0], 2), 1)

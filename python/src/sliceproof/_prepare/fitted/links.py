@@ -1,0 +1,42 @@
+"""From sums to what a model's method gives."""
+
+from ..graph import Unsupported
+from ..writer import integers
+from .features import Graph, Scores
+
+
+def both_classes(g: Graph, second: Scores) -> Scores:
+    """Takes the second class's probability, or else those of all classes."""
+    return Scores(g.join([g.apply("Sub", 1, second.tensor), second.tensor]), 2) if second.width == 1 else second
+
+
+def normalized(g: Graph, scores: Scores) -> Scores:
+    """Takes each class's probability against all others."""
+    if scores.width == 1:
+        return both_classes(g, scores)
+    return Scores(g.apply("Div", scores.tensor, g.node("ReduceSum", scores.tensor, integers(1))), scores.width)
+
+
+def linked(g: Graph, sums: Scores, link: str, gain: float = 1) -> Scores:
+    x = sums.tensor if gain == 1 else g.apply("Mul", sums.tensor, gain)
+    match link:
+        case "Identity" | "Exp" | "Sigmoid" | "Softmax" | "Relu" | "Tanh":
+            x = g.apply(link, x)
+        case "Softplus":
+            x = g.apply("Add", g.apply("Max", x, 0), g.apply("Log", g.apply("Add", g.apply("Exp", g.apply("Neg", g.apply("Abs", x))), 1)))
+        case "SignedSquare":
+            x = g.apply("Mul", x, g.apply("Abs", x))
+    return Scores(x, sums.width)
+
+
+def probabilities(g: Graph, sums: Scores, gain: float = 1) -> Scores:
+    """Takes the logit of the second class, or else those of all classes."""
+    return both_classes(g, linked(g, sums, "Sigmoid" if sums.width == 1 else "Softmax", gain))
+
+
+def link_of(objective: str, links: dict[str, str]) -> str:
+    """links maps each link to its objectives, with spaces between them."""
+    for link, objectives in links.items():
+        if objective in objectives.split():
+            return link
+    raise Unsupported(f"prepare doesn't know its objective, {objective}")

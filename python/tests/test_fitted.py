@@ -1,0 +1,106 @@
+"""Tests that prepare takes a fitted model, and proves what its own predict gives. fitted_models.py has many more models."""
+
+import tempfile
+import unittest
+import warnings
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import joblib
+import numpy as np
+from sklearn import compose, feature_extraction, pipeline, preprocessing, svm
+
+import fitted_models as f
+import sliceproof
+from sliceproof._prepare.fitted import forest
+
+
+class FittedTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.out = self.folder / "model.onnx"
+
+    def prepare(self, model: Any, samples: Any = f.TRAIN[:100], **options: Any) -> Any:
+        return sliceproof.prepare(model, samples, self.out, quiet=True, **options)
+
+    def test_a_misreading_that_no_sample_shows_is_refused(self) -> None:
+        model, _ = f.fit(f.lgb())
+        least_above = forest._least_above
+        self.enterContext(mock.patch.object(forest, "_least_above", lambda *given: np.nextafter(least_above(*given), -np.inf)))
+        with self.assertRaisesRegex(sliceproof.Refused, "differs from its predict_proba by over 1e-05 on .* rows at the splits"):
+            self.prepare(model)
+        self.assertEqual(list(self.folder.iterdir()), [])
+
+    def test_categories_go_by_value_whatever_a_frame_numbers_them(self) -> None:
+        for model, _ in f.fit(f.xgb()), f.fit(f.lgb()):
+            with self.subTest(type(model)):
+                renumbered = f.plain(f.TEST).astype(dict.fromkeys([*f.WORDS, "zone"], "category")).assign(spare=1).iloc[:, ::-1]
+                self.prepare(model, renumbered)
+                for rows in renumbered, f.plain(f.TEST):
+                    np.testing.assert_allclose(sliceproof.run(self.out, rows)["probabilities"], model.predict_proba(f.TEST), atol=1e-5)
+                # Like pandas, the file takes an unseen category for a gap. It marks the result.
+                unseen = sliceproof.run(self.out, f.plain(f.TEST).assign(provider="new"))
+                gaps = f.TEST.assign(provider=f.TEST.provider.where(f.TEST.age < 0))
+                np.testing.assert_allclose(unseen["probabilities"], model.predict_proba(gaps), atol=1e-5)
+                self.assertEqual(len(unseen.marked), len(gaps))
+
+    def test_what_the_model_refuses_has_no_unmarked_score(self) -> None:
+        rows = [f.plain(f.TEST[:1]).assign(**changed) for changed in ({"provider": "new"}, {"zone": 8}, {"provider": np.nan})]
+        self.prepare(f.fit(f.encoded(f.logistic(), preprocessing.OneHotEncoder()), f.TWO, f.plain)[0], f.plain(f.TEST))
+        self.assertEqual([sliceproof.run(self.out, row).marked for row in rows], [[0]] * 3)
+        self.prepare(f.fit(f.encoded(f.forest(), preprocessing.OneHotEncoder()), f.TWO, f.plain)[0], f.plain(f.TEST))
+        for row in rows:
+            with self.assertRaises(sliceproof.Refused):
+                sliceproof.run(self.out, row)
+        self.prepare(f.MORE["adaboost"]()[0], f.full(f.TEST))
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.run(self.out, f.codes(f.TEST))
+
+    def test_a_categorical_column_that_no_tree_tests_is_taken(self) -> None:
+        model, _ = f.fit(f.xgb(n_estimators=1, max_depth=1), f.TRAIN.age > 50)
+        self.prepare(model)
+        f.check(model, f.TEST, self.out)
+
+    def test_a_librarys_own_file(self) -> None:
+        stopped, trees = f.FEW["xgboost"]()[0], f.fit(f.lgb())[0]
+        stopped.save_model(self.folder / "model.ubj")
+        trees.booster_.save_model(self.folder / "model.lgb")
+        (self.folder / "MLmodel").write_text("flavors:\n  python_function: {}\n  lightgbm:\n    data: model.lgb\n")
+        for model, path in (stopped, self.folder / "model.ubj"), (trees, self.folder):
+            with self.subTest(path):
+                self.prepare(path)
+                f.check(model, f.TEST, self.out)
+
+    def test_a_pickle_is_loaded_only_if_it_is_trusted(self) -> None:
+        model, _ = f.fit(f.forest(), f.TWO, f.codes)
+        (self.folder / "MLmodel").write_text("flavors:\n  sklearn:\n    pickled_model: model.pkl\n")
+        for compression in 0, 3:
+            joblib.dump(model, path := self.folder / "model.pkl", compress=compression)
+            for given in path, self.folder:
+                with mock.patch("joblib.load") as load, self.assertRaisesRegex(sliceproof.Refused, "trust_pickle=True"):
+                    self.prepare(given, f.codes(f.TEST))
+                load.assert_not_called()
+        self.prepare(path, f.codes(f.TEST), trust_pickle=True)
+        f.check(model, f.codes(f.TEST), self.out)
+
+    def test_what_is_refused_is_named(self) -> None:
+        text = compose.make_column_transformer((feature_extraction.text.TfidfVectorizer(), "kind"))
+        refused = {
+            "linear_tree": f.fit(f.lgb(linear_tree=True)),
+            "objective, binary:hinge": f.fit(f.xgb(objective="binary:hinge")),
+            "no predict_proba": f.fit(svm.LinearSVC(), f.TWO, f.full),
+            "TfidfVectorizer takes the column 'kind' as text": f.fit(pipeline.make_pipeline(text, f.logistic()), f.TWO, f.filled),
+            "calls the function sin": f.fit(f.scaled(preprocessing.FunctionTransformer(np.sin), f.forest()), f.TWO, f.full),
+        }
+        for reason, (model, form) in refused.items():
+            with self.subTest(reason), self.assertRaisesRegex(sliceproof.Refused, reason):
+                self.prepare(model, form(f.TEST))
+
+
+for _name, _make in f.FEW.items():
+    setattr(FittedTest, f"test_{_name}", lambda self, make=_make: f.prepare_and_check(make, self.out) and None)
+
+if __name__ == "__main__":
+    unittest.main()
