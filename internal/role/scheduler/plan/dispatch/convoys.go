@@ -15,11 +15,11 @@ func (d *Dispatcher) SetConvoyQueues(versions map[*catalog.Version]bool) { d.con
 func ridesWithConvoy(b *workload.Batch) bool { return b.Convoy != nil && !b.LastJoin().Assigned() }
 
 // packConvoys adds the stack of each convoy whose members are all ready, or that can wait no longer for the others.
-func (d *Dispatcher) packConvoys(stacks map[*workload.Batch]departing) {
+func (d *Dispatcher) packConvoys(stacks map[*workload.Batch]departing, awaited []*workload.Task) {
 	ready, incomplete := map[*workload.Convoy][]*workload.Task{}, map[*workload.Convoy]bool{}
 	for _, b := range d.work.UnderWay() {
 		switch {
-		case !ridesWithConvoy(b):
+		case !ridesWithConvoy(b) || slices.Contains(awaited, b.LastJoin()):
 		case d.isMember(b):
 			ready[b.Convoy] = append(ready[b.Convoy], b.LastJoin())
 		default:

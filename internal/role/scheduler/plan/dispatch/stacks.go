@@ -19,8 +19,9 @@ type departing struct {
 // leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
 func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 	stacks := map[*workload.Batch]departing{}
-	d.packByTimetable(stacks, d.resumeStacks())
-	d.packConvoys(stacks)
+	awaited := d.resumeStacks()
+	d.packByTimetable(stacks, awaited)
+	d.packConvoys(stacks, awaited)
 	return stacks
 }
 

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
@@ -53,4 +55,27 @@ func (w *Workload) timeConvoy(s *Stack) {
 		}
 	}
 	s.forecast = w.meter.StackTime(s.size)
+}
+
+// A convoy of recovered batches has at most recoveredUnits, and waits recoveredPatience for them. That covers a new term's warm-up.
+const recoveredUnits, recoveredPatience = 6, time.Second
+
+// Rejoin puts a recovered batch into a convoy with those that were recovered just before. Otherwise the convoys of later requests
+// would overtake the batch, though its callers have waited longest.
+func (w *Workload) Rejoin(recovered *command.Batch, within time.Duration) {
+	b := w.Batches[slices.IndexFunc(w.Batches, func(b *Batch) bool { return b.Batch == recovered })]
+	if b.Service != service.Live || b.Due.Sub(b.Oldest) > within {
+		return
+	}
+	units := map[*Convoy]int{}
+	for _, other := range w.Batches {
+		units[other.Convoy] += other.Class.Units
+	}
+	for _, other := range w.Batches {
+		if other.Recovered && other.Convoy != nil && units[other.Convoy]+b.Class.Units <= recoveredUnits {
+			b.Join(other.Convoy, 0, false)
+			return
+		}
+	}
+	b.Join(&Convoy{LeaveBy: w.clock.Now.Add(recoveredPatience)}, 0, false)
 }
