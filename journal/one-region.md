@@ -11,11 +11,11 @@ These are medians of one run each, on four shared cores. The open batch is left 
 
 | Step | b047f788 | Now | What is left |
 |---|---|---|---|
-| Record | 2.7 | 1.3 | Half of one to the leader, unless the gateway is beside it; the commit |
-| Tasks, waiting for a stack, and the seal | 1.1 | 0.5 | None while the scheduler's region has room |
+| Record | 2.7 | 1.4 | Half of one to the leader, unless the gateway is beside it; the commit |
+| Tasks, waiting for a stack, and the seal | 1.1 | 0.0 | None while the scheduler's region has room |
 | Store | 3.6 | 2.1 | The copy; the commit |
-| Answer | 4.2 | 0.7 | Half of one, for the commit to reach the gateway's store |
-| **All** | **11.6** | **4.6** | The least for this design is 4 |
+| Answer | 4.2 | 0.5 | Half of one, for the commit to reach the gateway's store |
+| **All** | **11.6** | **4.0** | Which is the least for this design |
 
 In the old run the two leaders happened to share a region, which is its best case. With regions 30, 50 and 70 ms apart, three of the four go to the leader's nearest neighbour.
 In the scene `in-line`, 7.5 to 8.7 KB cross between regions for each result, where 18 did. Smaller stacks have a part in that.
@@ -87,8 +87,25 @@ A standby used to wait for a missed renewal, which the stores can show only afte
 
 When only the link between the scheduler's region and another fails, the third region's scheduler hears more nodes. It took over after 6.7 s, and the lead followed 3.3 s later. The worst wait was 4.0 s, in one run on four cores.
 
+## The ten faults, with delays
+
+These are the runs of `make check-stalls`' second half at 62dfe9e9, and two more. Six ran at once on a Zen 3, each on five cores. Nothing was refused, failed or lost.
+
+| Fault | p99.9 in three runs, s | Limit |
+|---|---|---|
+| Scheduler killed; frozen | 5.0, 4.1, 3.9; **5.6**, 4.6, 4.6 | 5 |
+| Leader killed; frozen | 3.5, 3.3, 3.0; 2.3, 3.4, 2.8 | 5 |
+| A machine with both killed; frozen | 4.6, **5.5**, 4.3; 4.0, **5.1**, **5.5** | 5 |
+| Prover killed; frozen | 2.1, 2.4, 2.1; 2.2, 2.3, 2.5 | 3 |
+| Sealer frozen; gateway frozen | 2.3, 1.9, 2.0; 1.9, 1.4, 2.2 | 3 |
+| Region cut off; one link | 4.9, 5.3, 5.8; 4.6, 3.3, 4.0 | 10 |
+
+**Four of the thirty miss their limit.** Before the fault p99 was 1.1 to 1.8 s, and not the 1 s that the limits assume. The runs end 12 s after the fault, by when a failed link's service was not yet normal.
+
+One cause was found and mended first. A convoy's tasks take extra slots, so later convoys overtook the recovered batches, which had none, by up to 1.3 s. Those now ride in convoys too. A killed machine's p99.9 went from 5.4 and 5.6 s to 4.8, in single runs on four cores.
+
 ## What is left
 
-- Each recovered batch takes a stack of its own, and the pacer then holds the next calls for over a second.
+- A lost scheduler's misses. A new term proves the recovered batches, the backlog and the new calls at once, and first waits 0.4 s for the lost provers. A scheduler that is replaced from another region also stores through a follower for 3 s. The four runs were not traced.
 - The home is whichever region is elected. The worst of the three adds 20 ms to each of three round trips.
 - The clients spread their calls over all gateways, however far.
