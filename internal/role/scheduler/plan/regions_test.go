@@ -41,3 +41,23 @@ func TestInLineWorkStaysInTheSchedulersRegion(t *testing.T) {
 	}
 	s.drain()
 }
+
+// Only a convoy's tasks take a prover's extra slots, so any other batch would be overtaken by the requests that came after it.
+func TestRecoveredInLineBatchesShareConvoys(t *testing.T) {
+	t.Parallel()
+	s := newInLineSim(t, 2, time.Second)
+	for s.serve(10*time.Second, func() {}); len(s.recorded) < 2; {
+		s.serve(step, func() {})
+	}
+	s.elect()
+	recovered := s.planner.work.Batches
+	if len(recovered) < 2 || recovered[0].Convoy != recovered[1].Convoy {
+		t.Errorf("of %d recovered batches, the first two don't share a convoy", len(recovered))
+	}
+	for _, b := range recovered {
+		if b.Convoy == nil {
+			t.Errorf("batch %s is in no convoy", b.ID)
+		}
+	}
+	s.drain()
+}
