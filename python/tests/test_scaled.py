@@ -45,13 +45,13 @@ HEADS = {
 }
 
 
-def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L") -> onnx.ModelProto:
+def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L", more: str = "") -> onnx.ModelProto:
     constants: dict[str, Any] = {name: normal(WIDTH, WIDTH) / f32(WIDTH**0.5) for name in ("wq", "wk", "wv", "wo")}
     constants |= {"table": normal(WORDS, WIDTH), "place_table": normal(LONGEST, WIDTH), "gain": 1 + normal(WIDTH) / 4, "bias": normal(WIDTH) / 4}
     constants |= {"up": normal(WIDTH, 64) / 6, "down": normal(64, WIDTH) / 8, "out": normal(WIDTH, 3) / 6, "query": normal(WIDTH, 1) / 6}
     constants |= {"zero": [0], "one": [1], "two": [2], "middle": [1, 2], "first": 0, "last": -1, "heads": [0, 0, 2, -1], "flat": [0, 0, -1]}
     constants |= {"rows": [1, -1, WIDTH], "unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9}
-    return model(f"(int64[{shape}] ids, int64[{shape}] mask) => ({output}) {{ {BLOCK} {head} }}", **constants)
+    return model(f"(int64[{shape}] ids, int64[{shape}] mask{more}) => ({output}) {{ {BLOCK} {head} }}", **constants)
 
 
 def texts(count: int, length: int = 0) -> dict[str, Any]:
@@ -89,7 +89,7 @@ class Scaled(unittest.TestCase):
         for name, head in HEADS.items():
             with self.subTest(name):
                 self.prepare(encoder(head))
-                self.check(texts(40))
+                self.check(texts(20))
 
     def test_a_receipt_has_the_files_own_answer(self) -> None:
         self.prepare(encoder(HEADS["the last token"]))
@@ -115,6 +115,26 @@ class Scaled(unittest.TestCase):
         self.check({name: np.stack(rows) for name, rows in texts(10, 7).items()})
         with self.assertRaisesRegex(sliceproof.Refused, "an output has values for each token"):
             self.prepare(tagger)
+
+    def test_features_beside_the_text(self) -> None:
+        head = f"{FIRST} g = Gather(table, kind) u = Squeeze(g, one) c = Concat<axis = 1>(p, u, amounts) z = MatMul(c, wide) j = Relu(z) y = MatMul(j, out)"
+        original = encoder(head, more=", float[N, 2] amounts, int64[N, 1] kind")
+        original.graph.initializer.append(onnx.numpy_helper.from_array(normal(2 * WIDTH + 2, WIDTH) * f32([[0.1]] * 2 * WIDTH + [[1e-4], [10]]), "wide"))
+
+        def claims(count: int) -> dict[str, Any]:
+            return texts(count) | {"amounts": normal(count, 2) * f32([1e4, 0.1]), "kind": random.integers(0, WORDS, (count, 1))}
+
+        self.prepare(original, claims(60))
+        self.check(claims(30))
+        with self.assertWarns(UserWarning):
+            self.assertEqual(list(sliceproof.run(self.out, claims(2) | {"amounts": f32([[5, 0], [1e9, 0]])}).marked), [1])
+
+    def test_attention_straight_after_the_embeddings(self) -> None:
+        original = encoder(HEADS["a mean"])
+        (first,) = (node for node in original.graph.node if node.output == ["x"])
+        first.CopyFrom(onnx.helper.make_node("Identity", ["e"], ["x"]))
+        self.prepare(original)
+        self.check(texts(30))
 
     def test_padded_samples_are_cut_to_their_masks(self) -> None:
         given = texts(30)

@@ -20,6 +20,7 @@ func scaledSignatures() (all []*signature) {
 	}
 	one, two := []parameter{"T"}, []parameter{"T", "T"}
 	add("Read", one, one, attributes{"max": integer})
+	add("Quantize", one, one, attributes{"exponents": integers})
 	add("Sum", []parameter{"T*"}, one, attributes{"equation": words, "coefficients": integers})
 	add("Divide", one, one, attributes{"by": integer})
 	add("Gather", two, one, nil)

@@ -20,6 +20,9 @@ type input struct {
 
 type output = input
 
+// maxExponent keeps every output a finite float32.
+const maxExponent = 96
+
 var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int64: "INT64", onnx.Int32: "INT32", onnx.Bool: "BOOL"}
 
 // portOf gives an open dimension the size 1, unless it is the length.
@@ -56,6 +59,19 @@ func (b *builder) read(n *onnx.Node) error {
 	return nil
 }
 
+func (b *builder) quantize(n *onnx.Node) error {
+	in, exponents := b.inputs[n.In[0]], onnx.Attribute(n, "exponents", []int(nil))
+	if in == nil || in.Readings != nil || len(exponents) != in.Width() || slices.Min(exponents) < -maxExponent || slices.Max(exponents) > maxExponent {
+		return fmt.Errorf("it must be the only reader of an input, with an exponent within %d for each value", maxExponent)
+	}
+	gains := receipt.Stage{Op: "Mul"}
+	for _, e := range exponents {
+		gains.Values = append(gains.Values, math.Ldexp(1, -e))
+	}
+	b.values[n.Out[0]] = b.addReading(in, receipt.Reading{Stages: []receipt.Stage{gains}, Scale: 1, Zero: 1 << 15, Max: math.MaxUint16}, in.Width())
+	return nil
+}
+
 func (b *builder) addReading(in *input, r receipt.Reading, width int) *value {
 	in.Readings = []receipt.Reading{r}
 	var numbers model.TensorID
@@ -73,8 +89,8 @@ func (b *builder) write(n *onnx.Node, x *value) error {
 	switch {
 	case declared < 0 || x.constant != nil || x.varies != 0:
 		return errors.New("it must write an output, of values that depend on the request and don't vary in number")
-	case !b.Range(x.id).Within(all) || exponent < -100 || exponent > 100:
-		return fmt.Errorf("its values can pass %d, or its exponent is beyond 100", model.MaxWide)
+	case !b.Range(x.id).Within(all) || exponent < -maxExponent || exponent > maxExponent:
+		return fmt.Errorf("its values can pass %d, or its exponent is beyond %d", model.MaxWide, maxExponent)
 	}
 	port, err := portOf(b.Outputs[declared])
 	if err != nil {

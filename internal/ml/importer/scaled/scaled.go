@@ -8,6 +8,7 @@
 // The operators are in the domain sliceproof.scaled. Constants are int16 or int32, and a tensor's last axis is its tokens.
 //
 //	Read       an input's integers, from 0 to max, along one axis
+//	Quantize   an input's floats, each over 2^exponent, rounded, plus 2^15. The card reports one that is then beyond 16 bits
 //	Sum        the terms of an equation such as "oc,cT+o->oT", each with a coefficient. A capital names an axis that varies in length
 //	Divide, Gather, Curve, Softmax     the ops of package model
 //	Max        the greatest along the last axis, of values that are not negative
@@ -126,6 +127,8 @@ func (b *builder) apply(n *onnx.Node) error {
 		return errors.New("a file in norm-scaled rows may have no other operators")
 	case n.Op == "Read":
 		return b.read(n)
+	case n.Op == "Quantize":
+		return b.quantize(n)
 	}
 	var in []*value
 	for _, name := range n.In {

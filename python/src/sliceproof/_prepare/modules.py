@@ -30,6 +30,13 @@ def _arguments(module: Any, samples: Any) -> dict[str, Any]:
     return {name: rows.detach().cpu().numpy() if hasattr(rows, "detach") else rows for name, rows in samples.items()}
 
 
+def _varying(samples: Mapping[str, Any]) -> list[str]:
+    """Lists the inputs whose samples differ in length. If none do, they have been padded, and are the longest."""
+    lengths = {name: [len(row) if np.ndim(row) else 0 for row in rows] for name, rows in samples.items()}
+    longest = max(lengths.values(), key=lambda each: (len(set(each)) > 1, sum(each)))
+    return [name for name, each in lengths.items() if each == longest and min(each) > 0]
+
+
 def _results(y: Any) -> dict[str, Any]:
     """Names the tensors that a module returns. A mapping, such as Hugging Face's, keeps its keys, but not its caches."""
     named = y.items() if isinstance(y, Mapping) else enumerate(y) if isinstance(y, (tuple, list)) else [("output", y)]
@@ -58,10 +65,10 @@ def export(module: Any, samples: Any, varies: bool, folder: Path) -> tuple[onnx.
     torch, samples = importlib.import_module("torch"), _arguments(module, samples)
     if any(p.dtype in (torch.float16, torch.bfloat16) for p in module.parameters()):
         raise Unsupported("its weights have 16 bits, whose roundings no file can follow: call its float() first")
-    example = {}
+    example, varying = {}, _varying(samples) if varies else []
     for name, rows in samples.items():
         row = np.asarray(rows.iloc[0] if hasattr(rows, "iloc") else rows[0])
-        row = np.concatenate([row] * 3) if varies and row.ndim and len(row) < 3 else row  # The exporter takes a length of 1 for a fixed one.
+        row = np.concatenate([row] * 3) if name in varying and len(row) < 3 else row  # The exporter takes a length of 1 for a fixed one.
         example[name] = torch.tensor(row[None], dtype=torch.float32 if row.dtype.kind == "f" else None)
 
     class Named(torch.nn.Module):  # type: ignore[name-defined,misc]
@@ -75,7 +82,7 @@ def export(module: Any, samples: Any, varies: bool, folder: Path) -> tuple[onnx.
     path = folder / "module.onnx"
     with _quietly(module), torch.no_grad():
         outputs = list(_results(module(**example)))
-        open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if x.ndim > 1 else None for x in example.values()),) if varies else None
+        open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in varying else None for name in example),) if varies else None
         try:
             torch.onnx.export(Named().eval(), tuple(example.values()), path, input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True)
         except ModuleNotFoundError as missing:

@@ -1,7 +1,7 @@
 """Preparing a transformer in norm-scaled rows (docs/guides/pretrained.md).
 
 rules.py has a rule for each operator of the plain graph, and the other modules are the values that those work on. The samples
-choose nothing here. They only test the result against the original.
+choose only the inputs' ranges, and test the result against the original.
 """
 
 import json
@@ -21,16 +21,18 @@ from ..graph import Array, Tensor, Unsupported
 from ..report import Report
 from . import codes, outputs, rules
 from .program import Node, Program
+from .reals import Integers, Real
 from .texts import NoTransformer, Texts
 
 _LEAST_CLASS = 16
 _MAX_SMALL_INPUT = 255
+_HEADROOM = 4  # times the greatest sample of a feature: its range
 
 __all__ = ["NoTransformer", "Texts", "has_attention", "prepare"]
 
 
 def has_attention(model: onnx.ModelProto) -> bool:
-    """Whether a model takes only integers, such as tokens, and has a softmax somewhere."""
+    """Whether a model takes integers, which may be tokens, and has a softmax somewhere."""
     kinds = {value.type.tensor_type.elem_type for value in ports.declared_inputs(model)}
     nodes = [*model.graph.node, *(node for function in model.functions for node in function.node)]
     takes_tokens = bool(kinds & {TensorProto.INT64, TensorProto.INT32}) and TensorProto.STRING not in kinds
@@ -52,9 +54,9 @@ def prepare(
 
 def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
     p = Program(texts.length, texts.varies)
-    tensors = {name: Tensor("Input", [], (1, p.tokens), name=name) for name in texts.types}
-    for t in tensors.values():
-        t.integer = True
+    tensors = {name: Tensor("Input", [], (1, p.tokens if name in texts.tokens else len(row)), name=name) for name, row in texts.requests[0].items()}
+    for name, t in tensors.items():
+        t.integer = name in texts.tokens or texts.types[name].kind != "f"
     plain = convert(model, {name: (t, texts.types[name]) for name, t in tensors.items()})
     everything = g.ancestors([*plain.results, *plain.required])
     if not texts.varies and not any(t.op == "Softmax" and t.shape[-2:] == (p.tokens, p.tokens) for t in everything):
@@ -63,11 +65,7 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
         raise Unsupported("it has a class or a jump, near which only a calibrated model marks its results")
     if plain.liberties:
         raise NoTransformer(plain.liberties[0])
-    inputs = {}
-    for name, t in tensors.items():
-        greatest = _greatest(t, everything, [request[name] for request in texts.requests])
-        inputs[t] = codes.of_node(Node(p.emit("Read", [name], max=greatest)[0], (p.tokens,), 0, greatest), (1,))
-    lowering = rules.Lowering(p, inputs)
+    lowering = rules.Lowering(p, {t: _read(p, t, texts, everything) for t in tensors.values()})
     declared = []
     for value, t, dtype in zip(model.graph.output, plain.results, plain.types, strict=True):
         y, exponent, then = outputs.output(lowering, t)
@@ -76,11 +74,29 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
         p.write(value.name, _guarded(lowering, plain, y), exponent, then)
         dims: list[Any] = ["batch", *t.shape[1:]] if t.shape[:1] == (1,) else list(t.shape or (1,))
         declared.append(helper.make_tensor_value_info(value.name, helper.np_dtype_to_tensor_dtype(dtype), dims))
-    dims = ["batch" if all(t.shape[:1] == (1,) for t in plain.results) else 1, "length" if texts.varies else p.tokens]
-    scaled = p.model([helper.make_tensor_value_info(name, helper.np_dtype_to_tensor_dtype(dtype), dims) for name, dtype in texts.types.items()], declared)
+    batch, inputs = "batch" if all(t.shape[:1] == (1,) for t in plain.results) else 1, []
+    for name, t in tensors.items():
+        dims = [batch, "length" if texts.varies and name in texts.tokens else t.size]
+        inputs.append(helper.make_tensor_value_info(name, helper.np_dtype_to_tensor_dtype(texts.types[name]), dims))
+    scaled = p.model(inputs, declared)
     if texts.varies:
         helper.set_model_props(scaled, {"sliceproof.lengths": json.dumps([n for n in lines.classes(p.tokens) if n >= min(_LEAST_CLASS, p.tokens)])})
     return scaled
+
+
+def _read(p: Program, x: Tensor, texts: Texts, tensors: Sequence[Tensor]) -> codes.Coded | Real:
+    """Tokens and a single integer are exact. Other features get 16 bits, and these alone are calibrated."""
+    name = x.attributes["name"]
+    samples = [request[name] for request in texts.requests]
+    if name in texts.tokens or x.integer and x.size == 1:
+        greatest = _greatest(x, tensors, samples)
+        return codes.of_node(Node(p.emit("Read", [name], max=greatest)[0], (x.size,), 0, greatest), (1,) if name in texts.tokens else ())
+    if not np.isfinite(samples).all():
+        raise Unsupported(f"its input {name!r} has missing values")
+    exponents = np.ceil(np.log2(np.maximum(np.abs(samples).max(0), 2.0**-20) * _HEADROOM / 2**15))
+    read = Node(p.emit("Quantize", [name], exponents=[int(e) for e in exponents])[0], (x.size,), 0, 2**16 - 1)
+    centered = p.sum("az", 2**15, (1, (read, "a")), (-(2**15),))
+    return Real.of(Integers(centered, 2**15 * x.size**0.5), x.shape, None).times(2.0**exponents)
 
 
 def _greatest(x: Tensor, tensors: Sequence[Tensor], samples: Sequence[Array]) -> int:

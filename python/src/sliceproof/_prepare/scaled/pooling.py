@@ -41,10 +41,10 @@ def _tokens(p: Program, x: Real) -> Real:
     return y.plus(np.array(unit * 2**14))  # A Divide rounds down.
 
 
-def _without_tokens(x: Real, node: Node, size: float, gain: float = 1) -> Real:
+def _without_tokens(x: Real, source: Integers, gain: float = 1) -> Real:
     """Is x with other integers, which are one token."""
     shape: Shape = tuple(1 if axis == x.token else n for axis, n in enumerate(x.shape))
-    return Real(shape, None, [Part(Integers(node, size), x.parts[0].rows, x.parts[0].gain * gain)], x.bias)
+    return Real(shape, None, [Part(source, x.parts[0].rows, x.parts[0].gain * gain)], x.bias)
 
 
 def _weighted_sum(p: Program, x: Real, weights: Node, letters: str, most: int) -> tuple[Node, float]:
@@ -55,24 +55,30 @@ def _weighted_sum(p: Program, x: Real, weights: Node, letters: str, most: int) -
 
 
 def picked(p: Program, x: Real, place: Coded | int) -> Real:
-    """A place that the request lacks marks its result."""
+    """A place that the request lacks marks its result.
+
+    The pick is a softmax that hides all other tokens. The importer knows that its weights add up to 1, and so that the norm is kept."""
     x, one_hot = _tokens(p, x), codes.one_hot(p, place, 0)
-    node, size = _weighted_sum(p, x, codes.whole(p, one_hot), "K", p.tokens)
+    hidden = p.sum("Kz", (0, 1), (1,), (-1, (codes.whole(p, one_hot), "K")))
+    weights = p.node("Softmax", [hidden, hidden, p.constant([1, 0])], hidden.shape, 0, 1, log=0)
+    node, _ = _weighted_sum(p, x, weights, "Kz", 1)
     if not isinstance(place, int) or place not in (0, -1):
         node = codes.marked(p, node, codes.total(p, one_hot, 0).map(lambda count: count == 0))
-    return _without_tokens(x, node, size)
+    source = x.parts[0].source
+    assert isinstance(source, Integers)
+    return _without_tokens(x, replace(source, node=node))
 
 
 def total(p: Program, y: Weighted) -> Pooled | Real:
     x = _tokens(p, y.x)
     if isinstance(y.weights, Weights):
         node, size = _weighted_sum(p, x, y.weights.node, "Kz", TOTAL)
-        return _without_tokens(x, node, size * TOTAL, 1 / y.weights.total)
+        return _without_tokens(x, Integers(node, size * TOTAL), 1 / y.weights.total)
     weights = codes.whole(p, y.weights)
     if weights.lo < 0 or NORM * 1.1 * weights.hi * p.tokens > WIDE:
         raise Unsupported("it weighs the tokens by integers that may be negative, or too great")
     node, size = _weighted_sum(p, x, weights, "K", weights.hi * p.tokens)
-    return Pooled(_without_tokens(x, node, size * weights.hi * p.tokens), codes.total(p, y.weights, y.weights.axes[0]))
+    return Pooled(_without_tokens(x, Integers(node, size * weights.hi * p.tokens)), codes.total(p, y.weights, y.weights.axes[0]))
 
 
 def as_sum(p: Program, y: Pooled) -> Real:
@@ -112,4 +118,4 @@ def greatest(p: Program, x: Real, seen: Coded | None) -> Real:
         raised = p.sum("oT", (0, raised.hi), (1, (raised, "oT"), (codes.whole(p, seen), "T")))
         raised = codes.marked(p, raised, codes.total(p, seen, seen.axes[0]).map(lambda count: count == 0))
     top = p.sum("oz", node.size, (1, (p.node("Max", [raised], (len(rows), 1), 0, raised.hi), "oz")), (-node.size,))
-    return _without_tokens(replace(x, parts=[replace(part, gain=np.abs(part.gain))]), top, node.size * len(rows) ** 0.5)
+    return _without_tokens(replace(x, parts=[replace(part, gain=np.abs(part.gain))]), Integers(top, node.size * len(rows) ** 0.5))

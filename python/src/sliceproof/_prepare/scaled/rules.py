@@ -51,7 +51,7 @@ def _token_after(t: Tensor, axis: int) -> int:
 class Lowering:
     """Computes tensors of the plain graph, each once."""
 
-    def __init__(self, p: Program, inputs: Mapping[Tensor, Coded]) -> None:
+    def __init__(self, p: Program, inputs: Mapping[Tensor, Coded | Real]) -> None:
         self.p = p
         self._values: dict[Tensor, Value] = dict(inputs)
         self._functions: dict[Tensor, Function] = {}  # the activations that are functions of an earlier one

@@ -12,7 +12,7 @@ import numpy as np
 from ..graph import Array, Shape, Unsupported
 from . import codes
 from .codes import Coded
-from .program import AIM, MAX_SHIFT, NORM, NORMALIZED, WIDE, Node, Program, Term
+from .program import AIM, NORM, NORMALIZED, WIDE, Node, Program, Term
 from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
 
 _TINY = 1e-30  # stands for the size of a row of zeros
@@ -143,15 +143,19 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[
             terms.append((int(by[0]), (piece.node, piece.letters)))
         else:
             terms.append((1, (piece.node, piece.letters), (codes.whole(p, replace(exponents[0], values=by)), x.letter)))
+            # A fixed unit suits the greatest possible token. A small one is taken from its leading bits, so no error is over 2^7 units.
+            if is_fixed and (by == 0).any():
+                leading = p.rounded(piece.letters, 1 << 7, piece.node.size, (1, (piece.node, piece.letters)))
+                rest = np.floor(2.0 ** (shift - unit + 7)) * (by == 0)
+                terms.append((1, (leading, piece.letters), (codes.whole(p, replace(exponents[0], values=rest)), x.letter)))
     y = p.sum("o" + x.letter, WIDE - 1, *terms)
-    for shift in shifts:
-        if is_fixed and (is_lost := shift < shift.max() - MAX_SHIFT - min(extra, 0)).any() and len(shift) > 1:  # far below the greatest possible
-            y = codes.marked(p, y, replace(exponents[0], values=1.0 * is_lost))
     return y, replace(exponents[0], values=unit) if len(unit) > 1 else int(unit[0])
 
 
-def settle(p: Program, x: Real) -> tuple[Integers, float]:
-    """Returns fitted integers with a row for each channel, and their gain. x becomes just those, so a residual sum is rounded once."""
+def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, float]:
+    """Returns fitted integers with a row for each channel, and their gain. x becomes just those, so a residual sum is rounded once.
+
+    The importer knows the norms of embeddings, so those need no exponent, and attention can follow them."""
     (part, *others), channels = x.parts, len(x.columns(x.bias))
     is_plain = not others and not x.bias.any() and part.gain.min() == part.gain.max() > 0
     if is_plain and isinstance(part.source, Integers) and np.array_equal(x.vector(part.rows), np.arange(part.source.rows)):
@@ -161,7 +165,11 @@ def settle(p: Program, x: Real) -> tuple[Integers, float]:
     size, gain = sum(piece.size for piece in pieces) * 1.01, 1.0
     if isinstance(unit, int):
         size, gain = size / 2.0**unit, 2.0**unit
-    source = fitted(p, Integers(y, size, False, None if isinstance(unit, int) else unit))
+    if is_embedding:
+        by = 1 << max(13, math.ceil(math.log2(size / (NORM - 2 * math.sqrt(channels)))))
+        source, gain = Integers(p.rounded(y.letters, by, size, (1, (y, y.letters))), NORM, True), gain * by
+    else:
+        source = fitted(p, Integers(y, size, False, None if isinstance(unit, int) else unit))
     assert source.rows == channels
     settled = Real.of(source, x.shape, x.token, gain)
     x.parts, x.bias = settled.parts, settled.bias
@@ -183,12 +191,19 @@ def times_matrix(p: Program, x: Real, matrix: Array) -> Real:
     """Is x @ matrix, where the last axis has all the channels."""
     if len(x.columns(x.bias)) != x.shape[-1] or x.token == len(x.shape) - 1 or matrix.ndim != 2:
         raise Unsupported("its weights multiply along the tokens, or only some of a token's values")
-    if len(x.parts) > 1 or isinstance(x.parts[0].source, Lookup) or x.columns(x.bias).shape[1] > 1:
-        settle(p, x)
-    (part,) = x.parts
-    layer = as_dense(p, part.source, x.vector(part.rows), x.vector(part.gain), matrix.T)
-    bias = layer.bias + x.vector(x.bias).astype(np.float32) @ matrix if x.bias.any() else layer.bias
-    return Real.of(replace(layer, bias=bias), (*x.shape[:-1], matrix.shape[1]), x.token)
+    is_embedding = all(isinstance(part.source, Lookup) for part in x.parts)
+    if is_embedding or x.token is not None and (len(x.parts) > 1 or x.columns(x.bias).shape[1] > 1):
+        settle(p, x, is_embedding)
+    # Each pooled part has a product of its own, since a feature may be far greater than the values of a text.
+    shape, bias = (*x.shape[:-1], matrix.shape[1]), x.vector(x.bias).astype(np.float32) @ matrix
+    parts: list[Part] = []
+    for part in x.parts:
+        if isinstance(part.source, Lookup):
+            settle(p, alone := Real(x.shape, x.token, [part]), True)
+            (part,) = alone.parts
+        layer = as_dense(p, part.source, x.vector(part.rows), x.vector(part.gain), matrix.T)
+        parts += Real.of(replace(layer, bias=layer.bias + bias * (not parts)), shape, x.token).parts
+    return Real(shape, x.token, parts)
 
 
 def normalized(p: Program, x: Real, epsilon: float, centered: bool) -> Real:

@@ -41,19 +41,17 @@ def _rows_of(samples: Any, name: str) -> list[Array]:
     if name not in samples:
         raise ValueError(f"samples lacks the model's input {name!r}: give it as {{{name!r}: rows}}")
     rows = [np.asarray(row) for row in samples[name]]
-    if any(row.size == 0 or row.size != max(row.shape, default=0) for row in rows):
+    if any(row.size == 0 or row.size != max(row.shape, default=1) for row in rows):
         raise NoTransformer(f"a sample of {name!r} is not one row of tokens")
     return [row.ravel() for row in rows]
 
 
 class Texts:
-    """Each request has a row of one length for every input."""
+    """A request has a row for every input. Those of its tokens have one length, and any others are features of the whole request."""
 
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, Any], labels: ArrayLike | None, max_length: int | None) -> None:
         values = ports.declared_inputs(model)
         self.types = {value.name: np.dtype(helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type)) for value in values}
-        if floats := [name for name, dtype in self.types.items() if dtype.kind == "f" and not _is_mask(name)]:
-            raise NoTransformer(f"its input {floats[0]!r} is of floats, and not of tokens")
         columns = {name: [row.astype(dtype) for row in _rows_of(samples, name)] for name, dtype in self.types.items()}
         if len({len(rows) for rows in columns.values()}) > 1 or len(next(iter(columns.values()))) < 2:
             raise ValueError("samples must have the same number of rows for each input, and at least two")
@@ -61,10 +59,14 @@ class Texts:
         self._labels = None if labels is None else np.asarray(labels).reshape(-1)
         if self._labels is not None and len(self._labels) != len(self.requests):
             raise ValueError(f"there are {len(self._labels)} labels for {len(self.requests)} samples")
-        shapes = [[d.dim_value for d in value.type.tensor_type.shape.dim] for value in values]
-        if any(len(shape) != 2 or shape[0] > 1 for shape in shapes) or any(len({len(row) for row in x.values()}) > 1 for x in self.requests):
-            raise NoTransformer("its inputs don't all have the shape [batch, tokens]")
-        self._fixed, lengths = max(shape[1] for shape in shapes), {self._length(x) for x in self.requests}
+        lengths_of = {name: [len(row) for row in rows] for name, rows in columns.items()}
+        of_tokens = max((lengths for name, lengths in lengths_of.items() if self.types[name].kind in "iu"), key=sum)
+        self.tokens = [name for name, dtype in self.types.items() if lengths_of[name] == of_tokens and (dtype.kind != "f" or _is_mask(name))]
+        others = [name for name in self.types if name not in self.tokens]
+        shapes = {value.name: [d.dim_value for d in value.type.tensor_type.shape.dim] for value in values}
+        if any(len(shape) != 2 or shape[0] > 1 for shape in shapes.values()) or any(len(set(lengths_of[name])) > 1 or not max_length for name in others):
+            raise NoTransformer("its inputs don't all have the shape [batch, tokens], or else [batch, features]")
+        self._fixed, lengths = max(shapes[name][1] for name in self.tokens), set(of_tokens)
         self.varies, self.length = max_length is not None, max_length or max(lengths)
         if self._fixed and self.varies and self._fixed != max_length:
             raise ValueError(f"the model takes just {self._fixed} tokens: give max_length={self._fixed}, or export it with that axis left open")
@@ -75,9 +77,8 @@ class Texts:
         if self.length < 2:
             raise NoTransformer("it takes a single token")
 
-    @staticmethod
-    def _length(request: Request) -> int:
-        return len(next(iter(request.values())))
+    def _length(self, request: Request) -> int:
+        return len(request[self.tokens[0]])
 
     def _trial(self, sample: Request, turn: int, random: np.random.Generator) -> tuple[Request, Request]:
         """Returns what the original gets, and what the new file gets. That is the sample without its padding.
@@ -85,13 +86,13 @@ class Texts:
         The graph was traced at one length, and the samples may all have that one, or hide no token. So some are cut short, and some masked."""
         if not self.varies:
             return sample, sample
-        mask = next((name for name in self.types if _is_mask(name)), None)
+        mask = next((name for name in self.tokens if _is_mask(name)), None)
         kept = np.flatnonzero(sample[mask]) if mask and sample[mask].any() else np.arange(self._length(sample))
         first, end = 0 if self._fixed else kept[0], min(kept[-1] + 1, kept[0] + self.length)
         cut = random.integers(kept[0] + 1, end + 1) if self._labels is None else end
         if mask and turn == 3:
             sample = {**sample, mask: sample[mask] * (np.arange(self._length(sample)) < cut)}
-        request = {name: row[first : cut if turn == 7 and not self._fixed else end] for name, row in sample.items()}
+        request = {**sample, **{name: sample[name][first : cut if turn == 7 and not self._fixed else end] for name in self.tokens}}
         return sample if self._fixed else request, request
 
     def _trials(self) -> list[tuple[int, Request, Request]]:
