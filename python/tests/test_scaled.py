@@ -40,6 +40,7 @@ HEADS = {
     "pooling by attention": "g = MatMul(h, query) b = Unsqueeze(huge, two) j = Add(g, b) w = Softmax<axis = 1>(j) m = Mul(h, w) p = ReduceSum<keepdims = 0>(m, one) y = MatMul(p, out)",
     "two poolings": f"{FIRST} u = ReduceMean<keepdims = 0>(h, one) c = Concat<axis = 1>(p, u) w = Concat<axis = 0>(out, out) y = MatMul(c, w)",
     "three layers": f"{FIRST} b = MatMul(p, wq) c = Tanh(b) d = MatMul(c, wk) g = Relu(d) j = MatMul(g, wv) l = Relu(j) y = MatMul(l, out)",
+    "a small last bias": "p = ReduceMean<keepdims = 0>(h, one) b = MatMul(p, up) c = Gelu(b) d = MatMul(c, down) g = Gelu(d) z = MatMul(g, out) y = Add(z, small)",
     "probabilities": f"{FIRST} z = MatMul(p, out) y = Softmax(z)",
     "a sigmoid": f"{FIRST} z = MatMul(p, out) y = Sigmoid(z)",
 }
@@ -50,7 +51,7 @@ def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L", more:
     constants |= {"table": normal(WORDS, WIDTH), "place_table": normal(LONGEST, WIDTH), "gain": 1 + normal(WIDTH) / 4, "bias": normal(WIDTH) / 4}
     constants |= {"up": normal(WIDTH, 64) / 6, "down": normal(64, WIDTH) / 8, "out": normal(WIDTH, 3) / 6, "query": normal(WIDTH, 1) / 6}
     constants |= {"zero": [0], "one": [1], "two": [2], "middle": [1, 2], "first": 0, "last": -1, "heads": [0, 0, 2, -1], "flat": [0, 0, -1]}
-    constants |= {"rows": [1, -1, WIDTH], "unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9}
+    constants |= {"rows": [1, -1, WIDTH], "unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9, "small": f32([0.03, -0.02, 0.01])}
     return model(f"(int64[{shape}] ids, int64[{shape}] mask{more}) => ({output}) {{ {BLOCK} {head} }}", **constants)
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from ..graph import Array, Shape, Unsupported
 from . import codes
 from .codes import Coded
-from .program import AIM, NORM, NORMALIZED, WIDE, Node, Program, Term
+from .program import AIM, NORM, NORMALIZED, WIDE, Factor, Node, Program, Term
 from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
 
 _TINY = 1e-30  # stands for the size of a row of zeros
@@ -121,6 +121,27 @@ def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
     return pieces
 
 
+def _terms(p: Program, piece: _Piece, shifts: Array, code: Coded | None, is_fixed: bool) -> list[Term]:
+    """Multiplies a piece by a power of two: one for all tokens, or one for each value of their code."""
+    by, factor = np.floor(2.0**shifts), (piece.node, piece.letters)
+
+    def times(x: Factor, by: Array) -> Term:
+        if code is None or len(by) == 1:
+            return int(by[0]), x
+        return 1, x, (codes.whole(p, replace(code, values=by)), code.letters)
+
+    if piece.gains is not None:
+        table = piece.gains[:, None] * 2.0**shifts
+        return [(1, factor, (p.constant(table[:, 0]), "o") if code is None or len(by) == 1 else (p.gather(table, codes.index(p, code)), piece.letters))]
+    if piece.node.name in p.constants and len(by) == 1 and by[0] == 0:  # a bias that is small beside what the others could be
+        return [(1, (p.constant(p.constants[piece.node.name] * 2.0 ** shifts[0]), piece.letters))]
+    if is_fixed and (by == 0).any():
+        # A fixed unit suits the greatest possible token. A small one is taken from its leading bits, so no error is over 2^7 units.
+        leading = p.rounded(piece.letters, 1 << 7, piece.node.size, (1, factor))
+        return [times(factor, by), times((leading, piece.letters), np.floor(2.0 ** (shifts + 7)) * (by == 0))]
+    return [times(factor, by)]
+
+
 def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[Node, Coded | int]:
     """Returns the sum, and the exponent of its unit. That is the least for which no piece passes its room, for each token or for all."""
     varying = [piece for piece in pieces if piece.exponent]
@@ -132,23 +153,8 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[
     rooms = [piece.room + (extra if is_fixed else min(extra, 0)) for piece in pieces]
     unit = np.max(np.broadcast_arrays(*(shift - room for shift, room in zip(shifts, rooms, strict=True))), 0)
     unit = unit.max(keepdims=True) if is_fixed else unit
-    terms: list[Term] = []
-    for piece, shift in zip(pieces, shifts, strict=True):
-        by = np.floor(2.0 ** (shift - unit))
-        if piece.gains is not None:
-            table = piece.gains[:, None] * 2.0 ** (shift - unit)
-            gains = (p.constant(table[:, 0]), "o") if len(by) == 1 else (p.gather(table, codes.index(p, exponents[0])), piece.letters)
-            terms.append((1, (piece.node, piece.letters), gains))
-        elif len(by) == 1:
-            terms.append((int(by[0]), (piece.node, piece.letters)))
-        else:
-            terms.append((1, (piece.node, piece.letters), (codes.whole(p, replace(exponents[0], values=by)), x.letter)))
-            # A fixed unit suits the greatest possible token. A small one is taken from its leading bits, so no error is over 2^7 units.
-            if is_fixed and (by == 0).any():
-                leading = p.rounded(piece.letters, 1 << 7, piece.node.size, (1, (piece.node, piece.letters)))
-                rest = np.floor(2.0 ** (shift - unit + 7)) * (by == 0)
-                terms.append((1, (leading, piece.letters), (codes.whole(p, replace(exponents[0], values=rest)), x.letter)))
-    y = p.sum("o" + x.letter, WIDE - 1, *terms)
+    code = exponents[0] if exponents else None
+    y = p.sum("o" + x.letter, WIDE - 1, *(term for piece, shift in zip(pieces, shifts, strict=True) for term in _terms(p, piece, shift - unit, code, is_fixed)))
     return y, replace(exponents[0], values=unit) if len(unit) > 1 else int(unit[0])
 
 
