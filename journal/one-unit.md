@@ -36,8 +36,11 @@ Core-milliseconds of that stack, on one core of a crowded Zen 5. Each cell is th
 | Wirings at rate 1/8 (cfc8ae45) | 6 | 237 | 328 | 148 | 760 |
 | Many lists, short tables, a shorter seal, and other kernels again | 6 | 166 | 313 | 157 | 690 |
 
-**So the protocol alone made the stack and the seal 2.6 times cheaper, and with the kernels they are 3.6 times cheaper. That misses five.**
+**So the protocol alone made the stack and the seal 2.6 times cheaper, and with the kernels they are 3.1 to 3.6 times cheaper. That misses five.**
 A lone request went from 356 to 229, of which the stack and the seal are 296 and 191.
+
+The 3.1 is the better figure. It comes from a later set, in which 3aaf8417 and 08c191c2 ran in turn, three times each: the stack went from 1,076 to 318, the seal from 366 to 148, and all from 1,891 to 675. A lone request went from 405 to 192.
+A batch of 256 rows of a model of 60 million weights, in two slices, gains little. In two runs on two cores, its join, stack and seal went from 1,167 and 1,270 to 925 and 740, and its slices from 2,393 and 2,209 to 2,528 and 2,212.
 
 The parts of those rows, by counts, which have no noise:
 
