@@ -5,6 +5,7 @@ package upgrade
 import (
 	"bytes"
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -49,8 +50,15 @@ func TestAnEarlierReleaseCannotTakeAMigratedBucketOrCutItsBills(t *testing.T) {
 	n.emptyDatabase(t)
 	e2e.Check(t, n.storage.Primary.Load("claims", n.Path("old/open/database.sql")))
 	old.Refused(t, refusal, goOn)
-	old.Program = e2e.Release(t, "0.2.0") // which counts the segments before it meets the fence
-	old.Refused(t, refusal, goOn)
+	// This release counts the segments before it meets the fence, and can't read one in which an ended job has been filed.
+	old.Program = e2e.Release(t, "0.2.0")
+	refusedEither := func() {
+		out, err := old.Command(t.Context(), goOn).CombinedOutput()
+		if err == nil || !regexp.MustCompile(refusal+"|a segment's body is malformed").Match(out) {
+			t.Fatalf("0.2.0's go-on: %v, %s", err, out)
+		}
+	}
+	refusedEither()
 
 	n.Run(t, 0, nil, goOn)
 	n.Run(t, 0, nil, migrate)
@@ -60,6 +68,8 @@ func TestAnEarlierReleaseCannotTakeAMigratedBucketOrCutItsBills(t *testing.T) {
 	}
 	n.stop(t)
 	n.emptyDatabase(t)
+	refusedEither()
+	old.Program = e2e.Release(t, "0.2.1")
 	old.Refused(t, refusal, goOn) // though this release's go-on has written the keyring again
 }
 
