@@ -35,8 +35,6 @@ Each commit was timed on one core of the Zen 5, in turn, five times: `BenchmarkS
 | Constraints | 489 (424–581) | 23.3 (20.9–28.6) | 439 (360–472) | 7.9 |
 | Checks and gates | 454 (385–562) | **11.9** (9.7–14.9) | 418 (354–437) | **4.3** (3.6–5.7) |
 
-QUIET
-
 - **SHA-256.** The port to Go 1.27 had made each rotation three instructions, and nothing showed it. A rotation by a vector is one. The compiler also joins logic into `VPTERNLOG` only for signed lanes.
   With the schedule between the rounds, and the conversion in the loads, an element takes 0.97 ns where Poseidon2 takes 7.2. With the counts in registers it took 1.45, since they spilled.
 - **Constraints.** The second round is a cubic in the first challenge, so it comes from four lines in the base field. The gates' products start there too. Columns are read by pages, pages of padding are passed over, and later rounds fold in place.
@@ -60,9 +58,16 @@ The number of threads does matter. This is `BenchmarkSteps` for three of the sce
 | 12 | 162 / 251 | 159 / 365 | 125 / 300 |
 | 32 | 165 / 254 | 161 / 361 | 140 / 305 |
 
-With 32 threads a seal had only two cores at work. That machine's kernel packs threads that run briefly onto few processors, and a loop waits for its last. So a sealer now gives each loop six cores. Provers are left as they are, since large slices want all that they have.
+With 32 threads a seal had only two cores at work. That machine's kernel packs threads that run briefly onto few processors, and a loop waits for its last.
 
-SCENE
+So we gave each loop of a sealer six cores (c084708c), and ran the scene in-line at 300 a second with and without, three times each. **It gained nothing, and was taken out.**
+In the one pair in which the host held nothing back, a seal took 138 ms and a result 26 core-ms either way. In the first pair the host took two fifths of the time, and a seal took 221 and 219. The second pair was disturbed unequally.
+Why a seal takes 138 ms there, where on six cores alone it takes 88, was not traced. A stack likewise took 160 and not 121.
+
+## Against the budget
+
+The budget was 250 ms for a stack, 120 for its seal, and 2 core-seconds for those with all their slices. On the Zen 3, in the scene, a median request's stack now takes 160 ms and its seal 138. Three members with their checks take about 1 core-second.
+Most of that gain is protocol 9's, and from stacks of three and not six. This page's changes took about a sixth off a stack and a tenth off a seal with AVX2, and a quarter off a seal with AVX-512. The ranges of the stacks, and of the seals with AVX2, overlap.
 
 ## What lost
 
