@@ -288,7 +288,7 @@ check-prepare: .venv/torch build
 	.venv/bin/python -B python/tests/zoo/export_torch.py .cache/float --all
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/ml/importer -run Prepared -float $(CURDIR)/.cache/float
 	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
-		.venv/bin/python -B -m unittest test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
+		.venv/bin/python -B -m unittest modules test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
 
 # The guide to pretrained models, and its tables. It downloads 4 GB of models from Hugging Face, and takes two core-hours.
 check-trained: .venv/torch build

@@ -73,6 +73,11 @@ class Lengths(unittest.TestCase):
     def test_the_classes_are_closer_where_padding_is_dear(self) -> None:
         self.assertEqual([classes(n) for n in (1, 5, 100, 512)], [[1], [4, 5], [4, 8, 16, 32, 64, 100], [16, 32, 64, 128, 192, 256, 384, 512]])
 
+    def test_a_rule_for_lengths_that_no_sample_has_is_not_lost(self) -> None:
+        band = "n = Shape<start = 1>(kind) four = Add(two, two) eight = Add(four, four) q = Div(n, eight) b = Equal(q, one) u = Cast<to = 1>(b)"  # 8 to 15 lines
+        with self.assertRaisesRegex(sliceproof.Refused, r"would differ from the original's at the lengths \[10, 14\]"):
+            self.prepare(lines_model(f"{band} t = ReduceMax<keepdims = 0>(x, one) p = Add(t, u)"), max_length=20)
+
     def test_what_could_not_keep_one_answer_is_refused(self) -> None:
         for reason, original, options in [
             ("treats some positions unlike others", lines_model("p = Gather<axis = 1>(x, last)"), {}),

@@ -162,6 +162,11 @@ class Scaled(unittest.TestCase):
                 self.prepare(encoder(head))
         self.assertFalse(self.out.exists())
 
+    def test_a_rule_for_lengths_that_no_sample_has_is_not_lost(self) -> None:
+        band = "c = Cast<to = 1>(count) g = Mul(c, quarter) i = Floor(g) j = Cast<to = 7>(i) b = Equal(j, two) u = Cast<to = 1>(b)"  # 8 to 11 tokens
+        with self.assertRaisesRegex(sliceproof.Refused, r"would differ from the original's at the lengths \[10\]"):
+            self.prepare(encoder(f"{FIRST} {band} z = MatMul(p, out) y = Add(z, u)"), texts(30, 6))
+
     def test_what_has_no_rule_is_calibrated_instead(self) -> None:
         head = "z = Slice(h, one, count, one) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)"
         samples = {"ids": random.integers(0, WORDS, (200, 4)), "mask": np.ones((200, 4), int)}

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from .._ragged import ragged
-from . import floats, ports
+from . import floats, ladder, ports
 from .exported import make_exact
 from .graph import Array, Unsupported
 from .preparation import Preparation, run_file
@@ -58,11 +58,6 @@ def read_samples(model: onnx.ModelProto, samples: Any, max_length: int) -> tuple
         if len(lengths := {request[name].shape[axis] for name, axis in axes.items()}) > 1 or max(lengths) > max_length:
             raise ValueError(f"in the sample {row}, the inputs {list(axes)} must have one length, of at most {max_length}, and have {sorted(lengths)}")
     return requests, axes
-
-
-def _at_length(request: Mapping[str, Array], axes: Mapping[str, int], length: int) -> dict[str, Array]:
-    """Repeats a request's positions, or keeps only the first."""
-    return {name: x.take(np.arange(length), axes[name], mode="wrap") if name in axes else x for name, x in request.items()}
 
 
 class _Freeing:
@@ -152,12 +147,12 @@ class _Freeing:
 def prepare(
     model: onnx.ModelProto, samples: Any, labels: ArrayLike | None, max_length: int, save: Callable[[onnx.ModelProto], Path], tolerance: float
 ) -> Report:
-    """Saves the file. It raises Unsupported if that doesn't give the original's outputs, at the samples' lengths and at both extremes."""
+    """Saves the file. It raises Unsupported if that doesn't give the original's outputs, at the samples' lengths and at those of a ladder."""
     requests, axes = read_samples(model, samples, max_length)
     sizes = {size for t in model.graph.initializer for size in t.dims} | {size for x in requests[0].values() for size in x.shape[2:]}
     files = []
     for length in [prime for prime in _PRIMES if prime not in sizes][:2]:
-        stretched = [_at_length(request, axes, length) for request in (requests[0], requests[-1])]
+        stretched = [ladder.at_length(request, axes, length) for request in (requests[0], requests[-1])]
         try:
             p = Preparation(model, {name: np.stack([request[name] for request in stretched]) for name in requests[0]}, floats.lower)
         except Unsupported as reason:
@@ -170,7 +165,8 @@ def prepare(
     helper.set_model_props(files[0], {entry.key: entry.value for entry in files[0].metadata_props} | {KEY: json.dumps(classes(max_length))})
 
     rows = np.sort(np.random.default_rng(0).permutation(len(requests))[:_MAX_TRIED])
-    tried = [requests[row] for row in rows] + [_at_length(requests[0], axes, length) for length in (1, max_length)]
+    rungs = ladder.lengths(max_length)
+    tried = [requests[row] for row in rows] + [ladder.at_length(requests[0], axes, length) for length in rungs]
     try:
         make_exact(path := save(files[0]))
         proved = run_file(path, {f"sample-{i}": request for i, request in enumerate(tried)}, [value.name for value in p.outputs])
@@ -183,9 +179,11 @@ def prepare(
     def accuracies(some: Array, labels: Array | None) -> dict[str, Any]:
         return {value.name: compare(x[some], y.reshape(x.shape)[some], labels) for value, x, y in zip(p.outputs, expected, proved.outputs, strict=True)}
 
+    own, made = np.flatnonzero(right[: len(rows)]), np.flatnonzero(right[len(rows) :])
+    for value, x, y in zip(p.outputs, expected, proved.outputs, strict=True):
+        ladder.check(value.name, [rungs[i] for i in made], x[[*made + len(rows), *own]], y[made + len(rows)], tolerance)
     if wrong := misses(accuracies(right, None), tolerance):
         raise Unsupported(f"the new file differs from the original: {wrong[0]}")
-    own = np.flatnonzero(right[: len(rows)])
     measured = accuracies(own, None if labels is None else np.asarray(labels).reshape(-1)[rows[own]])
     notes = [f"That is at the length {max_length}. A request is proved in the least of the classes {classes(max_length)} that holds it, or in a longer one."]
     return Report(measured, None, 0, len(rows), notes, {}, len(rows) - len(own), proved.row_cost)

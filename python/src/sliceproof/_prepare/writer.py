@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,7 @@ WATCH = "sliceproof.watch"
 _IN_DOUBLES = CARD_FUNCTIONS - {"Single"} | {"Ceil", "Sign"}
 
 
-def session(model: onnx.ModelProto, threads: int = 0) -> Any:
+def session(model: onnx.ModelProto | Path, threads: int = 0) -> Any:
     """Loads a model with no fusion, so that each node means what ONNX says."""
     options = onnxruntime.SessionOptions()
     options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
@@ -27,7 +28,7 @@ def session(model: onnx.ModelProto, threads: int = 0) -> Any:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     options.log_severity_level, options.intra_op_num_threads = 4, threads or cores or 1
     options.add_session_config_entry("session.intra_op.allow_spinning", "0")
-    return onnxruntime.InferenceSession(model.SerializeToString(), options, providers=["CPUExecutionProvider"])
+    return onnxruntime.InferenceSession(model if isinstance(model, Path) else model.SerializeToString(), options, providers=["CPUExecutionProvider"])
 
 
 def integers(*values: int) -> Array:

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from onnx import helper
 from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
-from .. import ports
+from .. import ladder, ports
 from ..graph import Array, Unsupported
 from ..preparation import run_file
 from ..report import Report, compare, misses
@@ -44,6 +44,17 @@ def _rows_of(samples: Any, name: str) -> list[Array]:
     if any(row.size == 0 or row.size != max(row.shape, default=1) for row in rows):
         raise NoTransformer(f"a sample of {name!r} is not one row of tokens")
     return [row.ravel() for row in rows]
+
+
+def _batch(request: Request) -> dict[str, Array]:
+    return {name: row[None] for name, row in request.items()}
+
+
+def _at_rung(original: Any, length: int, request: Request) -> Any:
+    try:
+        return original.run(None, _batch(request))
+    except (Fail, InvalidArgument) as error:
+        raise Unsupported(f"ONNX Runtime can't run it on {length} tokens, which max_length allows: {error}") from None
 
 
 class Texts:
@@ -105,23 +116,37 @@ class Texts:
                 break
         return trials
 
+    def _rungs(self, request: Request) -> dict[int, Request]:
+        """Stretches a request to each length of the ladder, with no token hidden."""
+        if not self.varies or self._fixed:
+            return {}
+        whole = {name: np.ones_like(row) if name in self.tokens and _is_mask(name) else row for name, row in request.items()}
+        return {n: ladder.at_length(whole, dict.fromkeys(self.tokens, 0), n) for n in ladder.lengths(self.length)}
+
     def compare(self, model: onnx.ModelProto, path: Path, tolerance: float) -> Report:
         trials, names = self._trials(), [value.name for value in model.graph.output]
-        proved = run_file(path, {f"sample-{number}": {name: row[None] for name, row in ours.items()} for number, _, ours in trials}, names)
+        rungs = self._rungs(trials[0][2])
+        requests = {f"sample-{number}": _batch(ours) for number, _, ours in trials} | {f"length-{n}": _batch(request) for n, request in rungs.items()}
+        proved = run_file(path, requests, names)
+        is_marked = proved.marked[: len(trials)]
         original = session(model)
         try:
-            runs = [original.run(None, {name: row[None] for name, row in theirs.items()}) for _, theirs, _ in trials]
+            runs = [original.run(None, _batch(theirs)) for _, theirs, _ in trials]
         except (Fail, InvalidArgument) as error:
             raise ValueError(f"ONNX Runtime refuses a sample: {error}") from None
-        if (marked := int(proved.marked.sum())) > _MAX_MARKED * len(trials):
+        if (marked := int(is_marked.sum())) > _MAX_MARKED * len(trials):
             raise Unsupported(f"{marked} of {len(trials)} samples would be marked, for a token that overflows or is faint, or a mask that hides all")
-        kept = np.flatnonzero(~proved.marked)
+        kept = np.flatnonzero(~is_marked)
         labels = None if self._labels is None else self._labels[[trials[i][0] for i in kept]]
+        places = {n: i for i, n in enumerate(rungs, len(trials)) if not proved.marked[i]}
+        made = [_at_rung(original, n, rungs[n]) for n in places]
         measured = {}
-        for name, ours, theirs in zip(names, proved.outputs, zip(*runs, strict=True), strict=True):
-            expected = np.stack(theirs)[kept]
+        for i, (name, ours) in enumerate(zip(names, proved.outputs, strict=True)):
+            expected = np.stack([run[i] for run in runs])[kept]
             measured[name] = compare(expected, ours[kept].reshape(expected.shape), labels)
         if missed := misses(measured, tolerance):
             raise Unsupported(f"it would differ from the original. {'; '.join(missed)}. A greater tolerance= writes the file anyway")
+        for i, (name, ours) in enumerate(zip(names, proved.outputs, strict=True)):
+            ladder.check(name, list(places), np.stack([run[i] for run in made + runs]), ours[list(places.values())], tolerance, is_quantized=True)
         notes = [f"It takes 1 to {self.length} tokens. That cost is of the longest request."] * self.varies
         return _Report(measured, 16, 0, len(trials), notes, saturated=marked, row_cost=proved.row_cost)
