@@ -42,6 +42,7 @@ HEADS = {
     "three layers": f"{FIRST} b = MatMul(p, wq) c = Tanh(b) d = MatMul(c, wk) g = Relu(d) j = MatMul(g, wv) l = Relu(j) y = MatMul(l, out)",
     "a small last bias": "p = ReduceMean<keepdims = 0>(h, one) b = MatMul(p, up) c = Gelu(b) d = MatMul(c, down) g = Gelu(d) z = MatMul(g, out) y = Add(z, small)",
     "probabilities": f"{FIRST} z = MatMul(p, out) y = Softmax(z)",
+    "a rate": f"{FIRST} z = MatMul(p, out) y = Exp(z)",
     "a sigmoid": f"{FIRST} z = MatMul(p, out) y = Sigmoid(z)",
 }
 
@@ -134,6 +135,15 @@ class Scaled(unittest.TestCase):
         original = encoder(HEADS["a mean"])
         (first,) = (node for node in original.graph.node if node.output == ["x"])
         first.CopyFrom(onnx.helper.make_node("Identity", ["e"], ["x"]))
+        self.prepare(original)
+        self.check(texts(30))
+
+    def test_an_embedding_of_zeros_is_not_marked(self) -> None:
+        original = encoder(HEADS["a mean"])
+        (first,) = (node for node in original.graph.node if node.output == ["x"])
+        first.input[0] = "words"
+        (table,) = (t for t in original.graph.initializer if t.name == "table")
+        table.CopyFrom(onnx.numpy_helper.from_array(normal(WORDS, WIDTH) * f32(np.arange(WORDS) > 3)[:, None], "table"))
         self.prepare(original)
         self.check(texts(30))
 

@@ -110,6 +110,8 @@ func (b *builder) write(n *onnx.Node, x *value) error {
 	case "":
 	case "Softmax", "LogSoftmax", "ArgMax":
 		port.Stages = append(port.Stages, receipt.Stage{Op: then, Group: group})
+	case "Exp": // which stops short of infinity
+		port.Stages = append(port.Stages, receipt.Stage{Op: "Min", Values: []float64{88}}, receipt.Stage{Op: "Exp"})
 	case "Sigmoid": // e^min(x, 0) / (1 + e^-|x|), in which nothing overflows
 		last := len(port.Stages)
 		port.Stages = append(port.Stages, []receipt.Stage{

@@ -15,7 +15,7 @@
 //	Fit        each token scaled to a norm of at most Norm, and its exponent. An overflow marks the result
 //	Normalize  each token of a Fit scaled to nearly that norm, given what to add to its sum of squares
 //	Mark       its first input. A 1 in its second marks the result
-//	Write      an output: its input times 2^exponent, and then perhaps a Softmax, LogSoftmax, Sigmoid or ArgMax in the card
+//	Write      an output: its input times 2^exponent, and then perhaps a Softmax, LogSoftmax, Sigmoid, Exp or ArgMax in the card
 //
 // Of the project, the package imports onnx, model, tensor and receipt.
 package scaled

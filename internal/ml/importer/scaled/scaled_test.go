@@ -136,7 +136,7 @@ func (a *author) file(last int) []byte {
 			y = ended.Node("Divide", synth.Attributes{"by": 1 << (13 * (i % 2))}, y)
 			y = ended.Sum(x.letters+"->"+kept, []int{1}, y)
 		}
-		ended.Write(fmt.Sprint("y", i), y, onnx.Count(dimsOf(kept)), -3*i, []string{"", "", "Sigmoid", "Softmax"}[i%4])
+		ended.Write(fmt.Sprint("y", i), y, onnx.Count(dimsOf(kept)), -3*i, []string{"", "Exp", "Sigmoid", "Softmax"}[i%4])
 	}
 	return ended.Encode()
 }

@@ -12,7 +12,7 @@ from .codes import Coded
 from .program import AIM, NORM, Node, Program
 from .reals import Dense, Integers, Part, Real, as_dense
 
-TOTAL = 16383  # of a query's weights
+TOTAL = 23000  # of a query's weights. With more, real models would come within half of the norm at which their result overflows
 _HEAD = AIM / 2**16 * 0.99  # the norm of a head's query or key, which leaves a margin for the importer's bound
 _STEP = 2.0**-10  # between the scores that get different weights
 _LEAST_REACH = 256  # of scores. With a finer unit, the distances that weigh anything would take too much of the field
@@ -225,7 +225,6 @@ def attend(p: Program, weights: Weights, values: Real, shape: Shape) -> Real:
     heads.of_head = np.broadcast_to(heads.of_head, weights.node.shape[:1])
     layer, size = replace(heads.layer, bias=np.zeros(len(heads.layer.bias))), shape[-1]
     units = sums.reach(layer) / AIM
-    # A token of ordinary size then has a quarter of the norm at which the result would overflow its fit.
     by = 1 << 16
     v = heads.repeated(p, p.rounded("heT", by, AIM * 1.01, *sums.terms_of(p, layer, units, (heads.count, size), "he")))
     y = p.sum("heT", TOTAL * v.size, (1, (weights.node, "hKT"), (v, "heK")))

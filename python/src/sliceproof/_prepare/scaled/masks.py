@@ -26,9 +26,10 @@ def is_hiding(x: Any) -> bool:
 
 
 def is_mask_and_bias(t: Tensor, args: list[Any]) -> bool:
-    """Whether t adds a bias for each head to a mask, before both are added to the scores."""
-    x, y = args[0], args[-1]
-    return t.op == "Add" and isinstance(x, Coded) and bool(hides(x.values).any()) and isinstance(y, np.ndarray) and math.prod(y.shape[:-2]) > 1
+    """Whether t joins a bias for each head to a mask, before both are added to the scores."""
+    x, *others = args
+    has_bias = any(isinstance(y, np.ndarray) and math.prod(y.shape[:-2]) > 1 for y in others)
+    return has_bias and isinstance(x, Coded) and (t.op == "Add" and bool(hides(x.values).any()) or t.op == "Where" and any(map(is_hiding, others)))
 
 
 def _hidden(p: Program, t: Tensor, x: Any) -> Coded:

@@ -18,7 +18,7 @@ from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
 _TINY = 1e-30  # stands for the size of a row of zeros
 # Each row of a layer's weights has a whole gain, so that small rows keep their bits. But a token's update is dropped once its unit
 # is below that of the residual sum, which great gains bring about sooner. So a typical row gets this gain, within a limit.
-_TYPICAL_GAIN, _MAX_GAIN = 3, 32
+_TYPICAL_GAIN, _MAX_GAIN = 1.5, 32
 
 
 def norms(rows: Array) -> Array:
@@ -74,9 +74,9 @@ class _Piece:
     gains: Array | None = None  # of the channels, each at most 1 in size. They are rounded only once the multiplier is known
 
 
-def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None) -> _Piece:
+def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None, least: int = -200) -> _Piece:
     size = max(float(norms(columns.T).max()), _TINY)
-    shift = math.ceil(math.log2(max(size / 2**17, float(np.abs(columns).max()) / 32767)))
+    shift = max(least, math.ceil(math.log2(max(size / 2**17, float(np.abs(columns).max()) / 32767))))
     node = p.gather(columns / 2.0**shift, index) if index else p.constant((columns if len(letters) > 1 else columns[:, 0]) / 2.0**shift)
     return _Piece(node, letters, size / 2.0**shift, size, shift, math.floor(math.log2(2**27 / (size / 2.0**shift))))
 
@@ -93,7 +93,7 @@ def _dense_piece(p: Program, layer: Dense, is_fixed: bool) -> _Piece:
         q = p.sum(letters, q.size * gains.max(), (1, (q, letters), (p.constant(gains), "o")))
     size = float(norms(layer.weights.ravel())) * x.size * 1.1 + 2.0 ** (shift + 15 + (x.exponent.values.max() if x.exponent else 0)) * float(norms(gains))
     norm = max(_spectral(layer.weights) * NORM / 2.0 ** (shift + 15), q.size)
-    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(0.3 * WIDE / norm)), x.exponent)
+    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(0.15 * WIDE / norm)), x.exponent)
 
 
 def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Array]:
@@ -159,7 +159,7 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[
 
 
 def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, float]:
-    """Returns fitted integers with a row for each channel, and their gain. x becomes just those, so a residual sum is rounded once.
+    """Returns fitted integers with a row for each channel, and their gain. x mostly becomes just those, so that its parts are added once.
 
     The importer knows the norms of embeddings, so those need no exponent, and attention can follow them."""
     (part, *others), channels = x.parts, len(x.columns(x.bias))
@@ -177,8 +177,10 @@ def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, f
     else:
         source = fitted(p, Integers(y, size, False, None if isinstance(unit, int) else unit))
     assert source.rows == channels
-    settled = Real.of(source, x.shape, x.token, gain)
-    x.parts, x.bias = settled.parts, settled.bias
+    # A stream's roundings add up over the layers. So with just one update it stays as it was, for the next sum to read.
+    if len(x.parts) != 2 or not all(piece.exponent for piece in pieces[:2]):
+        settled = Real.of(source, x.shape, x.token, gain)
+        x.parts, x.bias = settled.parts, settled.bias
     return source, gain
 
 
@@ -199,7 +201,8 @@ def times_matrix(p: Program, x: Real, matrix: Array) -> Real:
         raise Unsupported("its weights multiply along the tokens, or only some of a token's values")
     is_embedding = all(isinstance(part.source, Lookup) for part in x.parts)
     if is_embedding or x.token is not None and (len(x.parts) > 1 or x.columns(x.bias).shape[1] > 1):
-        settle(p, x, is_embedding)
+        source, gain = settle(p, x, is_embedding)
+        x = Real.of(source, x.shape, x.token, gain)
     # Each pooled part has a product of its own, since a feature may be far greater than the values of a text.
     shape, bias = (*x.shape[:-1], matrix.shape[1]), x.vector(x.bias).astype(np.float32) @ matrix
     parts: list[Part] = []
@@ -212,9 +215,22 @@ def times_matrix(p: Program, x: Real, matrix: Array) -> Real:
     return Real(shape, x.token, parts)
 
 
+def _settle_with_floor(p: Program, x: Real, least: int) -> None:
+    """Fits embeddings from a unit of at least 2^least. Epsilon then stays in range for a row of zeros, such as a pad token's."""
+    (part,) = x.parts
+    assert isinstance(part.source, Lookup)
+    table = part.source.table[x.vector(part.rows)] * x.vector(part.gain)[:, None].astype(np.float32)
+    piece = _table_piece(p, table, "o" + x.letter, part.source.index, least)
+    up = min(piece.room, piece.shift - least)
+    y = p.sum(piece.letters, piece.node.size << up, (1 << up, (piece.node, piece.letters)))
+    x.parts = Real.of(fitted(p, Integers(y, piece.norm * 1.01 * 2**up), 0), x.shape, x.token, 2.0 ** (piece.shift - up)).parts
+
+
 def normalized(p: Program, x: Real, epsilon: float, centered: bool) -> Real:
     if len(x.columns(x.bias)) != (width := x.shape[-1]) or x.token == len(x.shape) - 1:
         raise Unsupported("it normalizes along the tokens, or only some of a token's values")
+    if len(x.parts) == 1 and isinstance(x.parts[0].source, Lookup) and not x.bias.any() and epsilon > 0:
+        _settle_with_floor(p, x, math.ceil(math.log2(epsilon * width / WIDE) / 2) - 1)
     source, gain = settle(p, x)
     exponent = source.exponent or codes.of_tokens(p.sum(x.letter, (0, 0), (0, (source.node, source.node.letters))))
     floor = exponent.map(lambda e: np.rint(epsilon * width / (gain * 2.0**e) ** 2))
