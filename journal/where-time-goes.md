@@ -72,3 +72,56 @@ A quarter of the other work was refused, and over 15,000 accepted requests were 
 - Tasks took two to seven times their forecast, and 11 a second were copied as stragglers, where 0.4 really stalled. An eighth of the slices' time went to attempts that were cancelled. Ten of the provers had cold keys.
   We guess that an in-line task, which uses few cores, pauses all others on its prover. That was not traced.
 - The backlog made `Dispatch` slow, under the planner's lock. The scheduler took that for a starved machine, and handed over. The next one needed 10 s to take over 235,000 requests, and then did the same. **The last requests were last because of those two handovers.**
+
+## After convoys, protocol 9 and chains
+
+This is 00c248d2, on the same kind and number of machines, in one run of each. The stacks' limit is now lower than the table of limits says, since a member takes one or two units and not four: a stack of two on 8 cores needs 5 ms, which makes **144 ms** in all.
+
+| Step | Limit | In line alone | In line, at the peak | The 60M model live, at the peak |
+|---|---|---|---|---|
+| Send and record | 57 | 167; 203 | 264; 1,261 | 473; 345 |
+| Open batch | 0 | 53; 62 | 138; 284 | 500; 1,961 |
+| Forward pass, slices and joins | 15 | 109; 126 | 313; 853 | 2,263; 5,104 |
+| Waiting for a stack | 0 | 23; 16 | 131; 274 | 26; 31 |
+| Stack | 5 | 141; 156 | 231; 644 | 189; 151 |
+| Seal | 9 | 154; 141 | 143; 149 | 132; 104 |
+| Store | 30 | 149; 251 | 129; 128 | 152; 126 |
+| Answer | 28 | 110; 702 | 261; 226 | 280; 92 |
+| **All** | **144** | **905; 1,657** | **1,611; 3,818** | **4,014; 7,915** |
+| p99 of all requests, s; before | | 1.54; 2.93 | 3.44; 42.3 | 7.6; 68.4 |
+| Refused | | none | 2% | 2% |
+
+| Share of the machines' time | Computing | Sending | Disk | Held back | Idle |
+|---|---|---|---|---|---|
+| In line alone: provers | 11% | 1% | 0 | 2% | 86% |
+| The elected scheduler | 27% | 16% | 0 | 14% | 42% |
+| Sealers | 31% | 3% | 0 | 7% | 60% |
+| Gateways | 19% | 7% | 0 | 5% | 69% |
+| The stores' leader | 13% | 20% | 5% | **51%** | 12% |
+| The peak: provers | 62% | 6% | 0 | 8% | 25% |
+| The elected scheduler | 28% | 15% | 0 | 1% | 57% |
+| Sealers | 16% | 2% | 0 | 5% | 77% |
+| Gateways | 29% | 12% | 0 | 20% | 38% |
+| The stores' leader | 19% | 21% | 3% | **35%** | 21% |
+
+**The peak no longer collapses, and does not meet its waits.** There was no election. Two generators of the other work reported nothing refused or late, with a p99 of 49 s for standard work. The third, whose host held it back for half of the time, was stopped before its report.
+The cluster gave 5,400 results a second in the first minute, twice as many as before, and the rest within another. So 120 processors of this kind, which are threads and not whole cores, are too few for a lasting peak.
+
+**In line alone the wait is six times its limit**, and these stand in the way:
+
+| What | Measurement |
+|---|---|
+| The stores' leader was on a slow machine | Its host held it back for half of the time. Recording and storing took 316 ms, against a limit of 87 |
+| A small proof does not spread over cores | A stack of two units and its seal take 295 ms on 8 processors, against 14. [Beyond six threads they get slower](stack-speed.md) |
+| **A target that is out of reach multiplies the convoys** | 35 stacks a second, of two units each, where 300 requests a second on one site take 5 or 6. That stored 1.9 KB a result and cost 12.9 core-ms, against 0.4 and 8.5 before. It also loads the leader that was the cause |
+| The slowest 1% waited for their answers | 702 ms, against 110. That was not traced |
+
+At the peak the slowest 1% of in-line calls waited 1.1 s before they were sent, and all the refusals were the generator's own: no gateway answered busy. One client keeps at most 256 submissions open with a gateway, and this one stood for 2,000 tenants.
+At 0.25 s for each, three gateways take 3,000 a second from it. The next run needs several generators for the in-line calls.
+Eight tasks a second were still copied as stragglers, where one stalled. Cancelled attempts took 17% of the provers' task time.
+
+**A region cut off.** The same cluster then had 3,000 in-line and live calls a second beside 3,000 others, and after about 20 s lost the region with the scheduler and the stores' leader. Another scheduler was elected 1.4 s later, and had taken over 22,000 requests after 2 s more.
+In-line calls had a p99.9 of 10.1 s, against a limit of 10, and the 60M model's live calls 15.4 s. Nothing failed, was lost or was wrong. The generator refused 17% by that same bound, which two gateways reach sooner, so these waits are of a lighter load than was offered.
+One generator saw 47 of its 65,748 results late, by up to 34 s. The other two saw none past 43 s, so we put it down to that generator's host, and did not trace it.
+
+The 10 s of a takeover in the first run were `recoveryTime`, for which a new term reads the lines of the recorded batches. With in-line requests open it now waits for half of their target, and makes the other batches again. That gain was not measured by itself.
