@@ -422,11 +422,9 @@ func (a *Archive) setProgress(m progress) {
 // DropStaged deletes the staged segments that the log has passed.
 func (a *Archive) DropStaged() {
 	head, _ := a.Head()
-	entries, _ := os.ReadDir(a.dir.join("staged"))
-	for _, e := range entries {
-		var number uint64
-		if _, err := fmt.Sscanf(e.Name(), "%d-", &number); err == nil && number <= head.Number {
-			os.Remove(a.dir.join("staged", e.Name()))
+	for number, paths := range a.dir.stagedByNumber() {
+		for i := 0; i < len(paths) && number <= head.Number; i++ {
+			os.Remove(paths[i])
 		}
 	}
 }

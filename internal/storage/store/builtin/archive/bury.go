@@ -17,8 +17,11 @@ import (
 
 // Lacking returns the segments from first to last, in one hundred, that are neither in this archive nor in their packs.
 // It fails if a file or the bucket can't say.
+//
+// A segment that has just been committed is still staged, and the archive has no heading to tell it from a rival. It is not listed then.
 func (a *Archive) Lacking(ctx context.Context, first, last uint64) (lacking []store.LostSegment, _ error) {
 	var stubs []Stub
+	staged := a.dir.stagedByNumber() // first, since a concurrent Promote moves a file from there
 	for w, number := a.dir.walk(), first; number <= last; number++ {
 		k, err := w.read(number)
 		committed, unindexed := a.Find(number)
@@ -32,7 +35,9 @@ func (a *Archive) Lacking(ctx context.Context, first, last uint64) (lacking []st
 			if h, copied := a.copiedHeading(number); copied {
 				lost.Heading = &h
 			}
-			lacking = append(lacking, lost)
+			if lost.Heading != nil || staged[number] == nil {
+				lacking = append(lacking, lost)
+			}
 		}
 	}
 	unlisted, err := a.missing(ctx, stubs)

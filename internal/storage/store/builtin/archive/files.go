@@ -72,6 +72,19 @@ func (f folder) hashes(within string) (hashes []store.Digest) {
 
 func (f folder) allStaged() (paths []string) { return durable.Glob(f.join("staged"), "[0-9]*.seg") }
 
+// stagedByNumber lists the files in the folder of the staged segments, whether or not they are whole.
+func (f folder) stagedByNumber() map[uint64][]string {
+	paths := map[uint64][]string{}
+	entries, _ := os.ReadDir(f.join("staged"))
+	for _, e := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(e.Name(), "%d-", &number); err == nil {
+			paths[number] = append(paths[number], f.join("staged", e.Name()))
+		}
+	}
+	return paths
+}
+
 // damagedStaged lists the files of staged segments that don't match their hashes.
 func (f folder) damagedStaged() (damaged []string) {
 	for _, path := range f.allStaged() {

@@ -151,3 +151,17 @@ func aLostPackIsGivenUp(t *testing.T, d coldDrill) {
 		t.Errorf("while the bucket is away, the search gives %+v", found)
 	}
 }
+
+// A segment that has just been committed is still staged on every store.
+func TestASearchUnderLoadTakesNoNewSegmentForLost(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	must(d.vault().WritingRing(d.ctx))
+	l, v := d.load(), d.vault()
+	for range 300 {
+		if found := must(v.FindLosses(d.ctx, d.client, must(v.Head(d.ctx)), func(int, int) {})); found.Headless > 0 || len(found.Segments) > 0 {
+			t.Fatalf("nothing is lost, and the search finds %+v", found)
+		}
+	}
+	l.settle()
+}
