@@ -92,7 +92,7 @@ func (d *drill) expectAcceptance(id string, limit time.Duration) {
 // decide accepts and finishes a request in a segment of its own.
 func (d *drill) decide(id, payload string) {
 	r := request(id, d.version)
-	storetest.AcceptPatiently(d.ctx, d.client, r, d.version) // The first call after an outage may be told busy.
+	must(d.client.Accept(d.ctx, r, d.version))
 	must(d.client.Finish(d.ctx, results(payload, r)))
 }
 

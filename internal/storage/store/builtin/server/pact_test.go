@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 )
 
 func (d *drill) awaitGuarantors(stores ...int) {
@@ -134,6 +135,8 @@ func TestAGuarantorVouchesForNoPromiseThatHasLapsed(t *testing.T) {
 			d.part(0, 1)
 			d.part(0, 2)
 			d.reconnect(2)
+			// The outage lasts until the promise lapses, which is longer than a call waits behind the load's before it is told busy.
+			storetest.AcceptPatiently(d.ctx, d.client, request("meanwhile", d.version), d.version)
 			d.decide("meanwhile", "a result")
 			d.cutOff(2)
 			if d.wipe(1); disk == "old" {
