@@ -226,7 +226,7 @@ func TestABatchThatCannotBeProvedFailsWhileAnotherVersionHasNoProver(t *testing.
 		p.fails = func(*workload.Attempt) bool { return true }
 		p.forge = func(o *fleet.Offer) { o.Loaded = []shape.Digest{s.models[0].digest} }
 	}
-	hopeless := s.mustSubmitJob(0, service.Standard, 6000, brief.Deadline)
+	hopeless := s.mustSubmitJob(0, service.Standard, 9000, brief.Deadline)
 	if s.run(0, 39*brief.Deadline); s.failed > 0 {
 		t.Fatal("lines failed early:", s)
 	}
