@@ -197,7 +197,9 @@ check-promises: build .venv/installed checked servers
 	@command -v zstd >/dev/null || { $(call install,zstd); }
 	@# This scene is expected to fail, since it shows the known issue T70.
 	test/promises/scenes.py strangers || test -z "$$SLICEPROOF_KNOWN_BUGS_FAIL"
-	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
+	RIG_TARGET=1s RIG_ROUND_TRIPS=30,50,70 test/promises/overlap.py --seed $(SEED) --jobs 0.5 --liar
+	@for run in 'losses.py --seed $(SEED)' 'losses.py --seed $(SEED) --external' 'together.py --seed $(SEED) --jobs 1' \
+		'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
 		'overlap.py --seed $(SEED) --jobs 0.5' 'overlap.py --seed $(SEED) --jobs 0.5 --external' \
 		'together.py --seed $(SEED)' 'together.py --seed $(SEED) --retention 0' 'together.py --seed $(SEED) --external' \
 		$(COMMANDS:%='commands.py %') $(COMMANDS:%='commands.py % external') 'commands.py undo' \

@@ -43,6 +43,7 @@ class Jobs:
         self.kept = kept  # the retention
         self.clients, self.cluster, self.check, self.rng = clients, clients.cluster, clients.check, clients.rng
         self.jobs: list[Job] = []
+        self.upgraded = False  # from a release that measured no cost
         self.streamed: dict[str, list[Call]] = collections.defaultdict(list)  # by tenant, its listing as it grew
 
     def new(self, tenant: str | None = None) -> Job:
@@ -196,7 +197,7 @@ class Jobs:
         data = (await self.clients.insist(lambda: self.clients.call("GET", "/v1/usage?from=2020-01-01&to=2100-01-01", tenant)))[2]
         for row in json.loads(data)["data"]:
             self.check(99, row["tenant"] == tenant, tenant, "sees", row)
-            self.check(123, (row["core_seconds"] > 0) == (row["done"] > 0), "results, and only results, must be billed:", row)
+            self.check(123, (row["core_seconds"] > 0) == (row["done"] > 0) or self.upgraded and not row["core_seconds"], "results, and only results, must be billed:", row)
             usage.subtract({(row["service_class"], state): row[state] for state in ("done", "failed")})
         self.check(99, not any(usage.values()), tenant, "has outcomes less usage of", usage)
 

@@ -19,6 +19,7 @@ class Lanes:
         self.cluster, self.check, self.seed, self.over, self.pace = clients.cluster, clients.check, seed, over, pace
         self.stores, self.gateways, self.lock = self.cluster.named("store"), self.cluster.named("gateway"), threading.Lock()
         self.impaired: dict[str, float] = {}  # by store, when it was started again
+        self.copies: dict[str, list[str]] = {}  # by node, its old disks
 
     async def play(self) -> None:
         """Returns once `over` is set and every fault has ended. It needs a thread for each lane."""
@@ -41,7 +42,7 @@ class Lanes:
 
     def lane(self, name: str) -> None:
         rng, data = random.Random(f"{self.seed} {name}"), self.cluster.nodes[name]["data"]
-        copies: list[str] = []
+        copies = self.copies.setdefault(name, [])
         while not self.over.wait(rng.expovariate(self.pace / (9 if name in self.stores else 20 if name in self.gateways else 40))):
             kind, seconds = rng.choice(KINDS), rng.choice([0.1, 0.5, 2, 5, 12])
             if kind in ("wipe", "roll back") and not self.may_impair(name):

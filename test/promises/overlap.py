@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Random faults that overlap, which recorder.py never plays on the stores: it waits for redundancy after each of theirs.
 
-Usage, in the checkout's root after `make build servers`, as root:   overlap.py [--seed 1] [--seconds 150] [--stores 3] [--external] [--jobs 0.5]
+Usage, in the checkout's root after `make build servers`, as root:   overlap.py [--seed 1] [--seconds 150] [--stores 3] [--external] [--jobs 0.5] [--liar]
 
 Each store, gateway, scheduler and sealer has a lane of its own, so any number are down, paused or cut off at once, also in one direction
 or from one peer. At most a minority of the stores are wiped or old at a time, and an old disk may be of any age.
@@ -28,9 +28,11 @@ for flag, default in {"seed": 1, "seconds": 150, "stores": 3, "rate": 15}.items(
     parser.add_argument("--" + flag, type=int, default=default)
 parser.add_argument("--external", action="store_true")
 parser.add_argument("--jobs", type=float, help="jobs a second, beside the lone requests")
+parser.add_argument("--liar", action="store_true", help="add a prover that stalls, corrupts, replays and lies")
 args = parser.parse_args()
 scratch = enter()
-cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[3], [4]], "clients": [5]}, 0 if args.external else args.stores, 3, net=True)
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[3], [4]], "clients": [5]}, 0 if args.external else args.stores, 3,
+                  provers=2 + args.liar, net=True, lies={"prover-3": "stall=0.05,hold=10s,corrupt=0.1,replay=0.1,lie=0.2"} if args.liar else None)
 versions = [cluster.publish(1), cluster.publish(2)]
 cluster.activate(versions[0])
 clients, over = Clients(cluster, args.seed), threading.Event()
@@ -128,6 +130,7 @@ async def main() -> bool:
     await jobs.read_all()
     clients.judge()
     jobs.judge()
+    check(52, bool(cluster.cheats()) == args.liar, "the liar was never caught")
     await jobs.verify_receipts(30)
     held: bool = clients.verdict()
     say("plain requests:", timeliness, jobs.summary())

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Everything that deletes, moves or switches, at once and under the faults of overlap.py. It exits 1 if a promise was broken.
 
-Usage, in the checkout's root after `make build servers`, as root:   together.py [--seed 1] [--seconds 150] [--retention 60] [--external]
+Usage, in the checkout's root after `make build servers`, as root:   together.py [--seed 1] [--seconds 150] [--retention 60] [--jobs 0.3] [--external]
 
 IDs and jobs' names are used, watched until they expire, and used again. Meanwhile results move to a cold bucket that often hangs, tenants are erased
 as they send, canaries come and go, versions are retired and published again, the master key is replaced, a backup is updated, and an outsider audits.
@@ -30,6 +30,7 @@ from rig import Clients, Cluster, cli, enter, now, say, tensor
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 for flag, default in {"seed": 1, "seconds": 150, "retention": 60, "rate": 10}.items():
     parser.add_argument("--" + flag, type=int, default=default)
+parser.add_argument("--jobs", type=float, default=0.3, help="jobs a second. Their records are filed only while 32 have ended and not expired")
 parser.add_argument("--external", action="store_true")
 args, scratch, thread = parser.parse_args(), enter(), asyncio.to_thread
 (key := scratch / "master.key").write_text(os.urandom(32).hex())
@@ -81,7 +82,7 @@ async def lone(once: bool = False) -> None:
         put = await clients.insist(lambda claim=claim: clients.put(*request, claim), 300, UNKNOWN)
         check(106, put["status"] in (200, 202), "an ID is not free:", put)
         await clients.follow(*request)
-        if once or not await expires(request[0], [f"/v1/requests/{request[1]}{tail}" for tail in ("", "/receipt?proof=omit")], sent):
+        if once or not await expires(request[0], [f"/v1/requests/{request[1]}{tail}" for tail in ("", "/receipt?proof=omit", "/proof")], sent):
             return
         clients.said[request[0], clients.new_id(request[1] + "#")] = clients.said.pop(request)
         acts["ID expired"] += 1
@@ -237,7 +238,7 @@ async def main() -> bool:
     asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(40))
     pauses = {erase: 10, switch: 1, replace_key: 25, back_up: 8, audit_from_outside: 8, hang_bucket: 15}
     lanes = asyncio.gather(Lanes(clients, args.seed, over, 0.4).play(), *(repeat(*each) for each in pauses.items()))
-    await asyncio.gather(clients.offer(args.rate, args.seconds, lone), clients.offer(0.3, args.seconds, job))
+    await asyncio.gather(clients.offer(args.rate, args.seconds, lone), clients.offer(args.jobs, args.seconds, job))
     over.set()
     await lanes
     await clients.settle()
