@@ -55,7 +55,7 @@ type auditCmd struct {
 
 	Gateway []string              `group:"From outside" placeholder:"URL" help:"Audit the period through a gateway, with --log-key, and an auditor's token in SLICEPROOF_TOKEN."`
 	CA      string                `group:"From outside" name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of its certificate, if not a public one."`
-	Witness []logproof.WitnessKey `group:"From outside" placeholder:"KEY" help:"A witness that must have cosigned the log."`
+	Witness []logproof.WitnessKey `group:"From outside" placeholder:"KEY" help:"A witness that must have cosigned the log, or dated every receipt of a folder."`
 }
 
 // A moment is an instant, or a whole day.
@@ -74,13 +74,13 @@ func (m *moment) UnmarshalText(text []byte) error {
 
 func (c *auditCmd) Run(ctx context.Context, con *console) error {
 	switch {
-	case c.Gateway == nil && c.Witness != nil:
-		return usageError(errors.New("--witness needs --gateway"))
+	case c.Gateway == nil && c.Witness != nil && (c.Folder == "" || c.LogKey == ""):
+		return errIdleWitness
 	case c.Folder == "" && c.Dir == "" && c.Gateway == nil:
 		return usageError(errors.New("name a folder of receipts or a store's data folder, or with --dir or --gateway a running cluster"))
 	case !c.To.end.IsZero() && !c.From.start.Before(c.To.end):
 		return usageError(errors.New("--from must come before --to"))
-	case c.Gateway == nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0 && (c.Rows == "" || c.Folder == ""):
+	case c.Gateway == nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0 && (c.Rows == "" && c.Witness == nil || c.Folder == ""):
 		return errIdleLogKey
 	case c.Claims != nil && (c.Folder == "" || c.Gateway != nil):
 		return errClaimsNeedReceipts
@@ -106,7 +106,8 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 }
 
 var (
-	errIdleLogKey         = usageError(errors.New("--log-key would check nothing: it is for --checkpoint, --acceptances and the --rows of a folder of receipts"))
+	errIdleLogKey         = usageError(errors.New("--log-key would check nothing: it is for --checkpoint, --acceptances and the --rows or --witness of a folder of receipts"))
+	errIdleWitness        = usageError(errors.New("--witness needs --log-key, and --gateway or a folder of receipts"))
 	errClaimsNeedReceipts = usageError(errors.New("--claims is for a folder of receipts"))
 )
 
@@ -198,6 +199,8 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
 	case files != nil && c.Claims != nil:
 		return nil, errClaimsNeedReceipts
+	case files != nil && c.Witness != nil:
+		return nil, errIdleWitness
 	case files != nil && c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0:
 		return nil, errIdleLogKey
 	case files != nil:
@@ -210,6 +213,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	case len(log.Heads)+len(log.Ends)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
 		return nil, usageError(errors.New("--dir, a period, --head, --checkpoint and --acceptances are for archives, and not for a folder of receipts"))
 	case c.LogKey != "":
+		options.Witnesses = c.Witness
 		if options.LogKey, err = logproof.ParseKey(c.LogKey); err != nil {
 			return nil, usageError(fmt.Errorf("--log-key: %w", err))
 		}
@@ -261,7 +265,7 @@ func (c *auditCmd) readEvidence(log *audit.Log) error {
 		return usageError(fmt.Errorf("--checkpoint and --acceptances need --log-key or --dir: %w", err))
 	}
 	for _, path := range c.Checkpoint {
-		file, err := readAtMost(path, logproof.MaxInclusionSize)
+		file, err := readLogFile(path)
 		if err != nil {
 			return err
 		}

@@ -42,6 +42,9 @@ func (c *auditCmd) describe(r *audit.Report) string {
 		first := r.Claims.RenamedIDs[0]
 		fmt.Fprintf(&text, "\nIDs whose values were scored under another ID too: %d, such as %s and %s of %q.", r.Claims.Renamed, first.ID, first.SameAs, first.Tenant)
 	}
+	if !r.WitnessedAt.IsZero() {
+		fmt.Fprintf(&text, "\nThe verified results were in the log by %s, on the witness's word.", r.WitnessedAt.Format(time.RFC3339))
+	}
 	if r.Rows != "" {
 		fmt.Fprintf(&text, "\nThe verified results are in %s.", r.Rows)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"reflect"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/durable"
@@ -20,13 +22,15 @@ func init() {
 type dateCmd struct {
 	Path       string `arg:"" help:"A folder that submit --log-key made, or an inclusion file."`
 	Out        string `placeholder:"FILE" help:"Where an inclusion file goes once it is dated. A folder keeps its own dates."`
-	Checkpoint string `placeholder:"FILE" help:"A cosigned checkpoint that was kept, such as an audit's. It gives its own date, in place of today's."`
+	Checkpoint string `placeholder:"FILE" help:"A cosigned checkpoint that was kept, such as an audit's or a dated inclusion file's. It gives its own date, in place of today's."`
 	clusterFlags
 }
 
 func (c *dateCmd) Run(ctx context.Context, con *console) error {
 	isFolder := receiptdir.Begun(c.Path)
-	if isFolder == (c.Out != "") {
+	if _, err := os.Stat(c.Path); err != nil {
+		return err
+	} else if isFolder == (c.Out != "") {
 		return usageError(errors.New("give a folder of receipts, or an inclusion file and --out"))
 	}
 	network, err := c.admin()
@@ -38,24 +42,44 @@ func (c *dateCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	date := func(ctx context.Context, inclusion []byte) ([]byte, error) {
-		return network.Date(ctx, inclusion, checkpoint)
-	}
 	if isFolder {
-		return c.dateFolder(ctx, con, date)
+		return c.dateFolder(ctx, con, network, checkpoint)
 	}
-	file, err := readAtMost(c.Path, logproof.MaxInclusionSize)
+	file, err := readLogFile(c.Path)
 	if err != nil {
 		return err
 	}
-	if file, err = date(ctx, file); err != nil {
+	if file, err = network.Date(ctx, file, checkpoint); err != nil {
 		return clientError(fmt.Errorf("%s: %w", c.Path, err))
 	}
-	if err := durable.Overwrite(c.Out, file, 0o600); err != nil {
+	if err := writeInclusion(c.Out, file); err != nil {
 		return err
 	}
 	con.result(map[string]string{"file": c.Out}, "wrote %s; verify --witness checks its date", c.Out)
 	return nil
+}
+
+// readLogFile reads a checkpoint or an inclusion file that a person has kept.
+func readLogFile(path string) ([]byte, error) {
+	file, err := readAtMost(path, logproof.MaxInclusionSize)
+	return logproof.Tidy(file), err
+}
+
+// writeInclusion refuses to replace a date of the same outcome that the new file lacks, since the network keeps no old cosignatures.
+func writeInclusion(path string, file []byte) error {
+	in, err := logproof.ParseInclusion(file)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() { // A pipe can't be read.
+		present, _ := readLogFile(path)
+		kept, err := logproof.ParseInclusion(present)
+		isOfOutcome := err == nil && kept.Entry == in.Entry && reflect.DeepEqual(kept.Leaf, in.Leaf)
+		if isOfOutcome && logproof.AddsDate(kept.Checkpoint, in.Checkpoint) {
+			return fmt.Errorf("%s has an earlier date, or another witness's, which would be lost: name another file", path)
+		}
+	}
+	return durable.Overwrite(path, file, 0o600)
 }
 
 func (c *dateCmd) checkpoint(ctx context.Context, network *client.Client) ([]byte, error) {
@@ -63,9 +87,12 @@ func (c *dateCmd) checkpoint(ctx context.Context, network *client.Client) ([]byt
 		signed, err := network.WitnessedCheckpoint(ctx)
 		return signed, clientError(err)
 	}
-	signed, err := readAtMost(c.Checkpoint, logproof.MaxInclusionSize)
+	signed, err := readLogFile(c.Checkpoint)
 	if err != nil {
 		return nil, err
+	}
+	if in, err := logproof.ParseInclusion(signed); err == nil {
+		signed = in.Checkpoint
 	}
 	if _, cosigned, err := logproof.ReadCheckpoint(signed); err != nil || !cosigned {
 		return nil, fmt.Errorf("%s is not a checkpoint with a witness's cosignature", c.Checkpoint)
@@ -73,12 +100,12 @@ func (c *dateCmd) checkpoint(ctx context.Context, network *client.Client) ([]byt
 	return signed, nil
 }
 
-func (c *dateCmd) dateFolder(ctx context.Context, con *console, date func(context.Context, []byte) ([]byte, error)) error {
+func (c *dateCmd) dateFolder(ctx context.Context, con *console, network *client.Client, checkpoint []byte) error {
 	folder, err := receiptdir.Open(ctx, c.Path, func() { con.note("waiting for another run to finish with %s", c.Path) })
 	if err != nil {
 		return err
 	}
-	dated, left, err := folder.Date(ctx, date)
+	dated, left, err := folder.Date(ctx, checkpoint, network.Date)
 	if err = errors.Join(err, folder.Close()); err != nil {
 		return clientError(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/tool/submit"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func init() {
@@ -22,10 +23,14 @@ type extractCmd struct {
 	Tenant string `help:"Its tenant, if the folder has that ID for several."`
 	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
 
-	Inclusion string `placeholder:"FILE" help:"Also write the proof that the network's log holds it, with the witnesses' date if the folder has one."`
+	Inclusion string                `placeholder:"FILE" help:"Also write the proof that the network's log holds it, with the folder's earliest date if it has one."`
+	Witness   []logproof.WitnessKey `placeholder:"KEY" help:"A witness whose cosignature the inclusion file must have. May be repeated."`
 }
 
 func (c *extractCmd) Run(ctx context.Context, con *console) error {
+	if c.Witness != nil && c.Inclusion == "" {
+		return usageError(errors.New("--witness needs --inclusion"))
+	}
 	folder, found, err := submit.FindReceipt(c.Folder, c.Tenant, c.ID)
 	if errors.Is(err, submit.ErrWhichTenant) || errors.Is(err, submit.ErrWhichJob) {
 		return usageError(err)
@@ -45,11 +50,11 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("the receipt for %s is damaged: %w", c.ID, err)
 	}
 	if c.Inclusion != "" {
-		inclusion, err := folder.DatedInclusion(ctx, found)
+		inclusion, _, err := folder.DatedInclusion(ctx, found, c.Witness)
 		if err != nil {
 			return fmt.Errorf("the inclusion file for %s: %w", c.ID, err)
 		}
-		if err := durable.Overwrite(c.Inclusion, inclusion, 0o600); err != nil {
+		if err := writeInclusion(c.Inclusion, inclusion); err != nil {
 			return err
 		}
 	}

@@ -76,6 +76,15 @@ func (in *Inclusion) Bytes() []byte {
 	return fmt.Appendf(base64.StdEncoding.AppendEncode(file, extra), "\nindex %d\n%s\n%s", in.Index, proof, in.Checkpoint)
 }
 
+// Tidy undoes what mail, editors and shells do to a checkpoint or an inclusion file: it mends the ends of the lines and of the file.
+// Only files that people hand over need it. Their signatures are then checked as usual.
+func Tidy(file []byte) (tidy []byte) {
+	for line := range bytes.Lines(bytes.TrimSpace(bytes.TrimPrefix(file, []byte("\ufeff")))) {
+		tidy = append(append(tidy, bytes.TrimRight(line, " \t\r\n")...), '\n')
+	}
+	return tidy
+}
+
 // IsInclusion says whether a file begins as an inclusion file does.
 func IsInclusion(file []byte) bool { return bytes.HasPrefix(file, []byte(inclusionHeader)) }
 

@@ -56,6 +56,44 @@ func ReadCheckpoint(signed []byte) (_ Checkpoint, cosigned bool, _ error) {
 	return c, slices.ContainsFunc(unknown.Note.UnverifiedSigs, func(s note.Signature) bool { return !isOfLog(unknown.Note, 0, s.Name) }), err
 }
 
+// AddsDate reports whether a signed checkpoint is worth keeping beside another: it has a witness that the other lacks, or has an
+// earlier cosignature. AddsDate checks no signature.
+func AddsDate(signed, other []byte) bool {
+	kept := claimedDates(other)
+	for witness, at := range claimedDates(signed) {
+		if before, ok := kept[witness]; !ok || at.Before(before) {
+			return true
+		}
+	}
+	return false
+}
+
+// claimedDates returns the time in each witness's line, by the name and the hash of the witness's key.
+func claimedDates(signed []byte) map[string]time.Time {
+	_, err := note.Open(signed, note.VerifierList())
+	unknown, ok := errors.AsType[*note.UnverifiedNoteError](err)
+	if !ok {
+		return nil
+	}
+	dates := map[string]time.Time{}
+	for _, s := range unknown.Note.UnverifiedSigs {
+		if at, err := cosignature.CoSigV1Timestamp(s); err == nil && at.Unix() > 0 && !isOfLog(unknown.Note, 0, s.Name) {
+			dates[fmt.Sprint(s.Name, "+", s.Hash)] = at
+		}
+	}
+	return dates
+}
+
+// ClaimedDate returns the earliest time in the witnesses' lines of a signed checkpoint, or the zero time. It checks no signature.
+func ClaimedDate(signed []byte) (earliest time.Time) {
+	for _, at := range claimedDates(signed) {
+		if earliest.IsZero() || at.Before(earliest) {
+			earliest = at
+		}
+	}
+	return earliest
+}
+
 // Under returns the file under a later signed checkpoint. consistency is the proof that this checkpoint extends the tree which
 // ends with the file's entry, a hash on each line. Under checks the entry's new path, and no signature.
 //

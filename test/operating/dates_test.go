@@ -3,6 +3,7 @@
 package operating
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"testing"
@@ -35,6 +36,12 @@ func (s *story) dates(t *testing.T, auditor, round string) {
 	if time.Since(at).Abs() > time.Hour || verify(0, "old", "unasked.proof", witness).IsZero() || !verify(0, "old", "old.proof").IsZero() {
 		t.Errorf("the witness's date is %v, or a file has the wrong kind of date", at)
 	}
+	write("mailed.proof", append(bytes.ReplaceAll(s.Read("old.proof"), []byte("\n"), []byte(" \r\n")), "\r\n"...))
+	s.as(t, auditor, 0, "date unasked.proof --out moved.proof --checkpoint mailed.proof")
+	if !verify(0, "old", "mailed.proof", witness).Equal(at) || !verify(0, "old", "moved.proof", witness).Equal(at) {
+		t.Error("a file with other ends of lines has another date")
+	}
+	e2e.Check(t, os.Remove(s.Path("moved.proof")))
 	verify(0, "old", "old.proof", witness, "--logged-before", at.Format(time.RFC3339))
 	verify(1, "old", "old.proof", witness, "--logged-before", at.Add(-time.Second).Format(time.RFC3339))
 	verify(1, "old", "old.proof", witness, "--witness", s.Layout.LogKey)
@@ -51,6 +58,10 @@ func (s *story) dates(t *testing.T, auditor, round string) {
 	e2e.Check(t, os.RemoveAll(s.Path(folder+"/dated")))
 	s.Run(t, 0, nil, "extract", folder, round, "--out new --inclusion undated.proof")
 	verify(1, "new", "undated.proof", witness)
+	s.Run(t, 1, nil, "extract", folder, round, "--out new --inclusion new.proof") // which would lose that file's date
+	e2e.Check(t, os.Remove(s.Path("new.proof")))
+	audit := fmt.Sprint("audit ", folder, " --model ", s.v1, " --model ", s.v2, " --log-key ", s.Layout.LogKey)
+	s.Run(t, 1, nil, audit, witness)
 	s.as(t, auditor, 1, "date undated.proof --out later.proof --checkpoint kept.checkpoint")
 	s.as(t, auditor, 1, "date", folder, "--checkpoint kept.checkpoint")
 	s.as(t, auditor, 0, "date undated.proof --out later.proof")
@@ -59,6 +70,15 @@ func (s *story) dates(t *testing.T, auditor, round string) {
 	s.Run(t, 0, nil, "extract", folder, round, "--out new --inclusion new.proof")
 	verify(0, "new", "new.proof", witness)
 	s.Run(t, 0, nil, "audit", folder, "--model", s.v1, "--model", s.v2)
+	var audited struct {
+		At time.Time `json:"witnessed_at"`
+	}
+	s.Run(t, 0, &audited, audit, witness)
+	s.Run(t, 1, nil, audit, witness, "--witness", s.Layout.LogKey)
+	s.Run(t, 1, nil, "extract", folder, round, "--out new --inclusion other.proof --witness", s.Layout.LogKey)
+	if want := verify(0, "new", "new.proof", witness); !audited.At.Equal(want) {
+		t.Errorf("the audit dates the folder %v, and its only receipt is dated %v", audited.At, want)
+	}
 
 	// The checkpoint that was kept before a restore still dates what the restore kept.
 	if _, err := os.Stat(s.Path("first.checkpoint")); err != nil {

@@ -28,7 +28,9 @@ type Options struct {
 
 	// The rest is only for a folder of receipts, and may be nil. LogKey verifies the inclusion files, which date the rows.
 	LogKey *logproof.Key
-	Claims *Claims
+	// Witnesses need LogKey. They must have dated every receipt.
+	Witnesses []logproof.WitnessKey
+	Claims    *Claims
 }
 
 // A Report is what an audit found.
@@ -48,6 +50,8 @@ type Report struct {
 	RepeatedIDs []receiptdir.Key `json:"repeated_ids,omitempty"`
 	// Copies counts a folder's receipts for a result that was already counted.
 	Copies int `json:"copies,omitempty"`
+	// WitnessedAt is the time by which the given witnesses had seen each of a folder's verified receipts in the log.
+	WitnessedAt time.Time `json:"witnessed_at,omitzero"`
 	// Rows is the file of rows, once it has been written.
 	Rows string `json:"rows,omitempty"`
 	// Claims is nil unless the claims were given.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -23,7 +24,7 @@ type file struct {
 	listed receiptdir.Key
 	read   func(context.Context) (receipt.Parts, error)
 	// logged verifies the receipt's inclusion file. It is nil if none was kept.
-	logged func(context.Context, *logproof.Key, receipt.Parts) (*logproof.Logged, error)
+	logged func(context.Context, Options, receipt.Parts) (_ *logproof.Logged, witnessedAt time.Time, _ error)
 }
 
 // A place is a file, and a line of it unless that is 0.
@@ -100,8 +101,8 @@ func entries(dir string, folder *receiptdir.Reader, list iter.Seq2[*receiptdir.E
 				}}
 			}
 			if err == nil && e.Leaf != nil {
-				f.logged = func(ctx context.Context, key *logproof.Key, parts receipt.Parts) (*logproof.Logged, error) {
-					return folder.Logged(ctx, key, e, parts)
+				f.logged = func(ctx context.Context, o Options, parts receipt.Parts) (*logproof.Logged, time.Time, error) {
+					return folder.Logged(ctx, o.LogKey, o.Witnesses, e, parts)
 				}
 			}
 			if !yield(f) {
@@ -171,6 +172,8 @@ type checked struct {
 	*receipt.Result
 	parts receipt.Parts
 	time  time.Time // is zero unless its inclusion file has been verified too
+	// witnessedAt is zero unless witnesses were given.
+	witnessedAt time.Time
 }
 
 func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f file) (*checked, error) {
@@ -182,12 +185,15 @@ func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f f
 		return nil, err
 	}
 	result, err := verifier.VerifyParts(parts, receipt.Expect{Model: parts.NamedModel(), Tenant: f.listed.Tenant, ID: f.listed.ID})
+	if err == nil && f.logged == nil && len(o.Witnesses) > 0 {
+		return nil, errors.New("it has no inclusion file, and so no witness's date")
+	}
 	if err != nil || o.LogKey == nil || f.logged == nil {
 		return &checked{Result: result, parts: parts}, err
 	}
-	logged, err := f.logged(ctx, o.LogKey, parts)
+	logged, witnessedAt, err := f.logged(ctx, o, parts)
 	if err != nil {
 		return nil, fmt.Errorf("its inclusion file: %w", err)
 	}
-	return &checked{result, parts, logged.Time}, nil
+	return &checked{result, parts, logged.Time, witnessedAt}, nil
 }

@@ -102,6 +102,9 @@ func (f *folder) reject(rejected file, err error) {
 }
 
 func (f *folder) addReceipt(at place, r *checked) {
+	if r.witnessedAt.After(f.report.WitnessedAt) {
+		f.report.WitnessedAt = r.witnessedAt
+	}
 	if len(f.paths) == 0 {
 		f.onlyTenant = r.Tenant
 	} else if f.onlyTenant != r.Tenant {

@@ -1,7 +1,7 @@
 package receiptdir
 
 // This file keeps the witnesses' dates of a folder's batches. A date is kept beside the batch's first inclusion file, and never
-// replaced, since the earliest is worth the most.
+// replaced, since the earliest is worth the most. A batch has several if a witness was down at first, or was added later.
 
 import (
 	"context"
@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +23,8 @@ import (
 
 const datedDir = "dated"
 
-func (r *Reader) datedPath(name receipt.Digest) string {
-	return filepath.Join(r.dir, datedDir, name.String())
+func (r *Reader) datedPath(name receipt.Digest, number int) string {
+	return filepath.Join(r.dir, datedDir, fmt.Sprint(name, ".", number))
 }
 
 // sharedInclusion returns an inclusion file with no leaf.
@@ -34,30 +36,71 @@ func (r *Reader) sharedInclusion(ctx context.Context, name receipt.Digest) (*log
 	return logproof.ParseInclusion(shared.Bytes())
 }
 
-// DatedInclusion is Inclusion, under the cosigned checkpoint if the entry's batch has one.
-func (r *Reader) DatedInclusion(ctx context.Context, e *Entry) ([]byte, error) {
-	file, err := r.Inclusion(ctx, e)
-	if err != nil {
-		return nil, err
+// dates returns a batch's inclusion files under cosigned checkpoints, with no leaf, in the order in which they were kept.
+func (r *Reader) dates(name receipt.Digest, first *logproof.Inclusion) (kept []*logproof.Inclusion, _ error) {
+	for {
+		path := r.datedPath(name, len(kept))
+		file, err := ReadFile(path, logproof.MaxInclusionSize)
+		if errors.Is(err, fs.ErrNotExist) {
+			return kept, nil
+		} else if err != nil {
+			return nil, err
+		}
+		dated, err := logproof.ParseInclusion(file)
+		if err != nil || dated.Entry != first.Entry || dated.Index != first.Index {
+			return nil, fmt.Errorf("%s is damaged: put it back from a copy, or delete it and date the folder again", path)
+		}
+		kept = append(kept, dated)
 	}
-	shared, err := ReadFile(r.datedPath(e.Log), logproof.MaxInclusionSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file, nil
-	} else if err != nil {
-		return nil, err
-	}
-	first, _ := logproof.ParseInclusion(file) // which Inclusion has just made
-	dated, err := logproof.ParseInclusion(shared)
-	if err != nil || dated.Entry != first.Entry || dated.Index != first.Index {
-		return nil, fmt.Errorf("%s is damaged: put it back from a copy, or delete it and date the folder again", r.datedPath(e.Log))
-	}
-	dated.Leaf = first.Leaf
-	return dated.Bytes(), nil
 }
 
-// Date passes each batch's inclusion file that has no date yet to date, a few at once, and keeps what that returns. It goes on
-// after logproof.ErrNotIncluded, which a batch gets that a restore has lost, and counts those batches as left.
-func (w *Writer) Date(ctx context.Context, date func(ctx context.Context, inclusion []byte) ([]byte, error)) (dated, left int, _ error) {
+// DatedInclusion is Inclusion, under the earliest of the batch's checkpoints that all the witnesses have cosigned. It also returns
+// the time by which they had. Given no witnesses, it takes the date that is said to be earliest, or else the file with no date.
+func (r *Reader) DatedInclusion(ctx context.Context, e *Entry, witnesses []logproof.WitnessKey) (_ []byte, earliest time.Time, _ error) {
+	file, err := r.Inclusion(ctx, e)
+	if err != nil {
+		return nil, earliest, err
+	}
+	first, _ := logproof.ParseInclusion(file) // which Inclusion has just made
+	kept, err := r.dates(e.Log, first)
+	if err != nil {
+		return nil, earliest, err
+	}
+	var lacking error
+	for _, in := range append([]*logproof.Inclusion{first}, kept...) {
+		at, err := dateOf(in.Checkpoint, witnesses)
+		if err != nil {
+			lacking = err
+		} else if !at.IsZero() && (earliest.IsZero() || at.Before(earliest)) {
+			in.Leaf = first.Leaf
+			file, earliest = in.Bytes(), at
+		}
+	}
+	if earliest.IsZero() && lacking != nil {
+		return nil, earliest, fmt.Errorf("%w; sliceproof date gets the folder the witnesses' cosignatures", lacking)
+	}
+	return file, earliest, nil
+}
+
+func dateOf(checkpoint []byte, witnesses []logproof.WitnessKey) (latest time.Time, _ error) {
+	if len(witnesses) == 0 {
+		return logproof.ClaimedDate(checkpoint), nil
+	}
+	for _, witness := range witnesses {
+		_, at, err := witness.Cosignature(checkpoint)
+		if err != nil {
+			return time.Time{}, err
+		} else if at.After(latest) {
+			latest = at
+		}
+	}
+	return latest, nil
+}
+
+// Date has date put each batch's inclusion file under a cosigned checkpoint, a few at once, and keeps the results. It skips a batch to
+// whose dates the checkpoint adds nothing. It goes on after logproof.ErrNotIncluded, which a batch gets that is later than the checkpoint
+// or that a restore has lost, and counts such a batch as left unless it has a date already.
+func (w *Writer) Date(ctx context.Context, checkpoint []byte, date func(ctx context.Context, inclusion, checkpoint []byte) ([]byte, error)) (dated, left int, _ error) {
 	r, dir := w.reader, filepath.Join(w.reader.dir, datedDir)
 	parts, err := os.ReadDir(filepath.Join(r.dir, sharedDir))
 	if err = errors.Join(err, durable.MakeDir(dir), removePartial(dir)); err != nil {
@@ -68,7 +111,7 @@ func (w *Writer) Date(ctx context.Context, date func(ctx context.Context, inclus
 	group.SetLimit(4)
 	for _, part := range parts {
 		name, err := receipt.ParseDigest(part.Name())
-		if _, missing := os.Stat(r.datedPath(name)); err != nil || missing == nil || ctx.Err() != nil {
+		if err != nil || ctx.Err() != nil {
 			continue
 		}
 		file, err := ReadFile(r.partPath(name), logproof.MaxInclusionSize) // which refuses a seal unread
@@ -76,15 +119,27 @@ func (w *Writer) Date(ctx context.Context, date func(ctx context.Context, inclus
 			continue
 		}
 		group.Go(func() error {
-			switch file, err := date(ctx, file); {
-			case errors.Is(err, logproof.ErrNotIncluded), errors.Is(err, logproof.ErrMalformed):
+			first, err := logproof.ParseInclusion(file)
+			if err != nil {
 				lost.Add(1)
+				return nil
+			}
+			earlier, err := r.dates(name, first)
+			isAsGood := func(in *logproof.Inclusion) bool { return !logproof.AddsDate(checkpoint, in.Checkpoint) }
+			if err != nil || slices.ContainsFunc(earlier, isAsGood) {
+				return err
+			}
+			switch file, err := date(ctx, file, checkpoint); {
+			case errors.Is(err, logproof.ErrNotIncluded), errors.Is(err, logproof.ErrMalformed):
+				if len(earlier) == 0 {
+					lost.Add(1)
+				}
 				return nil
 			case err != nil:
 				return err
 			default:
 				kept.Add(1)
-				return durable.WriteFile(r.datedPath(name), file)
+				return durable.WriteFile(r.datedPath(name, len(earlier)), file)
 			}
 		})
 	}

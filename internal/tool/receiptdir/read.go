@@ -7,7 +7,7 @@
 //   - *.receipts.jsonl.zst is the same for one job, compressed with Zstandard. A line leaves out the ends of own
 //     and leaf that an earlier line had: see tails.go. It ends with an index: see index.go.
 //   - shared/ has each version's card, and each batch's proof and checkpoint. Each file is named by its SHA-256.
-//   - dated/ has, under the name of a batch's checkpoint, the same path under a checkpoint that witnesses have cosigned.
+//   - dated/ has, under the name of a batch's checkpoint and a number from 0, the same path under checkpoints that witnesses have cosigned.
 //   - jobs.jsonl has each job's signed acceptance, with the digest of its lines. acceptances.jsonl has that of each
 //     request with no result yet, and is saved twice a second. audit --acceptances reads either.
 //   - checkpoint is the largest checkpoint that a run has accepted. checkpoint-before-* is one that was damaged, or
@@ -94,12 +94,12 @@ type Reader struct {
 	dir    string
 	shared *cache.Cache[receipt.Digest, *receipt.Shared]
 	// segments has an opened inclusion file for each shared part of one.
-	segments *cache.Cache[receipt.Digest, *logproof.Proved]
+	segments *cache.Cache[receipt.Digest, opened]
 }
 
 func newReader(dir string) *Reader {
 	return &Reader{
-		dir: dir, shared: cache.New[receipt.Digest, *receipt.Shared](64<<20, time.Hour), segments: cache.New[receipt.Digest, *logproof.Proved](1<<20, time.Hour),
+		dir: dir, shared: cache.New[receipt.Digest, *receipt.Shared](64<<20, time.Hour), segments: cache.New[receipt.Digest, opened](1<<20, time.Hour),
 	}
 }
 
@@ -186,23 +186,33 @@ func (r *Reader) Inclusion(ctx context.Context, e *Entry) ([]byte, error) {
 	return in.Bytes(), err
 }
 
-// Logged verifies that the log with the key holds an entry's receipt, and says where. A Reader must be given only one key.
-func (r *Reader) Logged(ctx context.Context, key *logproof.Key, e *Entry, parts receipt.Parts) (*logproof.Logged, error) {
-	segment, err := r.segments.Get(ctx, e.Log, func(ctx context.Context) (*logproof.Proved, int, error) {
+// An opened is a batch's verified inclusion file, and the time by which the witnesses had cosigned it.
+type opened struct {
+	*logproof.Proved
+	witnessedAt time.Time
+}
+
+// Logged verifies that the log with the key holds an entry's receipt, and says where. Any witnesses must have dated the receipt.
+// A Reader must always be given the same key and witnesses.
+func (r *Reader) Logged(ctx context.Context, key *logproof.Key, witnesses []logproof.WitnessKey, e *Entry, parts receipt.Parts) (_ *logproof.Logged, witnessedAt time.Time, _ error) {
+	batch, err := r.segments.Get(ctx, e.Log, func(ctx context.Context) (o opened, size int, _ error) {
 		inclusion, err := r.Inclusion(ctx, e)
-		if err != nil {
-			return nil, 0, err
+		if len(witnesses) > 0 {
+			inclusion, o.witnessedAt, err = r.DatedInclusion(ctx, e, witnesses)
 		}
-		proved, err := key.Open(inclusion)
-		return proved, len(inclusion), err
+		if err == nil {
+			o.Proved, err = key.Open(inclusion)
+		}
+		return o, len(inclusion), err
 	})
-	if err == nil {
-		segment, err = segment.Sibling(e.Leaf)
-	}
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
-	return segment.Logged(), segment.Receipt(parts, nil)
+	segment, err := batch.Sibling(e.Leaf)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	return segment.Logged(), batch.witnessedAt, segment.Receipt(parts, nil)
 }
 
 func (r *Reader) part(ctx context.Context, name receipt.Digest) (*receipt.Shared, error) {

@@ -112,9 +112,7 @@ func (r *run) date(ctx context.Context) {
 	defer cancel()
 	checkpoint, err := r.client.WitnessedCheckpoint(ctx)
 	if err == nil {
-		_, _, err = r.folder.Date(ctx, func(ctx context.Context, inclusion []byte) ([]byte, error) {
-			return r.client.Date(ctx, inclusion, checkpoint)
-		})
+		_, _, err = r.folder.Date(ctx, checkpoint, r.client.Date)
 	}
 	if err != nil && !errors.Is(err, client.ErrNoWitness) {
 		r.summary.Undated = err.Error()

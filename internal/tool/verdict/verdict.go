@@ -215,6 +215,7 @@ func (j *judgement) checkLog() *Verdict {
 	if j.Inclusion == nil {
 		return nil
 	}
+	j.Inclusion = logproof.Tidy(j.Inclusion)
 	key, err := logproof.ParseKey(j.LogKey)
 	if err != nil && strings.TrimSpace(j.LogKey) == "" {
 		return noLogKey.unless(err)
@@ -246,7 +247,7 @@ func (j *judgement) checkDate() *Verdict {
 		}
 		_, at, err := key.Cosignature(in.Checkpoint)
 		if err != nil {
-			return notWitnessed.unless(fmt.Errorf("%w; sliceproof date gets a file with the witnesses' cosignatures", err))
+			return notWitnessed.unless(fmt.Errorf("%w; sliceproof date gets the witnesses' cosignatures, and extract --witness picks among a folder's", err))
 		}
 		if j.LoggedBefore != nil && at.After(*j.LoggedBefore) {
 			return witnessedLate.unless(fmt.Errorf("the witness %s cosigned it at %s, which is after %s", key.Name(), at.Format(time.RFC3339), j.LoggedBefore.Format(time.RFC3339)))
