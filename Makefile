@@ -12,11 +12,12 @@ build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
 
 # The verifier, for the page that the binary embeds. Everything else builds without it.
+# Each run has a folder of its own, since several installations of the Python package may build it at once.
 wasm:
-	GOEXPERIMENT= GOOS=js GOARCH=wasm go build -trimpath -buildvcs=false -ldflags=-s -o bin/verifier.wasm ./web/wasm
-	install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" bin/
-	gzip -nf bin/verifier.wasm
-	mv bin/verifier.wasm.gz bin/wasm_exec.js web/verify/
+	mkdir -p bin && own=$$(mktemp -d bin/wasm.XXXXXX) && \
+	GOEXPERIMENT= GOOS=js GOARCH=wasm go build -trimpath -buildvcs=false -ldflags=-s -o $$own/verifier.wasm ./web/wasm && \
+	install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $$own/ && gzip -n $$own/verifier.wasm && \
+	mv $$own/wasm_exec.js $$own/verifier.wasm.gz web/verify/ && rmdir $$own
 
 # The Python package, with the program inside, for the platform that GOOS and GOARCH name.
 wheel: wasm .cache/hatchling/installed
