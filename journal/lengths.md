@@ -64,6 +64,36 @@ For MiniLM-L6's shape with six lengths, on four busy cores:
 Equal constants are held, stored and committed once, and a shorter program is cut where the longest is. So the slices' keys took about a tenth of the time. The rest is the joins' circuits, which differ in every class, and a short length has more sizes of batch than a long one.
 Leaving out a short length's classes that a coarser cut beats should save about a third. It was not tried.
 
+## Measured
+
+Each figure is of `bench` with the model `notes`, which has eight classes of length. Every receipt verified, and every score equalled a plain run of the model.
+
+| One bulk job | Zen 5: one prover on 4 cores of a busy machine, `--slices 8` | Zen 3, with AVX2: six provers on 32 cores |
+|---|---|---|
+| Notes, and their tokens | 187 and 29,747 | 796 and 120,364 |
+| Positions proved for each token; the aim is 1.5 | 1.25 | 1.22 |
+| Core-ms a token, over all roles; the aim is 7 | 16.9 | 32.1 |
+| Of that, the provers' | 15.1 | 30.1 |
+
+The cost model itself puts a full batch at about 9 core-ms a position in the class of 512, and 5 in the short classes. So this mix can't reach 7 until attention is cheaper. The Zen 3's cores also waited for their host for 10 to 14% of the time that they ran.
+
+| `--scene notes --duration 50s`, twice on that Zen 3 | First run | Second, on the same cluster | Aim |
+|---|---|---|---|
+| Live notes: median and p99 | 23 and 43 s | 19 and 45 s | p99 of 10 s |
+| Live notes refused, of 124 | 36 | 29 | none |
+| Notes in files refused, of 140 | 90 | 90 | none |
+| In-line calls: median and p99; none was refused | 1.20 and 2.30 s | 1.13 and 1.78 s | p99 of 1 s |
+| Positions proved for each token of a live note | 1.55 | 1.55 | |
+
+That machine is too slow for the scene. At 4.8 core-seconds a note even in bulk, five notes a second need 24 cores, and the in-line calls need 8 more. Nothing that was accepted took over 53 s. The scene was not run on 32 cores of Zen 5, where a note costs about half as much.
+Publishing the scene's seven models took 60 s there.
+
+Two things are unexplained:
+
+- In-line calls did not keep their second beside the overload. Their waits were not divided into steps.
+- On the Zen 3, the class of 512 had batches of only one row, even with 72 bulk notes waiting. That is about 13% of the job's predicted cost. It did not happen on the Zen 5, nor in a simulation with the model's own classes.
+  A guess is that the class took its fixed cost for nearly nothing: the planner expects a cold key where another length has hashed it, and batches of one row can't tell fixed costs from rows. One estimate of the costs for all of a version's lengths would cure that.
+
 ## Preparing
 
 `prepare` works on fixed shapes. So it writes the model at two prime lengths, frees each file of its length, and requires the two to be equal. A dependence that it doesn't understand then shows as a difference.
@@ -72,5 +102,6 @@ With both of PyTorch's exporters, a mean, a sum, a maximum, softmax attention ov
 ## What went wrong
 
 - The first cluster that was given a transformer failed its trial. The importer shared equal constants within the longest program, and `Decode` did not. Both the encoding's references and a slice's statements go by that sharing. No small model of the tests had two equal constants.
+- While the longest class was on trial, the next began a trial of its own, since it had no costs yet.
 - A short request that filled a long batch's padding was billed an equal share of it. It now pays by its own class.
 - Counted one by one, the classes could look like many quiet versions, whose requests wait four times the target.
