@@ -47,7 +47,7 @@ func (r *Reader) dates(name receipt.Digest, first *logproof.Inclusion) (kept []*
 			return nil, err
 		}
 		dated, err := logproof.ParseInclusion(file)
-		if err != nil || dated.Entry != first.Entry || dated.Index != first.Index {
+		if err != nil || dated.Entry != first.Entry || dated.Index != first.Index || logproof.ClaimedDate(dated.Checkpoint).IsZero() {
 			return nil, fmt.Errorf("%s is damaged: put it back from a copy, or delete it and date the folder again", path)
 		}
 		kept = append(kept, dated)

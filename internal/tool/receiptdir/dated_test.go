@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	cosignature "github.com/transparency-dev/formats/note"
@@ -65,5 +66,9 @@ func TestAFolderKeepsEachWitnesssEarliestDate(t *testing.T) {
 				t.Errorf("%s: date %d is %d, and not %d: %v", step.what, i, at.Unix(), want, err)
 			}
 		}
+	}
+	must(0, os.Truncate(w.reader.datedPath(first.Sum(), 3), 1000))
+	if _, at, err := w.reader.DatedInclusion(t.Context(), entry, nil); err == nil {
+		t.Errorf("the earliest date is cut short, and %v silently takes its place", at)
 	}
 }

@@ -95,7 +95,11 @@ func accept(r *receipt.Result, logged *logproof.Logged, witnessedAt time.Time) V
 		v.Facts = append(v.Facts, Fact{"dated", fmt.Sprintf("in the log by %s, on the witness's word", witnessedAt.Format(time.RFC3339))})
 	}
 	if logged != nil && logged.RetiredKey {
-		v.Tone, v.Warnings = "warn", append(v.Warnings, "only a retired key signed the inclusion file. If that key may have been stolen since, fetch the file again")
+		advice := "If that key may have been stolen since, fetch the file again"
+		if !witnessedAt.IsZero() { // A new file would have a later date.
+			advice = "That matters only if the key may have been stolen before the witness's date"
+		}
+		v.Tone, v.Warnings = "warn", append(v.Warnings, "only a retired key signed the inclusion file. "+advice)
 	}
 	var text strings.Builder
 	text.WriteString("verified, with " + v.Soundness)

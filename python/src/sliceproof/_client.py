@@ -48,7 +48,7 @@ class Client:
     # doubles is Client.doubles, which says why it is off and when to turn it on.
     @classmethod
     def from_cluster(
-        cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False
+        cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False, least_length: int = 0
     ) -> "Client":
         """Takes the gateways, the public keys and the tenant's token from a cluster's folder."""
         layout = json.loads(Path(folder, "cluster.json").read_bytes())
@@ -62,6 +62,7 @@ class Client:
             commitments=commitments,
             ca=layout["ca"],
             doubles=doubles,
+            least_length=least_length,
             log_key=",".join([layout["log_key"], *layout.get("retired_log_keys", [])]),
         )
 

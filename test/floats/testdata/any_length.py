@@ -1,6 +1,5 @@
 """Has a cluster score claims of 1 to 7 lines, from our client and from Triton's: python any_length.py CLUSTER"""
 
-import dataclasses
 import json
 import os
 import sys
@@ -33,7 +32,8 @@ want = np.concatenate([session.run(None, request)[0] for request in requests])
 np.testing.assert_array_equal(client.score(pandas.DataFrame(given | {"age": given["age"][:, 0]}))["y"], want)
 np.testing.assert_array_equal(client.submit(given, job="night").scores()["y"], want)
 for least, length_class in (0, 4), (5, 7):
-    dataclasses.replace(client, least_length=least).score(requests[0], ids=[least], receipts="receipts")
+    discreet = sliceproof.Client.from_cluster(cluster, tenant="insurer-01", model="lines", commitments=[version], least_length=least)
+    discreet.score(requests[0], ids=[least], receipts="receipts")
     proved = sliceproof.verify(sliceproof.extract("receipts", least), version)
     assert proved.length_class == length_class and (proved.outputs["y"] == want[0]).all(), proved
 
