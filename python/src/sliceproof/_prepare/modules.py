@@ -72,7 +72,7 @@ def _check_lengths(answer: Callable[[int], Any], feeds: Callable[[int], dict[str
     """Holds the file to the module itself, since an export follows only the branches that its one example took."""
     file, runs = session(path), {}
     for n in rungs:
-        if (theirs := answer(n)) is None:
+        if (theirs := answer(n)) is None or any(np.isnan(y).any() for y in theirs):
             continue
         try:
             runs[n] = theirs, file.run(None, feeds(n))

@@ -1,0 +1,46 @@
+# Trying lengths, dates and fitted models as a new user
+
+Three new features were tried on models and data that their own tests lack.
+
+## Rules that depend on the length were lost
+
+We tried 54 tiny random transformers with `max_length=70`, on samples of 4 to 29 tokens: 17 architectures, and heads of our own. 15 are now refused.
+Each of the others got 88 requests, of 11 lengths and with holes, padding on either side, repeated tokens and special ones. No unmarked result differed from ONNX Runtime's in any bit. Two models got wrong scores with no mark:
+
+| Model | Error over spread | Cause |
+|---|---|---|
+| `h[:, 0] if n > 32 else h.mean(1)` | 50% to 140%, from 33 tokens on | The exporter follows the first sample's branch, and nothing compared its file with the module |
+| A term that is 1 for 35 < n < 65 | 250% at 64 tokens | `prepare` traces at `max_length` and freezes what is computed from the length. Only the samples' lengths were tried. A claim's lines in floats had the same fault |
+
+| Option | Verdict |
+|---|---|
+| Follow the length symbolically | It would be exact, but every rule works on fixed shapes. Not built |
+| Try every length | 131,000 tokens at 512, against 1,700 for the ladder |
+| **A ladder of lengths, each about 1.4 times the last, and each judged alone** | Built. For a module, the bounds that the exporter reports are tried too, so a branch is found however narrow its band |
+
+What remains: a file that computes with its length only in a band between two rungs, where no sample lies. The guide says so.
+
+A reranker from Hugging Face, on pairs of 1 to 512 tokens, was within 0.008 of its logits and equal to ONNX Runtime. On a cluster, jobs of 17 mixed lengths of a tiny BERT gave the file's own bits from a frame, Parquet, CSV and JSON lines.
+T5's masks, an `exp` at the end and a zero embedding for padding were refused or marked needlessly, and now work. ModernBERT's window with a mask is still refused.
+
+## Dates
+
+With two witnesses, dates held for jobs' lines and failures, and after erasure, expiry and a new log key. These did not:
+
+| Fault | Cure |
+|---|---|
+| A folder kept only its first date. If a witness was down then, `date` never got that witness's, and `--checkpoint` never got an earlier one | A folder keeps each checkpoint that adds a witness or an earlier time. `extract --witness` picks one |
+| `date F --out F` replaced an earlier date, which can't be had again | Refused, in `extract` too |
+| A folder's dates could be checked only one receipt at a time | `audit FOLDER --log-key --witness` |
+| A date that was cut short was passed over in silence | It is reported as damage |
+| An inclusion file or checkpoint with CRLF, or a blank line at its end, was rejected | The ends of lines are mended before the signatures are checked |
+| A dated file under a retired key was told to be fetched again, which gives a later date | The warning refers to the witness's date |
+
+`date` has no witness's key, so it keeps whatever cosignatures a gateway sends. `audit --witness` shows whether they are real.
+
+## Fitted models
+
+Of 56 models of the four libraries, 48 were prepared. Each got 1,500 new rows with their columns reversed, and then gaps, unseen categories, and numbers from 1e-40 to 1e300 in each column. No unmarked score was over 1e-5 from `predict`, but for one kind:
+the empty string, `None` and NaN are one missing value to a request, and scikit-learn's encoders and XGBoost may tell them apart. Scores then differed by 0.1 to 0.7.
+
+Six of the eight refusals were for missing 1e-5: least squares on a column of years and on one of timestamps, naive Bayes, polynomial features before a forest, a logarithm before XGBoost, and isotonic calibration. The others were splines, and a stack that tells doubles apart. That was at b6023d87.
