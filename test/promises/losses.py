@@ -4,7 +4,7 @@
 Usage, in the checkout's root after `make build servers`, as root:   losses.py [--seed 1] [--seconds 90] [--external]
 
 The segments have results, jobs' lines and filed jobs. Only their outcomes may be lost, and no ID or job's name may come free unless the command
-says so. Old disks may bring a lost segment back. At last a cluster of stores is restored from a backup, and all is read again.
+says so. At last a cluster of stores is restored from a backup, and all is read again.
 """
 import argparse
 import asyncio
@@ -79,7 +79,8 @@ async def lose_segments() -> None:
     known = await headers()
     for number in lost:
         if cluster.storage:
-            cluster.storage.filer("DELETE", f"bodies/{known[number]['Body'].hex()}")
+            root = next(name for name in cluster.storage.objects("") if name != "ready")
+            cluster.storage.filer("DELETE", f"{root}/bodies/{known[number]['Body'].hex()}")
         for file in [file for name in stores for file in Path(cluster.nodes[name]["data"]).glob(f"archive/*/*/{number:09}.seg")]:
             file.unlink()
 
@@ -120,6 +121,8 @@ async def read_everything() -> None:
     await clients.read_all()
     await clients.each(jobs.jobs, jobs.follow, 8)
     clients.audit()
+    report = json.loads(cli("audit", "--dir", cluster.dir, "--model", *cluster.versions, "--json", check=False).stdout)
+    check(57, lost == {n for loss in report.get("losses", []) for n in range(loss["first"], loss["last"] + 1)}, "the audit's losses are", report.get("losses"))
     check(46, not (checked := cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False)).returncode, checked.stdout[-600:], checked.stderr[-300:])
 
 
@@ -149,7 +152,6 @@ async def main() -> bool:
     over.set()
     await faults
     await clients.settle()
-    await thread(give_up)  # for a segment that an old disk had, until that disk went again
     await read_everything()
     await thread(restore)
     await read_everything()
