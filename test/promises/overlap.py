@@ -33,7 +33,7 @@ args = parser.parse_args()
 scratch = enter()
 cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[3], [4]], "clients": [5]}, 0 if args.external else args.stores, 3,
                   provers=2 + args.liar, net=True, lies={"prover-3": "stall=0.05,hold=10s,corrupt=0.1,replay=0.1,lie=0.2"} if args.liar else None)
-versions = [cluster.publish(1), cluster.publish(2)]
+versions = [cluster.publish(1), cluster.publish(2, exact=True)]  # only the second has boundaries
 cluster.activate(versions[0])
 clients, over = Clients(cluster, args.seed), threading.Event()
 stores, gateways, check = cluster.named("store"), cluster.named("gateway"), clients.check
