@@ -113,3 +113,6 @@ func (g Gap) Fill(isNull bool) (string, error) {
 	}
 	return g.Text, nil
 }
+
+// IsBound reports whether an input is of strings that the model doesn't read. Only the input commitment depends on them.
+func (p Port) IsBound() bool { return p.Datatype == "BYTES" && len(p.Vocabulary) == 0 }

@@ -15,13 +15,15 @@ type describedInput struct {
 	NaN []*string `json:"nan,omitempty"`
 	// Encoded says, for each value of an input of numbers, whether the model looks it up among categories. It is nil if none is.
 	Encoded []bool `json:"encoded,omitempty"`
+	// Bound is the port's IsBound.
+	Bound bool `json:"bound,omitempty"`
 }
 
 func describeInputs(ports []receipt.Port) []describedInput {
 	card, inputs := receipt.PortsCard(ports, nil), make([]describedInput, len(ports))
 	encoded := card.Encoded()
 	for i, p := range ports {
-		inputs[i].Port = p
+		inputs[i].Port, inputs[i].Bound = p, p.IsBound()
 		if p.Datatype != "BYTES" && slices.Contains(encoded[i], true) {
 			inputs[i].Encoded = encoded[i]
 		}

@@ -9,10 +9,15 @@ from unittest import mock
 
 import joblib
 import numpy as np
+import onnx
+import pandas as pd
+from skl2onnx import to_onnx
 from sklearn import compose, feature_extraction, pipeline, preprocessing, svm
 
 import fitted_models as f
 import sliceproof
+from sliceproof._frames import from_frame
+from sliceproof._objects import as_table
 from sliceproof._prepare.fitted import forest
 
 
@@ -62,6 +67,35 @@ class FittedTest(unittest.TestCase):
         model, _ = f.fit(f.xgb(n_estimators=1, max_depth=1), f.TRAIN.age > 50)
         self.prepare(model)
         f.check(model, f.TEST, self.out)
+
+    def test_arrays_by_name_get_the_types_that_the_file_takes(self) -> None:
+        model, _ = f.fit(f.scaled(f.xgb()), f.TWO, f.codes)
+        self.prepare(model, f.codes(f.TRAIN))
+        np.testing.assert_allclose(sliceproof.run(self.out, {"X": f.codes(f.TEST)})["probabilities"], model.predict_proba(f.codes(f.TEST)), atol=1e-5)
+        model, _ = f.fit(f.lgb())
+        self.prepare(model)
+        np.testing.assert_allclose(sliceproof.run(self.out, dict(f.plain(f.TEST).items()))["probabilities"], model.predict_proba(f.TEST), atol=1e-5)
+
+    def test_an_onnx_file_takes_bound_columns(self) -> None:
+        rows = pd.DataFrame(np.float32(f.full(f.TRAIN[:400]))).add_prefix("c")
+        for model, bits in (f.forest(), None), (f.scaled(f.logistic()), None), (f.scaled(f.logistic()), 16):
+            with self.subTest(model=model, bits=bits):
+                onnx.save(to_onnx(model.fit(rows.to_numpy(), f.TWO[:400]), rows.to_numpy()), self.folder / "exported.onnx")
+                self.prepare(self.folder / "exported.onnx", rows.assign(group=7), bound=["group"], bits=bits)
+                self.assertEqual([port["name"] for port in sliceproof._models._ports(self.out, None) if port.get("bound")], ["group"])
+                scores = sliceproof.run(self.out, rows.assign(group=7))
+                np.testing.assert_allclose(scores["output_probability"], model.predict_proba(rows.to_numpy()), atol=1e-2 if bits else 1e-5)
+
+    def test_how_bound_values_are_spelled(self) -> None:
+        times = pd.to_datetime(["2026-03-01", "2026-03-01 10:20:30.5", "2026-03-01 10:00", None], format="ISO8601")
+        frame = pd.DataFrame({"a": times, "b": times.tz_localize("+01:00"), "c": [7, 0.1, -2e20, np.nan], "d": pd.Categorical([3, 3, None, 2**60 + 1])})
+        spelled = from_frame(as_table(frame), [{"name": name, "datatype": "BYTES", "shape": [1, 1], "bound": True} for name in frame], False)
+        self.assertEqual({name: values.ravel().tolist() for name, values in spelled.items()}, {
+            "a": ["2026-03-01", "2026-03-01 10:20:30.5", "2026-03-01 10:00:00", ""],
+            "b": ["2026-02-28 23:00:00Z", "2026-03-01 09:20:30.5Z", "2026-03-01 09:00:00Z", ""],
+            "c": ["7", "0.1", "-200000000000000000000", ""],
+            "d": ["3", "3", "", "1152921504606846977"],
+        })  # fmt: skip
 
     def test_a_librarys_own_file(self) -> None:
         stopped, trees = f.FEW["xgboost"]()[0], f.fit(f.lgb())[0]

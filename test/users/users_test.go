@@ -53,6 +53,7 @@ func TestUsers(t *testing.T) {
 	t.Run("ColumnsByName", u.columnsByName)
 	t.Run("SubmitATable", u.submitTable)
 	t.Run("PythonClient", u.pythonClient)
+	t.Run("FittedModels", u.fittedModels)
 	t.Run("Tokens", u.tokens)
 	t.Run("OperatorPageAndANewProver", u.operatorPage)
 }
@@ -191,6 +192,10 @@ func (u *users) pythonClient(t *testing.T) {
 	python(t, filepath.Join(tests, "test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String())
 	python(t, filepath.Join(tests, "test_models.py"), "cluster", "v2.onnx", u.v2.String())
 	python(t, filepath.Join(tests, "run_notebook.py"), filepath.Join(tests, "../../examples/notebooks/boosted_trees.ipynb"))
+}
+
+func (u *users) fittedModels(t *testing.T) {
+	e2e.InstallPackage(t, t.TempDir())(t, "-m", "fitted_on_a_cluster", u.Path("cluster"))
 }
 
 func (u *users) tokens(t *testing.T) {

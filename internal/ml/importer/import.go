@@ -76,6 +76,9 @@ func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 	if trees.Has(g) {
 		return importTrees(g)
 	}
+	if slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return onnx.ReadsText(n.Op) }) {
+		return nil, onnx.ErrText
+	}
 	if isFloatModel(g) {
 		return nil, ErrFloatModel
 	}

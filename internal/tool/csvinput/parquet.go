@@ -12,6 +12,8 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
@@ -194,7 +196,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 		}
 		l, flat := schema.Lookup(header[column])
 		var list *parquet.LeafColumn
-		if t.takesList(column) {
+		if t.isTakenBy(column, receipt.Port.Varies) {
 			if inner, ok := listLeaf(schema, header[column]); ok {
 				l, list = inner, &inner
 			}
@@ -202,7 +204,11 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 		if list == nil && (!flat || l.MaxRepetitionLevel > 0) {
 			return nil, fmt.Errorf("the column %.80q is nested: give each value a column of its own", header[column])
 		}
-		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), speller(l.Node.Type()), list}); leaves[l.ColumnIndex].spell == nil {
+		spell := speller(l.Node.Type())
+		if spell == nil && t.isTakenBy(column, receipt.Port.IsBound) {
+			spell = timeSpeller(l.Node.Type())
+		}
+		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), spell, list}); spell == nil {
 			return nil, fmt.Errorf("the column %.80q is of type %v: convert it to numbers or strings, as for training", header[column], l.Node.Type())
 		}
 		t.typed[column] = isDecimal(l.Node.Type()) || l.Node.Type().Kind() != parquet.ByteArray
@@ -210,11 +216,11 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 	return leaves, nil
 }
 
-// takesList reports whether a column is one of an input that varies in length.
-func (t *table) takesList(column int) bool {
+// isTakenBy reports whether a column is one of some input of a kind.
+func (t *table) isTakenBy(column int, kind func(receipt.Port) bool) bool {
 	columns := t.values
 	for _, p := range t.card.Inputs {
-		if p.Varies() && slices.Contains(columns[:p.Width()], column) {
+		if kind(p) && slices.Contains(columns[:p.Width()], column) {
 			return true
 		}
 		columns = columns[p.Width():]
@@ -267,6 +273,32 @@ func speller(t parquet.Type) func(parquet.Value) string {
 		return nil
 	}
 	return parquet.Value.String
+}
+
+// timeSpeller spells a bound column's dates and times, to the microsecond, as the Python package does. It returns nil for any other type.
+func timeSpeller(t parquet.Type) func(parquet.Value) string {
+	switch meaning := meaningOf(t).(type) {
+	case *format.DateType:
+		return func(v parquet.Value) string {
+			return time.Unix(int64(v.Int32())*24*60*60, 0).UTC().Format(time.DateOnly)
+		}
+	case *format.TimestampType:
+		return func(v parquet.Value) string {
+			at := time.Unix(0, v.Int64())
+			switch meaning.Unit.Value.(type) {
+			case *format.MilliSeconds:
+				at = time.UnixMilli(v.Int64())
+			case *format.MicroSeconds:
+				at = time.UnixMicro(v.Int64())
+			}
+			text := at.UTC().Format(time.DateTime + ".999999")
+			if meaning.IsAdjustedToUTC {
+				return text + "Z"
+			}
+			return strings.TrimSuffix(text, " 00:00:00")
+		}
+	}
+	return nil
 }
 
 func decimal(v parquet.Value, scale int) string {

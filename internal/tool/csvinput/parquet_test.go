@@ -47,6 +47,19 @@ func TestParquetFilesAreReadByName(t *testing.T) {
 	}
 }
 
+func TestABoundColumnMayBeOfDates(t *testing.T) {
+	const want = `
+7["2020-01-02"][1]
+8["2020-01-02"][0]
+9["2020-01-02"][1]`
+	for _, writer := range []string{"pandas", "polars", "duckdb"} {
+		got, err := readFile(t, "testdata/"+writer+".parquet", one("day", "BYTES"), one("urgent", "BOOL"))
+		if got != want || err != nil {
+			t.Errorf("%s: got %s, %v", writer, got, err)
+		}
+	}
+}
+
 func TestADamagedParquetFileCausesNoPanic(t *testing.T) {
 	whole, _ := os.ReadFile("testdata/duckdb.parquet")
 	path, refused := filepath.Join(t.TempDir(), "damaged.parquet"), 0

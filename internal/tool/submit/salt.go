@@ -152,5 +152,6 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 	case err != nil || conflict.Load() == nil:
 		return err
 	}
-	return fmt.Errorf("the request %s has been sent before with another salt key or other values, so nothing was sent: "+keyAdvice, *conflict.Load())
+	return fmt.Errorf("the request %s has been sent before for another model, or with another salt key or other values, so nothing was sent. "+
+		"An ID has one outcome, so another model needs other IDs, or a job of another name. For the same model, "+keyAdvice, *conflict.Load())
 }

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._bound import spelled
 from ._categories import resolved
 from ._ragged import of_claims, ragged
 
@@ -162,6 +163,9 @@ def _filled(what: str, texts: NDArray[Any], gaps: NDArray[Any], missing: list[st
 def convert(what: str, values: Any, port: Port, column: int | None = None) -> NDArray[Any]:
     """Converts an input's values, or those of one of its columns, to its type. Only a float may be rounded, and only a float or a string may be missing."""
     datatype = port["datatype"]
+    if port.get("bound"):
+        plain = values if isinstance(values, np.ndarray) else np.asarray(values, object)  # NumPy would make integers of its own times.
+        values = np.array([None if _is_missing(value) else spelled(value) for value in plain.flat], object).reshape(plain.shape)
     given = np.asarray(values, object if datatype == "BYTES" else None)
     encoded = port.get("encoded") or [datatype == "BYTES"] * (1 + (column or 0))
     given = resolved(given, encoded if column is None else [encoded[column]])

@@ -76,14 +76,36 @@ def _claims(name: str, values: Any, doubles: bool, ports: Callable[[], Ports]) -
     return _typed(name, values, doubles, ports)
 
 
+class _Typed(Arrays):
+    """Inputs in the types that the caller's arrays suggest."""
+
+    given: dict[str, Any]  # the values before they were rounded to those types
+
+    def retype(self, ports: Ports) -> None:
+        for port in ports:
+            if port["name"] in self.given and port["datatype"] in ("FP32", "FP64") and "lengths" not in port:
+                self[port["name"]] = _typed(port["name"], convert(port["name"], self.given[port["name"]], port), True, lambda: ports)
+
+
 def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[[], Ports]) -> T:
     """Makes a call with each row as a batch of one. If the model takes no such tensors, it calls again with the model's shapes.
 
     Asking for the ports takes an import or a call to the network, so that is done only once every row has been refused."""
+
+    def typed(shapes: Shapes) -> T:
+        """Calls again with the model's types, if it takes floats and was given other numbers."""
+        try:
+            return attempt(shapes)
+        except Refused as refusal:
+            if not re.search(r'datatype is "(FP..|INT..|BOOL)", and the model takes FP', str(refusal)) or getattr(refusal, "scores", None) or not isinstance(arrays, _Typed):
+                raise
+            arrays.retype(ports())
+        return attempt(shapes)
+
     try:
-        return attempt({})
+        return typed({})
     except Refused as refusal:
-        if not re.search(r"and the model takes \[(?!1\b)", str(refusal)) or getattr(refusal, "scores", None):
+        if not re.search(r"and the model takes \[(?!1\b)|shape is \[1\], and the model takes \[1 1\]", str(refusal)) or getattr(refusal, "scores", None):
             raise
         # Only dimensions of 1 may differ, so no value changes its place.
         rows = {name: [d for d in a.shape[1:] if d != 1] for name, a in arrays.items()}
@@ -91,7 +113,7 @@ def with_shapes(attempt: Callable[[Shapes], T], arrays: Arrays, ports: Callable[
         shapes |= {p["name"]: p["shape"] for p in ports() if "lengths" in p and p["shape"][0] != 1 and p["name"] in arrays}
         if len(shapes) < len(arrays):
             raise
-    return attempt(shapes)
+    return typed(shapes)
 
 
 def _from_matrix(rows: NDArray[Any], ports: Ports) -> Arrays:
@@ -113,12 +135,13 @@ def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports], in_o
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     check_aligned(list(inputs.values()))
-    arrays: Arrays = {}
+    arrays = _Typed()
+    arrays.given = {}
     for name, given in inputs.items():
         if by_name(values := read(name, given, in_order)):
             array = _claims(name, from_frame(values, [_port(name, ports())], in_order)[name], True, ports)
         else:
-            array = _claims(name, values, doubles, ports)
+            array, arrays.given[name] = _claims(name, values, doubles, ports), values
         if array.ndim == 0 or len(array) == 0:
             raise ValueError(f"{name} must have a row for each claim")
         arrays[name] = array

@@ -20,11 +20,11 @@ import (
 func Load(path string) ([]byte, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, explained(path, nil, err)
 	}
 	m, err := parse(file)
 	if err != nil {
-		return nil, err
+		return nil, explained(path, file, err)
 	}
 	tensors := slices.Clone(m.Graph.Initializer)
 	for _, n := range m.Graph.Node {

@@ -167,6 +167,8 @@ func withoutFinalShapes(g *onnx.Graph) *onnx.Graph {
 func (im *importer) evaluate(n *onnx.Node) error {
 	op := operators[n.Op]
 	switch {
+	case onnx.ReadsText(n.Op):
+		return onnx.ErrText
 	case n.Err != nil:
 		return n.Err
 	case op == nil || n.Domain == onnx.Microsoft:

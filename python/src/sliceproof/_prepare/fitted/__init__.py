@@ -20,7 +20,7 @@ from numpy.typing import ArrayLike
 from onnx import helper
 
 from ..._frames import _is_missing
-from .. import exported, floats
+from .. import bound, exported, floats
 from ..graph import Array, Unsupported
 from ..preparation import Preparation, run_file
 from ..report import Report, compare
@@ -105,10 +105,12 @@ def _check(groups: Sequence[tuple[str, Any, Array]], proved: Array, method: str,
             )
 
 
-def prepare(model: Any, samples: Any, out: Path, labels: ArrayLike | None, columns: Sequence[str] | None, say: Callable[[str], None]) -> Report:
+def prepare(
+    model: Any, samples: Any, out: Path, labels: ArrayLike | None, columns: Sequence[str] | None, bound_columns: list[str], say: Callable[[str], None]
+) -> Report:
     library = libraries.of(model)
     method, names = library.method_of(model), library.names_of(model)
-    whole = table_of(samples, columns if names is None else list(names), [])
+    whole = table_of(samples, columns if names is None else list(names), bound_columns)
     if labels is not None and np.size(labels) != len(whole):
         raise ValueError(f"there are {np.size(labels)} labels for {len(whole)} samples")
     tried = np.sort(np.random.default_rng(0).permutation(len(whole))[: np.clip(_MAX_VALUES // whole.shape[1], 100, _MAX_TRIED)])
@@ -136,6 +138,7 @@ def prepare(model: Any, samples: Any, out: Path, labels: ArrayLike | None, colum
                 continue
         parts = [_arrays(reading, rows) for _, rows, _ in groups]
         arrays = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+        arrays |= bound.add_inputs(reading.file, arrays, bound_columns)
 
         say("writing the file")
         file, draft = reading.file, Path(folder, "prepared.onnx")
@@ -158,5 +161,5 @@ def prepare(model: Any, samples: Any, out: Path, labels: ArrayLike | None, colum
     if method == "predict_proba" and hasattr(model, "classes_"):
         notes.append(f"The columns of probabilities are the classes {np.asarray(model.classes_).tolist()!s:.200}.")
     if unread := [source.tensor for source in reading.sources if source.tensor not in arrays]:
-        notes.append(f"The model reads nothing of {', '.join(unread):.300}, so no receipt depends on those columns.")
+        notes.append(f"The model reads nothing of {', '.join(unread):.300}, so no receipt depends on those columns. bound= ties them to it.")
     return _Report({output: accuracy}, None, 0, len(table), notes, {}, int(proved.marked[: len(table)].sum()), proved.row_cost, 0, count - len(table), method)
