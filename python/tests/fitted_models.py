@@ -163,6 +163,10 @@ def accented(frame: pd.DataFrame) -> Any:
     return frame.assign(kind=frame.kind.cat.rename_categories({"fire": "Zürich", "None": ""}))
 
 
+def ratios(frame: pd.DataFrame) -> pd.DataFrame:
+    return frame.assign(amount=frame.amount / (frame.age + 1), year=2026 - frame.year, rate=np.sqrt(frame.rate**2 * 3))
+
+
 ordinal = functools.partial(pre.OrdinalEncoder, handle_unknown="use_encoded_value", unknown_value=-1)
 #: make test takes these.
 FEW: dict[str, Callable[[], tuple[Any, Form]]] = {
@@ -173,6 +177,7 @@ FEW: dict[str, Callable[[], tuple[Any, Form]]] = {
     "lightgbm_zero_as_missing_on_codes": lambda: fit(lgbr(zero_as_missing=True), RISK, codes, categorical_feature=[1, 3, 5]),
     "histograms": lambda: fit(hgb()),
     "forest_after_powers": lambda: fit(encoded(forest(), pre.TargetEncoder(), pre.PowerTransformer()), TWO, plain),
+    "histograms_after_a_function": lambda: fit(pipeline.make_pipeline(pre.FunctionTransformer(ratios), hgb())),
     "logistic": lambda: fit(encoded(logistic()), NAMED, plain),
     "calibrated_perceptron": lambda: fit(calibrated(encoded(neural_network.MLPClassifier(8, max_iter=30, random_state=0)), "sigmoid"), TWO, plain),
 }
@@ -260,6 +265,17 @@ MORE: dict[str, Callable[[], tuple[Any, Form]]] = {
     "vote_of_trees": lambda: fit(ensemble.VotingClassifier([("a", xgb()), ("b", lgb()), ("c", hgb())], voting="soft", weights=[1, 2, 3])),
     "vote_with_linear": lambda: fit(encoded(ensemble.VotingClassifier([("a", forest()), ("b", logistic())], voting="soft")), TWO, singles),
     "stack": lambda: fit(ensemble.StackingClassifier([("a", forest()), ("b", scaled(logistic()))], cv=2), TWO, full),
+    "stack_of_trees": lambda: fit(ensemble.StackingClassifier([("a", xgb()), ("b", lgb())], cv=2), THREE),
+    "stack_ending_in_trees": lambda: fit(ensemble.StackingRegressor([("a", tree.DecisionTreeRegressor(max_depth=3))], tree.DecisionTreeRegressor(max_depth=2), cv=2), RISK, full),
+    "isolation_forest": lambda: fit(ensemble.IsolationForest(n_estimators=10, max_features=0.7, contamination=0.1, random_state=0), TWO, codes),
+    "forest_of_categorical_numbers": lambda: fit(forest(), TWO, lambda frame: frame.drop(columns=WORDS)),
+    "forest_with_none": lambda: fit(encoded(forest()), TWO, lambda frame: plain(frame).assign(provider=frame.provider.astype(object).where(frame.age > 25, None))),
+    "lightgbm_after_a_function": lambda: fit(pipeline.make_pipeline(pre.FunctionTransformer(ratios), lgb())),
+    "xgboost_after_a_function": lambda: fit(pipeline.make_pipeline(pre.FunctionTransformer(ratios), xgb())),
+    "logistic_after_a_function": lambda: fit(pipeline.make_pipeline(pre.FunctionTransformer(ratios), encoded(logistic())), TWO, plain),
+    "logistic_ranges": lambda: fit(encoded(logistic(), None, pre.MinMaxScaler()), TWO, plain),
+    "logistic_clipped": lambda: fit(pipeline.make_pipeline(pre.MinMaxScaler(clip=True), logistic()), TWO, full),
+    "logistic_scaled_twice": lambda: fit(scaled(pre.MaxAbsScaler(), pre.RobustScaler(), logistic()), TWO, full),
     "logistic_array": lambda: fit(scaled(logistic()), TWO, full),
     "logistic_strict": lambda: fit(encoded(logistic(), pre.OneHotEncoder(drop="first"), imputer=impute.SimpleImputer(add_indicator=True)), TWO, filled),
     "logistic_targets": lambda: fit(encoded(logistic(), pre.TargetEncoder(), pre.FunctionTransformer(np.log1p), pre.RobustScaler()), THREE, plain),

@@ -86,6 +86,14 @@ class FittedTest(unittest.TestCase):
                 scores = sliceproof.run(self.out, rows.assign(group=7))
                 np.testing.assert_allclose(scores["output_probability"], model.predict_proba(rows.to_numpy()), atol=1e-2 if bits else 1e-5)
 
+    def test_an_output_that_repeats_an_input_or_is_constant_is_left_out(self) -> None:
+        rows, model = np.float32(f.full(f.TEST)), f.fit(f.scaled(f.logistic()), f.TWO, f.full)[0]
+        exported = to_onnx(model, rows, options={"zipmap": False, "output_class_labels": True})
+        exported.graph.output.append(exported.graph.input[0])
+        onnx.save(exported, self.folder / "exported.onnx")
+        self.assertIn("['class_labels', 'X']", self.prepare(self.folder / "exported.onnx", {"X": rows}).notes[-1])
+        np.testing.assert_allclose(sliceproof.run(self.out, rows)["probabilities"], model.predict_proba(rows), atol=1e-5)
+
     def test_how_bound_values_are_spelled(self) -> None:
         times = pd.to_datetime(["2026-03-01", "2026-03-01 10:20:30.5", "2026-03-01 10:00", None], format="ISO8601")
         frame = pd.DataFrame({"a": times, "b": times.tz_localize("+01:00"), "c": [7, 0.1, -2e20, np.nan], "d": pd.Categorical([3, 3, None, 2**60 + 1])})
@@ -126,7 +134,8 @@ class FittedTest(unittest.TestCase):
             "objective, binary:hinge": f.fit(f.xgb(objective="binary:hinge")),
             "no predict_proba": f.fit(svm.LinearSVC(), f.TWO, f.full),
             "TfidfVectorizer takes the column 'kind' as text": f.fit(pipeline.make_pipeline(text, f.logistic()), f.TWO, f.filled),
-            "calls the function sin": f.fit(f.scaled(preprocessing.FunctionTransformer(np.sin), f.forest()), f.TWO, f.full),
+            "function <lambda> may do more than arithmetic": f.fit(pipeline.make_pipeline(preprocessing.FunctionTransformer(lambda x: x.fillna({"amount": 400})), f.lgb())),
+            "of the function sin": f.fit(f.scaled(preprocessing.FunctionTransformer(np.sin), f.forest()), f.TWO, f.full),
         }
         for reason, (model, form) in refused.items():
             with self.subTest(reason), self.assertRaisesRegex(sliceproof.Refused, reason):

@@ -140,7 +140,7 @@ func (im *importer) outputPort(name string, sums *sums) (receipt.Port, []*scalar
 	results := y.at
 	switch {
 	case slices.ContainsFunc(y.at, func(s *scalar) bool { return s.reads&fromInputs != 0 }):
-		return port, nil, errors.New("it is computed from the inputs without the trees: remove it from the graph's outputs")
+		return port, nil, errors.New("it is computed from the inputs without the trees: remove it from the graph's outputs, or " + prepareAdvice)
 	case y.typ == onnx.Maps:
 		port.Datatype = "FP32"
 	case port.Datatype == "" || len(y.at) == 0:

@@ -28,9 +28,8 @@ from . import libraries
 from .features import Graph, Matrix, NeedsFloats, Number, Source
 from .samples import column_of, made_rows, rows_of, sources_of, table_of
 
-TOLERANCE = 1e-5
 _MAX_TRIED = 2000  # of the samples
-_MAX_VALUES = 1 << 19  # of the samples that are tried
+_MAX_VALUES = 1 << 17  # of the samples that are tried
 
 
 @dataclass(frozen=True)
@@ -71,46 +70,52 @@ def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int],
 
 def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
     """Returns the file's inputs for some rows."""
-    arrays = {}
-    for value in reading.file.graph.input:
-        dtype, columns = helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type), []
-        for i, source in enumerate(reading.sources):
-            if source.tensor == value.name:
-                gap = np.nan if source.dtype is not object else "nan" if "" in source.keys else ""
-                column = np.asarray(column_of(table, i))
-                columns.append(column.astype(dtype) if column.dtype.kind in "fiub" and source.dtype is not object else np.array([gap if _is_missing(v) else v for v in column], dtype))
-        arrays[value.name] = np.stack(columns, 1)
-    return arrays
+    dtypes = {value.name: helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type) for value in reading.file.graph.input}
+    columns: dict[str, list[Array]] = {name: [] for name in dtypes}
+    for i, source in enumerate(reading.sources):
+        if source.tensor in dtypes:
+            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else "nan" if "" in source.keys else ""
+            is_plain = column.dtype.kind in "fiub" and source.dtype is not object
+            columns[source.tensor].append(np.array(column if is_plain else [gap if _is_missing(value) else value for value in column], dtypes[source.tensor]))
+    return {name: np.stack(each, 1) for name, each in columns.items()}
 
 
 def _in_floats(file: onnx.ModelProto, arrays: dict[str, Array]) -> onnx.ModelProto:
     try:
         return floats.written(Preparation(file, {name: np.repeat(x[:1], 2, 0) for name, x in arrays.items()}, floats.lower))
-    except Unsupported as reason:  # What follows a colon is advice on exporting.
-        raise Unsupported(f"a step can't be proved in floats, since {re.split(r': |[.] Otherwise', str(reason))[0]}") from None
+    except Unsupported as reason:  # Its advice is for an exported file.
+        cause = re.split(r": export|[.] Otherwise|; node", str(reason))[0]
+        raise Unsupported(f"a step can't be proved in floats: {cause}") from None
 
 
-def _check(groups: Sequence[tuple[str, Any, Array]], proved: Array, method: str, rounding: float) -> None:
+def _check(groups: Sequence[tuple[str, Any, Array]], proved: Array, method: str, g: Graph, tolerance: float) -> None:
     """A prediction is held to its own size, or to the samples' usual one if that is greater."""
     usual, start = float(np.sqrt(np.mean(groups[0][2] ** 2))), 0
     for what, rows, expected in groups:
         ours, start = proved[start : start + len(expected)].reshape(expected.shape), start + len(expected)
-        allowed = max(TOLERANCE, rounding) * (1 if method == "predict_proba" else np.maximum(np.abs(expected), usual))
+        allowed = max(tolerance, g.rounding) * (1 if method == "predict_proba" else np.maximum(np.abs(expected), usual))
         wrong = np.flatnonzero((~(np.abs(ours - expected) <= allowed) & ~(np.isnan(ours) & np.isnan(expected))).reshape(len(ours), -1).any(1))
         if len(wrong):
             row = rows.iloc[wrong[0]].to_dict() if hasattr(rows, "iloc") else rows[wrong[0]].tolist()
             raise Unsupported(
-                f"the new file differs from its {method} by over {TOLERANCE:g} on {len(wrong)} of {len(ours)} {what}. "
-                f"It gives {ours[wrong[0]]}, and not {expected[wrong[0]]}, for {row!s:.1000}"
+                f"the new file differs from its {method} by over {tolerance:g} on {len(wrong)} of {len(ours)} {what}. "
+                f"It gives {ours[wrong[0]]}, and not {expected[wrong[0]]}, for {row!s:.1000}" + "".join(f". Perhaps {doubt}" for doubt in sorted(g.doubts))
             )
 
 
 def prepare(
-    model: Any, samples: Any, out: Path, labels: ArrayLike | None, columns: Sequence[str] | None, bound_columns: list[str], say: Callable[[str], None]
+    model: Any,
+    samples: Any,
+    out: Path,
+    labels: ArrayLike | None,
+    tolerance: float,
+    columns: Sequence[str] | None,
+    bound_columns: list[str],
+    say: Callable[[str], None],
 ) -> Report:
     library = libraries.of(model)
     method, names = library.method_of(model), library.names_of(model)
-    whole = table_of(samples, columns if names is None else list(names), bound_columns)
+    whole = table_of(samples, names, columns, bound_columns)
     if labels is not None and np.size(labels) != len(whole):
         raise ValueError(f"there are {np.size(labels)} labels for {len(whole)} samples")
     tried = np.sort(np.random.default_rng(0).permutation(len(whole))[: np.clip(_MAX_VALUES // whole.shape[1], 100, _MAX_TRIED)])
@@ -125,7 +130,10 @@ def prepare(
     # The libraries warn of unseen categories and of arrays with no names, which only these tests give them.
     with warnings.catch_warnings(), np.errstate(all="ignore"), tempfile.TemporaryDirectory(dir=out.parent) as folder:
         warnings.simplefilter("ignore")
-        groups = [("samples", table, own(table))]
+        try:
+            groups = [("samples", table, own(table))]
+        except ValueError as error:
+            raise ValueError(f"the model's own {method} refuses the samples: {error}") from error
         say("reading the model")
         try:
             reading = _read(model, whole, table, method, groups[0][2].shape[1:], True)
@@ -150,7 +158,7 @@ def prepare(
         count, output = sum(len(rows) for _, rows, _ in groups), file.graph.output[0].name
         say(f"comparing the file with the model's own {method} on {count} rows")
         proved = run_file(draft, {f"row-{i}": {name: x[i : i + 1] for name, x in arrays.items()} for i in range(count)}, [output])
-        _check(groups, proved.outputs[0], method, reading.graph.rounding)
+        _check(groups, proved.outputs[0], method, reading.graph, tolerance)
         os.replace(draft, out)
 
     expected = np.concatenate([y for _, _, y in groups])

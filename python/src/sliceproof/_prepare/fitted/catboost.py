@@ -210,6 +210,8 @@ def _nested(features: _Features, root: dict[str, Any], width: int) -> Tree:
 
 def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     features, link = _Features(g, model, x), _link(model)
+    if len(features.statistics) and model.get_all_params()["loss_function"].startswith(("MultiRMSE", "MultiLogloss", "MultiCrossEntropy")):
+        g.doubts.add("CatBoost's JSON doesn't say which of several targets a category's statistic is of. Raise one_hot_max_size above the number of categories")
     scale, bias = features.saved["scale_and_bias"]
     base = np.array(bias, float).reshape(-1)
     trees = [_symmetric(features, tree, len(base)) for tree in features.saved.get("oblivious_trees", [])]

@@ -9,6 +9,7 @@ from ..graph import Array, Unsupported
 from . import exporter, forest, libraries, links, steps
 from .features import Feature, Graph, Matrix, Scores
 from .forest import Forest, Tree
+from .functions import FUNCTIONS
 from .steps import kind_of
 
 _LINKS = {"IdentityLink": "Identity", "LogLink": "Exp"}
@@ -107,6 +108,20 @@ def _adaboost(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     return links.probabilities(g, sums, 1 / (count - 1)) if method == "predict_proba" else sums
 
 
+def _isolation_forest(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    """The prediction is -1 if the mean depth is below the one that the offset stands for, and otherwise 1."""
+    from sklearn.ensemble._iforest import _average_path_length
+
+    trees = []
+    for each, places, depths, below in zip(model.estimators_, model.estimators_features_, model._decision_path_lengths, model._average_path_length_per_tree, strict=True):
+        trees.append(_tree(each.tree_, (depths + below - 1.0)[:, None] / len(model.estimators_)))
+        trees[-1].feature = places[each.tree_.feature.clip(0)] if len(places) < len(x.features) else each.tree_.feature
+    least = -np.log2(-model.offset_) * _average_path_length([model.max_samples_])
+    # The offset is often one training row's own score, and that row is no outlier.
+    depth = forest.write(g, Forest(trees, -least * (1 - 2.0**-21), forest.as_float32), x.features)
+    return Scores(g.apply("Where", g.apply("Less", depth.tensor, 0), -1, 1), 1)
+
+
 def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     weights = np.atleast_2d(model.coef_.toarray() if hasattr(model.coef_, "toarray") else model.coef_).T
     sums = Scores(g.product(x.features, weights, model.intercept_), weights.shape[1])
@@ -119,6 +134,7 @@ def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 
 def _perceptron(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    g.leave_trees()
     y = g.product(x.features, model.coefs_[0], model.intercepts_[0])
     for weights, bias in zip(model.coefs_[1:], model.intercepts_[1:], strict=True):
         y = g.apply("Add", g.apply("MatMul", g.apply(_ACTIVATIONS[model.activation], y), weights), bias)
@@ -135,6 +151,7 @@ def _mean(g: Graph, parts: Sequence[Scores], weights: Any = None) -> Scores:
 def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
     if hasattr(calibrator, "a_"):
         return g.apply("Sigmoid", g.apply("Sub", g.apply("Mul", x, -calibrator.a_), calibrator.b_))
+    g.doubts.add("an isotonic calibration magnifies the rounding of a model in float32. Calibrate by a sigmoid, or give a greater tolerance=")
     knots, levels = calibrator.X_thresholds_.astype(np.float64), calibrator.y_thresholds_.astype(np.float64)
     if not len(rising := np.flatnonzero(np.diff(levels))):
         return g.apply("Add", g.apply("Mul", x, 0), levels[0])
@@ -165,11 +182,11 @@ def _bagging(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 
 def _stacking(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    g.leave_trees()
     features: list[Feature] = []
     for each, own in zip(model.estimators_, [own for own in model.stack_method_ if own != "drop"], strict=True):
         scores = _any(g, each, x, own)
-        features += g.computed(scores.tensor, scores.width, np.float32)[own == "predict_proba" and scores.width == 2 :]
+        g.scores.add(scores.tensor)
+        features += g.computed(scores.tensor, scores.width, g.real)[own == "predict_proba" and scores.width == 2 :]
     return _any(g, model.final_estimator_, Matrix(features + x.features * model.passthrough, model.transform(x.sample)), method)
 
 
@@ -185,7 +202,9 @@ def _transformed_target(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     scores, transformer = _any(g, model.regressor_, x, method), model.transformer_
     y = scores.tensor
     if kind_of(transformer) == "FunctionTransformer":
-        for op, values in steps.function_steps(transformer.inverse_func) if transformer.inverse_func else []:
+        if transformer.inverse_func not in (None, *FUNCTIONS):
+            raise Unsupported("its inverse_func is not one of NumPy's exponentials or logarithms")
+        for op, values in FUNCTIONS.get(transformer.inverse_func, []):
             y = g.apply(op, y, *values)
     elif kind_of(transformer) in ("StandardScaler", "RobustScaler", "MinMaxScaler", "MaxAbsScaler"):
         zero, one = transformer.inverse_transform(np.outer([0, 1], np.ones(scores.width)))
@@ -200,6 +219,7 @@ _MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
     "GradientBoosting": _gradient_boosting,
     "HistGradientBoosting": _histogram_boosting,
     "AdaBoost": _adaboost,
+    "IsolationForest": _isolation_forest,
     "MLP": _perceptron,
     "CalibratedClassifierCV": _calibrated,
     "Voting": _voting,

@@ -20,7 +20,7 @@ def _inlined(g: Graph, step: Any, x: Matrix, options: dict[str, Any] | None) -> 
     except Exception as error:  # noqa: BLE001 The exporter's errors have no other class in common.
         reason = "has no converter for it" if type(error).__name__.startswith("Missing") else f"says: {str(error).strip().partition(chr(10))[0]:.200}"
         raise Unsupported(f"prepare doesn't read its {type(step).__name__}, and skl2onnx {reason}") from None
-    graph = compose.add_prefix_graph(exported.graph, f"{len(g.nodes)}/")
+    graph = compose.add_prefix_graph(exported.graph, f"{type(step).__name__}_{len(g.nodes)}/")
     g.node("Identity", features)
     g.nodes[-1].output[0] = graph.input[0].name
     g.nodes += graph.node

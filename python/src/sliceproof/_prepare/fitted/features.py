@@ -35,6 +35,7 @@ class Source:
     width: int  # of the tensor
     dtype: Any  # float32, float64, or object for strings
     given: Any = None  # the column of all samples
+    gap: Any = np.nan  # or None, if an encoder was fitted with that
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
     keys: list[Any] = field(default_factory=list)  # the categories that some step knows
 
@@ -97,6 +98,8 @@ class Graph(Writer):
         self.read_as: dict[str, set[Any]] = defaultdict(set)  # the types that each tensor is read in
         self.given: set[str] = set()  # the tensors that some trees were given, even if no split tests them
         self.checks: list[str] = []  # tensors that may refuse a request. The next trees are given them, so that they are computed
+        self.scores: set[str] = set()  # the tensors that a stack's last model is given
+        self.doubts: set[str] = set()  # what could explain a difference from the model's own predict
         self.notes: set[str] = set()  # for the report
         self.rounding = 0.0  # the share of a prediction by which the library's own float32 sum may be off
 
@@ -155,6 +158,9 @@ class Graph(Writer):
                     x = self._yeo_johnson(x, constants[0])
                 case _:
                     x = self.node(op, x, *constants)
+            # Doubles keep the digits of a column that is far from 0. A proof in floats ends them at the first gain, which is secret.
+            if op in ("Mul", "Div") and not self.trees_only:
+                x, inner = self.cast(x, np.float32), np.float32
         return x if inner is dtype else self.cast(x, dtype)
 
     def _yeo_johnson(self, x: str, powers: Array) -> str:
@@ -170,7 +176,7 @@ class Graph(Writer):
     def _groups(self, features: Sequence[Feature]) -> list[list[int]]:
         groups: dict[Any, list[int]] = defaultdict(list)
         for i, f in enumerate(features):
-            groups[f.code if isinstance(f, Coded) else None if f.steps is None else tuple(op for op, _ in f.steps)].append(i)
+            groups[f.code if isinstance(f, Coded) else None if f.steps is None else (f.source.dtype, *(op for op, _ in f.steps))].append(i)
         return list(groups.values())
 
     def _group(self, group: list[Any], weights: Array | None = None) -> str:
@@ -193,6 +199,11 @@ class Graph(Writer):
 
     def product(self, features: Sequence[Feature], weights: Array, bias: Any) -> str:
         """Returns features @ weights + bias. A category's share is one row of a table, however many features it has."""
+        scores = [f.source for f in features if isinstance(f, Number) and f.steps == () and f.source.tensor in self.scores]
+        if self.trees_only and len(scores) == len(features):
+            self.notes.add("The card shows the weights of the stack's last model.")
+            x = self.block(scores, np.float64)
+            return self.apply("Add", self.join([self.node("ReduceSum", self.apply("Mul", x, column), integers(1)) for column in weights.T]), bias)
         self.leave_trees()
         total = np.asarray(bias, np.float32)
         for group in self._groups(features):

@@ -200,7 +200,14 @@ def _joined(trees: Sequence[Tree]) -> tuple[Tree, Array]:
 
 def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
     """Returns the sums of the leaves and the base."""
-    g.given |= {f.source.tensor for f in features if isinstance(f, Number)}
+    for source in dict.fromkeys(f.source for f in features if isinstance(f, Number)):
+        g.given.add(source.tensor)
+        if source.tensor in g.scores:
+            g.leave_trees()
+        if source.given is None and source.dtype is np.float32:
+            g.doubts.add("a step that mixes columns before its trees is computed in float32, so last bits can move a value across a split")
+        elif source.dtype is not object and not source.keys and source.given is not None and source.given.dtype.name == "category":
+            g.code(source, source.given.dtype.categories.tolist())  # which tells clients that the column is meant by its values
     nodes, roots = _joined(forest.trees)
     levels = [roots]  # A pruned tree keeps nodes that nothing leads to.
     while len(inner := levels[-1][nodes.yes[levels[-1]] >= 0]):

@@ -24,7 +24,7 @@ _NO_GAPS, _ZERO_IS_GAP = 0, 1
 
 
 def _booster(model: Any) -> Any:
-    return getattr(model, "booster_", model)
+    return model.booster_ if hasattr(model, "fit") else model
 
 
 def _sections(model: Any, **which: int) -> list[dict[str, str]]:

@@ -13,6 +13,7 @@ ARRAY = "X"  # the only input, if the samples are an array of numbers
 # XGBoost 3.2 takes an unseen string for the next category in their order, and refuses only one that comes after all.
 _UNSEEN = "~ a category that training has not seen"
 _AT_EDGES, _EACH = 1500, 4  # rows: at the splits, and with a gap or an unseen category in each column
+_MAX_VALUES = 1 << 18  # of the rows at the splits
 _MAX_COLUMNS = 100  # that get such rows of their own
 
 
@@ -27,7 +28,7 @@ def categories_of(sample: Any) -> list[list[Any] | None]:
     return [dtype.categories.tolist() if dtype.name == "category" else None for dtype in sample.dtypes]
 
 
-def table_of(samples: Any, names: Sequence[Any] | None, spare: Sequence[str]) -> Any:
+def table_of(samples: Any, names: Sequence[Any] | None, columns: Sequence[str] | None, spare: Sequence[str]) -> Any:
     """Returns a frame of pandas with the model's columns in their order, or an array."""
     samples = native(samples)
     if isinstance(samples, Mapping):
@@ -42,11 +43,12 @@ def table_of(samples: Any, names: Sequence[Any] | None, spare: Sequence[str]) ->
     if samples.ndim != 2 or not len(samples):
         raise ValueError("samples must be a data frame or a matrix, with a row for each request, as the model's own predict takes")
     if not hasattr(samples, "iloc"):
-        if names is None or samples.shape[1] != len(names):
+        if columns is None:
             return samples
         import pandas as pd
 
-        return pd.DataFrame(samples, columns=names).infer_objects()
+        samples = pd.DataFrame(samples, columns=columns).infer_objects()
+    names = columns if names is None else names
     if names is None:
         return samples[[label for label in samples.columns if str(label).lower() != "id" and label not in spare]]
     # LightGBM writes an underscore for a space.
@@ -127,16 +129,17 @@ def made_rows(table: Any, sources: Sequence[Source]) -> Iterator[tuple[str, Any]
         own = {i: np.asarray(column_of(rows, i), object) for i in choices}
         return with_columns(rows, {i: np.where(random.random(len(rows)) < 0.5, own[i], np.array(values, object)[random.integers(len(values), size=len(rows))]) for i, values in choices.items()})
 
+    count = min(_AT_EDGES, max(100, _MAX_VALUES // len(sources)))
     keys = {i: source.keys for i, source in enumerate(sources) if source.keys}
     with np.errstate(over="ignore"):
         edges = {i: _near(source) for i, source in enumerate(sources) if source.edges and not source.keys}
     if keys:
-        yield "rows with each category", mixed(some(_AT_EDGES // 3), keys)
+        yield "rows with each category", mixed(some(count // 3), keys)
     if edges:
-        yield "rows at the splits", mixed(some(_AT_EDGES), edges)
+        yield "rows at the splits", mixed(some(count), edges)
     for i in random.permutation(len(sources))[:_MAX_COLUMNS].tolist():
         name = sources[i].tensor if sources[i].width == 1 else i
         if column_of(table, i).dtype.kind not in "mM":
-            yield f"rows with a gap in the column {name!r}", with_columns(some(_EACH), {i: [np.nan] * _EACH})
+            yield f"rows with a gap in the column {name!r}", with_columns(some(_EACH), {i: [sources[i].gap] * _EACH})
         if i in keys:
             yield f"rows with an unseen category in the column {name!r}", with_columns(some(_EACH), {i: [unseen(sources[i], keys[i])] * _EACH})

@@ -7,26 +7,14 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array, Unsupported
-from . import exporter
+from . import exporter, functions
 from .features import Coded, Feature, Function, Graph, Matrix, Number, Step, cases_of, is_gap
 from .samples import is_sparse, rows_of, unseen, with_columns
-
-_FUNCTIONS: dict[Any, list[Step]] = {
-    np.log: [("Log", ())], np.log1p: [("Add", (1,)), ("Log", ())], np.log2: [("Log", ()), ("Div", (np.log(2),))], np.log10: [("Log", ()), ("Div", (np.log(10),))],
-    np.exp: [("Exp", ())], np.expm1: [("Exp", ()), ("Sub", (1,))], np.sqrt: [("Sqrt", ())], np.abs: [("Abs", ())], np.negative: [("Neg", ())], np.square: [("Pow", (2,))],
-}  # fmt: skip
 
 
 def kind_of(step: Any) -> str:
     """Returns the name of the class. A class that is not scikit-learn's may do anything, whatever it derives from."""
     return type(step).__name__ if type(step).__module__.startswith("sklearn.") else f"{type(step).__module__}.{type(step).__name__}"
-
-
-def function_steps(function: Any) -> list[Step]:
-    if function not in _FUNCTIONS:
-        known = ", ".join(each.__name__ for each in _FUNCTIONS)
-        raise Unsupported(f"it calls the function {getattr(function, '__name__', function)}, and prepare knows only NumPy's {known}: do that step before sending the request")
-    return _FUNCTIONS[function]
 
 
 def picked(x: Matrix, places: Any) -> Matrix:
@@ -97,6 +85,7 @@ def _encoder(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
             *known, gap = cases_of(feature, keys)
             # The encoder may know a gap as None or as NaN.
             gap = next((key for key in categories.tolist()[::-1] if is_gap(key)), gap) if is_gap(gap) else gap
+            feature.source.gap = gap if is_gap(gap) else np.nan
             others = [answer(i, gap), answer(i, unseen(feature.source, keys or [0]))]
             code = g.code(feature.source, keys, [other is None for other in others])
             rows = [answers(i, known)] if known else []
@@ -170,7 +159,7 @@ def _scaler_steps(step: Any, i: int) -> list[Step] | None:
         case "RobustScaler":
             return each(("Sub", step.center_), ("Div", step.scale_))
         case "MinMaxScaler":
-            return each(("Mul", step.scale_), ("Add", step.min_), *zip(("Max", "Min"), step.feature_range * step.clip, strict=False))
+            return each(("Sub", -step.min_ / step.scale_), ("Mul", step.scale_), *zip(("Max", "Min"), step.feature_range * step.clip, strict=False))
         case "MaxAbsScaler":
             return each(("Div", step.scale_), *zip(("Max", "Min"), (-1, 1) * getattr(step, "clip", False), strict=False))
         case "PowerTransformer" if step.method == "yeo-johnson":
@@ -219,20 +208,12 @@ def _bins(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     return features
 
 
-def _function(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
-    # HistGradientBoosting passes its numbers through check_array.
-    if step.func is None or getattr(getattr(step.func, "func", None), "__name__", "") == "check_array":
-        return x.features
-    steps = function_steps(step.func)
-    return [f.through(lambda values: step.func(values.astype(_precision(sample))), steps) for f in x.features]
-
-
 _STEPS: dict[str, Callable[[Graph, Any, Matrix, Any], list[Feature]]] = {
     "ColumnTransformer": _by_columns,
     "FeatureUnion": _union,
     "SimpleImputer": _imputer,
     "MissingIndicator": _indicator,
-    "FunctionTransformer": _function,
+    "FunctionTransformer": functions.transform,
     "KBinsDiscretizer": _bins,
     **dict.fromkeys(["OneHotEncoder", "OrdinalEncoder", "TargetEncoder"], _encoder),
     **dict.fromkeys(["StandardScaler", "RobustScaler", "MinMaxScaler", "MaxAbsScaler", "Binarizer", "PowerTransformer", "QuantileTransformer"], _scaler),
