@@ -25,7 +25,7 @@ Each `Tree` has a row of values and a cover for every node. So a leaf can later 
 
 ## Results
 
-`make check-fitted` has 135 models. Each is within 10^-5, or XGBoost's own rounding, on rows that `prepare` has not seen, and equals ONNX Runtime's run of its file in every bit. The probabilities of trees are within about 10^-7.
+`make check-fitted` has 137 models. Each is within 10^-5, or XGBoost's own rounding, on rows that `prepare` has not seen, and equals ONNX Runtime's run of its file in every bit. The probabilities of trees are within about 10^-7.
 
 These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up claims and 800 providers as strings.
 
@@ -50,6 +50,8 @@ These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up cl
 
 - A check that no output reads was to refuse what an encoder refuses. The importer leaves such nodes out, so the checks are now spare columns of the trees' input.
 - A lookup with a key for NaN is no single choice to the importer, and would have put every split's set of categories on the card. A second lookup, which changes nothing, makes it one.
+- A gap was first sent as the empty string, so a real empty string got a gap's score with no mark, where the model takes it for an unseen category. A gap is now `nan`.
+- A regression on an unscaled year was off by 3 × 10^-5 in float32. A column that is far from 0 is now centred in doubles first.
 - `run` of a data frame took 10 s for a logistic regression, since it asked `inspect` for the inputs and got every estimate of costs too. With `--no-costs` the whole test takes 2 s, and not 29.
 
 ## What is left

@@ -51,6 +51,13 @@ class FittedTest(unittest.TestCase):
                 np.testing.assert_allclose(unseen["probabilities"], model.predict_proba(gaps), atol=1e-5)
                 self.assertEqual(len(unseen.marked), len(gaps))
 
+    def test_an_empty_string_is_no_gap(self) -> None:
+        model, _ = f.fit(f.encoded(f.forest()), f.TWO, f.plain)
+        self.prepare(model, f.plain(f.TEST))
+        scores = sliceproof.run(self.out, rows := f.plain(f.TEST).assign(kind=""))
+        np.testing.assert_allclose(scores["probabilities"], model.predict_proba(rows), atol=1e-5)
+        self.assertEqual(len(scores.marked), len(rows))
+
     def test_what_the_model_refuses_has_no_unmarked_score(self) -> None:
         rows = [f.plain(f.TEST[:1]).assign(**changed) for changed in ({"provider": "new"}, {"zone": 8}, {"provider": np.nan})]
         self.prepare(f.fit(f.encoded(f.logistic(), preprocessing.OneHotEncoder()), f.TWO, f.plain)[0], f.plain(f.TEST))

@@ -25,7 +25,7 @@ from ..graph import Array, Unsupported
 from ..preparation import Preparation, run_file
 from ..report import Report, compare
 from . import libraries
-from .features import Graph, Matrix, NeedsFloats, Number, Source
+from .features import Graph, Matrix, NeedsFloats, Number, Source, gap_text
 from .samples import column_of, made_rows, rows_of, sources_of, table_of
 
 _MAX_TRIED = 2000  # of the samples
@@ -74,7 +74,7 @@ def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
     columns: dict[str, list[Array]] = {name: [] for name in dtypes}
     for i, source in enumerate(reading.sources):
         if source.tensor in dtypes:
-            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else "nan" if "" in source.keys else ""
+            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else gap_text(source.keys)
             is_plain = column.dtype.kind in "fiub" and source.dtype is not object
             columns[source.tensor].append(np.array(column if is_plain else [gap if _is_missing(value) else value for value in column], dtypes[source.tensor]))
     return {name: np.stack(each, 1) for name, each in columns.items()}
@@ -99,7 +99,9 @@ def _check(groups: Sequence[tuple[str, Any, Array]], proved: Array, method: str,
             row = rows.iloc[wrong[0]].to_dict() if hasattr(rows, "iloc") else rows[wrong[0]].tolist()
             raise Unsupported(
                 f"the new file differs from its {method} by over {tolerance:g} on {len(wrong)} of {len(ours)} {what}. "
-                f"It gives {ours[wrong[0]]}, and not {expected[wrong[0]]}, for {row!s:.1000}" + "".join(f". Perhaps {doubt}" for doubt in sorted(g.doubts))
+                f"It gives {ours[wrong[0]]}, and not {expected[wrong[0]]}, for {row!s:.1000}. "
+                + "".join(f"Perhaps {doubt}. " for doubt in sorted(g.doubts))
+                + "A greater tolerance= writes the file anyway"
             )
 
 

@@ -151,7 +151,7 @@ def _mean(g: Graph, parts: Sequence[Scores], weights: Any = None) -> Scores:
 def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
     if hasattr(calibrator, "a_"):
         return g.apply("Sigmoid", g.apply("Sub", g.apply("Mul", x, -calibrator.a_), calibrator.b_))
-    g.doubts.add("an isotonic calibration magnifies the rounding of a model in float32. Calibrate by a sigmoid, or give a greater tolerance=")
+    g.doubts.add("an isotonic calibration magnifies the rounding of a model in float32, as a sigmoid would not")
     knots, levels = calibrator.X_thresholds_.astype(np.float64), calibrator.y_thresholds_.astype(np.float64)
     if not len(rising := np.flatnonzero(np.diff(levels))):
         return g.apply("Add", g.apply("Mul", x, 0), levels[0])

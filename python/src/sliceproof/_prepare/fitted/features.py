@@ -7,12 +7,14 @@ forest.py can move a split's threshold back through it exactly, and an encoder b
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 import onnx
 from onnx import TensorProto, helper, numpy_helper
 
+from ..._frames import _is_missing
 from ..graph import Array, Unsupported
 from ..writer import ML, Writer, integers
 
@@ -83,6 +85,11 @@ class Scores:
 
 def is_gap(value: Any) -> bool:
     return value is None or isinstance(value, (float, np.floating)) and bool(np.isnan(value))
+
+
+def gap_text(keys: Sequence[Any]) -> str:
+    """Returns the string that clients send for a gap, by the rule of Gap in package receipt."""
+    return "" if "nan" in keys and "" not in keys else "nan"
 
 
 def element_type(dtype: Any) -> int:
@@ -205,7 +212,9 @@ class Graph(Writer):
             x = self.block(scores, np.float64)
             return self.apply("Add", self.join([self.node("ReduceSum", self.apply("Mul", x, column), integers(1)) for column in weights.T]), bias)
         self.leave_trees()
-        total = np.asarray(bias, np.float32)
+        centres = np.array([_centre(f) for f in features])
+        features = [f.through(partial(np.add, -centre), [("Sub", (centre,))]) if centre else f for f, centre in zip(features, centres, strict=True)]
+        total = np.asarray(bias + centres @ weights, np.float32)
         for group in self._groups(features):
             total = self.node("Add", self._group([features[i] for i in group], weights[group]), total)  # type: ignore[assignment]
         return str(total)
@@ -229,13 +238,13 @@ class Graph(Writer):
         if source.dtype is not object:
             x = self.find(self.block([source], np.float64), np.array([*keys, np.nan], np.float64), places[:-1], places[-1])
             x = self.chosen(x, count + 2)
-        elif "" in keys:  # Clients send a gap as the empty string, unless that is a category.
-            listed = [*keys] + ["nan"] * ("nan" not in keys and not refused[0])
+        elif gap_text(keys) == "nan":
+            listed = [*keys] + ["nan"] * ("nan" not in keys and not (refused[0] and keys))
             x = self.find(self.block([source], object), np.array(listed, object), places[: len(listed)], places[-1])
-        else:
+        else:  # A lookup of the empty string alone tells clients that it is no category.
             texts = self.block([source], object)
             is_empty = self.cast(self.find(texts, np.array([""], object), integers(1), 0), bool)
-            x = self.node("Where", is_empty, places[count:-1], self.find(texts, np.array(keys, object), places[:count], places[-1]) if keys else places[-1:])
+            x = self.node("Where", is_empty, places[count:-1], self.find(texts, np.array(keys, object), places[:count], places[-1]))
         # An index outside its table refuses the request. This also keeps the lookup in the card if no tree tests the column.
         if not self.trees_only:
             return self.node("Gather", np.arange(count + 2), x) if any(refused) else x
@@ -263,6 +272,15 @@ class Graph(Writer):
         """An input is of doubles only if some step tells two doubles apart that are one float32."""
         kind = TensorProto.STRING if sources[0].dtype is object else TensorProto.DOUBLE if np.float64 in self.read_as[name] else TensorProto.FLOAT
         return helper.make_tensor_value_info(name, kind, ["batch", len(sources)])
+
+
+def _centre(feature: Feature) -> float:
+    """Returns a feature's middle if it is far from 0, as a year is. In float32 its product would lose the digits that matter."""
+    if isinstance(feature, Coded) or feature.source.given is None or feature.source.dtype is object:
+        return 0
+    values = feature.function(np.array([np.nan if _is_missing(v) else v for v in np.asarray(feature.source.given)[:1000]], feature.source.dtype))
+    middle, spread = np.nanmedian(values), np.nanstd(values)
+    return float(np.float32(middle)) if abs(middle) > 16 * spread > 0 else 0
 
 
 def cases_of(feature: Number, keys: Sequence[Any]) -> list[Any]:
