@@ -98,8 +98,8 @@ class FittedTest(unittest.TestCase):
         exported = to_onnx(model, rows, options={"zipmap": False, "output_class_labels": True})
         exported.graph.output.append(exported.graph.input[0])
         onnx.save(exported, self.folder / "exported.onnx")
-        self.assertIn("['class_labels', 'X']", self.prepare(self.folder / "exported.onnx", {"X": rows}).notes[-1])
-        np.testing.assert_allclose(sliceproof.run(self.out, rows)["probabilities"], model.predict_proba(rows), atol=1e-5)
+        self.assertIn("['class_labels', 'X']", self.prepare(self.folder / "exported.onnx", {"X": rows}, bound=["note"]).notes[-1])
+        np.testing.assert_allclose(sliceproof.run(self.out, {"X": rows, "note": [["a"]] * len(rows)})["probabilities"], model.predict_proba(rows), atol=1e-5)
 
     def test_how_bound_values_are_spelled(self) -> None:
         times = pd.to_datetime(["2026-03-01", "2026-03-01 10:20:30.5", "2026-03-01 10:00", None], format="ISO8601")
