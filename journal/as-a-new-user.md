@@ -44,3 +44,4 @@ Of 56 models of the four libraries, 48 were prepared. Each got 1,500 new rows wi
 the empty string, `None` and NaN are one missing value to a request, and scikit-learn's encoders and XGBoost may tell them apart. Scores then differed by 0.1 to 0.7.
 
 Six of the eight refusals were for missing 1e-5: least squares on a column of years and on one of timestamps, naive Bayes, polynomial features before a forest, a logarithm before XGBoost, and isotonic calibration. The others were splines, and a stack that tells doubles apart. That was at b6023d87.
+The logarithm's refusal came from a misreading, which is mended: the logarithm of 0 was taken for a gap, and not for minus infinity. Only the rows that `prepare` makes at the splits had caught it.

@@ -38,6 +38,12 @@ class FittedTest(unittest.TestCase):
             self.prepare(model)
         self.assertEqual(list(self.folder.iterdir()), [])
 
+    def test_the_logarithm_of_zero_is_below_every_split_and_no_gap(self) -> None:
+        amounts, rows = np.arange(1.0, 201)[:, None], np.array([[0.0], [-1], [1e-300]])
+        model = pipeline.make_pipeline(preprocessing.FunctionTransformer(np.log), f.xgb()).fit(amounts, amounts[:, 0] > 80)
+        self.prepare(model, amounts)
+        np.testing.assert_allclose(sliceproof.run(self.out, rows)["probabilities"], model.predict_proba(rows), atol=1e-5)
+
     def test_categories_go_by_value_whatever_a_frame_numbers_them(self) -> None:
         for model, _ in f.fit(f.xgb()), f.fit(f.lgb()):
             with self.subTest(type(model)):

@@ -141,8 +141,8 @@ class _Splits:
         def function(x: Array) -> Array:
             return self.forest.read(feature.function(x)).astype(np.float64)
 
-        def least_above(limits: Any) -> Array:
-            found = _least_above(function, np.asarray(limits, np.float64), source.dtype)
+        def least_above(limits: Any, rising: Function = function) -> Array:
+            found = _least_above(rising, np.asarray(limits, np.float64), source.dtype)
             inner = found[np.abs(found) < _LARGEST]
             source.edges.append(inner)
             self.is_narrow &= source.dtype is np.float32 or bool((as_float32(np.nextafter(inner, -np.inf)) < as_float32(inner)).all())
@@ -151,7 +151,7 @@ class _Splits:
         limits, which = np.unique(nodes.limit[at], return_inverse=True)
         self.threshold[at] = least_above(limits)[which]
         of_nan, of_least = function(np.array([np.nan, -_LARGEST], source.dtype))
-        undefined = [(-np.inf, least_above([-np.inf])[0])] if np.isnan(of_least) else []
+        undefined = [(-np.inf, least_above([0], lambda x: ~np.isnan(function(x)))[0])] if np.isnan(of_least) else []  # The logarithm of 0 is no gap.
         skipped = [tuple(least_above([np.nextafter(value, -np.inf), value])) for value in self.forest.gap_values]
         skips, gap_is_yes = np.asarray(nodes.skips)[at], nodes.gap_is_yes[at]
         self.nan_is_yes[at] = np.where(np.isnan(of_nan) | skips & (of_nan in self.forest.gap_values), gap_is_yes, of_nan <= nodes.limit[at])
