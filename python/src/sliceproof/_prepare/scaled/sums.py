@@ -17,8 +17,9 @@ from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
 
 _TINY = 1e-30  # stands for the size of a row of zeros
 # Each row of a layer's weights has a whole gain, so that small rows keep their bits. But a token's update is dropped once its unit
-# is below that of the residual sum, which great gains bring about sooner. So a typical row gets this gain, within a limit.
-_TYPICAL_GAIN, _MAX_GAIN = 1.5, 32
+# is below that of the residual sum, which great gains bring about sooner. Only a stream that is never normalized grows so far
+# beyond its updates. So a typical row gets one of two gains, within a limit.
+_GAIN_IN_STREAM, _TYPICAL_GAIN, _MAX_GAIN = 1.5, 8, 32
 
 
 def norms(rows: Array) -> Array:
@@ -81,19 +82,20 @@ def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = 
     return _Piece(node, letters, size / 2.0**shift, size, shift, math.floor(math.log2(2**27 / (size / 2.0**shift))))
 
 
-def _dense_piece(p: Program, layer: Dense, is_fixed: bool) -> _Piece:
+def _dense_piece(p: Program, layer: Dense, is_fixed: bool, is_in_stream: bool) -> _Piece:
     """Rounds a layer without its bias."""
     x, layer = layer.operand, replace(layer, bias=np.zeros(len(layer.bias)))
     units, letters = reach(layer) / AIM, "o" + x.node.token
     shift = math.ceil(math.log2(units.max() / (1 if is_fixed else _MAX_GAIN)))
-    shift = shift if is_fixed else max(shift, math.floor(math.log2(np.median(units) / _TYPICAL_GAIN)))
+    shift = shift if is_fixed else max(shift, math.floor(math.log2(np.median(units) / (_GAIN_IN_STREAM if is_in_stream else _TYPICAL_GAIN))))
     gains = np.ceil(units / 2.0**shift)
     q = p.rounded(letters, 1 << 15, AIM * 1.01, *terms_of(p, layer, gains * 2.0**shift, gains.shape, "o"))
     if not is_fixed:
         q = p.sum(letters, q.size * gains.max(), (1, (q, letters), (p.constant(gains), "o")))
     size = float(norms(layer.weights.ravel())) * x.size * 1.1 + 2.0 ** (shift + 15 + (x.exponent.values.max() if x.exponent else 0)) * float(norms(gains))
     norm = max(_spectral(layer.weights) * NORM / 2.0 ** (shift + 15), q.size)
-    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(0.15 * WIDE / norm)), x.exponent)
+    share = 0.15 if is_in_stream else 0.3  # of the sum's range. A stream's sum may have two updates
+    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(share * WIDE / norm)), x.exponent)
 
 
 def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Array]:
@@ -108,7 +110,8 @@ def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Arr
     # In a fixed unit, the product with the gains leaves no room for the token's exponent.
     if isinstance(source, Dense) or not is_in_order or is_fixed and has_gains and fitted(p, source).exponent:
         layer = as_dense(p, source, rows, gain)
-        return _dense_piece(p, layer, is_fixed), layer.bias[:, None]
+        is_in_stream = any(isinstance(other.source, Integers) and other.source.exponent for other in x.parts)
+        return _dense_piece(p, layer, is_fixed, is_in_stream), layer.bias[:, None]
     source = fitted(p, source)
     return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gain / 2.0**shift if has_gains else None), np.zeros(())
 
