@@ -298,9 +298,9 @@ check-trained: .venv/torch build
 	@test -f /usr/share/games/fortunes/de/witze || { $(call install,fortunes fortunes-de); }
 	mkdir -p .cache/trained
 	SLICEPROOF_BIN=$(CURDIR)/bin/sliceproof PYTHONPATH=$(CURDIR)/python/src .venv/bin/python -B $(CURDIR)/python/tests/run_guide.py
-	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/notes.py .cache/trained
 	.venv/bin/python -B python/tests/zoo/export_trained.py .cache/trained
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/trained.py .cache/trained
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/notes.py .cache/trained
 
 # The chart on a real control plane, with its pods run by podman: see docs/guides/kubernetes.md. It needs root.
 check-kubernetes: image servers prometheus .cache/kubernetes/installed

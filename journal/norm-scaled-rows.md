@@ -56,13 +56,27 @@ An interpreter in doubles rounded one kind of value at a time. The figures are s
 | The changes below | 0.10% | 0.53% |
 
 - **The greatest error was no rounding.** A residual sum aligns its parts by whole multipliers, and drops an update whose multiplier would be under 1. That was guessed to be harmless, at under 1% of the token. But the token with massive values is every query's sink, and lost sixty updates in turn.
-  Gains of at most 4 for the rows, in place of 64, gave 0.00% and 0.87% by themselves. A typical row now gets a gain of 3, and the stream one more bit.
+  Gains of at most 4 for the rows, in place of 64, gave 0.00% and 0.87% by themselves. A typical row got a gain of 3, and the stream one more bit.
 - **Queries and keys**, 0.53% to 0.37%: a gain moves between each value of a key and its queries' until their weights have equal norms. A key's bias is dropped.
 - **Values**, 0.39% to 0.23%: they have one more bit, and the weights one less, whose own error rose from 0.02% to 0.05%.
 - **The mean's rounding** was 3.3% of RoBERTa's 4.6%, with an untrained head. It moves all of a token's values alike, and training never sees that direction. Weights after a centred normalization now lose their rows' means.
 - **A residual sum can no longer overflow**, short of a wrong estimate of one spectral norm. The prototype had come within 79% of the limit. The product in a gated layer and attention's result still can, and are marked.
 
-The rest is spread evenly over about ten kinds of rounding, each near 2^-11 of its token. So a model whose outputs vary by only 4% of their size, as RoBERTa's first token does under an untrained head, misses 1% of that spread. It is refused.
+Whole runs at 512 tokens then showed more.
+
+| Found | Change | By itself |
+|---|---|---|
+| BERT with a trained head was off by 2.25%, and was refused. The head's bias had the multiplier 0, beside a layer whose bound was loose | Such a bias is rounded again, in the sum's unit | With no rounding at all, 2.1% became 0.002% |
+| SmolLM2 was at 1.01%, and was refused. The stream's sixty fits were its greatest error | A stream is fitted again only after two updates | 0.614% to 0.606%, on 44 texts of 20 tokens |
+| | A typical row in a stream gets a gain of 1.5 | 0.637%, and 0.574% with the row above |
+| | Attention's weights add up to 23,000, and not 16,383. The greatest norm of its result is then 2^28.5, and 2^29.9 overflows | Not measured alone |
+| A picked token had a bound of 512 times its norm, so it was fitted, and the logits after it had steps of 1/64 | The pick is a `Softmax` with one visible key | Not measured alone |
+| RoBERTa with a trained head: 0.77%, and 1.09% on unlike texts | A typical row in an encoder gets a gain of 8 | 0.73% and 1.47%. BERT went from 0.29% and 0.30% to 0.26% and 0.28% |
+
+A first comparison of the streams' changes used three long texts, and had the wrong sign. The sink's rounding is the same for a whole text, so three texts are three draws.
+
+The rest is spread over about ten kinds of rounding, each near 2^-11 of its token. **So RoBERTa misses 1% on unlike texts, and SmolLM2 only just meets it.** RoBERTa's outputs vary by a small share of their size, and a model that misses on its own samples is refused.
+More bits would need a second limb for the stream, since a product of two rows must stay within the field.
 
 ## Recognizing a model
 
@@ -73,8 +87,8 @@ The rules were written against MiniLM, DistilBERT, RoBERTa, GPT-2 and SmolLM2. S
 
 | | |
 |---|---|
-| Taken, with errors of 0.05% to 0.24% | ALBERT, ELECTRA, MPNet, ModernBERT, Qwen2, Mistral, Gemma, GPT-NeoX, GPT-J, GPT-Neo, OPT, Phi, Falcon |
-| Refused | Qwen3 (a norm for each head), Gemma 2 (capped scores), BLOOM (ALiBi), DeBERTa-v2, and BART, which shifts its tokens. BART works in floats |
+| Taken, with errors of 0.05% to 0.24% | ALBERT, ELECTRA, MPNet, ModernBERT, Qwen2, Mistral, Gemma, GPT-NeoX, GPT-J, GPT-Neo, OPT, Phi, Falcon, T5's encoder, and PyTorch's own `TransformerEncoder` |
+| Refused | Qwen3 (a norm for each head), Gemma 2 (capped scores), BLOOM (ALiBi), DeBERTa-v2, a stream that is pooled with no last normalization, and BART, which shifts its tokens. BART works in floats |
 
 Every decoder's classifier was wrong at first, since a picked token's exponent had no room beside its gains. The comparison with the original refused each of them.
 

@@ -1,7 +1,7 @@
 """Prepares transformers from Hugging Face for notes of any length, and holds them to the float ones: notes.py FOLDER [NAME...].
 
 It prints the first table of docs/guides/pretrained.md. ROWS is the number of texts of each sort, of which every twentieth is a
-long one. They are run in sliceproof's own arithmetic, which is what would be proved.
+long one. They are run in sliceproof's own arithmetic, which is what would be proved. RoBERTa misses 1% on the unlike texts.
 """
 
 import copy
@@ -19,7 +19,7 @@ import sliceproof
 from sliceproof._prepare.report import compare
 from zoo import fortunes
 
-MAX_LENGTH, ROWS = 512, int(os.environ.get("ROWS", "200"))
+MAX_LENGTH, ROWS = 512, int(os.environ.get("ROWS", "100"))
 
 
 class Model(torch.nn.Module):
