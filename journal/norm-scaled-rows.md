@@ -94,7 +94,18 @@ Every decoder's classifier was wrong at first, since a picked token's exponent h
 
 ## Cost
 
-A token of MiniLM-L6 in the class of 64 commits to 49,000 values, and has 95,000 lookups.
+A token of MiniLM-L6 in the class of 64 commits to 49,000 values, and has 95,000 lookups and 13,000 products. With its matrices, that is a roofline of about 3.7 core-ms.
+
+`BenchmarkTokens` has random weights and no padding, and counts only the prover. These are single runs on four cores of a shared Zen 5.
+
+| Shape | Tokens | Rows | Slices | Core-ms a token | Aim |
+|---|---|---|---|---|---|
+| MiniLM-L6 | 64 | 64 | 4 | 4.7 | 7 |
+| MiniLM-L6 | 512 | 4 | 8 | **11** | 7 |
+| MiniLM-L6 | 64 | 1 | 4 | 34 | |
+| BERT-base | 64 | 32 | 8 | 18 | 25 |
+
+A cluster's job of mixed lengths [misses the aim](lengths.md#measured).
 
 ## Not built
 
