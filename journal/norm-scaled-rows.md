@@ -105,7 +105,7 @@ A token of MiniLM-L6 in the class of 64 commits to 49,000 values, and has 95,000
 | MiniLM-L6 | 64 | 1 | 4 | 34 | |
 | BERT-base | 64 | 32 | 8 | 18 | 25 |
 
-A cluster's job of mixed lengths [misses the aim](lengths.md#measured).
+On 16 threads of a quiet Zen 3 the first row costs **11.7** (11.3 to 11.9, three runs). BERT-base was not timed there. A cluster's job of mixed lengths [misses the aim](lengths.md#measured).
 
 ## Not built
 
