@@ -42,6 +42,46 @@ One task in 200 stalls, so about 2% of convoys have a stall. The rule by time fo
 A prover now reports an attempt that draws no challenge for 0.1 s and half of its expected time, or whose answer has not left 50 ms after it was computed. The stall of `--faults` is of the second kind.
 The report cuts the prover's poll short, so it costs no message while nothing stalls. A count of challenges in every poll would have cost 20 messages a second for each prover.
 
+## Measured
+
+These are from a quiet machine with 32 threads of a Zen 3, which is about half as quick as a Zen 5. One task in 200 stalled. Every request verified, and none was refused.
+The first two rows ran in turn, three times each. Each other row is one run, so its p99 rests on a few batches.
+
+    sliceproof bench --scene in-line --warm-up 6s --duration 20s FLAGS
+
+| Flags | p50, s | p99, s | p99.9, s | Core-ms a result | Bytes stored |
+|---|---|---|---|---|---|
+| 3ea7f577, `--target-latency 5s` | 2.11, 2.02, 2.05 | 3.73, 3.73, 3.73 | 4.10, 4.05, 4.14 | 18.5, 17.3, 17.3 | 1,220 |
+| None: 300 a second | 0.68, 0.69, 0.69 | **0.93, 0.94, 0.94** | 0.98, 0.98, 0.96 | 29.5, **26.2**, 23.8 | 2,340 |
+| `--rate 5 --duration 40s` | 0.47 | 0.96 | 0.97 | 537 | 60,000 |
+| `--sudden 200`: the burst | 0.93 | 0.96 | 0.96 | 23.3 | 2,220 |
+| `--round-trips 30ms,50ms,70ms` | 0.70 | 0.92 | 0.97 | 32.4 | 3,750 |
+| `--beside files=200,bulk=500 --rollouts 1` | 0.69 | 1.02 | 1.13 | | |
+| `--rate 2400` | 0.74 | **1.51** | 1.92 | 8.7 | 1,060 |
+| `--beside live=75,files=200,bulk=500`: in line | 0.85 | **1.26** | 1.38 | | |
+| The 60M model in that run, with a target of 2 s | 3.07 | **4.71** | 4.82 | | |
+
+The median cost is 1.51 times that of 3ea7f577, where the limit is 1.5. A median request spends 24 ms being recorded, 228 in its open batch, 74 in its own tasks, 14 waiting for its stack, 159 in the stack, 137 in the seal, 14 being stored and 34 in the answer.
+
+| Change | p99, s | Core-ms |
+|---|---|---|
+| Before | 2.65 | 36 |
+| The stores' timers and convoys, with protocol 8 | 1.35 | 44 |
+| Protocol 9, members of one unit, stalls by progress, narrow tasks and the pacers | 0.96 | 39 |
+| The later kernels, seals and slices | 0.94 | 26 |
+
+Those steps were not measured further apart. The third was on a host that held the processors back.
+
+**What stands in the way.**
+
+- **The 60M model misses 2 s on this machine.** Its forward pass, slices and join took 1.9 s beside the other work, and the rest of its path 0.6 s, before any time in an open batch. In simulation, at a Zen 5's costs and with no other dear work, its p99 is 2.1 s. No Zen 5 of that size was at hand.
+- **At 2,400 a second** 20 of the 32 threads were busy. The slowest 1% spent 546 ms in slices and 445 in the stack, against a median request's 113 and 168. Why was not traced.
+- **A noisy host doubles the cost.** The margin grows, so convoys close sooner and are smaller: 53 to 57 core-ms, at a p99 of 1.2 s. Only the pacer bounds that.
+
+**Every way in** was measured on five crowded cores of a Zen 5, beside 100 calls a second, with `go test ./test/inline -seconds 20 -v`. The p90 of `PUT` and wait, `infer`, gRPC and Python was 0.84, 0.84, 0.87 and 0.88 s, from 38 to 72 calls each, and the Go client's p99 was 0.99.
+PostgreSQL and S3 on loopback added about 10 ms to recording, 20 to storing and 10 to the answer, and p99 was 1.01 s against 1.03. In one other run on the same busy machine it was 1.7 s.
+The Go client adds a call to its shared poll within 0.5 s, which is before a result that is near its target.
+
 ## Not built
 
 | Idea | Why not |
