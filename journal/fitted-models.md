@@ -50,7 +50,7 @@ These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up cl
 
 - A check that no output reads was to refuse what an encoder refuses. The importer leaves such nodes out, so the checks are now spare columns of the trees' input.
 - A lookup with a key for NaN is no single choice to the importer, and would have put every split's set of categories on the card. A second lookup, which changes nothing, makes it one.
-- A gap was first sent as the empty string, so a real empty string got a gap's score with no mark, where the model takes it for an unseen category. A gap is now `nan`.
+- A gap was first sent as the empty string, so a real empty string got a gap's score with no mark, where the model takes it for an unseen category. Then it was `nan`, with the same fault for that text. It is now `sliceproof:missing`.
 - A regression on an unscaled year was off by 3 × 10^-5 in float32. A column that is far from 0 is now centred in doubles first.
 - `run` of a data frame took 10 s for a logistic regression, since it asked `inspect` for the inputs and got every estimate of costs too. With `--no-costs` the whole test takes 2 s, and not 29.
 
@@ -60,4 +60,3 @@ These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up cl
 - **Trees beside a linear model** are proved in float32. If a scaler before them tells doubles apart, the samples must be float32.
 - **A step that mixes columns before trees**, such as PCA, is computed in float32. XGBoost is then refused, since its thresholds lie on the data.
 - Dates and text can only be bound. Features of them are computed before the request is sent.
-- In a table, a gap in a column that has the category `None` is refused, by the card's rule for exported encoders.

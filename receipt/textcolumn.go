@@ -77,9 +77,12 @@ func (c textColumn) isAmong(fewest int, text string) bool {
 	}))
 }
 
+// MissingText stands for a missing value in a model that prepare has read from a fitted one. No other string then does.
+const MissingText = "sliceproof:missing"
+
 // A Gap says which string stands for a missing value in one column.
 type Gap struct {
-	// Text is "nan" or "None" if scikit-learn's encoders were fitted with such gaps, and otherwise empty.
+	// Text is MissingText if the column knows that, "nan" or "None" if scikit-learn's encoders were fitted with such gaps, and otherwise empty.
 	Text string
 	// Blank says that the empty string is another category.
 	Blank bool
@@ -90,6 +93,8 @@ type Gap struct {
 func (c textColumn) gap() Gap {
 	none := c.knows("None")
 	switch blank := c.isAmong(2, ""); { // One key alone is an imputer's test.
+	case c.knows(MissingText):
+		return Gap{Text: MissingText, Blank: blank}
 	case c.knows("") && !blank:
 		return Gap{None: none}
 	case c.knows("nan"):

@@ -57,12 +57,13 @@ class FittedTest(unittest.TestCase):
                 np.testing.assert_allclose(unseen["probabilities"], model.predict_proba(gaps), atol=1e-5)
                 self.assertEqual(len(unseen.marked), len(gaps))
 
-    def test_an_empty_string_is_no_gap(self) -> None:
+    def test_no_ordinary_string_is_a_gap(self) -> None:
         model, _ = f.fit(f.encoded(f.forest()), f.TWO, f.plain)
         self.prepare(model, f.plain(f.TEST))
-        scores = sliceproof.run(self.out, rows := f.plain(f.TEST).assign(kind=""))
-        np.testing.assert_allclose(scores["probabilities"], model.predict_proba(rows), atol=1e-5)
-        self.assertEqual(len(scores.marked), len(rows))
+        for text in "", "nan":
+            scores = sliceproof.run(self.out, rows := f.plain(f.TEST).assign(kind=text))
+            np.testing.assert_allclose(scores["probabilities"], model.predict_proba(rows), atol=1e-5)
+            self.assertEqual(len(scores.marked), len(rows))
 
     def test_what_the_model_refuses_has_no_unmarked_score(self) -> None:
         rows = [f.plain(f.TEST[:1]).assign(**changed) for changed in ({"provider": "new"}, {"zone": 8}, {"provider": np.nan})]

@@ -163,7 +163,7 @@ func compare(values []float64, columns []sum) (a agreement) {
 // hasText reports whether a row has a string for the model, other than the one that an empty cell stands for.
 func hasText(request *receipt.Request) bool {
 	for _, t := range request.Inputs {
-		if slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != "nan" }) {
+		if slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != "nan" && text != receipt.MissingText }) {
 			return true
 		}
 	}

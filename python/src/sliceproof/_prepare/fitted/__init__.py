@@ -25,7 +25,7 @@ from ..graph import Array, Unsupported
 from ..preparation import Preparation, run_file
 from ..report import Report, compare
 from . import libraries
-from .features import Graph, Matrix, NeedsFloats, Number, Source, gap_text
+from .features import GAP_TEXT, Graph, Matrix, NeedsFloats, Number, Source
 from .samples import column_of, made_rows, rows_of, sources_of, table_of
 
 _MAX_TRIED = 2000  # of the samples
@@ -74,7 +74,7 @@ def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
     columns: dict[str, list[Array]] = {name: [] for name in dtypes}
     for i, source in enumerate(reading.sources):
         if source.tensor in dtypes:
-            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else gap_text(source.keys)
+            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else GAP_TEXT
             is_plain = column.dtype.kind in "fiub" and source.dtype is not object
             columns[source.tensor].append(np.array(column if is_plain else [gap if _is_missing(value) else value for value in column], dtypes[source.tensor]))
     return {name: np.stack(each, 1) for name, each in columns.items()}

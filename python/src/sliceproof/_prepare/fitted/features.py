@@ -87,9 +87,8 @@ def is_gap(value: Any) -> bool:
     return value is None or isinstance(value, (float, np.floating)) and bool(np.isnan(value))
 
 
-def gap_text(keys: Sequence[Any]) -> str:
-    """Returns the string that clients send for a gap, by the rule of Gap in package receipt."""
-    return "" if "nan" in keys and "" not in keys else "nan"
+#: The string that clients send for a gap: MissingText of package receipt.
+GAP_TEXT = "sliceproof:missing"
 
 
 def element_type(dtype: Any) -> int:
@@ -238,13 +237,10 @@ class Graph(Writer):
         if source.dtype is not object:
             x = self.find(self.block([source], np.float64), np.array([*keys, np.nan], np.float64), places[:-1], places[-1])
             x = self.chosen(x, count + 2)
-        elif gap_text(keys) == "nan":
-            listed = [*keys] + ["nan"] * ("nan" not in keys and not (refused[0] and keys))
-            x = self.find(self.block([source], object), np.array(listed, object), places[: len(listed)], places[-1])
-        else:  # A lookup of the empty string alone tells clients that it is no category.
-            texts = self.block([source], object)
-            is_empty = self.cast(self.find(texts, np.array([""], object), integers(1), 0), bool)
-            x = self.node("Where", is_empty, places[count:-1], self.find(texts, np.array(keys, object), places[:count], places[-1]))
+        elif GAP_TEXT in keys:
+            raise ValueError(f"a category is named {GAP_TEXT!r}, which stands for a missing value in a request")
+        else:
+            x = self.find(self.block([source], object), np.array([*keys, GAP_TEXT], object), places[:-1], places[-1])
         # An index outside its table refuses the request. This also keeps the lookup in the card if no tree tests the column.
         if not self.trees_only:
             return self.node("Gather", np.arange(count + 2), x) if any(refused) else x
