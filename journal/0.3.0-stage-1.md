@@ -1,6 +1,6 @@
-# 0.3.0: what holds, and what falls short
+# 0.3.0 after its first stage
 
-The release is built in four stages. This page is as of the end of the first, which ends the known wrong answers and losses, and builds the instruments for the speed work. No timer or proof has been made quicker yet.
+The release is built in four stages. [The current account](0.3.0.md) replaces this one, which is as of the end of the first, which ends the known wrong answers and losses, and builds the instruments for the speed work. No timer or proof has been made quicker yet.
 
 ## Wrong answers and losses
 
@@ -33,7 +33,7 @@ These are medians of three runs in turn, on 32 quiet cores of an AMD EPYC, at e7
 | In line at 300 a second: p99, and core-ms a result | 3.48 s, 36 | 2.65 s, 36 | 1 s, and about 26 |
 | The same from three regions: p99, and KB between them | 3.10 s, 16 | 3.32 s, 18 | 1 s, 25 |
 | A region lost: 99.9% | 9.6 s | 8.5 s | 10 s, with 5 as the aim |
-| The brief's load: p99, and core-ms a result | 6.4 s, 39 | 3.9 s, 34 | No worse, and 0.7 of the cost |
+| The 60M model's load: p99, and core-ms a result | 6.4 s, 39 | 3.9 s, 34 | No worse, and 0.7 of the cost |
 
 The ranges of the in-line figures overlap, and so do those of the costs, so no gain shows in them. Between regions the medians are 3 to 9% worse.
 
