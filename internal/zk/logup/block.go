@@ -36,12 +36,17 @@ func (k twoSums) of(g gates, s *scratch) (h roundPoly) {
 	}
 	for i := range g {
 		g[i] = line(g[i], s.work[i][:])[:used]
+s.ahead.advance()
 	}
 	field.AddScaled(g[p1], g[p1], g[q1], k.lambda)
+s.ahead.advance()
 	field.MulSum(g[p0], g[p0], g[q1], g[p1], g[q0])
+s.ahead.advance()
 	h[2] = field.Dot(k.eq, g[p0][:n])
+s.ahead.advance()
 	if k.atZero {
 		h[0] = field.Dot(k.eq, g[p0][n:])
+s.ahead.advance()
 	}
 	return h
 }
@@ -73,6 +78,7 @@ func (k *fourSums) of(g gates, s *scratch) roundPoly {
 	}
 	for i := range g {
 		g[i] = line(g[i], s.work[i][:])
+s.ahead.advance()
 	}
 
 	left, right := field.Vec(s.work[4][:used]), field.Vec(s.work[5][:used])
@@ -81,6 +87,7 @@ func (k *fourSums) of(g gates, s *scratch) roundPoly {
 	field.AddScalar(left[n:], left[n:], k.less2T)
 	field.AddScalar(right[n:], right[n:], k.less2T)
 	field.Mul(left, left, right)
+s.ahead.advance()
 	for j := range used / n {
 		out[5+j] = field.Dot(k.eq, left[j*n:][:n])
 	}
@@ -89,15 +96,20 @@ func (k *fourSums) of(g gates, s *scratch) roundPoly {
 	u, v := g[0], g[2]
 	u2, u0, u1, v2, v0, v1 := u[:n], u[n:2*n], u[2*n:], v[:n], v[n:2*n], v[2*n:]
 	field.Mul(u2, u2, k.eq)
+s.ahead.advance()
 	field.Mul(u0, u0, k.eq)
+s.ahead.advance()
 	field.Add(u1, u0, u2)
 	field.Mul(u, u, g[1])
+s.ahead.advance()
 	field.Mul(v, v, g[3])
+s.ahead.advance()
 
 	// From values to the coefficients of 1, X and X², by way of u1 + u2.
 	field.Sub(u1, u1, u0)
 	field.Sub(v1, v1, v0)
 	out[3] = field.Dot(u1, v1)
+s.ahead.advance()
 	field.Sub(u1, u1, u2)
 	field.Sub(v1, v1, v2)
 	field.Sub(u0, u0, k.eqT2)
@@ -106,6 +118,7 @@ func (k *fourSums) of(g gates, s *scratch) roundPoly {
 	field.Add(u0, u0, u2)
 	field.Add(v0, v0, v2)
 	out[4] = field.Dot(u0, v0)
+s.ahead.advance()
 	return roundPoly{
 		0: out[0].Mul(k.lambda).Sub(out[6].Mul(k.t)),
 		2: out[4].Sub(out[0]).Sub(out[2]).Add(out[1]).Mul(k.lambda).Sub(out[5].Mul(k.t)),
