@@ -3,6 +3,7 @@
 package tensor
 
 import (
+	"math/bits"
 	"simd/archsimd"
 	"unsafe"
 )
@@ -165,5 +166,92 @@ func addQuadsAVX2(acc *[50]archsimd.Int32x8, x *[2]archsimd.Uint8x32, w0, w1, w2
 	}
 	acc[0], acc[1], acc[16], acc[17] = a0, b0, a1, b1
 	acc[32], acc[33], acc[48], acc[49] = a2, b2, a3, b3
+	archsimd.ClearAVXUpperBits()
+}
+
+func findUnpairedAVX2(line []int8) (done int) {
+	one, most, word := archsimd.BroadcastInt8x32(1), archsimd.BroadcastInt16x16(maxPairSum), archsimd.BroadcastUint64x4(32)
+	for ; done+32 <= len(line); done += 32 {
+		w := archsimd.LoadInt8x32(line[done:])
+		positive := w.Max(archsimd.Int8x32{})
+		up, down := positive.AsUint8x32().DotProductPairsSaturated(one), positive.Sub(w).AsUint8x32().DotProductPairsSaturated(one)
+		up, down = up.Add(up.AsUint64x4().ShiftRight(word).AsInt16x16()), down.Add(down.AsUint64x4().ShiftRight(word).AsInt16x16())
+		if found := up.Max(down).Greater(most).ToInt16x16().AsInt8x32().Less(archsimd.Int8x32{}).ToBits(); found != 0 {
+			archsimd.ClearAVXUpperBits()
+			return done + bits.TrailingZeros32(found)&^7
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+	return done + findUnpairedPlain(line[done:])
+}
+
+func tilePairsAVX512(acc *[2][taskColumns]int32, at int, weights []int8, stride int, x, y []quadRow) {
+	_, _ = weights[stride+4*len(x)-1], y[len(x)-1]
+	first := (*[12]archsimd.Int32x16)(unsafe.Pointer((*[2 * tileColumns]int32)(acc[0][at:])))
+	addPairsAVX512(first, (*[4]archsimd.Uint8x64)(unsafe.Pointer(&x[0])), (*[4]archsimd.Uint8x64)(unsafe.Pointer(&y[0])),
+		(*[2]int32)(unsafe.Pointer(&weights[0])), (*[2]int32)(unsafe.Pointer(&weights[stride])), len(x)/2)
+}
+
+func after[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(*p))) }
+
+func addPairsAVX512(acc *[12]archsimd.Int32x16, x, y *[4]archsimd.Uint8x64, w0, w1 *[2]int32, n int) {
+	a0, b0, c0, d0, a1, b1, c1, d1 := acc[0], acc[1], acc[2], acc[3], acc[8], acc[9], acc[10], acc[11]
+	for one, never := archsimd.BroadcastInt16x32(1), nowhere; ; x, y, w0, w1 = after(x), after(y), after(w0), after(w1) {
+		u, v := archsimd.BroadcastInt32x16(w0[0]).AsInt8x64(), archsimd.BroadcastInt32x16(w0[1]).AsInt8x64()
+		a0 = a0.Add(x[0].DotProductPairsSaturated(u).Add(x[2].DotProductPairsSaturated(v)).DotProductPairs(one))
+		b0 = b0.Add(x[1].DotProductPairsSaturated(u).Add(x[3].DotProductPairsSaturated(v)).DotProductPairs(one))
+		c0 = c0.Add(y[0].DotProductPairsSaturated(u).Add(y[2].DotProductPairsSaturated(v)).DotProductPairs(one))
+		d0 = d0.Add(y[1].DotProductPairsSaturated(u).Add(y[3].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n == never.a {
+			break
+		}
+		u, v = archsimd.BroadcastInt32x16(w1[0]).AsInt8x64(), archsimd.BroadcastInt32x16(w1[1]).AsInt8x64()
+		a1 = a1.Add(x[0].DotProductPairsSaturated(u).Add(x[2].DotProductPairsSaturated(v)).DotProductPairs(one))
+		b1 = b1.Add(x[1].DotProductPairsSaturated(u).Add(x[3].DotProductPairsSaturated(v)).DotProductPairs(one))
+		c1 = c1.Add(y[0].DotProductPairsSaturated(u).Add(y[2].DotProductPairsSaturated(v)).DotProductPairs(one))
+		d1 = d1.Add(y[1].DotProductPairsSaturated(u).Add(y[3].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n--; n == 0 {
+			break
+		}
+	}
+	acc[0], acc[1], acc[2], acc[3], acc[8], acc[9], acc[10], acc[11] = a0, b0, c0, d0, a1, b1, c1, d1
+	archsimd.ClearAVXUpperBits()
+}
+
+func tilePairsAVX2(acc *[2][taskColumns]int32, at int, weights []int8, stride int, x, y []quadRow) {
+	_, _ = weights[stride+4*len(x)-1], y[len(x)-1]
+	for line := range acc {
+		addPairsAVX2((*[8]archsimd.Int32x8)(unsafe.Pointer((*[2 * tileColumns]int32)(acc[line][at:]))), (*[8]archsimd.Uint8x32)(unsafe.Pointer(&x[0])),
+			(*[8]archsimd.Uint8x32)(unsafe.Pointer(&y[0])), (*[2]int32)(unsafe.Pointer(&weights[line*stride])), len(x)/2)
+	}
+}
+
+// addPairsAVX2 is addPairsAVX512 for one line.
+func addPairsAVX2(acc *[8]archsimd.Int32x8, x, y *[8]archsimd.Uint8x32, w *[2]int32, n int) {
+	a, b, c, d, e, f, g, h := acc[0], acc[1], acc[2], acc[3], acc[4], acc[5], acc[6], acc[7]
+	for one, never := archsimd.BroadcastInt16x16(1), nowhere; ; x, y, w = after(x), after(y), after(w) {
+		u, v := archsimd.BroadcastInt32x8(w[0]).AsInt8x32(), archsimd.BroadcastInt32x8(w[1]).AsInt8x32()
+		a = a.Add(x[0].DotProductPairsSaturated(u).Add(x[4].DotProductPairsSaturated(v)).DotProductPairs(one))
+		b = b.Add(x[1].DotProductPairsSaturated(u).Add(x[5].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n == never.a {
+			break
+		}
+		c = c.Add(x[2].DotProductPairsSaturated(u).Add(x[6].DotProductPairsSaturated(v)).DotProductPairs(one))
+		d = d.Add(x[3].DotProductPairsSaturated(u).Add(x[7].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n == never.b {
+			break
+		}
+		e = e.Add(y[0].DotProductPairsSaturated(u).Add(y[4].DotProductPairsSaturated(v)).DotProductPairs(one))
+		f = f.Add(y[1].DotProductPairsSaturated(u).Add(y[5].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n == never.c {
+			break
+		}
+		g = g.Add(y[2].DotProductPairsSaturated(u).Add(y[6].DotProductPairsSaturated(v)).DotProductPairs(one))
+		h = h.Add(y[3].DotProductPairsSaturated(u).Add(y[7].DotProductPairsSaturated(v)).DotProductPairs(one))
+		if n--; n == 0 {
+			break
+		}
+	}
+	acc[0], acc[1], acc[2], acc[3], acc[4], acc[5], acc[6], acc[7] = a, b, c, d, e, f, g, h
 	archsimd.ClearAVXUpperBits()
 }

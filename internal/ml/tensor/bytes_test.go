@@ -41,6 +41,29 @@ func TestExtremeWeightsDoNotSaturate(t *testing.T) {
 	})
 }
 
+// Weights at the bound for paired quads, and just past it, are planted among small ones.
+func TestPairedQuadsDoNotOverflow(t *testing.T) {
+	planted := [][8]int16{
+		{32, 32, 0, 0, 32, 32}, {32, 32, 0, 0, 32, 33}, {0, 0, -64, 0, 0, 0, 0, -64}, {0, 0, -64, 0, 0, 0, -1, -64},
+		{127, -128, 0, 0, 2, 0}, {-128, 127, 0, 0, 1, -1}, {127, 127, -128, -128, 127, 127, -128, -128},
+	}
+	tensor.EachKernel(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(9, 10))
+		for _, size := range [][3]int{{3, 70, 256}, {33, 530, 352}} {
+			term, arrays := dense(random, size[0], size[1], size[2])
+			weights := arrays[0].Shorts
+			for i := range weights {
+				weights[i] >>= 4
+			}
+			for i := range size[0] * (1 + size[1]/128) {
+				copy(weights[i%size[0]*size[1]+8*random.IntN(size[1]/8):], planted[i%len(planted)][:])
+			}
+			arrays[1] = highBytes(random, arrays[1].Shape, size[2], -9)
+			checkSum(t, tensor.Shape{size[0]}, size[2], []tensor.Term{term}, arrays)
+		}
+	})
+}
+
 // The windows pass the ends of their input, and read zeros there, which are no bytes if the input's least is 1 or -256.
 func TestConvolutionsOfBytesMatchTheDefinition(t *testing.T) {
 	const outputs, inputs, length, window = 2, 3, 8, 3
@@ -81,6 +104,7 @@ func BenchmarkWeights(b *testing.B) {
 		weight func() int
 	}{
 		{"7 bits", func() int { return random.IntN(128) - 64 }},
+		{"7 bits, bell-shaped", func() int { return random.IntN(64) - random.IntN(64) }},
 		{"8 bits normal", func() int { return int(min(max(37*random.NormFloat64(), -127), 127)) }}, // a line's largest is about 127
 		{"8 bits uniform", func() int { return random.IntN(256) - 128 }},
 		{"9 bits", func() int { return random.IntN(512) - 256 }},

@@ -36,6 +36,12 @@ type kernels struct {
 	// tileBytes is tile for lines of 4·len(x) weights that follow one another. No pair of them may saturate.
 	tileBytes func(acc *[tileLines][taskColumns]int32, at int, weights []int8, x []quadRow)
 
+	// findUnpaired returns where the first pair of quads starts that is not paired, or the line's length.
+	findUnpaired func(line []int8) int
+
+	// tilePairs is tileBytes for two tiles, x and y, and two lines of paired quads.
+	tilePairs func(acc *[2][taskColumns]int32, at int, weights []int8, stride int, x, y []quadRow)
+
 	// dot returns the inner product of equally long vectors.
 	dot func(w, x []int16) int32
 
@@ -61,6 +67,7 @@ type kernels struct {
 var plainKernels = kernels{
 	name: "plain", pack: packPlain, tile: tilePlain, dot: dotPlain,
 	narrowWeights: narrowWeightsPlain, packQuads: packQuadsPlain, startSums: startSumsPlain, tileBytes: tileBytesPlain,
+	findUnpaired: findUnpairedPlain, tilePairs: tilePairsPlain,
 	mulAdd: mulAddPlain, widen: widenPlain, narrow: narrowPlain, rescale: rescalePlain,
 	fromShorts: convert[int32, int16], toShorts: convert[int16, int32], scaleAdd: scaleAddPlain, shift: shiftPlain,
 }

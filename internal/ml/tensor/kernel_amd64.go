@@ -15,11 +15,12 @@ func vectorKernels() (sets []kernels) {
 	avx2 := kernels{
 		name: "avx2", pack: packAVX2, tile: tileAVX2, dot: dotAVX2,
 		narrowWeights: narrowWeightsAVX2, packQuads: packQuadsAVX2, startSums: startSumsAVX2, tileBytes: tileBytesAVX2,
+		findUnpaired: findUnpairedAVX2, tilePairs: tilePairsAVX2,
 		mulAdd: mulAddAVX2, widen: widenAVX2, narrow: narrowAVX2, rescale: rescaleAVX2,
 		fromShorts: fromShortsAVX2, toShorts: toShortsAVX2, scaleAdd: scaleAddAVX2, shift: shiftAVX2,
 	}
 	avx512 := avx2
-	avx512.name, avx512.tile, avx512.tileBytes = "avx512", tileAVX512, tileBytesAVX512
+	avx512.name, avx512.tile, avx512.tileBytes, avx512.tilePairs = "avx512", tileAVX512, tileBytesAVX512, tilePairsAVX512
 	if archsimd.X86.AVX512() {
 		sets = append(sets, avx512)
 	}

@@ -119,7 +119,7 @@ func (p *product) run(fresh bool) {
 	parallel.For(p.requests, func(request int) {
 		left, bytes := p.packLeft(request), narrowedPool.Get().(*narrowed)
 		defer narrowedPool.Put(bytes)
-		inBytes := p.worthBytes() && bytes.set(left, p.groups*p.m, p.k)
+		inBytes := p.worthBytes() && bytes.set(left, p.groups*p.m, p.k, p.n*p.rowsEach >= minPairedColumns)
 		parallel.For(tasks*splits, func(i int) {
 			task, split := i/splits, i%splits
 			b := band{product: p, fresh: fresh, group: task / rowBands / bands, first: task / rowBands % bands * elements}
