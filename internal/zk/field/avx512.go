@@ -12,8 +12,8 @@ import (
 // 100 ns each on some processors. For the same reason nothing here shifts by a
 // scalar, which compiles to such a move.
 //
-// They are written around three habits of the compiler. It uses only 15 vector
-// registers. It folds an offset into an address only if the base is an argument
+// They are written around three habits of the compiler. It copies a vector only
+// into the first 15 registers. It folds an offset into an address only if the base is an argument
 // or a loop variable, so a loop steps pointers or calls a function. And an inlined call costs a NOP unless
 // its line has an instruction of its own, so helpers seldom call helpers.
 type avx512 struct{}
@@ -31,15 +31,12 @@ func view[T, S any](s []S) []T {
 	return (*(*[]T)(unsafe.Pointer(&s)))[:n:n]
 }
 
-// aligned places a T at a cache line in space, which has 64 bytes to spare. Go
-// aligns the stack to only 8, and a vector that straddles two lines costs double.
-func aligned[T any](space []byte) *T {
-	return (*T)(unsafe.Pointer(&space[-uintptr(unsafe.Pointer(&space[0]))%64]))
-}
-
 type constants16 struct {
 	p, lowWords, evens, odds                 u32x16
 	wideP, inverse, twoP, three, highP, word u64x8
+
+	// picks are shuffles that widen the even lanes, and the odd ones.
+	picks [2]archsimd.Int8x64
 
 	// These make a matrix.
 	halfP, productLimbs, productFactors, columnFactors u32x16
@@ -50,7 +47,7 @@ var k16 = newConstants16()
 
 // newConstants16 uses no vector instructions: it runs on every processor.
 func newConstants16() *constants16 {
-	k := aligned[constants16](make([]byte, unsafe.Sizeof(constants16{})+64))
+	k := NewAligned[constants16]()
 	set := func(vector unsafe.Pointer, first, step uint64) {
 		for i := range uint64(8) {
 			(*[8]uint64)(vector)[i] = first + i*step
@@ -68,6 +65,11 @@ func newConstants16() *constants16 {
 	set(unsafe.Pointer(&k.word), 32, 0)
 	set(unsafe.Pointer(&k.halfP), P/2<<32|P/2, 0)
 	set(unsafe.Pointer(&k.longInverse), pInverse*(2-P*pInverse)&(1<<64-1), 0)
+	for i := range 8 {
+		even := 0x80808080_03020100 + 0x08080808*uint64(i%2)
+		picks := (*[2][8]uint64)(unsafe.Pointer(&k.picks))
+		picks[0][i], picks[1][i] = even, even+0x04040404
+	}
 	lanes := func(vector *u32x16) *Row { return (*Row)(unsafe.Pointer(vector)) }
 	for lane := range Lanes {
 		row, column, factor := lane%4, lane/4, Elem(P-rSquared)

@@ -23,6 +23,14 @@ func (space *matrix8Space) product(e *Ext) *matrix8 {
 	return k
 }
 
+// setColumns takes the first four coefficients, with zeros past their end.
+func (k *matrix8) setColumns(coefs []Ext) {
+	for j := range 4 {
+		c := splatExt8(coefficient(coefs, j))
+		k[0][j], k[1][j], k[2][j], k[3][j] = c.l0, c.l1, c.l2, c.l3
+	}
+}
+
 // dot multiplies even lanes only.
 func (x limbs8) dot(k *[4]u32x8) u32x8 {
 	return x.l0.MulWidenEven(k[0]).Add(x.l1.MulWidenEven(k[1])).
@@ -102,14 +110,14 @@ func (avx2) fold(dst, src Vec, r *Ext) {
 	if len(dst) > 0 {
 		var space matrix8Space
 		k, d := space.product(r), dst.half(0)
-		fold8(d, d, (*[8]u32x8)(unsafe.Pointer(&src[0])), k, len(src))
+		fold8(d, d, (*[8]u32x8)(unsafe.Pointer(&src[0])), k, len(src), otherStep)
 		archsimd.ClearAVXUpperBits()
 	}
 }
 
-// fold8 leaves the even elements in dst, and reads them back as a.
-func fold8(dst, a *halfPack, src *[8]u32x8, k *matrix8, n int) {
-	for c, step := k8, uintptr(firstStep); ; step ^= otherStep {
+// fold8 leaves the even elements in dst, and reads them back as a. other is otherStep if the packs of dst are neighbours.
+func fold8(dst, a *halfPack, src *[8]u32x8, k *matrix8, n int, other uintptr) {
+	for c, step := k8, uintptr(firstStep); ; step ^= other {
 		var x limbs8
 		p := c.p
 		even, odd := split8(src[0], src[1])
@@ -166,10 +174,7 @@ func (avx2) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext) 
 	for first := 0; first < len(columns); first, a, addend = first+4, d, likeVec {
 		// A short last group repeats a column, with coefficient zero.
 		x := func(j int) *u32x8 { return (*u32x8)(unsafe.Pointer(&columns[min(first+j, len(columns)-1)][offset])) }
-		for j := range 4 {
-			c := splatExt8(coefficient(coefs, first+j))
-			k[0][j], k[1][j], k[2][j], k[3][j] = c.l0, c.l1, c.l2, c.l3
-		}
+		k.setColumns(coefs[first:])
 		if len(columns)-first <= 2 {
 			applyAddTwo8(d, a, k, x(0), x(1), 2*len(dst), addend)
 		} else {

@@ -66,12 +66,12 @@ func (m plantard) words(low, high u64x8) u32x16 {
 func halves(x0, x1, x2, x3 u32x16) (low, high half) {
 	var zero u32x16
 	return half{
-		x0.InterleaveLoGrouped(zero).AsUint64x8(), x1.InterleaveLoGrouped(zero).AsUint64x8(),
-		x2.InterleaveLoGrouped(zero).AsUint64x8(), x3.InterleaveLoGrouped(zero).AsUint64x8(),
-	}, half{
-		x0.InterleaveHiGrouped(zero).AsUint64x8(), x1.InterleaveHiGrouped(zero).AsUint64x8(),
-		x2.InterleaveHiGrouped(zero).AsUint64x8(), x3.InterleaveHiGrouped(zero).AsUint64x8(),
-	}
+			x0.InterleaveLoGrouped(zero).AsUint64x8(), x1.InterleaveLoGrouped(zero).AsUint64x8(),
+			x2.InterleaveLoGrouped(zero).AsUint64x8(), x3.InterleaveLoGrouped(zero).AsUint64x8(),
+		}, half{
+			x0.InterleaveHiGrouped(zero).AsUint64x8(), x1.InterleaveHiGrouped(zero).AsUint64x8(),
+			x2.InterleaveHiGrouped(zero).AsUint64x8(), x3.InterleaveHiGrouped(zero).AsUint64x8(),
+		}
 }
 
 // The loops below make n packs, and n is not zero. They take the matrix twice so that the compiler, seeing each entry
@@ -184,13 +184,13 @@ func (avx512) fold(dst, src Vec, r *Ext) {
 	if len(dst) > 0 {
 		var space matrixSpace
 		k := space.product(r)
-		fold16(dst.first(), dst.first(), (*[8]u32x16)(unsafe.Pointer(&src[0])), k, k, len(dst))
+		fold16(dst.first(), dst.first(), (*[8]u32x16)(unsafe.Pointer(&src[0])), k, k, len(dst), packSize)
 		archsimd.ClearAVXUpperBits()
 	}
 }
 
-// fold16 leaves the even elements in dst, and reads them back as a.
-func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int) {
+// fold16 leaves the even elements in dst, and reads them back as a. Both move by step.
+func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int, step uintptr) {
 	for c := k16; ; {
 		p, evens, odds := c.p, c.evens, c.odds
 		e0, x0 := src[0].ConcatPermute(src[4], evens), src[0].ConcatPermute(src[4], odds)
@@ -210,7 +210,7 @@ func fold16(dst, a *pack16, src *[8]u32x16, k, same *matrix, n int) {
 		if n--; n == 0 {
 			return
 		}
-		dst, a, src = advance(dst, packSize), advance(a, packSize), advance(src, 2*packSize)
+		dst, a, src = advance(dst, step), advance(a, step), advance(src, 2*packSize)
 	}
 }
 

@@ -98,3 +98,13 @@ func (plain) setLimb(dst Vec, limb int, c Elem, x []Elem) {
 		dst[i/Lanes][limb][i%Lanes] = c.Sub(x[i])
 	}
 }
+
+func (plain) addColumns(k *Map, dst, a *Pack, x0, x1, x2, x3 *Row) {
+	for i := range Lanes {
+		sum := a.vec().get(i)
+		for j, x := range [...]Elem{x0[i], x1[i], x2[i], x3[i]} {
+			sum = sum.add(quadOf(&k.columns[j]).scale(x))
+		}
+		dst.vec().put(i, sum)
+	}
+}

@@ -95,15 +95,11 @@ func (avx2) dot(a, b Vec) Ext {
 	if len(a) == 0 {
 		return Ext{}
 	}
-	var space [14*32 + 64]byte
-	sums := aligned[[14]u64x4](space[:])
-	addProducts8(sums, a.half(0), b.half(0), 2*len(a))
+	var space sumSpace
+	s := aligned[Sum](space[:])
+	addProducts8((*[14]u64x4)(unsafe.Pointer(s)), a.half(0), b.half(0), 2*len(a))
 	archsimd.ClearAVXUpperBits()
-	var c [7]Elem
-	for i := range c {
-		c[i] = wideTotal(&(*[7][2][4]uint64)(unsafe.Pointer(sums))[i])
-	}
-	return Ext{c[0].Add(c[4].triple()), c[1].Add(c[5].triple()), c[2].Add(c[6].triple()), c[3]}
+	return avx2{}.total(s)
 }
 
 // addProducts8 takes two limbs of a at a time, so that a number has four products at most.

@@ -38,41 +38,62 @@ func mulHalf(k *constants16, a, b half) (c01, c23 u32x16) {
 	return m.reduceWide(c0, c1), m.reduceWide(c2, c3)
 }
 
-// mulPack sets dst = a·b, plus addend unless that is nil. The even lanes wait for
-// the odd ones in scratch.
-func mulPack(dst, a, b, addend *pack16, scratch *[2]u32x16) {
-	scratch[0], scratch[1] = mulHalf(k16, evenHalf(a, k16.lowWords), evenHalf(b, k16.lowWords))
-	odd01, odd23 := mulHalf(k16, oddHalf(a, k16), oddHalf(b, k16))
-	k, even01, even23 := k16, scratch[0], scratch[1]
-	c0, c1 := even01.InterleaveLoGrouped(odd01), even01.InterleaveHiGrouped(odd01)
-	c2, c3 := even23.InterleaveLoGrouped(odd23), even23.InterleaveHiGrouped(odd23)
-	if addend != nil {
-		c0, c1, c2, c3 = add16(c0, addend[0], k.p), add16(c1, addend[1], k.p), add16(c2, addend[2], k.p), add16(c3, addend[3], k.p)
-	}
-	dst[0], dst[1], dst[2], dst[3] = c0, c1, c2, c3
+// mulSumHalf is mulHalf for a·b + x·y, in the lanes that pick widens.
+//
+// 64 bits hold 4.06·P², and a reduction takes up to 4.03·P². So four products, once shrunk, leave room for four more.
+// Three times a shrunk number leaves room for three, and a number below P·2^32 leaves room for two.
+//
+//go:noinline
+func mulSumHalf(k *constants16, pick archsimd.Int8x64, pa, pb, px, py *[4]archsimd.Uint8x64) (c01, c23 u32x16) {
+	a := half{pa[0].PermuteOrZeroGrouped(pick).AsUint64x8(), pa[1].PermuteOrZeroGrouped(pick).AsUint64x8(), pa[2].PermuteOrZeroGrouped(pick).AsUint64x8(), pa[3].PermuteOrZeroGrouped(pick).AsUint64x8()}
+	b := half{pb[0].PermuteOrZeroGrouped(pick).AsUint64x8(), pb[1].PermuteOrZeroGrouped(pick).AsUint64x8(), pb[2].PermuteOrZeroGrouped(pick).AsUint64x8(), pb[3].PermuteOrZeroGrouped(pick).AsUint64x8()}
+	x := half{px[0].PermuteOrZeroGrouped(pick).AsUint64x8(), px[1].PermuteOrZeroGrouped(pick).AsUint64x8(), px[2].PermuteOrZeroGrouped(pick).AsUint64x8(), px[3].PermuteOrZeroGrouped(pick).AsUint64x8()}
+	y := half{py[0].PermuteOrZeroGrouped(pick).AsUint64x8(), py[1].PermuteOrZeroGrouped(pick).AsUint64x8(), py[2].PermuteOrZeroGrouped(pick).AsUint64x8(), py[3].PermuteOrZeroGrouped(pick).AsUint64x8()}
+	c4 := a.l1.Mul(b.l3).Add(a.l2.Mul(b.l2)).Add(a.l3.Mul(b.l1))
+	c5 := a.l2.Mul(b.l3).Add(a.l3.Mul(b.l2)).Add(x.l2.Mul(y.l3).Add(x.l3.Mul(y.l2)))
+	c6 := a.l3.Mul(b.l3).Add(x.l3.Mul(y.l3))
+	c3 := a.l0.Mul(b.l3).Add(a.l1.Mul(b.l2)).Add(a.l2.Mul(b.l1).Add(a.l3.Mul(b.l0)))
+	c4 = c4.Sub(c4.ShiftRight(k.word).Mul(k.twoP)).Add(x.l1.Mul(y.l3).Add(x.l2.Mul(y.l2)).Add(x.l3.Mul(y.l1)))
+	c1 := c5.Sub(c5.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l1).Add(a.l1.Mul(b.l0)))
+	c2 := c6.Sub(c6.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l2).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0)))
+	c0 := c4.Sub(c4.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l0).Add(x.l0.Mul(y.l0)))
+	c1 = c1.Min(c1.Sub(k.highP)).Add(x.l0.Mul(y.l1).Add(x.l1.Mul(y.l0)))
+	c2 = c2.Sub(c2.ShiftRight(k.word).Mul(k.twoP)).Add(x.l0.Mul(y.l2).Add(x.l1.Mul(y.l1)).Add(x.l2.Mul(y.l0)))
+	c3 = c3.Sub(c3.ShiftRight(k.word).Mul(k.twoP)).Add(x.l0.Mul(y.l3).Add(x.l1.Mul(y.l2)).Add(x.l2.Mul(y.l1).Add(x.l3.Mul(y.l0))))
+	m := modulus16{k.p, k.inverse.AsUint32x16(), k.wideP}
+	return m.reduceWide(c0, c1), m.reduceWide(c2, c3)
+}
+
+// interleave puts together the results of the even lanes and of the odd.
+func interleave(dst *pack16, even01, even23, odd01, odd23 u32x16) {
+	dst[0], dst[1] = even01.InterleaveLoGrouped(odd01), even01.InterleaveHiGrouped(odd01)
+	dst[2], dst[3] = even23.InterleaveLoGrouped(odd23), even23.InterleaveHiGrouped(odd23)
+}
+
+func (avx512) mulPack(dst, a, b *Pack) {
+	even01, even23 := mulHalf(k16, evenHalf(a.vectors(), k16.lowWords), evenHalf(b.vectors(), k16.lowWords))
+	odd01, odd23 := mulHalf(k16, oddHalf(a.vectors(), k16), oddHalf(b.vectors(), k16))
+	interleave(dst.vectors(), even01, even23, odd01, odd23)
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx512) mulSumPack(dst, a, b, x, y *Pack) {
+	even01, even23 := mulSumHalf(k16, k16.picks[0], a.bytes(), b.bytes(), x.bytes(), y.bytes())
+	odd01, odd23 := mulSumHalf(k16, k16.picks[1], a.bytes(), b.bytes(), x.bytes(), y.bytes())
+	interleave(dst.vectors(), even01, even23, odd01, odd23)
+	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) mul(dst, a, b Vec) {
-	var space [3 * 64]byte
-	scratch, d, x, y := aligned[[2]u32x16](space[:]), view[pack16](dst), view[pack16](a), view[pack16](b)
-	for i := range d {
-		mulPack(&d[i], &x[i], &y[i], nil, scratch)
+	for i := range dst {
+		avx512{}.mulPack(&dst[i], &a[i], &b[i])
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) mulSum(dst, a, b, c, d Vec) {
-	var space [7 * 64]byte
-	s := aligned[struct {
-		first   pack16
-		scratch [2]u32x16
-	}](space[:])
-	out, as, bs, cs, ds := view[pack16](dst), view[pack16](a), view[pack16](b), view[pack16](c), view[pack16](d)
-	for i := range out {
-		mulPack(&s.first, &as[i], &bs[i], nil, &s.scratch)
-		mulPack(&out[i], &cs[i], &ds[i], &s.first, &s.scratch)
+func (avx512) mulSum(dst, a, b, x, y Vec) {
+	for i := range dst {
+		avx512{}.mulSumPack(&dst[i], &a[i], &b[i], &x[i], &y[i])
 	}
-	archsimd.ClearAVXUpperBits()
 }
 
 // accumulate8 returns sum + x below P·2^32, given sum below that and x below 2P².
@@ -93,32 +114,44 @@ func totals(sum *Ext, a, b, c, d u64x8) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) dot(a, b Vec) (sum Ext) {
-	var c0, c1, c2, c3, c4, c5, c6 u64x8 // the coefficients of X^0 to X^6
-	k := k16
-	for i := range 2 * len(a) {
-		// Half a pack at a time, or the registers would run out.
-		c0, c1, c2, c3, c4, c5, c6 = dotHalf(a.half(i), b.half(i), c0, c1, c2, c3, c4, c5, c6)
+type sumSpace [unsafe.Sizeof(Sum{}) + 64]byte
+
+func (avx512) dot(a, b Vec) Ext {
+	if len(a) == 0 {
+		return Ext{}
 	}
-	totals(&sum, k.shrink(c0).Add(k.shrink(c4).Mul(k.three)), k.shrink(c1).Add(k.shrink(c5).Mul(k.three)),
-		k.shrink(c2).Add(k.shrink(c6).Mul(k.three)), k.shrink(c3))
-	return sum
+	var space sumSpace
+	s := aligned[Sum](space[:])
+	addProducts16((*[7]u64x8)(unsafe.Pointer(s)), a.first(), b.first(), len(a))
+	return avx512{}.total(s)
 }
 
-// dotHalf accumulates the product of x and y, keeping each sum below P·2^32.
-func dotHalf(x, y *halfPack, c0, c1, c2, c3, c4, c5, c6 u64x8) (_, _, _, _, _, _, _ u64x8) {
-	k := k16
-	y0, y1, y2, y3 := y[0].ExtendToUint64(), y[2].ExtendToUint64(), y[4].ExtendToUint64(), y[6].ExtendToUint64()
-	u, v := x[0].ExtendToUint64(), x[2].ExtendToUint64()
-	c0, c1, c2, c3 = c0.Add(u.Mul(y0)), c1.Add(u.Mul(y1)), c2.Add(u.Mul(y2)), c3.Add(u.Mul(y3))
-	c1, c2, c3, c4 = c1.Add(v.Mul(y0)), c2.Add(v.Mul(y1)), c3.Add(v.Mul(y2)), c4.Add(v.Mul(y3))
-	p := k.highP
-	c0, c1, c2, c3, c4 = c0.Min(c0.Sub(p)), c1.Min(c1.Sub(p)), c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p))
-	u = x[4].ExtendToUint64()
-	c2, c3, c4, c5 = c2.Add(u.Mul(y0)), c3.Add(u.Mul(y1)), c4.Add(u.Mul(y2)), c5.Add(u.Mul(y3))
-	u = x[6].ExtendToUint64()
-	c3, c4, c5, c6 = c3.Add(u.Mul(y0)), c4.Add(u.Mul(y1)), c5.Add(u.Mul(y2)), c6.Add(u.Mul(y3))
-	return c0, c1, c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p)), c5.Min(c5.Sub(p)), c6.Min(c6.Sub(p))
+// addProducts16 adds n packs' products to the coefficients of X^0 to X^6. It keeps the first and the last below P·2^32,
+// and the others shrunk.
+func addProducts16(c *[7]u64x8, pa, pb *pack16, n int) {
+	for k := k16; ; pa, pb = advance(pa, packSize), advance(pb, packSize) {
+		a, b, x, y := evenHalf(pa, k.lowWords), evenHalf(pb, k.lowWords), oddHalf(pa, k), oddHalf(pb, k)
+		s := a.l0.Mul(b.l0).Add(x.l0.Mul(y.l0)).Add(c[0])
+		c[0] = s.Min(s.Sub(k.highP))
+		s = a.l0.Mul(b.l1).Add(a.l1.Mul(b.l0)).Add(x.l0.Mul(y.l1).Add(x.l1.Mul(y.l0))).Add(c[1])
+		c[1] = s.Sub(s.ShiftRight(k.word).Mul(k.twoP))
+		s = a.l0.Mul(b.l2).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0).Add(c[2]))
+		s = s.Sub(s.ShiftRight(k.word).Mul(k.twoP)).Add(x.l0.Mul(y.l2).Add(x.l1.Mul(y.l1)).Add(x.l2.Mul(y.l0)))
+		c[2] = s.Sub(s.ShiftRight(k.word).Mul(k.twoP))
+		s = a.l0.Mul(b.l3).Add(a.l1.Mul(b.l2)).Add(a.l2.Mul(b.l1).Add(a.l3.Mul(b.l0))).Add(c[3])
+		s = s.Sub(s.ShiftRight(k.word).Mul(k.twoP)).Add(x.l0.Mul(y.l3).Add(x.l1.Mul(y.l2)).Add(x.l2.Mul(y.l1).Add(x.l3.Mul(y.l0))))
+		c[3] = s.Sub(s.ShiftRight(k.word).Mul(k.twoP))
+		s = a.l1.Mul(b.l3).Add(a.l2.Mul(b.l2)).Add(a.l3.Mul(b.l1).Add(c[4]))
+		s = s.Sub(s.ShiftRight(k.word).Mul(k.twoP)).Add(x.l1.Mul(y.l3).Add(x.l2.Mul(y.l2)).Add(x.l3.Mul(y.l1)))
+		c[4] = s.Sub(s.ShiftRight(k.word).Mul(k.twoP))
+		s = a.l2.Mul(b.l3).Add(a.l3.Mul(b.l2)).Add(x.l2.Mul(y.l3).Add(x.l3.Mul(y.l2))).Add(c[5])
+		c[5] = s.Sub(s.ShiftRight(k.word).Mul(k.twoP))
+		s = a.l3.Mul(b.l3).Add(x.l3.Mul(y.l3)).Add(c[6])
+		c[6] = s.Min(s.Sub(k.highP))
+		if n--; n == 0 {
+			return
+		}
+	}
 }
 
 func (avx512) dotBase(a Vec, b []Elem) (sum Ext) {

@@ -21,6 +21,7 @@ type baseGates struct {
 	terms  []term
 	// tables has the terms' coefficients in each table of the layer above.
 	tables [4]affine
+	floats *floatGates // if those are faster
 }
 
 // The features of a pair of leaves.
@@ -46,8 +47,9 @@ type term struct {
 // An affine is a constant plus a combination of some terms.
 type affine struct {
 	constant field.Ext
+	start    *field.Pack // the constant, in every lane
 	terms    []int
-	coefs    []field.Ext
+	maps     []*field.Map // each takes four of the terms. The last repeats one if it must, with coefficient zero
 }
 
 const (
@@ -64,6 +66,9 @@ type baseScratch struct {
 	features       [2][features][handLen]field.Elem
 	terms          [maxTerms][handLen]field.Elem
 	planes         [maxTerms]plane
+	// Each table after the first fold, as a function of its four hands.
+	folds  [4]field.Map
+	starts [4]field.Pack
 }
 
 // pairFraction gives the coefficients of the features in 1/(s·(α - a)) + 1/(t·(α - b)).
@@ -96,23 +101,44 @@ func newBaseGates(column Column, alpha field.Ext, scales gate, ratio field.Ext) 
 			}
 		}
 	}
-	for n, t := range g.terms {
-		for table, c := range inTables(t) {
-			if a := &g.tables[table]; !c.IsZero() {
-				a.terms, a.coefs = append(a.terms, n), append(a.coefs, c)
+	for table := range g.tables {
+		a := &g.tables[table]
+		a.start = field.NewAligned[field.Pack]()
+		a.start.Splat(a.constant)
+		var coefs []field.Ext
+		for n, t := range g.terms {
+			if c := inTables(t)[table]; !c.IsZero() {
+				a.terms, coefs = append(a.terms, n), append(coefs, c)
 			}
 		}
+		for len(a.terms)%4 != 0 {
+			a.terms, coefs = append(a.terms, 0), append(coefs, field.Ext{})
+		}
+		for four := range slices.Chunk(coefs, 4) {
+			a.maps = append(a.maps, field.NewAligned[field.Map]())
+			a.maps[len(a.maps)-1].SetColumns((*[4]field.Ext)(four))
+		}
 	}
+	g.floats = newFloatGates(g, ratio)
 	return g
+}
+
+// deal reads n·ways leaves from offset on, and deals them into so many hands.
+func (g *baseGates) deal(offset, n, ways int, s *scratch) [][]field.Elem {
+	x, y := s.columns[0][:n*ways], s.columns[1][:n*ways]
+	g.column(x, offset)
+	field.Deal(s.hands[:ways], x, y)
+	return s.hands[:ways]
 }
 
 // gateFeatures has the features of some gates' two pairs.
 type gateFeatures [2][features][]field.Elem
 
-func (f *gateFeatures) set(leaves [][]field.Elem, s *scratch) {
+// set takes the scratch's space for features from an offset on.
+func (f *gateFeatures) set(leaves [][]field.Elem, offset int, s *scratch) {
 	for side := range f {
 		a, b, space := leaves[2*side], leaves[2*side+1], &s.base.features[side]
-		f[side][first], f[side][sum], f[side][product] = a, space[sum][:len(a)], space[product][:len(a)]
+		f[side][first], f[side][sum], f[side][product] = a, space[sum][offset:][:len(a)], space[product][offset:][:len(a)]
 		field.AddBase(f[side][sum], a, b)
 		field.MulBase(f[side][product], a, b)
 	}
@@ -148,35 +174,41 @@ func (f *gateFeatures) value(dst []field.Elem, t *term) (value []field.Elem) {
 }
 
 // add writes the sums of block b's gates into half a block of the layer above.
-func (g *baseGates) add(dst gates, b int, s *scratch) {
+func (g *baseGates) add(dst []strip, b int, s *scratch) {
+	if g.floats != nil {
+		g.addInFloats(dst, b, s)
+		return
+	}
 	const n = blockLeaves / 8
-	hands := deal(g.column, b*blockLeaves, blockLeaves, n, 8, s)
-	for odd := range 2 {
+	hands := g.deal(b*blockLeaves, n, 8, s)
+	var values [2][maxTerms][]field.Elem
+	for odd := range values {
 		var f gateFeatures
-		f.set(hands[4*odd:], s)
-		var values, columns [maxTerms][]field.Elem
+		f.set(hands[4*odd:], odd*n, s)
 		for i := range g.terms {
-			values[i] = f.value(s.base.terms[i][:n], &g.terms[i])
-		}
-		for _, table := range [...]int{p0 + odd, q0 + odd} {
-			a := &g.tables[table]
-			for i, n := range a.terms {
-				columns[i] = values[n]
-			}
-			field.Affine(dst[table], a.constant, columns[:len(a.terms)], a.coefs)
+			values[odd][i] = f.value(s.base.terms[i][odd*n:][:n], &g.terms[i])
 		}
 	}
-}
-
-// read deals a group's leaves. Hand 8y + 4x + i has leaf i of the gates whose first two variables are x and y.
-func (g *baseGates) read(group int, s *scratch) [][]field.Elem {
-	return deal(g.column, group*groupLeaves, groupLeaves, handLen, 16, s)
+	for i := range dst {
+		for table := range g.tables {
+			a, x := &g.tables[table], &values[table%2]
+			for half := range 2 {
+				at, sum, from := (2*i+half)*field.Lanes, &dst[i][table][half], a.start
+				for j, k := range a.maps {
+					t := a.terms[4*j:][:4]
+					k.AddColumns(sum, from, (*field.Row)(x[t[0]][at:]), (*field.Row)(x[t[1]][at:]), (*field.Row)(x[t[2]][at:]), (*field.Row)(x[t[3]][at:]))
+					from = sum
+				}
+			}
+		}
+	}
 }
 
 // twoRounds adds a group's share of the first two rounds to a grid, less the constant of p + λ·q. Each four
 // gates lie in a plane, and count with their entry of eq, times the group's weight.
 func (g *baseGates) twoRounds(sums *grid, group int, eq field.Vec, weight, lambda field.Ext, s *scratch) {
-	hands := g.read(group, s)
+	// Hand 8y + 4x + i has leaf i of the gates whose first two variables are x and y.
+	hands := g.deal(group*groupLeaves, handLen, 16, s)
 	for i, slope := range hands[8:] {
 		field.SubBase(slope, slope, hands[i])
 	}
@@ -194,7 +226,7 @@ func (g *baseGates) twoRounds(sums *grid, group int, eq field.Vec, weight, lambd
 				leaves[i] = s.base.leaves[i][:]
 			}
 			var f gateFeatures
-			f.set(leaves[:], s)
+			f.set(leaves[:], 0, s)
 			for i := range g.terms {
 				if t := &g.terms[i]; t.degree >= max(x, y) {
 					field.Vec(s.base.planes[i][:]).Set(gridSide*y+x, field.DotBase(eq, f.value(s.base.terms[0][:], t)))
@@ -203,7 +235,7 @@ func (g *baseGates) twoRounds(sums *grid, group int, eq field.Vec, weight, lambd
 		}
 	}
 	for i, t := range g.terms {
-		field.AddScaled(sums[t.degree][:], sums[t.degree][:], s.base.planes[i][:], t.p.Add(t.q.Mul(lambda)).Mul(weight))
+		field.AddScaled(sums.planes[t.degree][:], sums.planes[t.degree][:], s.base.planes[i][:], t.p.Add(t.q.Mul(lambda)).Mul(weight))
 	}
 }
 
@@ -212,14 +244,29 @@ func (g *baseGates) constant(lambda field.Ext) field.Ext {
 	return g.tables[p0].constant.Add(g.tables[q0].constant.Mul(lambda))
 }
 
-// fold fixes the first two variables of a group's tables, given eq of that point, and adds shift to them.
-func (g *baseGates) fold(dst gates, group int, eq []field.Ext, shift field.Ext, s *scratch) {
-	hands := g.read(group, s)
-	for i, scale := range g.scales {
+// prepareFold readies the scratch for folds by a point of two coordinates, given its eq. They add shift to the tables.
+func (g *baseGates) prepareFold(eq []field.Ext, shift field.Ext, s *scratch) {
+	for t, scale := range g.scales {
 		var coefs [4]field.Ext
 		for j := range coefs {
 			coefs[j] = scale.Neg().Mul(eq[j])
 		}
-		field.Affine(dst[i], scale.Mul(g.alpha).Add(shift), [][]field.Elem{hands[i], hands[4+i], hands[8+i], hands[12+i]}, coefs[:])
+		s.base.folds[t].SetColumns(&coefs)
+		s.base.starts[t].Splat(scale.Mul(g.alpha).Add(shift))
+	}
+}
+
+// fold fixes the first two variables of a group's tables. It gives each strip to made.
+func (g *baseGates) fold(dst []strip, group int, s *scratch, made func(g *strip, i int, s *scratch)) {
+	const n = 2 * field.Lanes
+	for i := range dst {
+		hands := g.deal(group*groupLeaves+16*n*i, n, 16, s)
+		for t := range dst[i] {
+			for half := range 2 {
+				row := func(j int) *field.Row { return (*field.Row)(hands[4*j+t][half*field.Lanes:]) }
+				s.base.folds[t].AddColumns(&dst[i][t][half], &s.base.starts[t], row(0), row(1), row(2), row(3))
+			}
+		}
+		made(&dst[i], i, s)
 	}
 }
