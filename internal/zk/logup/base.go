@@ -190,6 +190,10 @@ func (g *baseGates) add(dst []strip, b int, s *scratch) {
 		}
 	}
 	for i := range dst {
+		if dstMode > 0 {
+			s.ahead.start(&dst[i], dst, 0)
+			s.ahead.touch(32)
+		}
 		for table := range g.tables {
 			a, x := &g.tables[table], &values[table%2]
 			for half := range 2 {
@@ -260,6 +264,10 @@ func (g *baseGates) prepareFold(eq []field.Ext, shift field.Ext, s *scratch) {
 func (g *baseGates) fold(dst []strip, group int, s *scratch, made func(g *strip, i int, s *scratch)) {
 	const n = 2 * field.Lanes
 	for i := range dst {
+		if dstMode > 0 {
+			s.ahead.start(&dst[i], dst, 0)
+			s.ahead.touch(32)
+		}
 		hands := g.deal(group*groupLeaves+16*n*i, n, 16, s)
 		for t := range dst[i] {
 			for half := range 2 {

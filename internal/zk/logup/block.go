@@ -39,27 +39,37 @@ func newRoundSum(l *layerSum, eq field.Vec, round int, previous field.Ext) *roun
 // lines are a strip's tables, split by their first variable.
 type lines struct{ slopes, zeros, ones [4]field.Pack }
 
-func (l *lines) set(g *strip) {
+func (l *lines) set(g *strip, s *scratch) {
 	for t := range g {
 		field.Line(&l.slopes[t], &l.zeros[t], &l.ones[t], &g[t])
+		s.ahead.touch(s.ahead.n)
 	}
 }
 
 // addTwos is for gates that add two fractions: p + λ·q = p0·q1 + (p1 + λ·q1)·q0. It takes the block's i-th strip.
 func (r *roundSum) addTwos(g *strip, i int, s *scratch) {
 	l := &s.lines
-	l.set(g)
+	l.set(g, s)
 	a, b := &l.slopes, &l.zeros
 	r.timesLambda.Add(&a[p1], &a[p1], &a[q1])
+	s.ahead.touch(s.ahead.n)
 	if r.atZero {
 		r.timesLambda.Add(&b[p1], &b[p1], &b[q1])
+		s.ahead.touch(s.ahead.n)
 		b[p0].MulSum(&b[p0], &b[q1], &b[p1], &b[q0])
+		s.ahead.touch(s.ahead.n)
 	}
 	a[p0].MulSum(&a[p0], &a[q1], &a[p1], &a[q0])
+	s.ahead.touch(s.ahead.n)
 	if r.atZero {
 		s.sums[0].Add(&r.eq[i], &b[p0])
+		s.ahead.touch(s.ahead.n)
 	}
 	s.sums[2].Add(&r.eq[i], &a[p0])
+	s.ahead.touch(s.ahead.n)
+	s.ahead.touch(s.ahead.n)
+	s.ahead.n = 0
+	s.ahead.touch(s.ahead.n)
 }
 
 func (r *roundSum) takeTwos(s *scratch) roundPoly {
@@ -74,7 +84,7 @@ func (r *roundSum) takeTwos(s *scratch) roundPoly {
 // trick takes their product from five inner products.
 func (r *roundSum) addFours(g *strip, i int, s *scratch) {
 	l, eq, sums := &s.lines, &r.eq[i], &s.sums
-	l.set(g)
+	l.set(g, s)
 	left, right := &s.spare[0], &s.spare[1]
 	left.Add(&l.slopes[0], &l.slopes[1])
 	right.Add(&l.slopes[2], &l.slopes[3])
@@ -91,23 +101,30 @@ func (r *roundSum) addFours(g *strip, i int, s *scratch) {
 	// eq goes into U's first factor, where it costs two products and not three.
 	u2, u0, u1, v2, v0, v1 := &l.slopes[0], &l.zeros[0], &l.ones[0], &l.slopes[2], &l.zeros[2], &l.ones[2]
 	u2.Mul(u2, eq)
+	s.ahead.touch(s.ahead.n)
 	u0.Mul(u0, eq)
+	s.ahead.touch(s.ahead.n)
 	v2.Mul(v2, &l.slopes[3])
 	u1.Add(u0, u2)
 	v0.Mul(v0, &l.zeros[3])
 	v1.Mul(v1, &l.ones[3])
 	u0.Mul(u0, &l.zeros[1])
+	s.ahead.touch(s.ahead.n)
 	u1.Mul(u1, &l.ones[1])
 	u2.Mul(u2, &l.slopes[1])
+	s.ahead.touch(s.ahead.n)
 	sums[5].Add(eq, left)
+	s.ahead.touch(s.ahead.n)
 	if r.atZero {
 		sums[6].Add(eq, &s.spare[2])
+		s.ahead.touch(s.ahead.n)
 	}
 
 	// From values to the coefficients of 1, X and X², by way of u1 + u2.
 	u1.Sub(u1, u0)
 	v1.Sub(v1, v0)
 	sums[3].Add(u1, v1)
+	s.ahead.touch(s.ahead.n)
 	u1.Sub(u1, u2)
 	v1.Sub(v1, v2)
 	u0.Sub(u0, &r.eqT2[i])
@@ -115,9 +132,14 @@ func (r *roundSum) addFours(g *strip, i int, s *scratch) {
 	left.Add(u0, u2)
 	right.Add(v0, v2)
 	sums[2].Add(u2, v2)
+	s.ahead.touch(s.ahead.n)
 	sums[1].Add(u1, v1)
+	s.ahead.touch(s.ahead.n)
 	sums[0].Add(u0, v0)
+	s.ahead.touch(s.ahead.n)
 	sums[4].Add(left, right)
+	s.ahead.n = 0
+	s.ahead.touch(s.ahead.n)
 }
 
 func (r *roundSum) takeFours(s *scratch) roundPoly {
