@@ -18,6 +18,8 @@ func EachCPU[T interface{ Run(string, func(T)) bool }](t T, f func(T)) {
 	cpu.SlowWideProducts = false
 	if avx512 {
 		t.Run("avx512", f)
+		cpu.SlowWideProducts = true
+		t.Run("floats", f)
 	}
 	cpu.AVX512 = false
 	if avx2 {
