@@ -21,6 +21,7 @@ type baseGates struct {
 	terms  []term
 	// tables has the terms' coefficients in each table of the layer above.
 	tables [4]affine
+	floats *floatGates // if those are faster
 }
 
 // The features of a pair of leaves.
@@ -103,6 +104,7 @@ func newBaseGates(column Column, alpha field.Ext, scales gate, ratio field.Ext) 
 			}
 		}
 	}
+	g.floats = newFloatGates(g, ratio)
 	return g
 }
 
@@ -149,6 +151,10 @@ func (f *gateFeatures) value(dst []field.Elem, t *term) (value []field.Elem) {
 
 // add writes the sums of block b's gates into half a block of the layer above.
 func (g *baseGates) add(dst gates, b int, s *scratch) {
+	if g.floats != nil {
+		g.addInFloats(&dst, b, s)
+		return
+	}
 	const n = blockLeaves / 8
 	hands := deal(g.column, b*blockLeaves, blockLeaves, n, 8, s)
 	for odd := range 2 {
@@ -203,7 +209,7 @@ func (g *baseGates) twoRounds(sums *grid, group int, eq field.Vec, weight, lambd
 		}
 	}
 	for i, t := range g.terms {
-		field.AddScaled(sums[t.degree][:], sums[t.degree][:], s.base.planes[i][:], t.p.Add(t.q.Mul(lambda)).Mul(weight))
+		field.AddScaled(sums.planes[t.degree][:], sums.planes[t.degree][:], s.base.planes[i][:], t.p.Add(t.q.Mul(lambda)).Mul(weight))
 	}
 }
 
@@ -215,11 +221,16 @@ func (g *baseGates) constant(lambda field.Ext) field.Ext {
 // fold fixes the first two variables of a group's tables, given eq of that point, and adds shift to them.
 func (g *baseGates) fold(dst gates, group int, eq []field.Ext, shift field.Ext, s *scratch) {
 	hands := g.read(group, s)
-	for i, scale := range g.scales {
-		var coefs [4]field.Ext
-		for j := range coefs {
-			coefs[j] = scale.Neg().Mul(eq[j])
-		}
-		field.Affine(dst[i], scale.Mul(g.alpha).Add(shift), [][]field.Elem{hands[i], hands[4+i], hands[8+i], hands[12+i]}, coefs[:])
+	for i := range g.scales {
+		start, coefs := g.foldOf(i, eq, shift)
+		field.Affine(dst[i], start, [][]field.Elem{hands[i], hands[4+i], hands[8+i], hands[12+i]}, coefs[:])
 	}
+}
+
+// foldOf is table i after that fold, as a function of its four hands.
+func (g *baseGates) foldOf(i int, eq []field.Ext, shift field.Ext) (start field.Ext, coefs [4]field.Ext) {
+	for j := range coefs {
+		coefs[j] = g.scales[i].Neg().Mul(eq[j])
+	}
+	return g.scales[i].Mul(g.alpha).Add(shift), coefs
 }

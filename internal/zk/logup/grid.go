@@ -9,17 +9,22 @@ const gridSide = len(roundPoly{})
 
 // A grid is a sum over all of a layer's variables but the first two, x and y, which gives two rounds from one pass
 // (ePrint 2025/1117). It has its part of each degree d, at the integers x and y up to d.
-type grid [gridSide]plane
+type grid struct {
+	planes [gridSide]plane
+	// The kernels in floats first add up each term by itself.
+	terms [maxValues / field.Lanes]field.Pack
+}
 
 // A plane has the value at x and y in place gridSide·y + x.
 type plane [(gridSide*gridSide + field.Lanes - 1) / field.Lanes]field.Pack
 
-func (g *grid) at(d, y, x int) field.Ext { return field.Vec(g[d][:]).At(gridSide*y + x) }
+func (g *grid) at(d, y, x int) field.Ext { return field.Vec(g.planes[d][:]).At(gridSide*y + x) }
 
 func (g *grid) add(other *grid) {
-	for d := range g {
-		field.Add(g[d][:], g[d][:], other[d][:])
+	for d := range g.planes {
+		field.Add(g.planes[d][:], g.planes[d][:], other.planes[d][:])
 	}
+	field.Add(g.terms[:], g.terms[:], other.terms[:])
 }
 
 // first is the first round's polynomial, in which y has the weights eq(z, ·).

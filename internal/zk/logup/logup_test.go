@@ -136,6 +136,30 @@ func baseSample(n int) (x sample) {
 	return x
 }
 
+// Each instruction set writes the same proof, for every kind of list, and for extreme words too.
+func TestEveryKernelWritesOneProof(t *testing.T) {
+	const n = 5*groupLeaves + blockLeaves + 5
+	var first [kerneltest.Styles][]field.Ext
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		for seed := range uint64(kerneltest.Styles) {
+			src, limbs := kerneltest.NewSource(seed), []field.Ext{poly.Basis(0), poly.Basis(1), poly.Basis(2), poly.Basis(3)}
+			columns := []Column{Elems(src.Elems(n)), Elems(src.Elems(n)), Elems(src.Elems(n)), Elems(src.Elems(n))}
+			p := transcript.NewProver()
+			Prove(p, src.Ext(), []List{
+				{Len: n, Columns: columns[:1], Coefs: limbs[:1]},
+				{Len: n, Columns: columns[:1], Coefs: limbs[:1], At: zktest.Exts(3, poly.Vars(n))},
+				{Len: n, Columns: columns, Coefs: limbs},
+				{Len: n, Columns: columns, Coefs: limbs, Weights: columns},
+			})
+			if first[seed] == nil {
+				first[seed] = p.Proof
+			} else if !slices.Equal(first[seed], p.Proof) {
+				t.Errorf("the proofs differ, with values of style %d", seed)
+			}
+		}
+	})
+}
+
 // A column of zeros changes no fingerprint, but keeps the prover out of the base field.
 func TestTheBaseFieldChangesNoProof(t *testing.T) {
 	kerneltest.EachCPU(t, func(t *testing.T) {
