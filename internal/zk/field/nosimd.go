@@ -11,6 +11,7 @@ type (
 
 // The base kernels end with a plain loop, to which these leave everything.
 
+func (plain) dotLines(Vec, []Row, []int32, []Wide)       {}
 func (plain) addBase(_, _, _ []Elem) int                 { return 0 }
 func (plain) subBase(_, _, _ []Elem) int                 { return 0 }
 func (plain) mulBase(_, _, _ []Elem) int                 { return 0 }

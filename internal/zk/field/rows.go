@@ -28,16 +28,24 @@ func Widen(dst []Wide, src []Ext) {
 	}
 }
 
-// DotRows sets element k of dst to Σ_i weights[i]·rows[indices[i]][k]. An index that is out of range reads the last row.
-func DotRows(dst *Pack, rows []Row, indices []int32, weights []Wide) {
-	mustFit(len(weights) == len(indices))
-	switch {
-	case wideProducts():
-		avx512{}.dotRows(dst, rows, indices, weights)
-	case cpu.AVX2:
-		avx2{}.dotRows(dst, rows, indices, weights)
-	default:
-		plain{}.dotRows(dst, rows, indices, weights)
+// DotRows sets element k of dst[line] to Σ_i weights[i]·rows[index i of that line][k], for at most Lanes lines. An index that is
+// out of range reads the last row.
+func DotRows(dst Vec, rows []Row, indices []int32, weights []Wide) {
+	n := len(weights)
+	mustFit(len(indices) == n*len(dst) && len(dst) <= Lanes)
+	if cpu.AVX512 && cpu.SlowWideProducts && n >= Lanes && n%4 == 0 {
+		floats{}.dotLines(dst, rows, indices, weights)
+		return
+	}
+	for line := range dst {
+		switch indices := indices[line*n:][:n]; {
+		case wideProducts():
+			avx512{}.dotRows(&dst[line], rows, indices, weights)
+		case cpu.AVX2:
+			avx2{}.dotRows(&dst[line], rows, indices, weights)
+		default:
+			plain{}.dotRows(&dst[line], rows, indices, weights)
+		}
 	}
 }
 

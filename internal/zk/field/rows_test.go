@@ -15,7 +15,7 @@ func widen(exts []ext) []field.Wide {
 }
 
 func FuzzRows(f *testing.F) {
-	fuzz(f, []uint16{0, 1, 2, 3, 31, 32, 33, 1000}, func(t *testing.T, src *kerneltest.Source, n int) {
+	fuzz(f, []uint16{0, 1, 2, 3, 31, 32, 33, 128, 132, 1000}, func(t *testing.T, src *kerneltest.Source, n int) {
 		var columns [field.Lanes][]elem
 		rows, indices, weights := make([]field.Row, 3*field.Lanes), make([]int32, n), make([]ext, n)
 		for k := range columns {
@@ -28,7 +28,7 @@ func FuzzRows(f *testing.F) {
 		}
 		got := make(vec, 1)
 		field.Transpose(rows, &columns)
-		field.DotRows(&got[0], rows, indices, widen(weights))
+		field.DotRows(got, rows, indices, widen(weights))
 		expect(t, "DotRows", got, func(k int) (sum ext) {
 			for i, index := range indices {
 				if index < 0 || int(index) >= len(rows) {
@@ -42,15 +42,15 @@ func FuzzRows(f *testing.F) {
 }
 
 func BenchmarkDotRows(b *testing.B) {
-	rows, indices, weights := make([]field.Row, 608), make([]int32, 256), zktest.Exts(1, 256)
-	for i, w := range weights {
+	rows, indices, weights := make([]field.Row, 608), make([]int32, field.Lanes*256), zktest.Exts(1, 256)
+	for i, w := range zktest.Exts(2, len(indices)) {
 		indices[i] = int32(w[0] % 608)
 	}
-	var sum field.Pack
+	sum := make(vec, field.Lanes)
 	wides := widen(weights)
 	kerneltest.EachCPU(b, func(b *testing.B) {
 		for b.Loop() {
-			field.DotRows(&sum, rows, indices, wides)
+			field.DotRows(sum, rows, indices, wides)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(indices)), "ns/index")
 	})
