@@ -46,10 +46,11 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 		if !page.More {
 			change.AsOf = asked
 		}
+		pause := change.FollowPause(followPause)
 		f(change)
 		change, pages = store.Change{}, nil
 		if !page.More {
-			process.Sleep(ctx, followPause)
+			process.Sleep(ctx, pause)
 		}
 	}
 }

@@ -39,6 +39,8 @@ type Coalescer[In, Out any] struct {
 	// Count, unless it is nil, says how many requests a call is of.
 	Count func(In) int
 	Send  func(context.Context, []In) (*[]Out, error)
+	// Paced, unless it is nil, shortens the time for which a call lets its group stay open.
+	Paced func(In, time.Duration) time.Duration
 	// Patience, unless it is zero, is how long a group may wait to be sent before it fails with store.ErrBusy.
 	Patience time.Duration
 
@@ -59,6 +61,7 @@ type group[In, Out any] struct {
 	count   int
 	bytes   int
 	opened  time.Time
+	closes  time.Time   // when it is as old as its most urgent call allows
 	due     time.Time   // when it may go, if it is not full
 	timer   *time.Timer // fires when it is due, and when patience runs out
 	waiting int         // when this falls to zero, the group is abandoned
@@ -97,7 +100,7 @@ func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	if len(c.unsent) == 0 || c.unsent[len(c.unsent)-1].full() {
-		g := &group[In, Out]{opened: now, done: make(chan struct{})}
+		g := &group[In, Out]{opened: now, closes: now.Add(groupAge), done: make(chan struct{})}
 		g.ctx, g.abandon = context.WithCancel(context.Background())
 		g.timer = time.AfterFunc(groupLull, func() { c.onTimer(g) })
 		c.unsent, c.gap = append(c.unsent, g), c.gap*3/4
@@ -111,8 +114,15 @@ func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	} else {
 		g.count += c.Count(in)
 	}
-	wait := min(groupLull+2*c.gap, groupAge-now.Sub(g.opened))
-	if len(g.in) == 1 && now.Sub(c.lastSent) > groupAge {
+	age := groupAge
+	if c.Paced != nil {
+		age = c.Paced(in, age)
+	}
+	if closes := g.opened.Add(age); closes.Before(g.closes) {
+		g.closes = closes
+	}
+	wait := min(groupLull+2*c.gap, g.closes.Sub(now))
+	if len(g.in) == 1 && now.Sub(c.lastSent) > age {
 		wait = 0
 	}
 	g.due, c.lastCall = now.Add(wait), now

@@ -164,3 +164,29 @@ func TestFewGroupsQueueAtStoresThatAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUrgentCallShortensItsGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := Coalescer[bool, bool]{
+			Size: func(bool) int { return 0 },
+			Send: func(_ context.Context, in []bool) (*[]bool, error) { return &in, nil },
+			Paced: func(urgent bool, age time.Duration) time.Duration {
+				if urgent {
+					return age / 5
+				}
+				return age
+			},
+		}
+		var wg sync.WaitGroup
+		for i := range 100 {
+			wg.Go(func() {
+				urgent, began := i%7 == 3, time.Now()
+				if g.Do(t.Context(), urgent); urgent && time.Since(began) > groupAge/5 {
+					t.Errorf("call %d waited %v", i, time.Since(began))
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		wg.Wait()
+	})
+}
