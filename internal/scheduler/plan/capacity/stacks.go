@@ -57,7 +57,8 @@ func (m *Meter) Headway() time.Duration { return m.headway(m.busy) }
 
 func (m *Meter) headway(busy float64) time.Duration {
 	fixed := m.sizes[0].Stack.CoreSeconds + m.sizes[0].Seal.CoreSeconds
-	return time.Duration(float64(timetable.MaxHeadway) / max(1, headwayShare*busy*timetable.MaxHeadway.Seconds()/fixed))
+	most := time.Duration(m.paced(float64(timetable.MaxHeadway), 0.25))
+	return time.Duration(float64(most) / max(1, headwayShare*busy*most.Seconds()/fixed))
 }
 
 // costsOf returns those by which one of a version's tasks is measured.
@@ -102,7 +103,7 @@ func (m *Meter) Stacked(units int) { m.usual += (float64(units) - m.usual) / 4 }
 // Notice is how many seconds before it is due a member's stack should leave. That allows for a slow one, and for a stall.
 func (m *Meter) Notice() float64 {
 	proving := m.stacking(m.largest)
-	return outsideTime + makespanMargin*(proving+m.Sealing(m.largest)+m.Storing(0)) + LateFactor*proving + LateSlack
+	return m.outside() + makespanMargin*(proving+m.Sealing(m.largest)+m.Storing(0)) + LateFactor*proving + m.LateSlack()
 }
 
 // Storing is the seconds for which storing a stack with so many rows holds up the next.
