@@ -30,7 +30,7 @@ func StackSizes() []StackSize { return stackSizes() }
 
 // The costs are lines through what BenchmarkStack measures.
 var stackSizes = sync.OnceValue(func() (sizes []StackSize) {
-	for _, kind := range seal.Kinds() {
+	for _, kind := range seal.Made() {
 		n := kind.Stack.Units
 		sizes = append(sizes, StackSize{
 			Units:     n,
@@ -73,7 +73,7 @@ func ProveStack(ctx context.Context, members []Member) (stack []byte, failed []e
 		return nil, failed, nil
 	}
 	kind := kindFor(units)
-	exts, err := seal.Kinds()[kind].Stack.Prove(ctx, runs)
+	exts, err := seal.Made()[kind].Stack.Prove(ctx, runs)
 	if err != nil {
 		return nil, failed, err
 	}
@@ -84,7 +84,7 @@ func ProveStack(ctx context.Context, members []Member) (stack []byte, failed []e
 func encodeStack(kind int, exts []field.Ext) []byte { return hash.Encode([]byte{byte(kind)}, exts...) }
 
 func decodeStack(stack []byte) (kind int, exts []field.Ext, err error) {
-	if len(stack) == 0 || int(stack[0]) >= len(seal.Kinds()) {
+	if len(stack) == 0 || int(stack[0]) >= len(seal.Made()) {
 		return 0, nil, errors.New("the stack is of no known size")
 	}
 	exts, err = hash.Decode(stack[1:])
@@ -104,7 +104,7 @@ func VerifyStack(members []Member, stack []byte) (held []bool, _ error) {
 	}
 	native := machine.NewNative(exts, 4*len(exts))
 	m := machine.New(native)
-	digests := seal.Kinds()[kind].Stack.Verify(m)
+	digests := seal.Made()[kind].Stack.Verify(m)
 	if err := native.Err(); err != nil {
 		return nil, fmt.Errorf("the stack: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
@@ -24,7 +25,7 @@ type row struct {
 	Bytes  int           `json:"bytes"`
 }
 
-// Kinds is the verifier's table, ascending by units. A receipt names an entry by its number, counted from 1, so the
+// Kinds is the verifier's table. A receipt names an entry by its number, counted from 1, so the
 // table may only grow. The caller must not change it.
 var Kinds = sync.OnceValue(func() (kinds []Kind) {
 	var rows []row
@@ -33,9 +34,21 @@ var Kinds = sync.OnceValue(func() (kinds []Kind) {
 	}
 	for _, r := range rows {
 		wiring, _ := hex.DecodeString(r.Wiring)
-		kinds = append(kinds, Kind{r.Stack, circuit.Key{Shape: r.Seal, Wiring: hash.Reduce([32]byte(wiring))}, r.Bytes})
+		kinds = append(kinds, Kind{r.Stack, circuit.Key{Shape: r.Seal, Wiring: hash.Reduce([32]byte(wiring))}, r.Bytes, len(kinds) + 1})
 	}
 	return kinds
+})
+
+// Made is the kinds that this release makes, ascending by units: the table's last of each size. The caller must not change it.
+var Made = sync.OnceValue(func() (made []Kind) {
+	for _, k := range Kinds() {
+		if i := slices.IndexFunc(made, func(other Kind) bool { return other.Stack.Units == k.Stack.Units }); i >= 0 {
+			made[i] = k
+		} else {
+			made = append(made, k)
+		}
+	}
+	return made
 })
 
 // Form is that of every kind's units.

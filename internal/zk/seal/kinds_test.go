@@ -26,6 +26,9 @@ var (
 	tableForm   = circuit.Form{Hashes: 4096, Gates: 32768, Wides: 2048, LogRows: 14, LogRate: 2}
 	tableUnits  = []int{2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, 24, 28, 32, 40}
 	tablePrices = Prices{Stack: 8_000, Seal: 200_000}
+	// A live request waits for a small stack's seal. So those have a second kind, which grinds and hashes less, and is longer.
+	quickUnits  = []int{2, 3, 4, 5, 6, 7, 8}
+	quickPrices = Prices{Stack: 8_000, Seal: 40_000}
 )
 
 // A counter counts the elements that a verifier reads.
@@ -43,8 +46,12 @@ func (c *counter) Input() machine.Wire {
 func TestTheTableOfKinds(t *testing.T) {
 	kinds := Kinds()
 	if *grow {
-		for _, units := range tableUnits[len(kinds):] {
-			kinds = append(kinds, Tune(tableForm, units, tablePrices))
+		for _, units := range slices.Concat(tableUnits, quickUnits)[len(kinds):] {
+			prices := tablePrices
+			if len(kinds) >= len(tableUnits) {
+				prices = quickPrices
+			}
+			kinds = append(kinds, Tune(tableForm, units, prices))
 		}
 	}
 	var lines []string

@@ -20,6 +20,8 @@ type Kind struct {
 	Key   circuit.Key
 	// SealBytes is the length of every seal of the kind. No check depends on it.
 	SealBytes int
+	// Number is what a receipt calls it.
+	Number int
 }
 
 // Height is that of the tree over the stack leaves.
