@@ -55,7 +55,7 @@ func TestEveryCutAndClassProvesUnderOneCommitment(t *testing.T) {
 	m := generate(synth.Demo)
 	p := must(NewProver(must(compile(t.Context(), m, Cuts(64), []int{1, 4, 128}, nil)), m))
 	card := p.manifest.card
-	if cuts := p.manifest.Cuts(); len(cuts) < 2 || cuts[0] != 2 || cuts[len(cuts)-1] != card.Slices {
+	if cuts := p.manifest.Cuts(); len(cuts) < 2 || cuts[0] != 1 || cuts[len(cuts)-1] != card.Slices {
 		t.Fatal("the cuts are", cuts)
 	}
 	for _, class := range card.Classes {
@@ -68,7 +68,7 @@ func TestEveryCutAndClassProvesUnderOneCommitment(t *testing.T) {
 		if _, err := receipt.Verify(r.Bytes(), expect); err != nil || len(r.Bytes()) > 200<<10 {
 			t.Errorf("a receipt of %d bytes: %v", len(r.Bytes()), err)
 		}
-		r.Slices = 2 + card.Slices - r.Slices
+		r.Slices = 1 + card.Slices - r.Slices
 		if _, err := receipt.Verify(r.Bytes(), expect); !errors.Is(err, receipt.ErrProof) {
 			t.Errorf("a proof in %d slices passed for one in %d: %v", b.Slices, r.Slices, err)
 		}
