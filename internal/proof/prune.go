@@ -50,7 +50,7 @@ func (c class) leavesCost() (all Cost) {
 
 // A join costs less by itself than in a stack, and beyond manyUnits that pays for a last join above it.
 // roomyUnits leaves a margin to the largest stack, since only some classes are measured.
-const manyUnits, roomyUnits = 8, 30
+const manyUnits, roomyUnits = 5, 30
 
 // fitStacks raises the tree if its last join would take too much of a stack. Within a lowering, that grows with the rows.
 func (p *plan) fitStacks() {
