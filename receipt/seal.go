@@ -18,6 +18,7 @@ var ErrProof = errors.New("the proof does not verify")
 type Statement struct {
 	Kind   int // 0 in format 1
 	Public Digest
+	direct string
 }
 
 // BatchStatement is the public digest of a batch's last join (protocol.md, section 3).
@@ -40,7 +41,10 @@ func (c *Card) statement(rows, slices int, batchRoot Digest, place Place) (State
 	m := machine.New(native)
 	key, model, root := m.InputDigest(), m.InputDigest(), m.InputDigest()
 	if place.Kind == 0 {
-		return Statement{0, hash.Bytes(native.Digest(format1Public(m, key, model, root)))}, nil
+		return Statement{0, hash.Bytes(native.Digest(format1Public(m, key, model, root))), ""}, nil
+	}
+	if place.Kind == Direct && place.Index == 0 && place.Nonce == (Digest{}) {
+		return Statement{Direct, hash.Bytes(native.Digest(BatchStatement(m, model, root))), class.Direct}, nil
 	}
 	kind, err := kindOf(place.Kind)
 	if err != nil {
@@ -54,7 +58,7 @@ func (c *Card) statement(rows, slices int, batchRoot Digest, place Place) (State
 	if err := native.Err(); err != nil {
 		return Statement{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Statement{place.Kind, hash.Bytes(native.Digest(public))}, nil
+	return Statement{place.Kind, hash.Bytes(native.Digest(public)), ""}, nil
 }
 
 var errKind = fmt.Errorf("%w: its seal's kind is unknown", ErrMalformed)
@@ -70,7 +74,12 @@ func kindOf(number int) (seal.Kind, error) {
 // Verify checks a seal (protocol.md, section 3, step 3). No count in that comes from the seal.
 func (s Statement) Verify(proof []byte) error {
 	key := format1Key()
-	if s.Kind != 0 {
+	if s.Kind == Direct {
+		var err error
+		if key, err = parseDirect(s.direct); err != nil {
+			return fmt.Errorf("%w: %w", ErrProof, err)
+		}
+	} else if s.Kind != 0 {
 		kind, err := kindOf(s.Kind)
 		if err != nil {
 			return err

@@ -50,7 +50,7 @@ func SealBatches(ctx context.Context, members []Member, batches []*receipt.Batch
 	if err := errors.Join(append(failed, err)...); err != nil {
 		return err
 	}
-	sealed, err := (&SealTask{stack, batches[0].Seed}).Seal(ctx)
+	sealed, err := (&SealTask{Stack: stack, Seed: batches[0].Seed}).Seal(ctx)
 	if err != nil {
 		return err
 	}

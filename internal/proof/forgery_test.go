@@ -296,7 +296,7 @@ func TestAMemberForAnotherStatement(t *testing.T) {
 		f, statement := start(t)
 		idle := circuit.Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest { return m.InputDigest() })
 		f.stack(circuit.Run{Member: seal.Form().Member(f.memory, idle, nil), Values: must(idle.Run(nil, hash.Exts(statement)))}, trueRun())
-		sealed := must((&SealTask{f.proofs[last], f.batch.Seed}).Seal(t.Context()))
+		sealed := must((&SealTask{Stack: f.proofs[last], Seed: f.batch.Seed}).Seal(t.Context()))
 		for i := range 2 {
 			f.batch.Place, f.batch.Proof = sealed.Places[i], sealed.Seal
 			if err := f.batch.Tree(f.card).Verify(); !errors.Is(err, receipt.ErrProof) {

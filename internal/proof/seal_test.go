@@ -18,7 +18,7 @@ func TestASealDependsOnTheSeedAndIsRepeatable(t *testing.T) {
 	f := honestForger(t)
 	f.complete(len(f.Tree))
 	sealWith := func(seed byte) *Sealed {
-		return must((&SealTask{f.proofs[f.last()], [32]byte{seed}}).Seal(t.Context()))
+		return must((&SealTask{Stack: f.proofs[f.last()], Seed: [32]byte{seed}}).Seal(t.Context()))
 	}
 	first, second := sealWith(1), sealWith(2)
 	f.batch.Place, f.batch.Proof = second.Places[0], second.Seal

@@ -18,6 +18,9 @@ const manifestBytes, manifestTime = 64 << 20, 30 * time.Second
 
 // proveStack leaves out the members that fail, and gives the first reason. It returns an error if that is all of them.
 func (a *attempt) proveStack(ctx context.Context, in *proverapi.Input, lie bool) (*proverapi.Result, error) {
+	if len(in.Members) == 0 {
+		return &proverapi.Result{Data: []byte{0}}, nil
+	}
 	children := in.Children
 	if lie {
 		// A child's proof begins with the commitment to one of its links.

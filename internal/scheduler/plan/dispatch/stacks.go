@@ -36,7 +36,7 @@ func (d *Dispatcher) leaving() map[*workload.Batch]departing {
 		}
 	}
 	stacks := map[*workload.Batch]departing{}
-	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), d.meter.LargestStack().Units) {
+	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), 1) { // the prototype gives every batch a direct seal
 		var tasks []*workload.Task
 		for _, i := range s.Members {
 			tasks = append(tasks, joins[i])
