@@ -31,10 +31,16 @@ const earlierKinds = 16
 
 // A live request waits for a small stack's seal. So that grinds and hashes less, and is longer.
 func tablePrices(units int) Prices {
-	if units <= 12 {
-		return Prices{Stack: 8_000, Seal: 40_000}
+	p := Prices{Stack: 8_000, Seal: 40_000, Code: whir.Code{LogRate: 3, Johnson: 3}}
+	switch {
+	case units <= 3:
+		p.Code = whir.Code{LogRate: 2, Johnson: 4}
+	case units <= 5:
+		p.Code = whir.Code{LogRate: 2, Johnson: 5}
+	case units > 12:
+		p.Seal = 200_000
 	}
-	return Prices{Stack: 8_000, Seal: 200_000}
+	return p
 }
 
 // A counter counts the elements that a verifier reads.

@@ -15,13 +15,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
 var form = circuit.Form{Hashes: 1 << 10, Gates: 1 << 10, Wides: 1 << 10, LogRows: 11, LogRate: 4}
 
 // Three units leave one of the four places with none.
-var sealer = sync.OnceValue(func() *Sealer { return NewSealer(Tune(form, 3, Prices{Stack: 30_000, Seal: 10_000})) })
+var sealer = sync.OnceValue(func() *Sealer { return NewSealer(Tune(form, 3, Prices{Stack: 30_000, Seal: 10_000, Code: whir.Code{LogRate: 3, Johnson: 3}})) })
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -12,13 +12,13 @@ import (
 type Prices struct {
 	// Stack is what one costs the seal's prover. Seal stands for the 32 bytes that one adds to every receipt.
 	Stack, Seal int64
+	// Code is that of the seal's own matrices. Twice the rate saves a quarter of a seal's time, and adds a fifth to its length.
+	Code whir.Code
 }
 
 var (
 	wiringRadii  = []int{3, 4, 5, 6, 8}
 	witnessCodes = []whir.Code{{LogRate: 1}, {LogRate: 2}, {LogRate: 1, Johnson: 8}, {LogRate: 2, Johnson: 4}, {LogRate: 3, Johnson: 4}}
-	// At a higher rate a seal would pass 200 KiB, and at a lower one a lone request would wait for it.
-	sealCodes = []whir.Code{{LogRate: 3, Johnson: 3}}
 )
 
 // minSealLogRows leaves room for the pads.
@@ -41,7 +41,7 @@ func Tune(form circuit.Form, units int, prices Prices) Kind {
 	recorded := Record(s)
 	var shape circuit.Shape
 	shape.Hashes, shape.Gates, _ = recorded.Size()
-	goal, logRows = whir.Goal{Bits: soundness.Target, Hash: prices.Seal}.Choose(sealCodes, shape.Layouts)
+	goal, logRows = whir.Goal{Bits: soundness.Target, Hash: prices.Seal}.Choose([]whir.Code{prices.Code}, shape.Layouts)
 	shape.Opening = goal.TuneHiding(shape.Layouts(max(logRows, minSealLogRows))...)
 	shape.Opening.Outer = true
 	return Kind{Stack: s, Key: recorded.Key(shape)}
