@@ -105,10 +105,13 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 	defer stopHeartbeats()
 	var served atomic.Int64
 	c.notice.doubt(false)
+	watch := &holderWatch{Candidate: c}
+	standingBy, elected := context.WithCancel(campaign)
+	go watch.run(standingBy)
 	office, leader, err := store.Campaign(campaign, c.Store, c.Node.Name, func() store.Standing {
 		return store.Standing{Served: time.Duration(served.Load()), Reach: c.reach()}
-	}, store.Watch{Hurry: c.vacated, Silent: c.watchHolder(), Doubt: c.notice.doubt})
-	if err != nil {
+	}, store.Watch{Hurry: c.vacated, Silent: watch.silent, Seconded: watch.seconded, Doubt: c.notice.doubt})
+	if elected(); err != nil {
 		return err
 	}
 	served.Store(int64(leader.Served))
@@ -157,6 +160,9 @@ func (c *Candidate) Handler() http.Handler {
 	proversCall.Handle(mux, func(context.Context, pki.Identity, *proverapi.None) (*int, error) {
 		_, provers := c.callers.count()
 		return &provers, nil
+	})
+	silentCall.Handle(mux, func(_ context.Context, _ pki.Identity, holder *string) (*bool, error) {
+		return new(c.pulseOf(*holder).Silent()), nil
 	})
 	vacatedCall.Handle(mux, func(context.Context, pki.Identity, *proverapi.None) (*proverapi.None, error) {
 		select {

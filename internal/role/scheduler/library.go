@@ -84,6 +84,12 @@ func (l *library) version(commitment shape.Digest) *version {
 }
 
 func (l *library) read(ctx context.Context, v *version) {
+	costsRead := make(chan struct{})
+	var costs capacity.Costs
+	go func() {
+		defer close(costsRead)
+		l.measurements.load(v.commitment, costsName, &costs)
+	}()
 	v.file, v.err = l.Store.File(ctx, v.commitment, store.ManifestFile)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
@@ -92,7 +98,8 @@ func (l *library) read(ctx context.Context, v *version) {
 		v.err = errors.New("it is another version's")
 	}
 	if v.err == nil {
-		l.measurements.load(v.commitment, costsName, &v.costs)
+		<-costsRead
+		v.costs = costs
 	} else if l.ctx.Err() == nil {
 		v.err = fmt.Errorf("%w: %v", errUnreadable, v.err)
 	}

@@ -7,8 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 )
 
@@ -94,20 +97,77 @@ func (c *Candidate) tellOffice(ctx context.Context, from pki.Identity, known *pr
 	return &office, nil
 }
 
-// watchHolder returns one campaign's store.Watch.Silent. A holder counts as silent only if it has answered during the campaign.
-// Otherwise two schedulers with a broken link between them, on storage whose writes are slow, could depose each other in turn.
-func (c *Candidate) watchHolder() func(name string) bool {
-	var answered string
-	return func(name string) bool {
-		rivals := c.Credentials.Schedulers()
-		i := slices.IndexFunc(rivals, func(rival cluster.Peer) bool { return rival.Name == name })
-		if i < 0 {
-			return false
-		}
-		holder := c.Credentials.Pulse(rivals[i])
-		if holder.Prompt() {
-			answered = name
-		}
-		return answered == name && holder.Silent()
+// silentCall asks a standby whether the named scheduler has stopped answering that standby.
+var silentCall = rpc.Method[string, bool]{Path: "/scheduler/silent", Callers: []cluster.Role{cluster.Scheduler}, MaxRequest: 512}
+
+// pulseOf returns a pulse that awaits no answer, if there is no such scheduler.
+func (c *Candidate) pulseOf(scheduler string) *pulse.Pulse {
+	rivals := c.Credentials.Schedulers()
+	if i := slices.IndexFunc(rivals, func(rival cluster.Peer) bool { return rival.Name == scheduler }); i >= 0 {
+		return c.Credentials.Pulse(rivals[i])
 	}
+	return new(pulse.Pulse)
+}
+
+// A holderWatch is one campaign's watch on the elected scheduler. It is safe for concurrent use.
+//
+// When a region is lost with both leaders, the stores can miss no renewal until they have a leader again. A third scheduler has
+// noticed by then, so its word saves over half a second.
+type holderWatch struct {
+	*Candidate
+	mu sync.Mutex
+	// holder is the last that the campaign has asked about. answered says that it has answered during the campaign, and secondedAt is
+	// when a question was put that another standby answered by calling it silent.
+	holder     string
+	answered   bool
+	secondedAt time.Time
+}
+
+// run asks the other standbys whenever this one finds the holder silent, until ctx ends. The campaign may be waiting for the stores meanwhile.
+func (w *holderWatch) run(ctx context.Context) {
+	for process.Sleep(ctx, pulse.Every/2) {
+		w.mu.Lock()
+		holder, answered := w.holder, w.answered
+		w.mu.Unlock()
+		if !answered || !w.pulseOf(holder).Silent() {
+			continue
+		}
+		for _, rival := range w.Credentials.Schedulers() {
+			if rival.Name != holder && rival.Name != w.Node.Name {
+				go w.ask(ctx, rival, holder)
+			}
+		}
+	}
+}
+
+func (w *holderWatch) ask(ctx context.Context, rival cluster.Peer, holder string) {
+	ctx, cancel := context.WithTimeout(ctx, pulse.MinLimit)
+	defer cancel()
+	asked := time.Now()
+	silent, err := silentCall.Call(ctx, w.Credentials, rival, &holder)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && *silent && w.holder == holder {
+		w.secondedAt = asked
+	}
+}
+
+// silent is store.Watch.Silent. A holder counts as silent only if it has answered during the campaign. Otherwise two schedulers
+// with a broken link between them, on storage whose writes are slow, could depose each other in turn.
+func (w *holderWatch) silent(holder string) bool {
+	p := w.pulseOf(holder)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.holder != holder {
+		w.holder, w.answered, w.secondedAt = holder, false, time.Time{}
+	}
+	w.answered = w.answered || p.Prompt()
+	return w.answered && p.Silent()
+}
+
+// seconded is store.Watch.Seconded.
+func (w *holderWatch) seconded(holder string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.holder == holder && time.Since(w.secondedAt) < pulse.MinLimit
 }

@@ -206,13 +206,13 @@ func (t *term) takeOver(change store.Change) bool {
 		}
 	}
 	feedRecorded := t.feeder.readRecorded(ctx, change, &reading)
+	var record capacity.Record
+	reading.Go(func() { t.measurements.load(fleetKey, speedsName, &record) })
+	reading.Go(func() { t.measurements.load(fleetKey, scalingName, &t.measurements.scaling) })
 	reading.Wait()
 	if t.ctx.Err() != nil {
 		return false
 	}
-	var record capacity.Record
-	t.measurements.load(fleetKey, speedsName, &record)
-	t.measurements.load(fleetKey, scalingName, &t.measurements.scaling)
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
 	config.StoringOverlap = t.storingOverlap()

@@ -81,6 +81,8 @@ type Watch struct {
 	Hurry <-chan struct{}
 	// Silent reports whether the named scheduler has stopped answering this one.
 	Silent func(holder string) bool
+	// Seconded reports whether the named scheduler has stopped answering a third scheduler too. It does not block.
+	Seconded func(holder string) bool
 	// Doubt is told true when the store has stopped confirming the term, and false whenever the store confirms it.
 	Doubt func(bool)
 }
@@ -119,12 +121,13 @@ func Campaign(ctx context.Context, s Store, name string, standing func() Standin
 		if ahead += paused; request.Reach <= leader.Reach {
 			ahead = 0
 		}
-		// A link between two schedulers may fail while both work. So silence deposes the holder only if the store, as a second
-		// observer, has missed a renewal too. The holder's calls to the store may take a few times as long as this scheduler's.
+		// A link between two schedulers may fail while both work. So silence deposes the holder only if a second observer agrees: a third scheduler,
+		// or the store, by missing a renewal. The holder's calls to the store may take a few times as long as this scheduler's.
 		silent := w.Silent != nil && w.Silent(leader.Term.Holder)
 		renewalOverdue := asked.Sub(seenAt) > heartbeatEvery+pulse.Every+3*time.Since(asked)
+		seconded := silent && (renewalOverdue || w.Seconded != nil && w.Seconded(leader.Term.Holder))
 		leftOver := leader.Term.Holder == name // from before a restart or a resignation
-		if silent && renewalOverdue || missed >= missedHeartbeats*heartbeatEvery || leader.Reach == Vacant || leftOver {
+		if seconded || missed >= missedHeartbeats*heartbeatEvery || leader.Reach == Vacant || leftOver {
 			request.Stale, paused = seen, 0
 			continue
 		}

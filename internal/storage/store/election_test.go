@@ -33,10 +33,10 @@ func (b *ballotBox) Elect(ctx context.Context, r ElectRequest) (LeaderRecord, er
 
 // A contest has a holder, and a standby that finds the holder silent when it is told to.
 type contest struct {
-	box                      *ballotBox
-	held                     context.Context
-	die                      context.CancelFunc
-	silent, inDoubt, deposed atomic.Bool
+	box                                *ballotBox
+	held                               context.Context
+	die                                context.CancelFunc
+	silent, seconded, inDoubt, deposed atomic.Bool
 }
 
 func inContest(t *testing.T, roundTrip time.Duration, play func(*testing.T, *contest)) {
@@ -49,7 +49,9 @@ func inContest(t *testing.T, roundTrip time.Duration, play func(*testing.T, *con
 		alive, c.die = context.WithCancel(ctx)
 		c.held, _, _ = Campaign(alive, c.box, "holder", standing, Watch{Doubt: c.inDoubt.Store})
 		go func() {
-			_, _, err := Campaign(ctx, c.box, "standby", standing, Watch{Silent: func(string) bool { return c.silent.Load() }})
+			_, _, err := Campaign(ctx, c.box, "standby", standing, Watch{
+				Silent: func(string) bool { return c.silent.Load() }, Seconded: func(string) bool { return c.seconded.Load() },
+			})
 			c.deposed.Store(err == nil)
 		}()
 		time.Sleep(10 * time.Second)
@@ -70,6 +72,25 @@ func TestDeposingNeedsTwoObservers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The holder's region is lost together with the stores' leader, so the standby has no reading that shows a missed renewal.
+func TestAThirdSchedulerIsASecondObserver(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	inContest(t, roundTrip, func(t *testing.T, c *contest) {
+		c.seconded.Store(true)
+		if time.Sleep(time.Hour); c.deposed.Load() {
+			t.Fatal("a holder that answers the standby is deposed on the third scheduler's word")
+		}
+		c.box.down.Store(true)
+		c.die()
+		c.silent.Store(true)
+		time.Sleep(time.Second)
+		c.box.down.Store(false)
+		if time.Sleep(2 * roundTrip); !c.deposed.Load() {
+			t.Error("a holder that two schedulers find silent is still in office")
+		}
+	})
 }
 
 func TestAnOutageEndsNoTerm(t *testing.T) {
