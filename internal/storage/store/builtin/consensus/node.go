@@ -64,6 +64,8 @@ type Config[R any] struct {
 	Apply func([]Entry) ([]R, error)
 	// Appending, unless it is nil, is shown each command before it enters this member's log.
 	Appending func(command []byte)
+	// Keep, unless it is nil, must succeed for each command before this member acknowledges the command.
+	Keep func(command []byte) error
 	// Dial opens a stream to another member, which passes its end to Receive.
 	Dial   func(ctx context.Context, member int) (net.Conn, error)
 	Logger *slog.Logger

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -52,6 +53,8 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 	batch := n.config.DB.NewBatch()
 	defer batch.Close()
 	vote := saved
+	var keeping errgroup.Group
+	defer keeping.Wait()
 	last, err := n.storage.LastIndex()
 	for _, m := range messages {
 		if m.GetTerm() != 0 {
@@ -60,6 +63,9 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 		for _, e := range m.Entries {
 			if _, command := splitEntry(e.GetData()); n.config.Appending != nil {
 				n.config.Appending(command)
+			}
+			if _, command := splitEntry(e.GetData()); n.config.Keep != nil {
+				keeping.Go(func() error { return n.config.Keep(command) })
 			}
 			data, marshalErr := proto.Marshal(e)
 			err = errors.Join(err, marshalErr, batch.Set(entryKey(e.GetIndex()), data, nil))
@@ -77,6 +83,9 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 	}
 	if err == nil && !batch.Empty() {
 		err = batch.Commit(pebble.Sync)
+	}
+	if err == nil {
+		err = keeping.Wait()
 	}
 	if err == nil && n.config.DiskErr != nil {
 		err = n.config.DiskErr()

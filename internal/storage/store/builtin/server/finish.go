@@ -75,7 +75,10 @@ func (s *server) readBase(ctx context.Context, v *voter.Voter, outcomes []store.
 // commit copies a link's segment beside the earlier links' copies, and proposes it after those links. The command has
 // the epoch from before the copies were made, as state.Barrier requires.
 func (s *server) commit(ctx context.Context, v *voter.Voter, link *chain.Link, body []byte, c *state.Commit) (committed bool, _ error) {
-	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: link.Head.Number, Data: slices.Concat(link.Header, body)}); err != nil {
+	const maxCarried = 1 << 20
+	if data := slices.Concat(link.Header, body); len(data) <= maxCarried {
+		c.Segment = data
+	} else if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: link.Head.Number, Data: data}); err != nil {
 		return false, err
 	}
 	if err := link.AwaitTurn(ctx); errors.Is(err, chain.ErrBroken) {

@@ -168,6 +168,7 @@ func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
 	if s.archive, err = archive.Open(filepath.Join(config.Data, archive.Folder), tier, log); err != nil {
 		return nil, err
 	}
+	disk.Stage = s.archive.Stage
 	s.archive.Only = s.peers.Count == 1
 	s.syncer = copies.New(n.Life, s.archive, s.peers, log)
 	s.member, err = member.New(member.Config{

@@ -101,6 +101,8 @@ type Commit struct {
 	Batches      []string         `cbor:",omitempty"`
 	// Horizon is the segment up to which the requests' entries are now to be deleted.
 	Horizon uint64
+	// Segment, unless it is nil, is the segment's bytes. A store stages those before it acknowledges the command.
+	Segment []byte `cbor:",omitempty"`
 	// Expiry is the segment's.
 	Expiry store.Position `cbor:",omitzero"`
 }
@@ -207,6 +209,20 @@ func ParseForLease(data []byte) (Command, bool) {
 	}
 	c, err := ParseCommand(data)
 	return c, err == nil
+}
+
+var commitPrefix = Command{Commit: &Commit{}}.Encode()[1:3]
+
+// CarriedSegment returns the number and the bytes of the segment that a command carries, if any.
+func CarriedSegment(data []byte) (number uint64, segment []byte) {
+	if len(data) == 0 || !bytes.HasPrefix(data[1:], commitPrefix) {
+		return 0, nil
+	}
+	c, err := ParseCommand(data)
+	if err != nil {
+		return 0, nil
+	}
+	return c.Commit.Head.Number, c.Commit.Segment
 }
 
 // Promises reports whether a command may raise Meta.Promises.

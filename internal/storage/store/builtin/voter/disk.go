@@ -38,6 +38,9 @@ const (
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
 // at a time, except for Download, Carried, Notes, Fault and Retry.
 type Disk struct {
+	// Stage, which must be set before Start, keeps a segment that a command carries.
+	Stage func(number uint64, segment []byte) error
+
 	dir         string
 	self, count int
 	name        string

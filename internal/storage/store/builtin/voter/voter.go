@@ -98,6 +98,12 @@ func (v *Voter) startNode(term uint64, dial func(context.Context, int) (net.Conn
 	v.node, err = consensus.Start(consensus.Config[state.Result]{
 		Self: v.disk.self, Count: v.disk.count, DB: v.db.DB, Log: log, Apply: v.apply, Dial: dial, Logger: v.disk.log,
 		Appending: v.disk.notebook.noteCommand, DiskErr: v.db.Err,
+		Keep: func(command []byte) error {
+			if number, segment := state.CarriedSegment(command); segment != nil {
+				return v.disk.Stage(number, segment)
+			}
+			return nil
+		},
 	})
 	return err
 }
