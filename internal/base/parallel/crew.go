@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // crew is the loops that want helpers, in the whole process.
@@ -22,13 +23,21 @@ type offers struct {
 // An offer is a loop that so many helpers may join.
 type offer struct {
 	*loop
-	seats atomic.Int32 // that are free
-	busy  sync.RWMutex // which each helper holds for reading
+	done    atomic.Int64
+	began   time.Duration
+	guess   int64
+	helpers int
+	seats   atomic.Int32 // that are free
+	busy    sync.RWMutex // which each helper holds for reading
 }
 
 // share runs a loop with at most so many helpers. It starts that many, and its caller works on no other loop. So no loop
 // waits for a body of another.
 func (c *offers) share(l *loop, helpers int) {
+	if Try.Chain {
+		c.chain(l, helpers)
+		return
+	}
 	o := &offer{loop: l}
 	o.seats.Store(int32(helpers))
 	c.mu.Lock()

@@ -7,6 +7,7 @@ package parallel
 import (
 	"fmt"
 	"path"
+	"reflect"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -15,8 +16,10 @@ import (
 // For calls body(i) for every i below n, in any order, and returns when all
 // calls have. If one panics, no more are started, and For panics in its caller's
 // goroutine once those under way have ended.
-func For(n int, body func(i int)) {
-	l := &loop{n: int64(n), body: body}
+func For(n int, body func(i int)) { forAt(reflect.ValueOf(body).Pointer(), n, body) }
+
+func forAt(site uintptr, n int, body func(i int)) {
+	l := &loop{n: int64(n), body: body, site: site}
 	if helpers := min(n, runtime.GOMAXPROCS(0)) - 1; helpers > 0 {
 		crew.share(l, helpers)
 	} else {
@@ -30,6 +33,7 @@ func For(n int, body func(i int)) {
 // A loop is one call of For.
 type loop struct {
 	n       int64
+	site    uintptr
 	body    func(i int)
 	next    atomic.Int64
 	failure atomic.Pointer[any]
@@ -82,5 +86,5 @@ func located(p any) any {
 // Ranges cuts [0, n) at the multiples of grain and calls body on each piece.
 // The pieces don't depend on the number of cores.
 func Ranges(n, grain int, body func(lo, hi int)) {
-	For((n+grain-1)/grain, func(i int) { body(i*grain, min(n, (i+1)*grain)) })
+	forAt(reflect.ValueOf(body).Pointer(), (n+grain-1)/grain, func(i int) { body(i*grain, min(n, (i+1)*grain)) })
 }
