@@ -59,6 +59,7 @@ type Member struct {
 	columns trace
 	roots   []hash.Digest
 	memos   []whir.Memo
+	kept    []*whir.Matrix
 }
 
 // Member commits to each unit of a circuit, which must have no feeds. The member lasts as long as memory. memos is nil,
@@ -71,8 +72,11 @@ func (f Form) Member(memory *arena.Arena, c *Circuit, memos []whir.Memo) *Member
 	if memos == nil {
 		memos = make([]whir.Memo, n)
 	}
-	m := &Member{c, f, c.wiring(memory, f.times(n)), make([]hash.Digest, n), memos}
+	m := &Member{c, f, c.wiring(memory, f.times(n)), make([]hash.Digest, n), memos, nil}
 	m.commit()
+	for unit := range n {
+		m.kept = append(m.kept, m.matrix(memory, unit).Keep())
+	}
 	return m
 }
 
@@ -89,6 +93,9 @@ func (m *Member) commit() {
 
 // matrix is the commitment to one unit's wiring.
 func (m *Member) matrix(memory *arena.Arena, unit int) *whir.Matrix {
+	if unit < len(m.kept) {
+		return m.kept[unit]
+	}
 	l := m.form.times(1).layout(m.form.LogRows)
 	matrix := m.columns.from(m.form, unit).matrix(memory, l.matrices[keyMatrix], l.key)
 	matrix.Commit(whir.Params{Oracles: []whir.Oracle{{Code: whir.Code{LogRate: m.form.LogRate}}}}, &m.memos[unit])
