@@ -187,3 +187,16 @@ func (m *Matrix) Fill(b Block, source func(dst []field.Elem, line, offset int)) 
 		}
 	})
 }
+
+// Share is Fill from the lines of a block with two axes. A tile that is one run of a line is not copied, so the
+// lines must not change while the matrix is in use.
+func (m *Matrix) Share(b Block, lines [][]field.Elem) {
+	rows := 1 << b.logRows
+	if b.bits[0] < b.logRows || b.Inner%rows != 0 {
+		m.Fill(b, func(dst []field.Elem, line, offset int) { copy(dst, lines[line][offset:]) })
+		return
+	}
+	for tile := range b.Columns() {
+		m.columns[b.firstColumn+tile] = lines[tile/b.tiles(0)][tile%b.tiles(0)*rows:][:rows]
+	}
+}
