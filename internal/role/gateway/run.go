@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/remote"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/retention"
 	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
@@ -47,6 +48,7 @@ func run(ctx context.Context, n connect.Node, log *slog.Logger) error {
 	n.ServeProbes(func() bool { return g.lease.EverHeld() && !g.lease.Revoked() })
 	n.Go(func(context.Context) { g.handlers.log.Follow(n.Life) })
 	n.Go(scheduler.Run)
+	go body.PrepareToRead()
 	n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, g.vault, config.Name) })
 	n.Go(func(life context.Context) { n.Fail(g.vault.Keys.Watch(life)) })
 	return g.serve(ctx, n.Life, public, secure)

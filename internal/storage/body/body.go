@@ -21,17 +21,18 @@ var ErrMalformed = errors.New("the segment is malformed")
 // for. It verifies nothing, and is safe for concurrent use.
 type Body struct {
 	*store.Segment
-	// Proof is the seal that its batches share.
-	Proof []byte
+	// Proof returns the seal that its batches share, or nil if it has none. A seal that is stored thin is restored by the first call.
+	Proof func() ([]byte, error)
 	// Tenants are those that it has outcomes of.
 	Tenants []string
 	// Mismatch, in format 1, says that some result is not the entry which it names. Later formats store each only once.
 	Mismatch error
 
-	tenants map[string]func() (*tenantRows, error)
-	batches []*lazyTree
-	rows    int // of all those
-	leaves  func() store.Leaves
+	tenants  map[string]func() (*tenantRows, error)
+	batches  []*lazyTree
+	rows     int // of all those
+	restored int // bounds the bytes of a seal that is stored thin
+	leaves   func() store.Leaves
 }
 
 type tenantRows struct {
@@ -67,7 +68,7 @@ func keysOf(s *store.Segment, ring *keyring.Ring) sectionKeys {
 }
 
 func open(s *store.Segment, keys sectionKeys) (*Body, error) {
-	b := &Body{Segment: s, tenants: map[string]func() (*tenantRows, error){}, leaves: sync.OnceValue(s.Leaves)}
+	b := &Body{Segment: s, tenants: map[string]func() (*tenantRows, error){}, leaves: sync.OnceValue(s.Leaves), Proof: whole(nil)}
 	if s.Format1 {
 		b.openFormat1()
 		return b, nil
@@ -76,9 +77,18 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 	if err := codec.Unmarshal(s.Payload, &p); err != nil && !s.Expired() {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	b.Proof = p.Seal
+	if b.Proof = whole(p.Seal); p.Thin != nil {
+		b.Proof = sync.OnceValues(func() ([]byte, error) { return p.Thin.restore(s.Seal) })
+		b.restored = 2 * len(p.Thin.Rest)
+	}
 	for _, batch := range p.Batches {
-		build := func(card *receipt.Card) (*receipt.Tree, error) { return batch.Tree(card, p.Seal) }
+		build := func(card *receipt.Card) (*receipt.Tree, error) {
+			proof, err := b.Proof()
+			if err != nil {
+				return nil, err
+			}
+			return batch.Tree(card, proof)
+		}
 		b.batches = append(b.batches, &lazyTree{model: batch.Model, build: build})
 		b.rows += min(max(batch.Rows, 0), receipt.MaxRows)
 	}
@@ -107,12 +117,16 @@ func open(s *store.Segment, keys sectionKeys) (*Body, error) {
 	return b, nil
 }
 
+func whole(seal []byte) func() ([]byte, error) {
+	return func() ([]byte, error) { return seal, nil }
+}
+
 // Size is about how much memory the body and its segment take, once every row has been read and every batch hashed.
 func (b *Body) Size() int {
 	// An outcome is held as it is stored and as it is decrypted, and has its key in an index and its digest in a tree.
 	// A batch's tree has two digests and an index for each row, even of padding.
 	const perOutcome, perRow = 900, 76
-	size := 2*len(b.Payload) + perOutcome*(1+len(b.Outcomes)+len(b.Overtaken)) + perRow*b.rows
+	size := 2*len(b.Payload) + b.restored + perOutcome*(1+len(b.Outcomes)+len(b.Overtaken)) + perRow*b.rows
 	for _, section := range b.Sections {
 		size += len(section) * 9 / 4 // as stored and as decrypted, and the allocator may round each output up by a quarter
 	}

@@ -1,7 +1,7 @@
 // Package body turns outcomes and their batches into the body of a segment, and back (docs/design/archive.md).
 //
 // It promises that a request's ID, input and output can be read, or a guess at them tested, only with the keys of its tenant and its
-// period, and that its receipt and its place in the log need no other tenant's key. It imports keyring, store, receipt and logproof.
+// period, and that its receipt and its place in the log need no other tenant's key. It imports keyring, store, receipt, logproof and zk.
 package body
 
 import (

@@ -43,6 +43,9 @@ func (d Draft) EncodeUntil(ring *keyring.Ring, now, latest time.Time) (store.Fin
 	}
 	if len(d.Members) > 0 {
 		f.Seal = sha256.Sum256(p.Seal)
+		if p.Thin = thin(trees[0], p.Seal); p.Thin != nil {
+			p.Seal = nil
+		}
 	}
 	byTenant := d.rows()
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {

@@ -18,7 +18,7 @@ func (b *Body) openFormat1() {
 		return batch.Tree(card), nil
 	}
 	if malformed == nil {
-		b.Proof = bytes.Clone(batch.Proof) // so that one who reads it slowly doesn't hold the whole payload
+		b.Proof = whole(bytes.Clone(batch.Proof)) // so that one who reads it slowly doesn't hold the whole payload
 	}
 	byTenant := map[string][]Row{}
 	for i, o := range b.Outcomes {

@@ -12,6 +12,7 @@ import (
 
 type payload struct {
 	Seal    []byte
+	Thin    *thinSeal `cbor:",omitempty"` // in place of Seal
 	Batches []batch
 	// These are only in a twin. See twin.go.
 	Original []byte   `cbor:",omitempty"`

@@ -49,7 +49,8 @@ func (b *Body) MakeTwin(
 		if t.tree, err = b.Tree(&Row{}, card); err != nil {
 			return nil, err
 		}
-		t.payload.Seal, t.payload.Batches, s.Seal = b.Proof, []batch{{Model: card.Commitment()}}, sha256.Sum256(b.Proof)
+		proof, _ := b.Proof() // which is whole in format 1
+		t.payload.Seal, t.payload.Batches, s.Seal = proof, []batch{{Model: card.Commitment()}}, sha256.Sum256(proof)
 		t.payload.Batches[0].Outline, t.slots = t.tree.Seedless()
 	}
 	for _, tenant := range b.Tenants {

@@ -47,9 +47,13 @@ func checkWithoutCards(b *body.Body, rows []*body.Row) error {
 			return err
 		}
 	}
+	proof, err := b.Proof()
+	if err != nil {
+		return err
+	}
 	var seal receipt.Digest
-	if b.Proof != nil {
-		seal = sha256.Sum256(b.Proof)
+	if proof != nil {
+		seal = sha256.Sum256(proof)
 	}
 	if !b.Format1 && (b.Seal != seal && !b.Expired() || b.Root != b.Leaves().Root()) {
 		return errors.New("its entry in the log is not that of its seal and its outcomes")
@@ -149,7 +153,8 @@ func (r reader) checkBatch(ctx context.Context, b *body.Body, results []*body.Ro
 		return nil, err
 	}
 	if _, done := seals[statement]; !done {
-		seals[statement] = statement.Verify(b.Proof)
+		proof, _ := b.Proof() // without which there would be no tree
+		seals[statement] = statement.Verify(proof)
 	}
 	return card, seals[statement]
 }

@@ -3,6 +3,7 @@ package circuit
 import (
 	"github.com/sliceproof/sliceproof/internal/zk/air"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
 // Keep readies the circuit for many proofs, which may run at once and must all be in this shape. It then
@@ -27,4 +28,11 @@ func (s Shape) wiringBytes() (bytes int64) {
 		bytes += int64(table.key) * int64(arena.Size(4*(s.rows()[t]+air.BlockRows)))
 	}
 	return bytes
+}
+
+// DetachedWiring is the commitment to the circuit's wiring, as whir.Params.Restore takes it.
+func (c *Circuit) DetachedWiring(s Shape) *whir.Matrix {
+	var memory arena.Arena
+	defer memory.Release()
+	return c.commitWiring(&memory, s).Detach()
 }

@@ -77,7 +77,7 @@ func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, erro
 			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
 				r.released.note(status, b.Time)
 			}
-			return &Result{card, b.Proof, b.proofHash(), row, b.tree}, nil
+			return &Result{card, b.seal(), b.proofHash(), row, b.tree}, nil
 		}
 	}
 	r.withheld.Add(1)
@@ -136,7 +136,7 @@ func (r *Reader) verify(s *segment, key store.Key, card *receipt.Card) (*receipt
 	}
 	statement, err := tree.Statement()
 	if this := (proved{statement, s.proofHash()}); err == nil && s.proved != this {
-		if err = r.VerifySeal(statement, s.Proof); err == nil {
+		if err = r.VerifySeal(statement, s.seal()); err == nil {
 			s.proved = this
 		}
 	}

@@ -73,8 +73,14 @@ func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int,
 	}
 	r.keepNew()
 	s := &segment{Body: b, outline: r.outlines.of(number, b.Tenants)}
-	s.proofHash = sync.OnceValue(func() receipt.Digest { return sha256.Sum256(b.Proof) })
+	s.proofHash = sync.OnceValue(func() receipt.Digest { return sha256.Sum256(s.seal()) })
 	return s, s.Size(), nil
+}
+
+// seal is nil if it can't be restored. No batch of the segment then has a tree.
+func (s *segment) seal() []byte {
+	proof, _ := s.Proof()
+	return proof
 }
 
 // newSegments is how many segments at the log's end are kept for the waits.
