@@ -45,34 +45,44 @@ func Rows(out []hash.Digest, columns [][]field.Elem, offset int) {
 const encodedRows = 256
 
 type scratch struct {
-	limbs   [4][encodedRows]int32
-	encoded []byte
-	pairs   [2][16 * encodedRows]field.Elem
+	integers [field.Lanes][encodedRows]field.Elem
+	rows     [encodedRows]field.Row
+	pairs    [2][16 * encodedRows]field.Elem
+	encoded  []byte
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
+// rowsPlain encodes the rows a cache line of each at a time, and hashes them one by one.
 func rowsPlain(out []hash.Digest, columns [][]field.Elem, offset int) {
-	s, length := scratches.Get().(*scratch), (len(columns)+3)/4*4
+	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	s.encoded = slices.Grow(s.encoded[:0], 4*length*len(out))
-	encoded := s.encoded[:4*length*len(out)]
-	for j := 0; j < length; j += 4 {
-		for k := range s.limbs {
-			if limb := s.limbs[k][:len(out)]; j+k < len(columns) {
-				field.ToInt32s(limb, columns[j+k][offset:])
+	length, stride := (len(columns)+3)/4*hash.ExtSize, field.Packs(len(columns))*4*field.Lanes
+	s.encoded = slices.Grow(s.encoded[:0], stride*len(out))[:stride*len(out)]
+	rows := s.rows[:field.Packs(len(out))*field.Lanes]
+	for first := 0; first < len(columns); first += field.Lanes {
+		some := columns[first:min(len(columns), first+field.Lanes)]
+		for _, column := range some {
+			field.Warm(column[offset:][:len(out)])
+		}
+		var integers [field.Lanes][]field.Elem
+		for k := range integers {
+			if integers[k] = s.integers[k][:len(rows)]; k < len(some) {
+				field.ToInt32s(field.AsInt32s(integers[k][:len(out)]), some[k][offset:])
 			} else {
-				clear(limb)
+				clear(integers[k])
 			}
 		}
-		for i := range s.limbs[0][:len(out)] {
-			ext := (*[hash.ExtSize]byte)(encoded[4*(i*length+j):])
-			binary.LittleEndian.PutUint64(ext[:], uint64(s.limbs[0][i])|uint64(s.limbs[1][i])<<32)
-			binary.LittleEndian.PutUint64(ext[8:], uint64(s.limbs[2][i])|uint64(s.limbs[3][i])<<32)
+		field.Transpose(rows, &integers)
+		for i := range out {
+			row, line := &rows[i], (*[4 * field.Lanes]byte)(s.encoded[i*stride+4*first:])
+			for k := 0; k < field.Lanes; k += 2 {
+				binary.LittleEndian.PutUint64(line[4*k:], uint64(row[k])|uint64(row[k+1])<<32)
+			}
 		}
 	}
 	for i := range out {
-		out[i] = sum(encoded[4*length*i:][:4*length])
+		out[i] = sum(s.encoded[i*stride:][:length])
 	}
 }
 

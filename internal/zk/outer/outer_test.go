@@ -49,7 +49,7 @@ func checkRowsAndPairs(t *testing.T) {
 }
 
 func BenchmarkRows(b *testing.B) {
-	const width, rows = 108, 2048
+	const width, rows = 216, 1 << 16
 	m, leaves := columns(width, rows), make([]hash.Digest, rows)
 	for name, body := range map[string]func(){
 		"outer":  func() { Rows(leaves, m, 0) },
