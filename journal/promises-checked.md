@@ -444,3 +444,61 @@ With 22 s, the second guarantor came after 29.5 s on one site, and after 29.1 to
 - A store that woke during an erasure logged once that "a segment lacks outcomes", though nothing was lost. By the code, it had fetched a redacted segment before it had the keyring that explains it, and forgets the gap when that keyring comes.
 - `TestAGuarantorVouchesForNoPromiseThatHasLapsed` failed once on overloaded cores. It sends one request into an outage of 6 s, and takes no busy answer, which is right once the load holds both of the client's places in flight for 3 s. That is a reading: a delay of 0.5 s before the request did not bring it about.
 - Promises 122, 124 and 125 were not tried as such, nor were 118 to 120 timed.
+
+## After chains, convoys, protocol 9, filing and `store give-up`
+
+An independent tester read the new code of the service, and ran these, two or three at a time on four crowded cores. So none judged time. **None found a wrong score, a second outcome or a lost request.**
+Every recorder's model had a target of 1 s. "Regions" means round trips of 30, 50 and 70 ms. The first three rows ran at 4c2d8274, and the others at 2a4b76da unless they say otherwise.
+
+| What is new | What it must keep | Tried by |
+|---|---|---|
+| Chains, the nearest store, following with no Sync, the lead that moves | One outcome for an ID, linearizable answers, one log | Every run; the last three only with regions |
+| Convoys, and stalls found by progress | Every accepted request ends | Every run |
+| Ends in the clear | No wrong result, and no honest prover blamed | `--liar`, and the recorder's lying prover |
+| Thin seals | The same bytes at any gateway, after a restore, from the cold tier and beside erasures; audits pass | `together.py`, which now reads the seals too |
+| Filed jobs | A name stays spent, and lists and usage count each job once | Every run with over 32 jobs |
+| `store give-up` | Only what is lost answers 410, no ID comes free in silence, and audits name the loss | `losses.py`, which is new |
+| The migration | Old bytes stay, IDs stay spent, open work is refused and then finished by 0.2.1 | `upgrade.py`, which is new |
+
+| Run | Seed | Faults | Calls | Accepted | Verdict |
+|---|---|---|---|---|---|
+| `overlap.py --jobs 0.7` | 40101 | 144 | 43,220 | 2,853, and 114 jobs | Held |
+| `together.py` | 40102 | 102 | 39,860 | 2,363, and 89 jobs | **Failed** 5 and 99: see below |
+| `test/histories`, of 10 steps | 40110 to 40115 | | | | Held |
+| `together.py` again, to test that explanation | 40102 | 43 | 37,743 | 1,691, and 60 jobs | Held |
+| `together.py --external --jobs 1` | 40120 | 31 | 46,603 | 764, and 133 jobs | Held |
+| `overlap.py --jobs 0.5 --liar`, regions | 40105 | 47 | 20,867 | 1,481, and 62 jobs | Held. Only the liar was blamed |
+| `recorder.py --external --power` | 40108 | 46 | 49,837 | 4,481, and 2,040 by our clients | Held |
+| `recorder.py --stores 5 --power --clocks`, regions | 40109 | 45 | 35,419 | 6,122, and 2,580 by our clients | Held |
+| `upgrade.py --external` | 40104 | 49 | 16,139 | 886, and 87 jobs | Held |
+| `upgrade.py`, regions | 40107 | 71 | 17,557 | 1,032, and 100 jobs | Held |
+| `losses.py` | 40103 | 19 | 5,560 | 731, and 30 jobs | Held |
+| `losses.py --external` | 40106 | 18 | 16,023 | 581, and 20 jobs | Held |
+| The checker: 13 faults, a cold tier, a job a second | 40130 | 13 | 9,493 | 629 | Held |
+
+The counts of faults include the notes of commands. Six more runs ended in mistakes of the new scripts, and were made again with their seeds. One of those passed though it had deleted nothing, so `losses.py` now demands that the audit names each loss.
+
+**The failure.** 37 requests were seen pending, and then not found, under a retention of 60 s. Usage counted one outcome more than the clients knew of.
+The recorder had a tenth of a core, and waited 251 s for one in all. For two minutes most of its calls timed out. Each of the 37 matches a result of its own in the log, so they expired unread, which the judge does not excuse.
+97 submissions went unanswered for about a retention, and any could have been scored twice, once before it expired and once after. With the recorder's thread at a higher priority the same seed held. That supports the explanation, and does not make the first run a pass.
+
+**`store give-up` took a sound segment for lost.** This was found by reading. A segment that has just been committed is still staged on every store, where the search did not look, and has no copy of its header yet.
+So under load the command could say that the newest segment "has lost its header too", and advise giving up all from there on. It deleted nothing itself. `TestASearchUnderLoadTakesNoNewSegmentForLost` failed two runs of three on one store, and one of three on three stores.
+A store now leaves out a number that it has staged, unless it knows that segment's header. The price: if a segment and its header are truly lost while a rival is staged, only `status` says so.
+
+**Changed tests.**
+
+| Change | Verdict |
+|---|---|
+| Every drill's own request was sent again after busy (16a59bbd) | **Looser, and narrowed.** Only one drill has other calls in flight. It sends into an outage of 6 s, and a call that waits 3 s behind others is rightly told busy. Nothing shows a busy answer after an outage |
+| A job of 6,000 lines in a test of expiry, in place of 9,000 (f6994a23) | **Looser, and put back.** It passes with 9,000 |
+| A small model runs in one slice, and only `recorder.py` asked for more | **Looser.** `overlap.py` has boundaries again. The other scenes of small models have none |
+| The upgrade under load drains before its stop | Looser, as the new protocol demands. `upgrade.py` tries the stop with work open |
+| 0.2.0's go-on may stop at a filed segment, before the fence | Looser for 0.2.0. 0.2.1 must now meet the fence there |
+| The tests of S10, SA13 and GX2 now give the loss up first | They ask for less than they did: those bugs are closed by an operator's command |
+| The wirings of kinds 1 to 16 are no longer recorded again | Looser. Frozen receipts pin their keys |
+| `check-trained` lost its five models of text | Looser. Only `notes.py` has MiniLM now |
+| A width of 900 in a test of padding, in place of 968; 20 texts in a test of norm-scaled rows, in place of 40 | Other workloads, with the same demands. Not tried with the old ones |
+| New commitments, `verify.py`'s length, the keys' audit, 410 in the histories | As strict |
+
+**Not checked:** any promise of time; requests that vary in length, under faults; a loss beside retention or a cold tier, or one that frees IDs, under load; a lost piece under load.
