@@ -497,7 +497,7 @@ A store now leaves out a number that it has staged, unless it knows that segment
 | 0.2.0's go-on may stop at a filed segment, before the fence | Looser for 0.2.0. 0.2.1 must now meet the fence there |
 | The tests of S10, SA13 and GX2 now give the loss up first | They ask for less than they did: those bugs are closed by an operator's command |
 | The wirings of kinds 1 to 16 are no longer recorded again | Looser. Frozen receipts pin their keys |
-| `check-trained` lost its five models of text | Looser. Only `notes.py` has MiniLM now |
+| The five models of text left `trained.py` | Moved: `notes.py` has them, in norm-scaled rows. Not run here |
 | A width of 900 in a test of padding, in place of 968; 20 texts in a test of norm-scaled rows, in place of 40 | Other workloads, with the same demands. Not tried with the old ones |
 | New commitments, `verify.py`'s length, the keys' audit, 410 in the histories | As strict |
 

@@ -51,6 +51,9 @@ func ToFile(whole []JobStatus, atLeast int) []JobStatus {
 	return whole
 }
 
+// MayFile is false for a segment of results. The header of any other does not say whether it files jobs.
+func (h Heading) MayFile() bool { return h.Seal == Digest{} }
+
 // JobCounts are what a ledger knows of all jobs, filed or not.
 type JobCounts struct {
 	// Last is at least every job's Number.

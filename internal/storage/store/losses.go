@@ -24,7 +24,7 @@ var ErrGivenUp = errors.New("the operator has recorded that it is lost")
 // A Loss is some consecutive segments that have been given up.
 type Loss struct {
 	First, Last uint64
-	// FreesIDs says that nothing was left to say which lone requests the segments had decided.
+	// FreesIDs says that nothing was left to say which lone requests the segments had decided, or which jobs they had filed.
 	FreesIDs bool `cbor:",omitempty"`
 }
 

@@ -122,7 +122,7 @@ func (c *Client) tryBury(ctx context.Context, segment store.Heading) error {
 	if err != nil || best.HasCopy {
 		return err
 	}
-	if mayHaveFiled := segment.Seal == (store.Digest{}); mayHaveFiled && !best.Complete {
+	if segment.MayFile() && !best.Complete {
 		if _, err := ask(ctx, c, AdoptCall, &segment.Number, bulky); err != nil {
 			return err
 		}

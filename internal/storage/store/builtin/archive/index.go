@@ -177,7 +177,8 @@ func (x *index) add(s store.Heading, e entries, m progress) error {
 	batch.Set(hashKey(s.Number), codec.Marshal(s.Hash), nil)
 	batch.Set(progressKey, codec.Marshal(m), nil)
 	err := batch.Commit(pebble.NoSync)
-	if err == nil && s.Number%flushEvery == 0 {
+	// The state has the latest segments' IDs, but not the names that were filed. So only the index can keep those if the segment is lost.
+	if err == nil && (s.Number%flushEvery == 0 || len(e.Filed) > 0) {
 		_, err = x.db.AsyncFlush()
 	}
 	return err

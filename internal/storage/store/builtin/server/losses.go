@@ -30,7 +30,9 @@ func (s *server) salvage(ctx context.Context, h store.Heading) (builtin.Salvage,
 	return query(ctx, s, func(view *state.View) (_ builtin.Salvage, err error) {
 		found.Remains.Keys, found.HasIDs, err = view.DecidedBy(h.Number)
 		found.AskedState = true
-		found.HasIDs = found.HasIDs || h.Number <= view.Meta.Expired.Segment // which were free already
+		// The state does not keep the names that a filing took from it. Those whose lines are lost too become free.
+		mayHaveFiled := h.MayFile() && len(found.Remains.Keys) == 0 && h.Number <= view.Meta.Filed
+		found.HasIDs = found.HasIDs && !mayHaveFiled || h.Number <= view.Meta.Expired.Segment // which were free already
 		return found, err
 	})
 }

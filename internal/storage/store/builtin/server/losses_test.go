@@ -165,3 +165,20 @@ func TestASearchUnderLoadTakesNoNewSegmentForLost(t *testing.T) {
 	}
 	l.settle()
 }
+
+// Nothing names a job once its lines, its filing and the index are all lost.
+func TestAJobsNameIsNotFreedInSilence(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	must(d.vault().WritingRing(d.ctx))
+	storetest.FileSomeJobs(d.ctx, d.client, d.version, func() {})
+	d.awaitRedundant()
+	d.stop(0)
+	files := d.files(0, segmentFiles)
+	check(errors.Join(os.Remove(files[1]), os.Remove(files[3]))) // the lines of "third", and the filing
+	d.lose(0, "archive/index")
+	d.start(0)
+	if got := d.giveUp(); !slices.Contains(got, store.Loss{First: 4, Last: 4, FreesIDs: true}) {
+		t.Errorf("the losses are %+v", got)
+	}
+}
