@@ -447,7 +447,7 @@ With 22 s, the second guarantor came after 29.5 s on one site, and after 29.1 to
 
 ## After chains, convoys, protocol 9, filing and `store give-up`
 
-An independent tester read the new code of the service, and ran these, two or three at a time on four crowded cores. So none judged time. **None found a wrong score, a second outcome or a lost request.**
+An independent tester read the new code of the service, and ran these, two or three at a time on four crowded cores. So none judged time. **None found a wrong score or a second outcome. Two faults of `store give-up` were found and mended.**
 Every recorder's model had a target of 1 s. "Regions" means round trips of 30, 50 and 70 ms. The first three rows ran at 4c2d8274, and the others at 2a4b76da unless they say otherwise.
 
 | What is new | What it must keep | Tried by |
@@ -475,6 +475,9 @@ Every recorder's model had a target of 1 s. "Regions" means round trips of 30, 5
 | `losses.py` | 40103 | 19 | 5,560 | 731, and 30 jobs | Held |
 | `losses.py --external` | 40106 | 18 | 16,023 | 581, and 20 jobs | Held |
 | The checker: 13 faults, a cold tier, a job a second | 40130 | 13 | 9,493 | 629 | Held |
+| `test/histories`, at 304068eb | 40116 to 40121 | | | | **40121 failed**: see below. It passes with the flush that mends it |
+| `overlap.py --jobs 0.5 --liar`, regions, at b6b007c4 | 40140 | 74 | 29,609 | 1,426, and 40 jobs | Held |
+| `together.py --jobs 1`, at b6b007c4 | 40141 | 45 | 28,220 | 796, and 149 jobs | Held |
 
 The counts of faults include the notes of commands. Six more runs ended in mistakes of the new scripts, and were made again with their seeds. One of those passed though it had deleted nothing, so `losses.py` now demands that the audit names each loss.
 
@@ -485,6 +488,11 @@ The recorder had a tenth of a core, and waited 251 s for one in all. For two min
 **`store give-up` took a sound segment for lost.** This was found by reading. A segment that has just been committed is still staged on every store, where the search did not look, and has no copy of its header yet.
 So under load the command could say that the newest segment "has lost its header too", and advise giving up all from there on. It deleted nothing itself. `TestASearchUnderLoadTakesNoNewSegmentForLost` failed two runs of three on one store, and one of three on three stores.
 A store now leaves out a number that it has staged, unless it knows that segment's header. The price: if a segment and its header are truly lost while a rival is staged, only `status` says so.
+
+**It also freed jobs' names, and said that the IDs stay spent.** History 40121 killed every store, and deleted a job's lines together with the segment that had filed the job. The job then answered 404.
+An index was flushed only every 256 segments, so none had the filing. The state keeps the latest lone IDs, but no filed name, and the command took the state's empty list for all that the segment had.
+An index is now flushed at each filing. We did not measure what that costs a rebuild. If no index has a segment that may be a filing, the command and the notice say that IDs become free (`TestAJobsNameIsNotFreedInSilence`).
+A header does not say whether its segment files, so they also say that of a lost notice.
 
 **Changed tests.**
 
