@@ -5,7 +5,14 @@ The release is built in four stages. This page is as of the end of the second. [
 ## One second
 
 These are from 32 quiet threads of a Zen 3, in runs of 20 s with one task in 200 stalling. The first row is three runs in turn with 3ea7f577, and each other is one run. Every request verified. [The page](convoys.md#measured) has them all.
-They were built with the two commits that [wait for the third stage](#written-and-not-merged), which change dear batches and floods. So repeat them on main.
+They were built with the two commits that [wait for the third stage](#written-and-not-merged), which change dear batches and floods. Only the first row was repeated without them, at 77f5d400, in turn with b7110b93:
+
+| The host held the processors back for | 547 s | 747 s | 732 s | 91 s | 1 s | 1 s |
+|---|---|---|---|---|---|---|
+| With those commits: p99, and core-ms | 2.87 s, 36 | | 2.73 s, 31 | | 0.93 s, 25 | |
+| Without | | 2.30 s, 34 | | 0.93 s, 30 | | 0.95 s, 24 |
+
+So they make no clear difference there, and **the second needs a host that gives the processors**. In the three slow runs it withheld about half of them.
 
 | Load | p99 | Target | Before |
 |---|---|---|---|
@@ -85,11 +92,12 @@ They also give KN36's test another seed, and change a ratio from 4 to 3 with an 
 |---|---|
 | Second readings of protocol 9, chains, norm-scaled ops, lengths, the kernels in doubles, filed jobs and `give-up` | A race in `give-up`, and the numbering after an old backup. Both fixed. `Quantize`, the norm of a `Gather` and the ending in `Exp` were read only after they were merged |
 | [As a new user](as-a-new-user.md) | Two unmarked wrong answers under `max_length`, now refusals. Strings taken for gaps, the logarithm of 0, and five faults of dates. All fixed |
-| [Recorded runs under faults, and histories](promises-checked.md) | `store give-up` took a healthy cluster's newest segment for lost. Fixed |
+| [Recorded runs under faults, and histories](promises-checked.md) | No wrong score and no second outcome. `store give-up` took a healthy cluster's newest segment for lost, and could free a job's name in silence. Both fixed. One of 14 recorded runs failed, with a starved recorder: 37 results expired unread, and usage counted one too many |
 
-Changed tests: the upgrade's bucket test takes either refusal from 0.2.0, the upgrade under load drains first, the guarantor's drill resends after busy, and K9's example moved to world 31603. Cards were pinned anew for protocol 9.
+Changed tests: the upgrade's bucket test takes either refusal from 0.2.0, the upgrade under load drains first, the guarantor's drill resends after busy, and K9's example moved to world 31603. Cards were pinned anew for protocol 9. The first two are looser than they were. So are the small scenes, whose models now have one slice.
+The flush of an index at each filing has not been timed on a rebuild. Varying lengths have not run under faults, nor a loss beside retention or the cold tier under load.
 
-**`make check` has not run whole.** Nor have `check-trained`, the whole of `check-worlds`, or the mutations.
+**`make check` was stopped after 20 minutes,** when only the race tests of the client and the scheduler had ended. They passed. Nobody has run `check-trained`, the whole of `check-worlds`, or the mutations.
 `make test` takes 15 minutes on quiet cores, and 22 on crowded ones. T70 has no star among the known issues, and no marked test was found for it.
 
 The README has under 1,000 words, and the manual just under 40,000. About 1,300 of the 4,000 that left it went to SECURITY.md, CONTRIBUTING.md and the changelog.
