@@ -33,8 +33,10 @@ func bill(t *testing.T, n *e2e.Network) {
 		return seconds
 	}
 	time.Sleep(2 * time.Second) // for the last reports of the publishing
-	before := spent()
 	submit := "submit --no-salt --name m --dir cluster --model " + published.Commitment.String()
+	// What was spent until now takes a minute to fade from the bills, so another tenant pays for it first.
+	n.Run(t, 0, nil, submit, "few.jsonl --tenant insurer-03 --out first")
+	before := spent()
 	n.Run(t, 0, nil, submit, "many.jsonl --job night --service-class bulk --tenant insurer-01 --out many")
 	n.Run(t, 0, nil, submit, "few.jsonl --tenant insurer-02 --out few")
 	own, rows, billed := spent()-before, n.Usage(t), map[string]float64{}
