@@ -18,4 +18,4 @@ A prover's time is its own word. A liar can add at most the time of four typical
 The share of the gateways and stores goes by a guess of 0.3 ms a request. How well the shares match each tenant's true cost was not measured.
 
 **The first tenant after a start pays for it: 1 to 2 core-seconds that have not yet faded.** Once proofs were cheaper, that took the test's bills to 106 to 111% of the time spent during its jobs, and it failed at ec34db8e.
-A wrong guess was that they held all of the publishing. That takes 5 to 10 core-seconds, and counting it put the bills near 60%. The test now lets a third tenant go first, with the same limit of a tenth, and six runs gave 99 to 101%. The billing is unchanged.
+A wrong guess was that they held all of the publishing. That takes 5 to 10 core-seconds, and counting it put the bills near 60%. The test now lets a third tenant go first, with the same limit of a tenth, and six runs gave 99 to 101%. That tenant may pay at most half of all the earlier time. The billing is unchanged, and which part of the start is left in the pool was not traced.

@@ -34,7 +34,7 @@ func bill(t *testing.T, n *e2e.Network) {
 	}
 	time.Sleep(2 * time.Second) // for the last reports of the publishing
 	submit := "submit --no-salt --name m --dir cluster --model " + published.Commitment.String()
-	// What was spent until now takes a minute to fade from the bills, so another tenant pays for it first.
+	// Recent idle time is billed too, so another tenant pays for it first.
 	n.Run(t, 0, nil, submit, "few.jsonl --tenant insurer-03 --out first")
 	before := spent()
 	n.Run(t, 0, nil, submit, "many.jsonl --job night --service-class bulk --tenant insurer-01 --out many")
@@ -47,6 +47,10 @@ func bill(t *testing.T, n *e2e.Network) {
 	t.Logf("the processes spent %.2f core-seconds, and the tenants are billed %.2f and %.2f", own, many, few)
 	if math.Abs(many+few-own) > own/10 || few <= 0 || few > many/2 {
 		t.Error("the bill is not within a tenth of that, or is not shared by the work")
+	}
+	// Publishing took most of the earlier time, and is no tenant's work.
+	if first := billed["insurer-03"]; first <= 0 || first > before/2 {
+		t.Errorf("the first tenant is billed %.2f of the %.2f core-seconds spent until then", first, before)
 	}
 
 	for _, node := range n.Layout.Nodes {
