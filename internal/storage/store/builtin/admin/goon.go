@@ -29,7 +29,7 @@ import (
 // command calls it. It refuses if a named store answers, or if the cluster has a quorum that no lost segment holds up.
 // It succeeds only once the cluster answers again. The gateways need not be told, since their leases end.
 func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
-	// The stores convene no round of their own once they have heard of this one. But one that is under way may still overtake it.
+	// The stores coordinate no recovery of their own once they have heard of this one. But one that is under way may still overtake it.
 	for start := time.Now(); ; {
 		err := tryGoOn(ctx, admin, without)
 		_, begun := errors.AsType[unfinished](err)
@@ -81,7 +81,7 @@ func tryGoOn(ctx context.Context, admin *cluster.Config, without []string) error
 	case failure != nil && len(left) > 0, errors.Is(failure, copies.ErrUnlinked):
 		return unfinished{fmt.Errorf("the go-on is not complete, so run it again unless the stores have a quorum: %w", failure)}
 	}
-	// Stores that all answer complete the round by themselves, and may well have overtaken this one.
+	// Stores that all answer complete the recovery by themselves, and may well have overtaken this one.
 	ctx, cancel := context.WithTimeout(ctx, settlingPatience)
 	defer cancel()
 	for {

@@ -27,7 +27,7 @@ import (
 
 // Stopped stores are a store.Target. They take another cluster's backup only if they have never run. A load deletes nothing.
 //
-// It begins no incarnation itself, since it runs on each host separately. It marks the stores as restored, and their first round
+// It begins no incarnation itself, since it runs on each host separately. It marks the stores as restored, and their first recovery
 // gives them all one new incarnation. Unless loss was accepted, the mark never outvotes a store that was not restored, since
 // that store's host may have refused.
 type Stopped struct {

@@ -11,7 +11,7 @@ package archive
 //     the same chain, and none needs a lock or a conditional write. If their packs differ, some segments are stored twice.
 //  3. Only a read of an old body needs the bucket. A stub has all that recovery, the index and the transparency log take from a
 //     segment.
-//  4. The ledger knows nothing of tiers. Rounds and incarnations treat a stub as they do a file.
+//  4. The ledger knows nothing of tiers. Recoveries and incarnations treat a stub as they do a file.
 //  5. Only the bucket's own answer shows a loss, and a loss is a 503, never a 404.
 //  6. A store writes a pack only once a majority have confirmed its incarnation, after it has read what is there.
 //  7. A store takes a stub that it can't follow only if no peer gives more, and is not sound while it knows of one (lost.go).

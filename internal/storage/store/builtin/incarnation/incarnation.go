@@ -27,7 +27,7 @@ type Record struct {
 	recovery.Incarnation
 	// Start is the head from which the incarnation went on. The log of outcomes never falls below it.
 	Start store.Head
-	// TookPart says which stores were in the round that began it. Nothing that one of them has may be given up.
+	// TookPart says which stores were in the recovery that began it. Nothing that one of them has may be given up.
 	TookPart [recovery.MaxStores]bool
 }
 

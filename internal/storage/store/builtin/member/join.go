@@ -64,7 +64,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	if !m.gate.Open(nonce) {
 		return ErrOvertaken
 	}
-	// This store's own keyring may be from before the others went back, and a round must not take it for a later one.
+	// This store's own keyring may be from before the others went back, and a recovery must not take it for a later one.
 	if err := m.Syncer.SetKeyring(committed.Keyring); err != nil {
 		return err
 	}

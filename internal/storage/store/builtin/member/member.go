@@ -1,6 +1,6 @@
 // Package member decides when a store's voter runs, by doing what package recovery advises.
 //
-// A store starts with its voter off. It turns it on by joining a quorum, or by being chosen in a round.
+// A store starts with its voter off. It turns it on by joining a quorum, or by being chosen in a recovery.
 // The voter then settles: it confirms its state with a majority, and announces itself by a barrier. Only
 // after that does WithQuorum let anyone use it. It is turned off when it fails, is damaged, or is left out.
 //
@@ -34,8 +34,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
-// ErrOvertaken ends a round or a join, which may be tried again.
-var ErrOvertaken error = &rpc.Error{Code: "round-overtaken", Message: "the store has restarted, or been claimed by another round"}
+// ErrOvertaken ends a recovery or a join, which may be tried again.
+var ErrOvertaken error = &rpc.Error{Code: "round-overtaken", Message: "the store has restarted, or been claimed by another recovery"}
 
 // A Config is what a Member works with.
 type Config struct {
@@ -65,13 +65,13 @@ type Member struct {
 
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[voter.Voter]
-	needsRound       atomic.Pointer[voter.Voter] // one that can't settle on what its round has told it
+	needsRecovery    atomic.Pointer[voter.Voter] // one that can't settle on what its recovery has told it
 	hasLog, copying  atomic.Bool
-	intact           atomic.Pointer[recovery.Pledge] // what it had when a pact's round turned it off; see resume.go
-	unused           atomic.Bool                     // as in a Pledge
-	operatorCalled   atomic.Pointer[time.Time]       // when a go-on last did
-	started          atomic.Pointer[time.Time]       // when the voter last was
-	convening        atomic.Bool
+	intact           atomic.Pointer[recovery.LogReport] // what it had when a pact's recovery turned it off; see resume.go
+	unused           atomic.Bool                        // as in a LogReport
+	operatorCalled   atomic.Pointer[time.Time]          // when a go-on last did
+	started          atomic.Pointer[time.Time]          // when the voter last was
+	coordinating     atomic.Bool
 	detail           atomic.Value          // a string: why the store is not answering
 	noLog            atomic.Value          // a string: why readLog last found no log
 	unreadable       atomic.Pointer[error] // why the log could not be read, if that may pass
@@ -86,7 +86,7 @@ func New(c Config) (*Member, error) {
 
 func freshNonce() recovery.Nonce { return recovery.Nonce(rand.Uint64() | 1) }
 
-// claim takes the gate, for a pact's round if without is not zero. Like readLog, turnOn and turnOff, it needs m.lifecycle.
+// claim takes the gate, for a pact's recovery if without is not zero. Like readLog, turnOn and turnOff, it needs m.lifecycle.
 func (m *Member) claim(without recovery.Set) recovery.Nonce {
 	nonce := freshNonce()
 	if m.gate.Claim(nonce); without == 0 || without != m.Pact().Out() {
@@ -236,7 +236,7 @@ func (m *Member) report() recovery.Report {
 		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
 		Voting: running != nil, Leaderless: running != nil && !running.Status().Led,
 		Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
-		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(), Process: m.process,
+		Coordinating: m.coordinating.Load() || m.inForcedRecovery(), Beginning: m.Disk.Carried(), Process: m.process,
 		Spares: m.Pact().Spares(), Unused: m.unused.Load(), Failing: m.Disk.Fault() != nil || m.unreadable.Load() != nil,
 	}
 }

@@ -183,7 +183,7 @@ func (m *Member) leavePact(ctx context.Context) {
 		}
 	}
 	m.pact.do(func(p *recovery.Pact) {
-		if m.remembers() { // a round may have restarted the voter meanwhile
+		if m.remembers() { // a recovery may have restarted the voter meanwhile
 			p.Leave()
 		}
 	})

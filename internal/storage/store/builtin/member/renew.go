@@ -52,8 +52,8 @@ func (m *Member) Renew(_ context.Context, holder recovery.Set) (r recovery.Renew
 		if p.Out()&^m.pact.stopped == 0 { // they can't vote without the holder, so a lapse would gain nothing
 			p.Bind()
 		}
-		needsRound := p.Out() == 0 && m.running.Load() == nil
-		r = recovery.Renewal{Clock: time.Now().UnixNano(), ForGood: p.ForGood() || m.pact.stopping || needsRound}
+		needsRecovery := p.Out() == 0 && m.running.Load() == nil
+		r = recovery.Renewal{Clock: time.Now().UnixNano(), ForGood: p.ForGood() || m.pact.stopping || needsRecovery}
 		if p.Out() != 0 { // which also stops a lapse that is under way
 			r.Nonce = p.Promise(holder, p.Out(), freshNonce())
 		}

@@ -1,10 +1,10 @@
 package member
 
-// A pact's round turns off the voters of the stores that have kept running. If the round's other store is then lost, they must still
+// A pact's recovery turns off the voters of the stores that have kept running. If the recovery's other store is then lost, they must still
 // be able to go on with those that return. That is safe, since such a store is intact: it has forgotten nothing, so to Raft it was
-// only paused. It has all that the pact committed, and a store that the round has started shuts the absent ones out until it has settled.
+// only paused. It has all that the pact committed, and a store that the recovery has started shuts the absent ones out until it has settled.
 //
-// No other round leaves a store intact. One that was not chosen could outvote the best log, together with one that was.
+// No other recovery leaves a store intact. One that was not chosen could outvote the best log, together with one that was.
 
 import (
 	"errors"
@@ -35,9 +35,9 @@ func (m *Member) resume() error {
 	}
 	log, term, err := m.readLog()
 	if !m.stillIntact(log, term) || err != nil {
-		return errors.Join(errors.New("the log is not as it was before the last round"), err)
+		return errors.Join(errors.New("the log is not as it was before the last recovery"), err)
 	}
 	m.gate.Claim(freshNonce())
-	m.Log.Info("voting again, since a round was cut short")
+	m.Log.Info("voting again, since a recovery was cut short")
 	return m.turnOn("resumed", term, m.floor)
 }

@@ -20,10 +20,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
-// A floor is how far the archives reached when a round chose this store.
+// A floor is how far the archives reached when a recovery chose this store.
 type floor struct {
 	committed store.Head
-	beyond    store.Head // as in a RoundRequest
+	beyond    store.Head // as in a RecoveryRequest
 }
 
 // attend settles a voter that has just started, and then looks after it until it stops.
@@ -135,7 +135,7 @@ func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last st
 	}
 	if last.Hash == (store.Digest{}) {
 		process.Sleep(ctx, 2*time.Second)
-		m.needsRound.Store(v) // in which the file is read again
+		m.needsRecovery.Store(v) // in which the file is read again
 		return fmt.Errorf("the log ends at segment %d, and a store has a file of segment %d that it can't read", head.Number, last.Number)
 	}
 	switch err := m.Syncer.NewSearch(ctx).Link(ctx, last, head); {

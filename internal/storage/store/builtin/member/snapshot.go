@@ -30,7 +30,7 @@ type SnapshotRequest struct {
 	// Generations are those of a store that joins. The majority that commits the entry must have the same, or they
 	// may yet count the joiner's old machine.
 	Generations recovery.Generations
-	// Nonce asks a store that is frozen under it, in a round that begins an incarnation.
+	// Nonce asks a store that is frozen under it, in a recovery that begins an incarnation.
 	Nonce recovery.Nonce
 }
 

@@ -18,10 +18,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
 
-// convenerStagger is how much longer each store waits than the one before it, before it convenes a round.
-const convenerStagger = 3 * time.Second
+// coordinatorStagger is how much longer each store waits than the one before it, before it coordinates a recovery.
+const coordinatorStagger = 3 * time.Second
 
-// firstPatience is how long a store waits for the voters to elect a leader without it. That doubles with each of its rounds
+// firstPatience is how long a store waits for the voters to elect a leader without it. That doubles with each of its recoveries
 // until there is one, in case the elections are only slow.
 const firstPatience = 5 * time.Second
 
@@ -64,7 +64,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		reports := m.Peers.Survey(ctx, m.report)
 		// A survey waits for a silent store, so it may have heard one that has since died beside one that has since woken.
-		// A round of all would then stop this store's voter for nothing.
+		// A recovery of all would then stop this store's voter for nothing.
 		steady := recovery.Silent(reports) == silent
 		silent = recovery.Silent(reports)
 		own := reports[m.Peers.Self]
@@ -75,32 +75,32 @@ func (m *Member) Run(ctx context.Context) error {
 		if !recovery.Parted(m.Peers.Self, reports) {
 			lastWhole = time.Now()
 		}
-		round := recovery.NewRound(m.Peers.Count, incarnationValue())
+		run := recovery.OfAll(m.Peers.Count, incarnationValue())
 		if out := recovery.Spared(reports); out != 0 {
-			round = recovery.PactRound(m.Peers.Count, out)
+			run = recovery.InPact(m.Peers.Count, out)
 		}
 		action, donors := recovery.Next(m.Peers.Self, reports)
-		if action != recovery.Convene || slices.ContainsFunc(reports, convening) {
+		if action != recovery.Coordinate || slices.ContainsFunc(reports, coordinating) {
 			lastFine = time.Now()
 		}
 		switch status, fault := m.running.Load().Status(), m.Disk.Retry(); {
 		case m.Syncer.Diverged() != nil:
-		case fault != nil: // it still takes part in another store's round
+		case fault != nil: // it still takes part in another store's recovery
 			m.explain(ctx, "waiting", fault)
-		case action != recovery.Convene && !own.Voting && m.intact.Load() != nil && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
+		case action != recovery.Coordinate && !own.Voting && m.intact.Load() != nil && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
 			m.explain(ctx, "resuming", m.resume())
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
-		case action == recovery.Convene:
-			// The first store that answers convenes. The others step in later, in case it can't reach everyone. Rounds spoil
+		case action == recovery.Coordinate:
+			// The first store that answers coordinates. The others step in later, in case it can't reach everyone. Recoveries spoil
 			// each other, so none begins while another store reports one, however long that takes.
 			before := m.others((1<<m.Peers.Self - 1) &^ recovery.Silent(reports))
-			if steady && time.Since(lastFine) >= pause+time.Duration(len(before))*convenerStagger {
-				m.explain(ctx, "convening", m.holdRound(ctx, round))
+			if steady && time.Since(lastFine) >= pause+time.Duration(len(before))*coordinatorStagger {
+				m.explain(ctx, "coordinating", m.holdRecovery(ctx, run))
 				lastFine = time.Now()
 			}
 		case time.Since(lastWhole) > patience:
-			m.explain(ctx, "convening", m.holdRound(ctx, round.Through(m.Peers.Self)))
+			m.explain(ctx, "coordinating", m.holdRecovery(ctx, run.Through(m.Peers.Self)))
 			lastWhole, patience = time.Now(), min(2*patience, 5*time.Minute)
 		case status.Led && status.Behind:
 			startCopy("catching up", m.catchUp, status.Leader)
@@ -115,27 +115,27 @@ func (m *Member) Run(ctx context.Context) error {
 	return nil
 }
 
-// holdRound convenes the stores, which wait for it meanwhile. So it first makes sure that it can reach them all.
+// holdRecovery coordinates the stores, which wait for it meanwhile. So it first makes sure that it can reach them all.
 // The survey has shown that of every store but this one.
-func (m *Member) holdRound(ctx context.Context, round recovery.Round) error {
+func (m *Member) holdRecovery(ctx context.Context, run recovery.Recovery) error {
 	stores := m.Peers.Stores()
 	if _, err := peers.ReportCall.Call(ctx, m.Peers, stores[m.Peers.Self], &builtin.None{}); err != nil {
 		return fmt.Errorf("this store can't reach its own address: %w", err)
 	}
-	m.Log.Info("no quorum: convening all stores")
-	m.convening.Store(true)
-	defer m.convening.Store(false)
-	return convene(ctx, m.Peers, stores, round, nil)
+	m.Log.Info("no quorum: coordinating a recovery")
+	m.coordinating.Store(true)
+	defer m.coordinating.Store(false)
+	return coordinate(ctx, m.Peers, stores, run, nil)
 }
 
-// inOperatorsRound reports whether a go-on may still be making its calls. The command can't say when it has been killed.
-func (m *Member) inOperatorsRound() bool {
+// inForcedRecovery reports whether a go-on may still be making its calls. The command can't say when it has been killed.
+func (m *Member) inForcedRecovery() bool {
 	const patience = 10 * time.Second
 	called := m.operatorCalled.Load()
 	return called != nil && time.Since(*called) < patience
 }
 
-func convening(r *recovery.Report) bool { return r != nil && r.Convening }
+func coordinating(r *recovery.Report) bool { return r != nil && r.Coordinating }
 
 func (m *Member) turnOffIfUnfit() {
 	unfit := func() error {
@@ -145,9 +145,9 @@ func (m *Member) turnOffIfUnfit() {
 		case m.Peers.LeftOut():
 			return errors.New("the cluster has begun a new incarnation")
 		case m.settled.Load() == nil && m.intact.Load() == nil && recovery.Stranded(m.Pact().Out(), m.Peers.Reports()):
-			return errors.New("the stores that were away have returned during a round without them")
-		case v == m.needsRound.Load():
-			return errors.New("a segment's file could not be read in the last round")
+			return errors.New("the stores that were away have returned during a recovery without them")
+		case v == m.needsRecovery.Load():
+			return errors.New("a segment's file could not be read in the last recovery")
 		default:
 			return cmp.Or(v.Err(), m.Syncer.Diverged())
 		}

@@ -25,9 +25,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
-// serveRounds returns a member that answers surveys and rounds, and calls beforeFreeze before each Freeze.
+// serveRecoveries returns a member that answers surveys and recoveries, and calls beforeFreeze before each Freeze.
 // The caller may run it.
-func serveRounds(t *testing.T, config *cluster.Config, beforeFreeze func()) *Member {
+func serveRecoveries(t *testing.T, config *cluster.Config, beforeFreeze func()) *Member {
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.DiscardHandler)
 	others := must(peers.Open(config, credentials))
 	a := must(archive.Open(filepath.Join(config.Data, archive.Folder), nil, log))
@@ -40,7 +40,7 @@ func serveRounds(t *testing.T, config *cluster.Config, beforeFreeze func()) *Mem
 	peers.ReportCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*recovery.Report, error) {
 		return new(m.report()), nil
 	})
-	RoundCall.Handle(mux, func(ctx context.Context, _ pki.Identity, r *RoundRequest) (*RoundReply, error) {
+	RecoveryCall.Handle(mux, func(ctx context.Context, _ pki.Identity, r *RecoveryRequest) (*RecoveryReply, error) {
 		if r.Call.Verb == recovery.Freeze {
 			beforeFreeze()
 		}
@@ -69,26 +69,26 @@ func layOutThree(t *testing.T) (configs []*cluster.Config) {
 }
 
 // A store reads all of its state to answer Freeze, which may take any time. If the others then lost
-// patience and convened too, their rounds would spoil each other for ever.
-func TestNobodySpoilsASlowRound(t *testing.T) {
+// patience and coordinated too, their recoveries would spoil each other for ever.
+func TestNobodySpoilsASlowRecovery(t *testing.T) {
 	t.Parallel()
 	var freezes atomic.Int32
-	convened := make(chan struct{})
+	begun := make(chan struct{})
 	slowAtFirst := func() {
 		if freezes.Add(1) == 1 {
-			close(convened)
-			process.Sleep(t.Context(), 2*convenerStagger)
+			close(begun)
+			process.Sleep(t.Context(), 2*coordinatorStagger)
 		}
 	}
 	var members []*Member
 	for _, config := range layOutThree(t) {
-		members = append(members, serveRounds(t, config, slowAtFirst))
+		members = append(members, serveRecoveries(t, config, slowAtFirst))
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for _, m := range members {
 		running.Go(func() { m.Run(t.Context()) })
-		<-convened
+		<-begun
 	}
 	for members[0].Voter() == nil && freezes.Load() <= 3 {
 		time.Sleep(10 * time.Millisecond)
@@ -98,15 +98,15 @@ func TestNobodySpoilsASlowRound(t *testing.T) {
 	}
 }
 
-// Behind a NAT, a store may reach all the others and not its own address. None of its rounds can succeed,
-// so they must not keep the others from convening.
+// Behind a NAT, a store may reach all the others and not its own address. None of its recoveries can succeed,
+// so they must not keep the others from coordinating.
 func TestAStoreThatCannotReachItselfHoldsNobodyUp(t *testing.T) {
 	t.Parallel()
 	configs := layOutThree(t)
 	configs[0].Stores[0].Addr = "127.0.0.1:1"
 	var members []*Member
 	for _, config := range configs {
-		members = append(members, serveRounds(t, config, func() {}))
+		members = append(members, serveRecoveries(t, config, func() {}))
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -117,7 +117,7 @@ func TestAStoreThatCannotReachItselfHoldsNobodyUp(t *testing.T) {
 	defer cancel()
 	for !slices.ContainsFunc(members, func(m *Member) bool { return m.Voter() != nil }) {
 		if !process.Sleep(ctx, 10*time.Millisecond) {
-			t.Fatal("no round has started any store")
+			t.Fatal("no recovery has started any store")
 		}
 	}
 }

@@ -7,7 +7,7 @@ import "slices"
 // Logs and archives can be compared only within one incarnation.
 //
 // A store with no readable record has the zero Incarnation. A store that has been restored from a
-// backup has a Counter and no Value, until a round makes a new incarnation of it.
+// backup has a Counter and no Value, until a recovery makes a new incarnation of it.
 //
 // A new counter exceeds each running gateway's, and the time in seconds, since an old disk may know of an incarnation that nobody
 // else does. A restore whose counter is still below a gateway's mark, which takes a wrong clock and a lost folder, stops the

@@ -59,13 +59,13 @@ func TestEverySchedule(t *testing.T) {
 	}{
 		{"a disk is not trusted", 3, trustDisk, budget{elections: 2, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1}, false},
 		{"a join needs a barrier", 3, noBarrier, budget{elections: 1, writes: 3, crashes: 1, losses: 2, joins: 2}, false},
-		{"a round needs every store", 3, skipOne, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, rounds: 1}, false},
-		{"only a bare majority starts", 3, startAll, budget{elections: 1, writes: 1, crashes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
-		{"a join claims the gate", 3, joinUnclaimed, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
-		{"pledges are confirmed", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
-		{"rounds overlap", 3, startAll, budget{elections: 2, writes: 2, losses: 1, backups: 1, rounds: 2}, true},
+		{"a recovery needs every store", 3, skipOne, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, recoveries: 1}, false},
+		{"only a bare majority starts", 3, startAll, budget{elections: 1, writes: 1, crashes: 2, losses: 1, backups: 1, joins: 1, recoveries: 1}, false},
+		{"a join claims the gate", 3, joinUnclaimed, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1, recoveries: 1}, false},
+		{"log reports are confirmed", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, joins: 1, recoveries: 1}, false},
+		{"recoveries overlap", 3, startAll, budget{elections: 2, writes: 2, losses: 1, backups: 1, recoveries: 2}, true},
 		{"two of five are wiped", 5, noBarrier, budget{elections: 1, writes: 2, losses: 2, joins: 2}, false},
-		{"five restart", 5, startAll, budget{elections: 1, writes: 1, losses: 2, backups: 1, rounds: 1}, true},
+		{"five restart", 5, startAll, budget{elections: 1, writes: 1, losses: 2, backups: 1, recoveries: 1}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.deep && !*deep {
@@ -88,13 +88,13 @@ func TestEverySchedule(t *testing.T) {
 // This story is too long for any budget that can be explored.
 func TestNoTermIsUsedTwice(t *testing.T) {
 	story := "1 is backed up; 1 campaigns; 1 gets the vote of 2; 1 writes; 1 is restored; " +
-		strings.Repeat("round 0 makes a call; ", 8) +
+		strings.Repeat("recovery 0 makes a call; ", 8) +
 		"0 campaigns; 0 gets the vote of 1; 0 writes; 0 replicates to 1; 1 is restored; " +
-		strings.Repeat("round 1 makes a call; ", 8) +
+		strings.Repeat("recovery 1 makes a call; ", 8) +
 		"1 campaigns; 1 gets the vote of 0"
 	all := steps(3)
 	for _, f := range []flaw{keepTerm, sound} {
-		w := newWorld(3, budget{elections: 3, writes: 2, losses: 2, backups: 1, rounds: 2}, f)
+		w := newWorld(3, budget{elections: 3, writes: 2, losses: 2, backups: 1, recoveries: 2}, f)
 		for name := range strings.SplitSeq(story, "; ") {
 			w.try(all[slices.IndexFunc(all, func(s step) bool { return s.name == name })].take)
 		}
@@ -112,7 +112,7 @@ func TestRandomSchedulesAreSafeAndRecover(t *testing.T) {
 			t.Parallel()
 			all, random := sortedSteps(n), rand.New(rand.NewPCG(1, uint64(n)))
 			for range 20_000 {
-				w := newWorld(n, budget{elections: 8, writes: 4, crashes: 4, losses: 4, backups: 3, joins: 5, rounds: 3}, sound)
+				w := newWorld(n, budget{elections: 8, writes: 4, crashes: 4, losses: 4, backups: 3, joins: 5, recoveries: 3}, sound)
 				if story := w.wander(t, all, random); !w.heal() {
 					t.Fatalf("no recovery after: %s", strings.Join(story, "; "))
 				}
@@ -149,8 +149,8 @@ func (w *world) try(take func(*world) bool) bool {
 
 // heal runs the world with no more faults, and reports whether all stores vote.
 func (w *world) heal() bool {
-	w.left = budget{elections: 100, writes: 100, joins: 100, rounds: 1}
-	w.active = [maxRounds]bool{}
+	w.left = budget{elections: 100, writes: 100, joins: 100, recoveries: 1}
+	w.active = [maxRecoveries]bool{}
 	each := func(f func(w *world, j int) bool) {
 		for j := range w.n {
 			w.try(func(w *world) bool { return f(w, j) })
@@ -165,7 +165,7 @@ func (w *world) heal() bool {
 		if w.count(func(k int) bool { return reports[k].Voting }) == w.n {
 			return true
 		}
-		if action, _ := Next(i, reports); action == Convene {
+		if action, _ := Next(i, reports); action == Coordinate {
 			for w.call(0) {
 			}
 		}

@@ -8,7 +8,7 @@ import (
 // This file adds to the model the archives, and the two ways in which an operator may undo what was
 // committed: going on without some stores, and restoring a backup. What must then hold is that
 //
-//  1. the new incarnation keeps every segment in the archives from which it began, even if its round is cut short,
+//  1. the new incarnation keeps every segment in the archives from which it began, even if its recovery is cut short,
 //  2. nothing that it commits is lost, whatever a store of an older one does,
 //  3. no store that votes in it has a segment that is off its chain, and
 //  4. nothing is undone by a restore that accepted no loss.
@@ -19,7 +19,7 @@ type label struct {
 	mayUndo        bool
 }
 
-// Round r gives an incarnation the value firstValue + r.
+// Recovery r gives an incarnation the value firstValue + r.
 const firstValue = 2
 
 func (l label) incarnation() Incarnation {
@@ -47,7 +47,7 @@ func (w *world) servesUndone(m *member) bool {
 	return m.voting && m.in == w.live && !w.committed.extends(m.archive)
 }
 
-// goOn makes round r the operator's.
+// goOn makes recovery r the operator's.
 func (w *world) goOn(r int) bool {
 	if w.active[r] || r > 0 && !w.active[r-1] || !spend(&w.left.goOns) {
 		return false
@@ -60,7 +60,7 @@ func (w *world) goOn(r int) bool {
 	}
 	// The operator's folder remembers the last counter.
 	next := Incarnation{Counter: uint64(w.live.counter + 1), Value: uint64(firstValue + r)}
-	w.rounds[r], _ = ForcedRound(w.n, without, next)
+	w.recoveries[r], _ = Forced(w.n, without, next)
 	w.active[r] = true
 	return true
 }
@@ -80,7 +80,7 @@ func (w *world) restoreBackup(i int) bool {
 	return w.count(func(k int) bool { return w.stores[k].memory != memory{} }) == 0
 }
 
-// floor is the archive from which a round goes on.
+// floor is the archive from which a recovery goes on.
 func (w *world) floor(r int, c Call) log {
 	floor := w.floors[r][c.Longest]
 	for _, other := range w.floors[r] {
@@ -176,14 +176,14 @@ func TestEveryScheduleAfterAnOperatorsAct(t *testing.T) {
 		flaw   flaw
 		budget budget
 	}{
-		{"a go-on begins an incarnation", disaster, sameIncarnation, budget{elections: 2, writes: 2, crashes: 1, joins: 1, rounds: 1, goOns: 1}},
-		{"an older archive is not gone on from", disaster, anyArchive, budget{elections: 2, writes: 1, crashes: 2, rounds: 1, goOns: 1}},
+		{"a go-on begins an incarnation", disaster, sameIncarnation, budget{elections: 2, writes: 2, crashes: 1, joins: 1, recoveries: 1, goOns: 1}},
+		{"an older archive is not gone on from", disaster, anyArchive, budget{elections: 2, writes: 1, crashes: 2, recoveries: 1, goOns: 1}},
 		{"a survivor sets its segments aside", disaster, keepSegments, budget{elections: 1, writes: 2, crashes: 1, joins: 2, goOns: 1}},
 		{"a survivor's messages are refused", survivorLeads, noFence, budget{elections: 3, writes: 2, crashes: 1, joins: 1, goOns: 1}},
 		{"a go-on is cut short and repeated", disaster, keepSegments, budget{elections: 1, writes: 2, crashes: 2, joins: 1, goOns: 2}},
-		{"a restore begins an incarnation", stopped, keepSegments, budget{elections: 2, writes: 2, crashes: 1, joins: 1, rounds: 2, restores: 3}},
-		{"the longest archive goes with the best log", archiveApart, floorLeftBehind, budget{elections: 1, writes: 1, crashes: 2, rounds: 1, goOns: 2}},
-		{"a restore that was refused undoes nothing", twoDisksLost, anyMark, budget{elections: 1, writes: 1, crashes: 1, joins: 1, rounds: 2, restores: 3}},
+		{"a restore begins an incarnation", stopped, keepSegments, budget{elections: 2, writes: 2, crashes: 1, joins: 1, recoveries: 2, restores: 3}},
+		{"the longest archive goes with the best log", archiveApart, floorLeftBehind, budget{elections: 1, writes: 1, crashes: 2, recoveries: 1, goOns: 2}},
+		{"a restore that was refused undoes nothing", twoDisksLost, anyMark, budget{elections: 1, writes: 1, crashes: 1, joins: 1, recoveries: 2, restores: 3}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -202,9 +202,9 @@ func TestEveryScheduleAfterAnOperatorsAct(t *testing.T) {
 }
 
 func TestTwoIncarnationsWithOneCounterWaitForTheOperator(t *testing.T) {
-	pledges := []Incarnation{{Counter: 2, Value: 7}, {Counter: 2, Value: 7}, {Counter: 2, Value: 9}}
-	reports, round := make([]*Report, 3), NewRound(3, 1)
-	for i, in := range pledges {
+	logs := []Incarnation{{Counter: 2, Value: 7}, {Counter: 2, Value: 7}, {Counter: 2, Value: 9}}
+	reports, run := make([]*Report, 3), OfAll(3, 1)
+	for i, in := range logs {
 		reports[i] = &Report{Incarnation: in, HasLog: true}
 	}
 	reports[0].Voting, reports[0].Led = true, true
@@ -214,17 +214,17 @@ func TestTwoIncarnationsWithOneCounterWaitForTheOperator(t *testing.T) {
 		}
 	}
 	var err error
-	for err == nil && round.Call().Verb != Done {
-		err = round.Succeeded(Pledge{Nonce: 1, Incarnation: pledges[round.Call().Store], Log: Position{1, 1}})
+	for err == nil && run.Call().Verb != Done {
+		err = run.Succeeded(LogReport{Nonce: 1, Incarnation: logs[run.Call().Store], Log: Position{1, 1}})
 	}
 	if err != ErrSplit {
-		t.Errorf("a round ends with %v", err)
+		t.Errorf("a recovery ends with %v", err)
 	}
 }
 
-func TestARestoreIsCompletedWhereverItsRoundIsCutShort(t *testing.T) {
+func TestARestoreIsCompletedWhereverItsRecoveryIsCutShort(t *testing.T) {
 	for calls := range 10 {
-		w := stopped(budget{restores: 2, rounds: 1}, sound)
+		w := stopped(budget{restores: 2, recoveries: 1}, sound)
 		w.restoreBackup(0)
 		w.restoreBackup(1)
 		for range calls {
@@ -239,39 +239,39 @@ func TestARestoreIsCompletedWhereverItsRoundIsCutShort(t *testing.T) {
 	}
 }
 
-// outcomeOf makes a round's calls, and returns how it ends.
-func outcomeOf(round Round, pledges ...Pledge) (err error) {
-	for err == nil && round.Call().Verb != Done {
-		err = round.Succeeded(pledges[round.Call().Store])
+// outcomeOf makes a recovery's calls, and returns how it ends.
+func outcomeOf(run Recovery, logs ...LogReport) (err error) {
+	for err == nil && run.Call().Verb != Done {
+		err = run.Succeeded(logs[run.Call().Store])
 	}
 	return err
 }
 
-func TestRoundsThatMustNotStart(t *testing.T) {
-	in := func(i Incarnation, segments uint64) Pledge {
-		return Pledge{Incarnation: i, Log: Position{1, 1}, Segments: segments}
+func TestRecoveriesThatMustNotStart(t *testing.T) {
+	in := func(i Incarnation, segments uint64) LogReport {
+		return LogReport{Incarnation: i, Log: Position{1, 1}, Segments: segments}
 	}
 	live, mark, accepted := Incarnation{Counter: 2, Value: 7}, Incarnation{Counter: 2}, Incarnation{Counter: 1, MayUndo: true}
-	hiding := func(log Position) Pledge { return Pledge{Incarnation: live, Hidden: log} }
+	hiding := func(log Position) LogReport { return LogReport{Incarnation: live, Hidden: log} }
 	told := in(live, 1)
 	told.Generations[1] = 1
-	goOn, _ := ForcedRound(3, nil, Incarnation{Counter: 3, Value: 9})
+	goOn, _ := Forced(3, nil, Incarnation{Counter: 3, Value: 9})
 	for name, c := range map[string]struct {
-		round   Round
-		pledges []Pledge
-		want    error
+		run  Recovery
+		logs []LogReport
+		want error
 	}{
-		"a failing disk hides a later log":         {NewRound(3, 9), []Pledge{hiding(Position{1, 2}), in(live, 1), in(live, 1)}, ErrHiddenLog},
-		"it hides one that was never read":         {NewRound(3, 9), []Pledge{in(live, 1), in(live, 1), hiding(Unknown)}, ErrHiddenLog},
-		"it hides no more than the others have":    {NewRound(3, 9), []Pledge{hiding(Position{1, 1}), in(live, 1), in(live, 1)}, nil},
-		"a go-on would give up a hidden log":       {goOn, []Pledge{hiding(Position{1, 2}), in(live, 1), {}}, ErrHiddenLog},
-		"one store has missed a replacement":       {NewRound(3, 9), []Pledge{told, told, in(live, 1)}, ErrUntold},
-		"loss was accepted before the incarnation": {NewRound(3, 9), []Pledge{in(accepted, 1), in(accepted, 1), in(live, 2)}, ErrTooFewLogs},
-		"a longer archive has lost its record":     {NewRound(3, 9), []Pledge{in(mark, 1), in(mark, 1), {Segments: 2}}, ErrPartlyRestored},
-		"a go-on would pass over a newer backup":   {goOn, []Pledge{in(mark, 2), {}, in(live, 1)}, ErrPartlyRestored},
+		"a failing disk hides a later log":         {OfAll(3, 9), []LogReport{hiding(Position{1, 2}), in(live, 1), in(live, 1)}, ErrHiddenLog},
+		"it hides one that was never read":         {OfAll(3, 9), []LogReport{in(live, 1), in(live, 1), hiding(Unknown)}, ErrHiddenLog},
+		"it hides no more than the others have":    {OfAll(3, 9), []LogReport{hiding(Position{1, 1}), in(live, 1), in(live, 1)}, nil},
+		"a go-on would give up a hidden log":       {goOn, []LogReport{hiding(Position{1, 2}), in(live, 1), {}}, ErrHiddenLog},
+		"one store has missed a replacement":       {OfAll(3, 9), []LogReport{told, told, in(live, 1)}, ErrUntold},
+		"loss was accepted before the incarnation": {OfAll(3, 9), []LogReport{in(accepted, 1), in(accepted, 1), in(live, 2)}, ErrTooFewLogs},
+		"a longer archive has lost its record":     {OfAll(3, 9), []LogReport{in(mark, 1), in(mark, 1), {Segments: 2}}, ErrPartlyRestored},
+		"a go-on would pass over a newer backup":   {goOn, []LogReport{in(mark, 2), {}, in(live, 1)}, ErrPartlyRestored},
 	} {
-		if err := outcomeOf(c.round, c.pledges...); err != c.want {
-			t.Errorf("when %s, the round ends with %v", name, err)
+		if err := outcomeOf(c.run, c.logs...); err != c.want {
+			t.Errorf("when %s, the recovery ends with %v", name, err)
 		}
 	}
 }

@@ -16,10 +16,10 @@ func (s Set) LeavesBareMajority(stores int) bool {
 	return s != 0 && stores-bits.OnesCount8(uint8(s)) == Majority(stores)
 }
 
-// ErrNoGuarantor ends a PactRound.
+// ErrNoGuarantor ends a recovery in a pact.
 var ErrNoGuarantor = errors.New("no store can tell that nothing was committed with those that don't answer")
 
-// A Pact lets a bare majority outlast the restart of one of them. A round needs every store, because the restarted one
+// A Pact lets a bare majority outlast the restart of one of them. A recovery needs every store, because the restarted one
 // may have committed entries with the absent ones, and then lost them. A pact rules that out beforehand.
 //
 // A store becomes a guarantor in three steps:
@@ -32,8 +32,8 @@ var ErrNoGuarantor = errors.New("no store can tell that nothing was committed wi
 // While any store is a guarantor:
 //
 //  1. Every store of the pact that votes shuts the others out. One that restarts forgets its promise, but it has no
-//     majority to join, and a PactRound makes it promise again.
-//  2. So every committed entry has been on all the stores of the pact, and a round among them finds it.
+//     majority to join, and a recovery in a pact makes it promise again.
+//  2. So every committed entry has been on all the stores of the pact, and a recovery among them finds it.
 //
 // A Pact is one store's part. It is never kept on disk, so no old disk brings it back.
 type Pact struct {
@@ -47,7 +47,7 @@ type Pact struct {
 // Out returns the stores with which this one must have no Raft traffic.
 func (p Pact) Out() Set { return p.out }
 
-// Spares returns the stores that a round can do without, if this one is a guarantor.
+// Spares returns the stores that a recovery can do without, if this one is a guarantor.
 func (p Pact) Spares() Set {
 	if p.guarantor {
 		return p.out
@@ -107,8 +107,8 @@ func (p *Pact) Leave() {
 	}
 }
 
-// Claimed says that the store's Gate has been claimed: by a round without some stores or, if that is zero, by any other
-// round or by a join. The voter is off, so to forget another pact is no worse than to restart.
+// Claimed says that the store's Gate has been claimed: by a recovery without some stores or, if that is zero, by any other
+// recovery or by a join. The voter is off, so to forget another pact is no worse than to restart.
 func (p *Pact) Claimed(stores int, without Set, fresh Nonce) {
 	if p.out != without {
 		*p = Pact{}
@@ -118,9 +118,9 @@ func (p *Pact) Claimed(stores int, without Set, fresh Nonce) {
 	}
 }
 
-// PactRound returns a round among the stores of a pact, of which one must be a guarantor. It undoes nothing.
-func PactRound(stores int, without Set) Round {
-	r := roundWithout(stores, without)
+// InPact returns a recovery among the stores of a pact, of which one must be a guarantor. It undoes nothing.
+func InPact(stores int, without Set) Recovery {
+	r := recoveryWithout(stores, without)
 	r.without = without
 	return r
 }
@@ -133,8 +133,8 @@ func Silent(reports []*Report) (silent Set) {
 	return silent
 }
 
-// Spared returns the stores that a PactRound can do without, if one is needed and all its stores could start.
-// What becomes of a restored store is for a round of all to decide.
+// Spared returns the stores that a recovery in a pact can do without, if one is needed and all its stores could start.
+// What becomes of a restored store is for a recovery of all to decide.
 func Spared(reports []*Report) (out Set) {
 	for _, r := range reports {
 		if r != nil && r.Spares != 0 {
@@ -152,7 +152,7 @@ func Spared(reports []*Report) (out Set) {
 	return out
 }
 
-// Returned reports whether a store should leave its pact. One that has no leader keeps it for a round, unless a store
+// Returned reports whether a store should leave its pact. One that has no leader keeps it for a recovery, unless a store
 // that returns can vote at once.
 func Returned(self int, out Set, reports []*Report) bool {
 	for i, r := range reports {
@@ -164,7 +164,7 @@ func Returned(self int, out Set, reports []*Report) bool {
 }
 
 // Stranded reports whether a store that can't yet Leave its pact should stop voting, since the others could go on without
-// it. It can then join them, or be in a round of all.
+// it. It can then join them, or be in a recovery of all.
 func Stranded(out Set, reports []*Report) bool {
 	for i, r := range reports {
 		if out.Has(i) && r != nil && (r.Led || Silent(reports) == 0) {

@@ -18,7 +18,7 @@ type party struct {
 	nonces    [MaxStores]int8
 	barrier   int8 // the first entry that is made after all the promises
 	awaited   Set  // those that have yet to release it
-	settlesAt int8 // the first entry that is made after a pact's round has started it
+	settlesAt int8 // the first entry that is made after a pact's recovery has started it
 	intact    bool
 }
 
@@ -36,7 +36,7 @@ func pactSteps(n int, outs ...Set) (all []step) {
 		for i := range n {
 			add(func(w *world) bool { return w.propose(i, out) }, i, " shuts out ", members(out))
 		}
-		add(func(w *world) bool { return w.pactRound(out) }, "a round begins without ", members(out))
+		add(func(w *world) bool { return w.pactRecovery(out) }, "a recovery begins without ", members(out))
 	}
 	return all
 }
@@ -166,25 +166,25 @@ func (w *world) resume(i int) bool {
 	return true
 }
 
-func (w *world) pactRound(out Set) bool {
+func (w *world) pactRecovery(out Set) bool {
 	r := slices.Index(w.active[:], false)
-	if r < 0 || !spend(&w.left.rounds) {
+	if r < 0 || !spend(&w.left.recoveries) {
 		return false
 	}
-	w.active[r], w.rounds[r] = true, PactRound(w.n, out)
+	w.active[r], w.recoveries[r] = true, InPact(w.n, out)
 	return w.call(r)
 }
 
 func (w *world) claimed(i int, without Set) {
 	p := &w.stores[i].party
-	if w.flaw == outlastRound && without == 0 || w.flaw == noNewPromise && without != 0 {
+	if w.flaw == outlastRecovery && without == 0 || w.flaw == noNewPromise && without != 0 {
 		return
 	}
 	p.Claimed(w.n, without, w.freshNonce(i))
 	p.settlesAt, p.intact = 0, p.intact && without != 0
 }
 
-func (w *world) testimony(m *member, frozen Pledge) Set {
+func (w *world) testimony(m *member, frozen LogReport) Set {
 	switch w.flaw {
 	case noGuarantor:
 		return m.party.Out()
@@ -227,24 +227,24 @@ func TestEveryScheduleOfAPact(t *testing.T) {
 		budget budget
 		deep   bool
 	}{
-		{"a guarantor needs promises", 3, last, "", unpromised, budget{elections: 1, writes: 2, losses: 1, rounds: 1, pacts: 1}, false},
-		{"it needs a new entry", 3, last, "", noNewEntry, budget{elections: 1, writes: 2, losses: 1, rounds: 1, pacts: 1}, false},
-		{"a round needs a guarantor", 3, each, "", noGuarantor, budget{elections: 1, writes: 1, losses: 1, rounds: 1, pacts: 1}, false},
-		{"which must still be one", 3, last, both, earlyGuarantor, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 1}, false},
-		{"nobody leaves unasked", 3, last, one, leaveUnasked, budget{elections: 1, writes: 2, losses: 1, rounds: 1, pacts: 1, leaves: 1}, false},
-		{"nobody leaves unsettled", 3, last, both, leaveUnsettled, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 2}, false},
-		{"only an intact store resumes", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 1, rounds: 1, leaves: 1}, false},
-		{"it resumes between two losses", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 2, rounds: 2, leaves: 1}, true},
-		{"two of five resume", 5, lastTwo, "0 is backed up; " + guaranteed(5, 2, 24), allIntact, budget{elections: 1, writes: 1, losses: 2, rounds: 1, leaves: 1}, true},
-		{"a round of all ends a pact", 3, last, one, outlastRound, budget{elections: 2, writes: 2, crashes: 1, losses: 1, joins: 1, rounds: 2}, true},
-		{"a restarted store promises again", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, crashes: 1, losses: 1, joins: 1, rounds: 1}, false},
-		{"each restarts in turn", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, losses: 2, rounds: 2, pacts: 1}, true},
-		{"a pact is made and left", 3, last, "", leaveUnasked, budget{elections: 1, writes: 2, losses: 1, rounds: 1, pacts: 2, leaves: 1}, true},
-		{"another store is shut out next", 3, each, one, leaveUnasked, budget{elections: 1, writes: 2, losses: 1, joins: 1, rounds: 1, pacts: 1, leaves: 1}, true},
+		{"a guarantor needs promises", 3, last, "", unpromised, budget{elections: 1, writes: 2, losses: 1, recoveries: 1, pacts: 1}, false},
+		{"it needs a new entry", 3, last, "", noNewEntry, budget{elections: 1, writes: 2, losses: 1, recoveries: 1, pacts: 1}, false},
+		{"a recovery needs a guarantor", 3, each, "", noGuarantor, budget{elections: 1, writes: 1, losses: 1, recoveries: 1, pacts: 1}, false},
+		{"which must still be one", 3, last, both, earlyGuarantor, budget{elections: 2, writes: 1, losses: 1, recoveries: 1, leaves: 1}, false},
+		{"nobody leaves unasked", 3, last, one, leaveUnasked, budget{elections: 1, writes: 2, losses: 1, recoveries: 1, pacts: 1, leaves: 1}, false},
+		{"nobody leaves unsettled", 3, last, both, leaveUnsettled, budget{elections: 2, writes: 1, losses: 1, recoveries: 1, leaves: 2}, false},
+		{"only an intact store resumes", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 1, recoveries: 1, leaves: 1}, false},
+		{"it resumes between two losses", 3, last, both, allIntact, budget{elections: 2, writes: 1, losses: 2, recoveries: 2, leaves: 1}, true},
+		{"two of five resume", 5, lastTwo, "0 is backed up; " + guaranteed(5, 2, 24), allIntact, budget{elections: 1, writes: 1, losses: 2, recoveries: 1, leaves: 1}, true},
+		{"a recovery of all ends a pact", 3, last, one, outlastRecovery, budget{elections: 2, writes: 2, crashes: 1, losses: 1, joins: 1, recoveries: 2}, true},
+		{"a restarted store promises again", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, crashes: 1, losses: 1, joins: 1, recoveries: 1}, false},
+		{"each restarts in turn", 3, last, both, noNewPromise, budget{elections: 2, writes: 1, losses: 2, recoveries: 2, pacts: 1}, true},
+		{"a pact is made and left", 3, last, "", leaveUnasked, budget{elections: 1, writes: 2, losses: 1, recoveries: 1, pacts: 2, leaves: 1}, true},
+		{"another store is shut out next", 3, each, one, leaveUnasked, budget{elections: 1, writes: 2, losses: 1, joins: 1, recoveries: 1, pacts: 1, leaves: 1}, true},
 		{"promises are got twice", 5, lastTwo, "2 shuts out [3 4]; 2 gets a promise; 0 crashes; 1 campaigns; 1 gets the vote of 3; 1 gets the vote of 4; " +
 			"0 begins to join; 1 writes; 1 replicates to 3; 1 replicates to 4; 1 seeds 0; 0 ends its join; " +
-			"0 campaigns; 0 gets the vote of 3; 0 gets the vote of 4", promisedOnce, budget{elections: 1, writes: 2, losses: 1, rounds: 1}, true},
-		{"two of five lose their disks", 5, lastTwo, "0 is backed up; " + guaranteed(5, 2, 24), noNewPromise, budget{elections: 1, writes: 1, losses: 2, rounds: 1, leaves: 1}, true},
+			"0 campaigns; 0 gets the vote of 3; 0 gets the vote of 4", promisedOnce, budget{elections: 1, writes: 2, losses: 1, recoveries: 1}, true},
+		{"two of five lose their disks", 5, lastTwo, "0 is backed up; " + guaranteed(5, 2, 24), noNewPromise, budget{elections: 1, writes: 1, losses: 2, recoveries: 1, leaves: 1}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.deep && !*deep {
@@ -265,7 +265,7 @@ func TestEveryScheduleOfAPact(t *testing.T) {
 	}
 }
 
-var plenty = budget{elections: 8, writes: 7, crashes: 3, losses: 3, backups: 3, joins: 4, rounds: 3, pacts: 5, leaves: 3}
+var plenty = budget{elections: 8, writes: 7, crashes: 3, losses: 3, backups: 3, joins: 4, recoveries: 3, pacts: 5, leaves: 3}
 
 func TestRandomSchedulesOfPacts(t *testing.T) {
 	for n, outs := range map[int][]Set{3: {4, 2, 1}, 5: {24, 12, 3}} {

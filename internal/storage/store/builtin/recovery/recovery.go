@@ -7,9 +7,9 @@
 //
 //   - It joins: the others commit a new entry without it, and it takes a copy of
 //     their state from after that entry, which covers all that it ever promised.
-//   - It is chosen in a Round: every store stops and shows its log, and a bare
+//   - It is chosen in a Recovery: every store stops and shows its log, and a bare
 //     majority that includes the best log starts. Any leader then needs the best
-//     log's vote. After a Pact, a round can do without the stores that are away.
+//     log's vote. After a Pact, a recovery can do without the stores that are away.
 //
 // An operator may also override these rules, by a restore or by going on without some
 // stores. That begins a new Incarnation, in which the logs of older ones count as empty.
@@ -23,12 +23,12 @@ package recovery
 // every entry that it ever acknowledged, and that can still be committed, is in the copy. It may also have voted for a candidate
 // who has not yet won. That candidate lacks the barrier, so the majority that hold it will refuse their votes.
 //
-// Why a round is safe. Its stores start in a term above all that were pledged. A committed entry was on a majority, and at most a
-// minority have lost their disks, so some pledge has it. Then the best log has it, by Raft's own argument for elections. Among a
+// Why a recovery is safe. Its stores start in a term above all that were reported. A committed entry was on a majority, and at most a
+// minority have lost their disks, so some log report has it. Then the best log has it, by Raft's own argument for elections. Among a
 // bare majority a candidate needs every vote, the best log's included. Likewise some store remembers each term that had a leader,
 // so none is used twice.
 //
-// A round needs logs on a majority, so empty disks never found a cluster. If an archive goes beyond the best log, a majority were
+// A recovery needs logs on a majority, so empty disks never found a cluster. If an archive goes beyond the best log, a majority were
 // rolled back, and the stores commit those segments again before they answer.
 
 import "math"
@@ -54,7 +54,7 @@ func (p Position) Before(q Position) bool {
 // is never kept on disk.
 type Nonce uint64
 
-// A Gate is the right to turn on one store's voter. At most one party, a round or
+// A Gate is the right to turn on one store's voter. At most one party, a recovery or
 // the store's own attempt to join, holds it, and for one use.
 type Gate struct{ nonce Nonce }
 
@@ -85,16 +85,16 @@ type Report struct {
 	Generations Generations
 	Process     uint64 // drawn at each start
 
-	Voting     bool // its voter is on
-	Leaderless bool // and knows of no leader
-	Led        bool // it knows of one, and has settled
-	HasLog     bool
-	Full       bool
-	Convening  bool // it is making a round's calls, or is in an operator's round
-	Beginning  bool // as in a Pledge
-	Spares     Set  // likewise
-	Unused     bool // likewise
-	Failing    bool // its disk returns errors
+	Voting       bool // its voter is on
+	Leaderless   bool // and knows of no leader
+	Led          bool // it knows of one, and has settled
+	HasLog       bool
+	Full         bool
+	Coordinating bool // it is making a recovery's calls, or is in an operator's recovery
+	Beginning    bool // as in a LogReport
+	Spares       Set  // likewise
+	Unused       bool // likewise
+	Failing      bool // its disk returns errors
 }
 
 // An Action is what a store should try next.
@@ -103,7 +103,7 @@ type Action int
 const (
 	Wait Action = iota
 	Join
-	Convene
+	Coordinate
 )
 
 // Next says what a store should try, given every store's report, nil for those
@@ -134,7 +134,7 @@ func Next(self int, reports []*Report) (Action, []int) {
 	switch n := len(reports); {
 	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0 || beginning),
 		Spared(reports) != 0 && voting < Majority(n):
-		return Convene, nil
+		return Coordinate, nil
 	case !reports[self].Voting && len(donors) > 0:
 		return Join, donors
 	}
@@ -142,11 +142,11 @@ func Next(self int, reports []*Report) (Action, []int) {
 }
 
 // Parted reports whether the voters may be unable to talk to each other, while a store that is not voting could join them
-// up. It can't join without a leader. So if this lasts, it should convene a round Through itself.
+// up. It can't join without a leader. So if this lasts, it should coordinate a recovery Through itself.
 func Parted(self int, reports []*Report) bool {
 	voting := 0
 	for _, r := range reports {
-		if r == nil || r.Convening || r.Voting && !r.Leaderless {
+		if r == nil || r.Coordinating || r.Voting && !r.Leaderless {
 			return false
 		}
 		voting += rank(r.Voting)

@@ -3,7 +3,7 @@ package recovery
 import "time"
 
 // A promise lapses, so that the stores which are left can take the absent ones back after a guarantor is lost. Its holder then never
-// vouches for a round, so to the rest of a Pact a lapse is the same as a Release:
+// vouches for a recovery, so to the rest of a Pact a lapse is the same as a Release:
 //
 //  1. A guarantor keeps asking the other stores of its pact for a Renewal, and does so again at Confirm.
 //  2. A store is free of a promise whose holder has not asked for a whole term.
@@ -50,7 +50,7 @@ func (r *Renewals) Add(store int, next Renewal, asked, now time.Time, term time.
 // ForGood reports whether a store's promise needs no renewal.
 func (r *Renewals) ForGood(store int) bool { return r[store].ForGood }
 
-// Confirmed says that a round may now start the other stores, whose terms then begin.
+// Confirmed says that a recovery may now start the other stores, whose terms then begin.
 func (r *Renewals) Confirmed(now time.Time) {
 	for i := range r {
 		if last := &r[i]; last.ForGood {

@@ -17,16 +17,16 @@ func TestAGuarantorGivesUpEachPromiseThatMayHaveLapsed(t *testing.T) {
 		nonce       Nonce
 		lapsed      bool
 	}{
-		"a quick restart":                         {own: 20, theirs: 20},
-		"a slow one":                              {own: 26, theirs: 26, lapsed: true},
-		"a long pause":                            {own: 500, theirs: 500, nonce: 7},
-		"another promise":                         {own: 500, theirs: 500, nonce: 9, lapsed: true},
-		"the guarantor's clock stood still":       {own: 1, theirs: 40, lapsed: true},
-		"the other's clock stood still":           {own: 40, theirs: 1, lapsed: true},
-		"the other's clock was set back":          {own: 1, theirs: -500, lapsed: true},
-		"a promise for good":                      {forGood: true, own: 500, theirs: 500},
-		"a quick restart after its next round":    {forGood: true, confirmed: 500, own: 520, theirs: 520},
-		"and a slow restart after its next round": {forGood: true, confirmed: 500, own: 526, theirs: 526, lapsed: true},
+		"a quick restart":                            {own: 20, theirs: 20},
+		"a slow one":                                 {own: 26, theirs: 26, lapsed: true},
+		"a long pause":                               {own: 500, theirs: 500, nonce: 7},
+		"another promise":                            {own: 500, theirs: 500, nonce: 9, lapsed: true},
+		"the guarantor's clock stood still":          {own: 1, theirs: 40, lapsed: true},
+		"the other's clock stood still":              {own: 40, theirs: 1, lapsed: true},
+		"the other's clock was set back":             {own: 1, theirs: -500, lapsed: true},
+		"a promise for good":                         {forGood: true, own: 500, theirs: 500},
+		"a quick restart after its next recovery":    {forGood: true, confirmed: 500, own: 520, theirs: 520},
+		"and a slow restart after its next recovery": {forGood: true, confirmed: 500, own: 526, theirs: 526, lapsed: true},
 	} {
 		var r Renewals
 		if add(&r, 0, 0, 7, c.forGood); c.confirmed > 0 {

@@ -3,16 +3,16 @@ package recovery
 import "fmt"
 
 // A world is a model of a cluster: Raft, cut down to what its safety rests on, under
-// this package's own Gate and Round. Each step is one message or one fault, so a
+// this package's own Gate and Recovery. Each step is one message or one fault, so a
 // store that is paused or cut off is just one that the schedule neglects.
 type world struct {
-	n      int
-	stores [MaxStores]member
-	rounds [maxRounds]Round
-	active [maxRounds]bool
-	left   budget
-	flaw   flaw
-	// bridged has every round go through the last store.
+	n          int
+	stores     [MaxStores]member
+	recoveries [maxRecoveries]Recovery
+	active     [maxRecoveries]bool
+	left       budget
+	flaw       flaw
+	// bridged has every recovery go through the last store.
 	bridged bool
 	// resuming lets a store be intact, as package member defines that.
 	resuming bool
@@ -25,19 +25,19 @@ type world struct {
 	broken     bool // a committed entry was lost, or an undone one came back
 
 	// These are for the operator's acts, in operator_test.go.
-	archives    bool                      // whether stores archive what they know to be committed
-	live        label                     // the last incarnation to begin, to which committed belongs
-	begunAt     int8                      // the last entry that was made before then
-	without     int8                      // the stores that a go-on leaves out, as a set
-	floors      [maxRounds][MaxStores]log // each store's archive, as it told each round
-	kept        log                       // the archive from which the live incarnation went on
-	lossRefused bool                      // the operator restores without accepting any loss
+	archives    bool                          // whether stores archive what they know to be committed
+	live        label                         // the last incarnation to begin, to which committed belongs
+	begunAt     int8                          // the last entry that was made before then
+	without     int8                          // the stores that a go-on leaves out, as a set
+	floors      [maxRecoveries][MaxStores]log // each store's archive, as it told each recovery
+	kept        log                           // the archive from which the live incarnation went on
+	lossRefused bool                          // the operator restores without accepting any loss
 }
 
-const maxRounds, maxLog = 3, 8
+const maxRecoveries, maxLog = 3, 8
 
 // A budget bounds the steps that would otherwise make the world infinite.
-type budget struct{ elections, writes, crashes, losses, backups, joins, rounds, goOns, restores, pacts, leaves int8 }
+type budget struct{ elections, writes, crashes, losses, backups, joins, recoveries, goOns, restores, pacts, leaves int8 }
 
 // A flaw leaves out one rule, to show that the rule is needed and that the check can fail.
 type flaw int8
@@ -47,9 +47,9 @@ const (
 	trustDisk          // start on whatever is there, as plain Raft does
 	noBarrier          // join with a copy of what the donor has, without a new entry
 	joinUnclaimed      // join without claiming the gate
-	noConfirm          // start without confirming the pledges
-	startAll           // start every store of a round, not a bare majority
-	skipOne            // hold a round without one store
+	noConfirm          // start without confirming the log reports
+	startAll           // start every store of a recovery, not a bare majority
+	skipOne            // hold a recovery without one store
 	keepTerm           // don't raise the term
 
 	sameIncarnation // go on without beginning an incarnation
@@ -59,16 +59,16 @@ const (
 	floorLeftBehind // begin an incarnation before the best log's store has the longest archive
 	anyMark         // let restored stores outvote the others, though no loss was accepted
 
-	unpromised     // become a guarantor without the others' promises
-	promisedOnce   // or without getting them twice
-	noNewEntry     // or without a new entry
-	noGuarantor    // hold a pact's round though no store is one
-	earlyGuarantor // take a store's word for that when it is frozen
-	leaveUnasked   // leave a pact without being released
-	leaveUnsettled // leave it between its round and a new entry
-	outlastRound   // stay a guarantor through a round of all the stores
-	noNewPromise   // start a store in a pact's round without its promise
-	allIntact      // take a store for intact though it was not voting
+	unpromised      // become a guarantor without the others' promises
+	promisedOnce    // or without getting them twice
+	noNewEntry      // or without a new entry
+	noGuarantor     // hold a pact's recovery though no store is one
+	earlyGuarantor  // take a store's word for that when it is frozen
+	leaveUnasked    // leave a pact without being released
+	leaveUnsettled  // leave it between its recovery and a new entry
+	outlastRecovery // stay a guarantor through a recovery of all the stores
+	noNewPromise    // start a store in a pact's recovery without its promise
+	allIntact       // take a store for intact though it was not voting
 )
 
 type entry struct{ term, id int8 }
@@ -123,7 +123,7 @@ type memory struct {
 	seed    log
 }
 
-// The nonces of rounds are their numbers from 1, since each freezes a store once.
+// The nonces of recoveries are their numbers from 1, since each freezes a store once.
 const joinNonce = 100
 
 // newWorld returns a healthy cluster, led by store 0.
@@ -163,9 +163,9 @@ func steps(n int) (all []step) {
 			}
 		}
 	}
-	for r := range maxRounds {
-		all = append(all, step{fmt.Sprint("round ", r, " makes a call"), func(w *world) bool { return w.call(r) }})
-		all = append(all, step{fmt.Sprint("round ", r, " is a go-on"), func(w *world) bool { return w.goOn(r) }})
+	for r := range maxRecoveries {
+		all = append(all, step{fmt.Sprint("recovery ", r, " makes a call"), func(w *world) bool { return w.call(r) }})
+		all = append(all, step{fmt.Sprint("recovery ", r, " is a go-on"), func(w *world) bool { return w.goOn(r) }})
 	}
 	return all
 }
@@ -333,45 +333,45 @@ func (w *world) endJoin(i int) bool {
 	return true
 }
 
-// call makes round r's next call, or its first. Rounds begin in order, at any time,
-// and a convener that dies is a round that is never scheduled again.
+// call makes recovery r's next call, or its first. Recoveries begin in order, at any time,
+// and a coordinator that dies is a recovery that is never scheduled again.
 func (w *world) call(r int) bool {
-	round := &w.rounds[r]
+	run := &w.recoveries[r]
 	if !w.active[r] {
-		if r > 0 && !w.active[r-1] || !spend(&w.left.rounds) {
+		if r > 0 && !w.active[r-1] || !spend(&w.left.recoveries) {
 			return false
 		}
-		w.active[r], *round = true, NewRound(w.n, uint64(firstValue+r))
+		w.active[r], *run = true, OfAll(w.n, uint64(firstValue+r))
 		if w.bridged {
-			*round = round.Through(w.n - 1)
+			*run = run.Through(w.n - 1)
 		}
 		if w.flaw == skipOne {
-			*round, _ = ForcedRound(w.n, []int{0}, Incarnation{})
-			round.forced = false
+			*run, _ = Forced(w.n, []int{0}, Incarnation{})
+			run.forced = false
 		}
 	}
-	c := round.Call()
+	c := run.Call()
 	if c.Verb == Done {
 		return false
 	}
 	m, ok := &w.stores[c.Store], true
-	var pledge Pledge
+	var report LogReport
 	switch c.Verb {
 	case Freeze:
 		w.noteIntact(m, c)
 		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
 		m.gate.Claim(Nonce(r + 1))
 		w.floors[r][c.Store] = m.archive
-		pledge = Pledge{
+		report = LogReport{
 			Nonce: Nonce(r + 1), Incarnation: m.in.incarnation(),
 			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length), Beginning: m.carried,
 		}
 		if w.claimed(c.Store, c.Without); c.Without != 0 {
-			pledge.Spares, pledge.Applied = m.party.Spares(), w.applied(m).position()
+			report.Spares, report.Applied = m.party.Spares(), w.applied(m).position()
 		}
 	case Confirm:
 		ok = m.gate.Holds(c.Nonce) || w.flaw == noConfirm
-		pledge.Spares = w.testimony(m, round.pledges[c.Store])
+		report.Spares = w.testimony(m, run.logs[c.Store])
 	case Begin:
 		if ok = m.gate.Holds(c.Nonce); ok {
 			w.begin(m, c, w.floor(r, c))
@@ -387,8 +387,8 @@ func (w *world) call(r int) bool {
 			}
 		}
 	}
-	if !ok || round.Succeeded(pledge) != nil || round.Call().Verb == Done {
-		*round, w.floors[r] = Round{verb: Done}, [MaxStores]log{}
+	if !ok || run.Succeeded(report) != nil || run.Call().Verb == Done {
+		*run, w.floors[r] = Recovery{verb: Done}, [MaxStores]log{}
 	}
 	return true
 }

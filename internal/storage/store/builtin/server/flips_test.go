@@ -388,7 +388,7 @@ func TestWithNoMajorityForAStateNobodyAnswers(t *testing.T) {
 	must(must(state.NewMachine(db.DB)).Apply([]state.Entry{{Position: last, Command: command.Encode()}}))
 	check(db.Close())
 	d.start(d.all()...)
-	d.await("a round has chosen it", func(h store.Health) bool { return h.Stores[0].Phase == store.Voting })
+	d.await("a recovery has chosen it", func(h store.Health) bool { return h.Stores[0].Phase == store.Voting })
 	d.expectWaiting()
 	d.await("it says why", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "no majority") })
 

@@ -194,7 +194,7 @@ func TestAGatewayFollowsARestoreThatLowersTheCounter(t *testing.T) {
 	}
 }
 
-// The state takes a while to copy, and all the stores answer, so they complete the round before the command can.
+// The state takes a while to copy, and all the stores answer, so they complete the recovery before the command can.
 func TestAGoOnThatTheStoresCompleteSucceeds(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
@@ -554,10 +554,10 @@ func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
 func TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	d := leaveModelToThird(t)
-	check(os.Remove(d.files(0, "archive/model-files")[0])) // or it would fetch them before the round
+	check(os.Remove(d.files(0, "archive/model-files")[0])) // or it would fetch them before the recovery
 	d.start(d.all()...)
 	credentials, operator := must(rpc.LoadCredentials(d.config("admin"))), func(recovery.Incarnation) error {
-		d.pause(2) // for which the round has no more calls
+		d.pause(2) // for which the recovery has no more calls
 		return nil
 	}
 	eventually(t, "they go on", func() bool { return member.GoOn(d.ctx, credentials, nil, 0, operator) == nil })
@@ -569,7 +569,7 @@ func TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent(t *testing.T) {
 	}
 }
 
-func TestAGoOnOutlastsARoundThatOvertakesIt(t *testing.T) {
+func TestAGoOnOutlastsARecoveryThatOvertakesIt(t *testing.T) {
 	t.Parallel()
 	d := withResults(t, "x")
 	d.kill(d.all()...)
@@ -581,8 +581,8 @@ func TestAGoOnOutlastsARoundThatOvertakesIt(t *testing.T) {
 	for range 4 { // so that one is always next in line
 		spoiling.Go(func() {
 			for first, met := rival.Stores()[0], 0; met < 5 && d.ctx.Err() == nil; {
-				member.RoundCall.Call(d.ctx, rival, first, &member.RoundRequest{})
-				if report, _ := peers.ReportCall.Call(d.ctx, rival, first, &builtin.None{}); met > 0 || report != nil && report.Convening {
+				member.RecoveryCall.Call(d.ctx, rival, first, &member.RecoveryRequest{})
+				if report, _ := peers.ReportCall.Call(d.ctx, rival, first, &builtin.None{}); met > 0 || report != nil && report.Coordinating {
 					met++
 				}
 			}

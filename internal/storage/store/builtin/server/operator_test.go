@@ -262,8 +262,8 @@ func TestGoingOnKeepsTheLongestArchiveWhereverItIs(t *testing.T) {
 	d.awaitRedundant()
 }
 
-// The round is cut short when one store has begun the incarnation, and another has entered it with no log yet.
-func TestARoundThatBeginsAnIncarnationIsTakenUpAgain(t *testing.T) {
+// The recovery is cut short when one store has begun the incarnation, and another has entered it with no log yet.
+func TestARecoveryThatBeginsAnIncarnationIsTakenUpAgain(t *testing.T) {
 	t.Parallel()
 	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
 	d.decide("kept", "kept")

@@ -69,7 +69,7 @@ func TestEachSurvivorRestartsWhileAZoneIsAway(t *testing.T) {
 	}
 }
 
-// Store 1 must commit nothing with store 2, or the guarantor would vouch for a round that lacks it.
+// Store 1 must commit nothing with store 2, or the guarantor would vouch for a recovery that lacks it.
 func TestAPromiseHoldsWhileItsGuarantorIsCutOff(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).wire()
@@ -159,7 +159,7 @@ func TestAGuarantorVouchesForNoPromiseThatHasLapsed(t *testing.T) {
 	}
 }
 
-func TestALiveMajorityGoesOnThoughAPactsRoundIsCutShort(t *testing.T) {
+func TestALiveMajorityGoesOnThoughAPactsRecoveryIsCutShort(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3)
 	d.longSilence, d.promiseTerm = "1s", "6s"
@@ -168,9 +168,9 @@ func TestALiveMajorityGoesOnThoughAPactsRoundIsCutShort(t *testing.T) {
 	d.decide("before", "a result")
 	d.stop(1)
 	d.wipe(1)
-	putBack := makeUnreadable(d.files(0, "archive/blobs/*")[0]) // so that no round ends
+	putBack := makeUnreadable(d.files(0, "archive/blobs/*")[0]) // so that no recovery ends
 	d.start(1)
-	d.await("a round has turned store 0 off", func(h store.Health) bool { return h.Stores[0].Phase == store.Waiting })
+	d.await("a recovery has turned store 0 off", func(h store.Health) bool { return h.Stores[0].Phase == store.Waiting })
 	d.kill(1)
 	putBack()
 	d.resume(2)

@@ -52,7 +52,7 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 		return nil, err
 	}
 	defer func() {
-		if errors.Is(classify(err), ErrNoLog) && MayPass(err) && d.Fault() == nil { // so that the next round chooses another store
+		if errors.Is(classify(err), ErrNoLog) && MayPass(err) && d.Fault() == nil { // so that the next recovery chooses another store
 			d.noteFault(fmt.Errorf("%w: %w", kv.ErrDisk, err))
 		}
 	}()

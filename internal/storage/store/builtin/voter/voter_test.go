@@ -136,7 +136,7 @@ func TestALogIsNotStartedShorterThanItWasShown(t *testing.T) {
 	}
 }
 
-// A round must go on without a store on whose disk nothing can even be looked up.
+// A recovery must go on without a store on whose disk nothing can even be looked up.
 func TestADeadDiskShowsNoLog(t *testing.T) {
 	t.Parallel()
 	d := openDisk(written(t), 1)
@@ -146,7 +146,7 @@ func TestADeadDiskShowsNoLog(t *testing.T) {
 	}
 }
 
-// Or every round would choose this store again.
+// Or every recovery would choose this store again.
 func TestAnErrorOfTheDiskAtTheStartIsAFault(t *testing.T) {
 	t.Parallel()
 	d := openDisk(written(t), 1)

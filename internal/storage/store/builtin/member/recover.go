@@ -19,40 +19,40 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
-// RoundCall is answered in any incarnation.
-var RoundCall = rpc.Method[RoundRequest, RoundReply]{
+// RecoveryCall is answered in any incarnation.
+var RecoveryCall = rpc.Method[RecoveryRequest, RecoveryReply]{
 	Path: "/peer/round", Callers: peers.StoresAndAdmin, MaxRequest: maxInventory, MaxReply: maxInventory,
 }
 
-// A RoundRequest is one call of a round.
-type RoundRequest struct {
+// A RecoveryRequest is one call of a recovery.
+type RecoveryRequest struct {
 	Call recovery.Call
-	// ByOperator asks the store to convene no round of its own for a while, which would spoil this one.
+	// ByOperator asks the store to coordinate no recovery of its own for a while, which would spoil this one.
 	ByOperator bool
 	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
 	Floor     store.Head
 	BestNonce recovery.Nonce
 	// Whole is as far as an archive that counts has no gap. What lies between that and Floor may be of another history.
 	Whole store.Head
-	// Beyond is the last of the replies' Beyond, among the stores that are in the round's incarnation already.
+	// Beyond is the last of the replies' Beyond, among the stores that are in the recovery's incarnation already.
 	Beyond store.Head
-	// TookPart says which stores have pledged.
+	// TookPart says which stores have reported.
 	TookPart [recovery.MaxStores]bool
-	// Record is the best log's, as it was pledged.
+	// Record is the best log's, as it was reported.
 	Record incarnation.Record
 	// Keyring is the latest of the archives that count. The best log may be behind it, and no other way leads a keyring into a
 	// new incarnation.
 	Keyring store.Keyring
-	// Named is the best log's, as it was pledged.
+	// Named is the best log's, as it was reported.
 	Named archive.Inventory `cbor:",omitzero"`
 }
 
-func (r RoundRequest) undoesNothing() bool { return r.Call.Incarnation == r.Record.Incarnation }
+func (r RecoveryRequest) undoesNothing() bool { return r.Call.Incarnation == r.Record.Incarnation }
 
-// A RoundReply is empty, except for Freeze.
-type RoundReply struct {
-	Pledge recovery.Pledge
-	Record incarnation.Record
+// A RecoveryReply is empty, except for Freeze.
+type RecoveryReply struct {
+	LogReport recovery.LogReport
+	Record    incarnation.Record
 	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
 	Archive store.Head
 	// Whole is the last segment before any gap.
@@ -63,33 +63,33 @@ type RoundReply struct {
 	Unread string
 	// Keyring is the archive's copy.
 	Keyring store.Keyring `cbor:",omitzero"`
-	// Named is all that the log names, applied or not. It is only for a round that may start an empty store and undo nothing.
+	// Named is all that the log names, applied or not. It is only for a recovery that may start an empty store and undo nothing.
 	Named archive.Inventory `cbor:",omitzero"`
 }
 
-// archiveTime is how long a round waits for an archive to be copied. The syncer continues, so a later round finds less to copy.
+// archiveTime is how long a recovery waits for an archive to be copied. The syncer continues, so a later recovery finds less to copy.
 const archiveTime = 45 * time.Second
 
 func incarnationValue() uint64 { return rand.Uint64() | 1 }
 
-// An Operator is told of the incarnation that a round begins, before any store has entered it. An error ends the round.
+// An Operator is told of the incarnation that a recovery begins, before any store has entered it. An error ends the recovery.
 type Operator func(recovery.Incarnation) error
 
-// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is greater than after.
+// GoOn holds an operator's recovery, without some stores. It begins an incarnation whose counter is greater than after.
 func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, operator Operator) error {
 	stores := credentials.Stores()
-	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
+	run, err := recovery.Forced(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
 	if err != nil {
 		return err
 	}
-	return convene(ctx, credentials, stores, round, operator)
+	return coordinate(ctx, credentials, stores, run, operator)
 }
 
-// convene makes a round's calls, to the convener's own store as to any other. A store's round has no operator.
-func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, round recovery.Round, operator Operator) error {
-	frozen := make([]RoundReply, len(stores))
-	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
-		if i := slices.IndexFunc(frozen, func(r RoundReply) bool { return r.Unread != "" }); call.Verb == recovery.Begin && i >= 0 {
+// coordinate makes a recovery's calls, to the coordinator's own store as to any other. A store's recovery has no operator.
+func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, run recovery.Recovery, operator Operator) error {
+	frozen := make([]RecoveryReply, len(stores))
+	for call := run.Call(); call.Verb != recovery.Done; call = run.Call() {
+		if i := slices.IndexFunc(frozen, func(r RecoveryReply) bool { return r.Unread != "" }); call.Verb == recovery.Begin && i >= 0 {
 			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
 		}
 		if call.Verb == recovery.Begin && operator != nil {
@@ -98,32 +98,32 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 			}
 		}
 		longest, best := frozen[call.Longest], frozen[call.Best]
-		request := &RoundRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: best.Pledge.Nonce, Record: best.Record}
+		request := &RecoveryRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: best.LogReport.Nonce, Record: best.Record}
 		request.Keyring, request.Named = longest.Keyring, best.Named
 		for i, r := range frozen {
-			request.TookPart[i] = r.Pledge.Nonce != 0
-			if round.Counts(i) && r.Keyring.Replaces(request.Keyring) {
+			request.TookPart[i] = r.LogReport.Nonce != 0
+			if run.Counts(i) && r.Keyring.Replaces(request.Keyring) {
 				request.Keyring = r.Keyring
 			}
-			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
+			if r.LogReport.Incarnation == longest.LogReport.Incarnation && r.Whole.Number > request.Whole.Number {
 				request.Whole = r.Whole
 			}
-			if r.Pledge.Incarnation == call.Incarnation && r.Beyond.Number > request.Beyond.Number {
+			if r.LogReport.Incarnation == call.Incarnation && r.Beyond.Number > request.Beyond.Number {
 				request.Beyond = r.Beyond
 			}
 		}
 		if request.Floor.Number == request.Whole.Number { // a file beyond a gap yields to an archive with none
 			request.Floor = request.Whole
 		}
-		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
+		reply, err := RecoveryCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
 		}
 		if call.Verb == recovery.Freeze {
 			frozen[call.Store] = *reply
 		}
-		if err := round.Succeeded(reply.Pledge); errors.Is(err, recovery.ErrHiddenLog) {
-			return fmt.Errorf("%s %w", stores[round.Hider()].Name, err)
+		if err := run.Succeeded(reply.LogReport); errors.Is(err, recovery.ErrHiddenLog) {
+			return fmt.Errorf("%s %w", stores[run.Hider()].Name, err)
 		} else if err != nil {
 			return err
 		}
@@ -131,8 +131,8 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 	return nil
 }
 
-// TakePart answers RoundCall.
-func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply, _ error) {
+// TakePart answers RecoveryCall.
+func (m *Member) TakePart(ctx context.Context, r RecoveryRequest) (none RecoveryReply, _ error) {
 	if _, err := m.Syncer.Head(ctx); err != nil {
 		return none, err
 	}
@@ -143,7 +143,7 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	}
 	switch call := r.Call; {
 	case ctx.Err() != nil:
-		return none, ctx.Err() // the convener has given up, or this store is stopping
+		return none, ctx.Err() // the coordinator has given up, or this store is stopping
 	case call.Verb == recovery.Freeze:
 		return m.freeze(ctx, call)
 	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
@@ -156,7 +156,7 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	return none, ErrOvertaken
 }
 
-func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RoundReply, err error) {
+func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RecoveryReply, err error) {
 	intact := m.remembers() && call.Without != 0 && call.Without == m.Pact().Out()
 	if m.running.Load() != nil {
 		m.intact.Store(nil)
@@ -170,16 +170,16 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RoundRep
 		reply.Unread = err.Error()
 	}
 	reply.Beyond, reply.Record, reply.Keyring = m.Syncer.LastCommitted(), m.Peers.Incarnation(), m.Syncer.Wanted().Keyring
-	reply.Pledge = recovery.Pledge{
+	reply.LogReport = recovery.LogReport{
 		Nonce: m.claim(call.Without), Incarnation: reply.Record.Incarnation, Segments: reply.Archive.Number,
 		Full: m.Full() || m.Disk.Retry() != nil, // so that others are chosen, if they can be
 	}
-	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
-	if !m.stillIntact(reply.Pledge.Log, reply.Pledge.Term) && intact && err == nil && !reply.Pledge.Log.Before(synced) {
-		m.intact.Store(new(reply.Pledge))
+	reply.LogReport.Log, reply.LogReport.Term, err = m.readLog()
+	if !m.stillIntact(reply.LogReport.Log, reply.LogReport.Term) && intact && err == nil && !reply.LogReport.Log.Before(synced) {
+		m.intact.Store(new(reply.LogReport))
 	}
-	if reply.Pledge.Log == (recovery.Position{}) {
-		reply.Pledge.Hidden = m.Disk.Known()
+	if reply.LogReport.Log == (recovery.Position{}) {
+		reply.LogReport.Hidden = m.Disk.Known()
 	} else if err == nil && (call.Without != 0 || call.Through) {
 		promised, err := m.Disk.Promised()
 		if err != nil {
@@ -187,28 +187,28 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply RoundRep
 		}
 		reply.Named = archive.InventoryOf(promised)
 	}
-	reply.Pledge.Generations, reply.Pledge.Beginning = m.Peers.Generations(), m.Disk.Carried()
-	reply.Pledge.Applied, reply.Pledge.Unused = m.Disk.Applied(), m.unused.Load()
+	reply.LogReport.Generations, reply.LogReport.Beginning = m.Peers.Generations(), m.Disk.Carried()
+	reply.LogReport.Applied, reply.LogReport.Unused = m.Disk.Applied(), m.unused.Load()
 	return reply, err
 }
 
 // confirm finds out whether a promise has lapsed before it vouches for a pact. A store that is no guarantor asks too, so that the promises
-// which the round has made to it can lapse.
-func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply RoundReply, _ error) {
+// which the recovery has made to it can lapse.
+func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply RecoveryReply, _ error) {
 	if call.Without != 0 {
 		if err := m.getRenewals(ctx, call.Without); err != nil && m.Pact().Spares() != 0 {
 			return reply, err
 		}
 	}
 	m.pact.do(func(p *recovery.Pact) {
-		reply.Pledge.Spares = p.Spares()
+		reply.LogReport.Spares = p.Spares()
 		m.pact.renewals.Confirmed(time.Now())
 	})
 	return reply, nil
 }
 
-// next is the incarnation that a round begins, or in which it goes on.
-func (m *Member) next(r RoundRequest) incarnation.Record {
+// next is the incarnation that a recovery begins, or in which it goes on.
+func (m *Member) next(r RecoveryRequest) incarnation.Record {
 	if r.undoesNothing() {
 		return r.Record
 	}
@@ -216,7 +216,7 @@ func (m *Member) next(r RoundRequest) incarnation.Record {
 }
 
 // begin takes this store's log, which is the best, into a new incarnation, together with the longest archive and the latest keyring.
-func (m *Member) begin(ctx context.Context, r RoundRequest) error {
+func (m *Member) begin(ctx context.Context, r RecoveryRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTime)
 	defer cancel()
 	if r.Floor.Number > r.Whole.Number {
@@ -241,7 +241,7 @@ func (m *Member) begin(ctx context.Context, r RoundRequest) error {
 	return err
 }
 
-func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
+func (m *Member) startChosen(ctx context.Context, r RecoveryRequest) error {
 	if r.Call.Copy && m.Peers.Incarnation() != m.next(r) {
 		if err := m.followBest(ctx, r); err != nil {
 			return err
@@ -262,7 +262,7 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 }
 
 // followBest moves this store into the incarnation of the one with the best log.
-func (m *Member) followBest(ctx context.Context, r RoundRequest) error {
+func (m *Member) followBest(ctx context.Context, r RecoveryRequest) error {
 	holder, chain := r.Call.Best, r.Floor // which has copied the longest archive, with no gap
 	if r.undoesNothing() {
 		holder, chain = r.Call.Longest, r.Whole
@@ -283,9 +283,9 @@ func (m *Member) followBest(ctx context.Context, r RoundRequest) error {
 const searchedSegments = 1000
 
 // gather copies all that the best log names, since this store is about to count as one of its few copies. It does without what no
-// store that answers has, and gives none of that up: a store that is away may have it. If the round names nothing, it goes by the log
+// store that answers has, and gives none of that up: a store that is away may have it. If the recovery names nothing, it goes by the log
 // that this store is to start with.
-func (m *Member) gather(ctx context.Context, r RoundRequest, own func() (*store.Contents, error)) error {
+func (m *Member) gather(ctx context.Context, r RecoveryRequest, own func() (*store.Contents, error)) error {
 	if len(r.Named.Files) == 0 {
 		promised, err := own()
 		if err != nil {
@@ -313,8 +313,8 @@ func (m *Member) gather(ctx context.Context, r RoundRequest, own func() (*store.
 	return nil
 }
 
-// copyBest takes the state of the store with the best log, if the round calls for that, and all that this names.
-func (m *Member) copyBest(ctx context.Context, r RoundRequest) (err error) {
+// copyBest takes the state of the store with the best log, if the recovery calls for that, and all that this names.
+func (m *Member) copyBest(ctx context.Context, r RecoveryRequest) (err error) {
 	var seed *voter.Seed
 	promised := m.Disk.Promised
 	if r.Call.Copy {

@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// A Pledge is a store's answer to Freeze: its voter is off, and its log will stay
+// A LogReport is a store's answer to Freeze: its voter is off, and its log will stay
 // as described for as long as its gate holds Nonce.
-type Pledge struct {
+type LogReport struct {
 	Nonce       Nonce
 	Incarnation Incarnation
 	Generations Generations
@@ -20,7 +20,7 @@ type Pledge struct {
 	Term     uint64 // the highest that it has seen
 	Segments uint64 // the length of its archive
 	Full     bool
-	// Beginning says that a round has moved this log into its incarnation, and has not started it. That store is
+	// Beginning says that a recovery has moved this log into its incarnation, and has not started it. That store is
 	// started last, so the incarnation has committed nothing, and the operator's act has yet to be completed.
 	Beginning bool
 	// Spares is from its Pact, and is its answer to Confirm. An earlier one would not do, since a frozen guarantor may
@@ -30,17 +30,17 @@ type Pledge struct {
 	Unused bool `cbor:",omitempty"`
 }
 
-// A Verb is a kind of call in a round.
+// A Verb is a kind of call in a recovery.
 type Verb uint8
 
 const (
-	// Freeze stops a store's voter, claims its gate, and returns a Pledge.
+	// Freeze stops a store's voter, claims its gate, and returns a LogReport.
 	Freeze Verb = iota
 	// Confirm fails unless the gate still holds the nonce. Once all stores have
-	// confirmed, there was an instant at which all their pledges were true at once.
+	// confirmed, there was an instant at which all their log reports were true at once.
 	Confirm
-	// Begin moves the best log into a new incarnation, if the round may undo what was committed.
-	// The best log goes first, so that a round that is cut short leaves no worse log ahead of it.
+	// Begin moves the best log into a new incarnation, if the recovery may undo what was committed.
+	// The best log goes first, so that a recovery that is cut short leaves no worse log ahead of it.
 	// For the same reason its store first copies the longest archive, which no longer counts afterwards.
 	Begin
 	// Start opens the gate, raises the store's term, and starts its voter.
@@ -49,7 +49,7 @@ const (
 	Done
 )
 
-// A Call is one step of a round.
+// A Call is one step of a recovery.
 type Call struct {
 	Verb  Verb
 	Store int
@@ -60,15 +60,15 @@ type Call struct {
 	// Incarnation is the one in which the stores start.
 	Incarnation Incarnation
 	// Best is the store with the best log. If Copy is set, the store to be started
-	// has no log of that incarnation or, in a PactRound, an old one. It must first copy that one's state.
+	// has no log of that incarnation or, in a recovery in a pact, an old one. It must first copy that one's state.
 	Best int
 	Copy bool
 	// Longest is the store with the longest archive of those that count. What is in it was
 	// committed, so the log of outcomes goes on from there, even if the best log is behind it.
 	Longest int
-	// Without is zero, except in a PactRound.
+	// Without is zero, except in a recovery in a pact.
 	Without Set
-	// Through says that the round is one through a store.
+	// Through says that the recovery is one through a store.
 	Through bool `cbor:",omitempty"`
 }
 
@@ -84,15 +84,15 @@ var (
 		"which refuses if they hold anything newer")
 )
 
-// A Round restarts a cluster that has no quorum. Its convener makes each Call in
-// turn, reports it with Succeeded, and abandons the round if one fails. Anyone may
-// convene one at any time: rounds that overlap spoil each other's nonces.
-type Round struct {
+// A Recovery restarts a cluster that has no quorum. Its coordinator makes each Call in
+// turn, reports it with Succeeded, and abandons the recovery if one fails. Anyone may
+// coordinate one at any time: recoveries that overlap spoil each other's nonces.
+type Recovery struct {
 	stores  int
 	forced  bool
-	without Set             // set by PactRound
+	without Set             // set by InPact
 	bridge  [MaxStores]bool // set by Through
-	pledges [MaxStores]Pledge
+	logs    [MaxStores]LogReport
 	// next is the incarnation to begin, if one is needed. Once the stores are chosen, it is theirs.
 	next     Incarnation
 	longest  int
@@ -104,18 +104,18 @@ type Round struct {
 	count int // the length of order
 }
 
-// NewRound returns a round that needs every store, and logs on a majority. Then
+// OfAll returns a recovery that needs every store, and logs on a majority. Then
 // the best log holds all that was committed, unless a majority lost their disks.
-// If the stores have been restored, or a round that began an incarnation was cut short, it begins one with the given
+// If the stores have been restored, or a recovery that began an incarnation was cut short, it begins one with the given
 // random value.
-func NewRound(stores int, value uint64) Round {
-	r := roundWithout(stores, 0)
+func OfAll(stores int, value uint64) Recovery {
+	r := recoveryWithout(stores, 0)
 	r.next.Value = value
 	return r
 }
 
-func roundWithout(stores int, without Set) Round {
-	r := Round{stores: stores}
+func recoveryWithout(stores int, without Set) Recovery {
+	r := Recovery{stores: stores}
 	for i := range stores {
 		if !without.Has(i) {
 			r.order[r.count] = i
@@ -125,57 +125,57 @@ func roundWithout(stores int, without Set) Round {
 	return r
 }
 
-// Through makes a round choose a store that reaches all the others. Any bare majority that includes the best log is safe, but
+// Through makes a recovery choose a store that reaches all the others. Any bare majority that includes the best log is safe, but
 // one without that store may be unable to talk.
-func (r Round) Through(store int) Round {
+func (r Recovery) Through(store int) Recovery {
 	r.bridge[store] = true
 	return r
 }
 
-// ForcedRound returns an operator's round, which goes on without some stores, and
+// Forced returns an operator's recovery, which goes on without some stores, and
 // with as little as one log. It loses whatever only the others knew, so it begins the
 // incarnation next, with a higher counter if some store has got as far.
-func ForcedRound(stores int, without []int, next Incarnation) (Round, error) {
+func Forced(stores int, without []int, next Incarnation) (Recovery, error) {
 	var out Set
 	for _, i := range without {
 		out |= 1 << i
 	}
-	r := roundWithout(stores, out)
+	r := recoveryWithout(stores, out)
 	r.forced, r.next = true, next
 	if r.count < Majority(stores) {
-		return Round{}, ErrTooFewStores
+		return Recovery{}, ErrTooFewStores
 	}
 	return r, nil
 }
 
 // Call returns the next call to make.
-func (r *Round) Call() Call {
+func (r *Recovery) Call() Call {
 	if r.verb == Done {
 		return Call{Verb: Done}
 	}
 	c := Call{Verb: r.verb, Store: r.order[r.step], Without: r.without, Through: r.bridge != [MaxStores]bool{}}
 	if r.verb >= Begin {
-		for _, p := range r.pledges {
+		for _, p := range r.logs {
 			c.Term = max(c.Term, p.Term+1)
 		}
 		c.Incarnation, c.Best, c.Longest = r.next, r.order[r.count-1], r.longest
 		if r.verb == Begin {
 			c.Store = c.Best
 		}
-		own := r.pledges[c.Store]
-		c.Copy = c.Store != c.Best && (own.Incarnation != r.next || own.Log == Position{} || r.without != 0 && own.Log.Before(r.pledges[c.Best].Applied))
+		own := r.logs[c.Store]
+		c.Copy = c.Store != c.Best && (own.Incarnation != r.next || own.Log == Position{} || r.without != 0 && own.Log.Before(r.logs[c.Best].Applied))
 	}
-	c.Nonce = r.pledges[c.Store].Nonce
+	c.Nonce = r.logs[c.Store].Nonce
 	return c
 }
 
 // Succeeded records that the call was made. Only Freeze and Confirm return anything.
-func (r *Round) Succeeded(p Pledge) error {
+func (r *Recovery) Succeeded(p LogReport) error {
 	switch r.verb {
 	case Freeze:
-		r.pledges[r.order[r.step]] = p
+		r.logs[r.order[r.step]] = p
 	case Confirm:
-		r.pledges[r.order[r.step]].Spares = p.Spares
+		r.logs[r.order[r.step]].Spares = p.Spares
 	}
 	r.step++
 	if r.step < r.count && r.verb != Begin {
@@ -186,17 +186,17 @@ func (r *Round) Succeeded(p Pledge) error {
 	if r.verb != Begin {
 		return nil
 	}
-	pledged := r.pledges
+	reported := r.logs
 	census := r.discount()
 	switch {
-	case r.some(func(i int) bool { return pledged[i].Generations != pledged[r.order[0]].Generations }):
+	case r.some(func(i int) bool { return reported[i].Generations != reported[r.order[0]].Generations }):
 		return ErrUntold
-	case census.Split, r.forced && r.outranksMost(pledged, census):
+	case census.Split, r.forced && r.outranksMost(reported, census):
 		return ErrSplit
-	case r.some(func(i int) bool { return r.passesOver(pledged[i], census) }):
+	case r.some(func(i int) bool { return r.passesOver(reported[i], census) }):
 		return ErrPartlyRestored
 	case r.without != 0:
-		if !r.some(func(i int) bool { return r.pledges[i].Spares == r.without && r.pledges[i].Log != Position{} }) {
+		if !r.some(func(i int) bool { return r.logs[i].Spares == r.without && r.logs[i].Log != Position{} }) {
 			return ErrNoGuarantor
 		}
 		r.verb, r.next = Start, census.Newest
@@ -208,17 +208,19 @@ func (r *Round) Succeeded(p Pledge) error {
 	return r.choose()
 }
 
-// Counts reports whether a store's archive is of the history that the round keeps. It is false until all have confirmed.
-func (r *Round) Counts(store int) bool { return r.counting.Has(store) }
+// Counts reports whether a store's archive is of the history that the recovery keeps. It is false until all have confirmed.
+func (r *Recovery) Counts(store int) bool { return r.counting.Has(store) }
 
 // some reports whether f holds of any store that takes part.
-func (r *Round) some(f func(store int) bool) bool { return slices.ContainsFunc(r.order[:r.count], f) }
+func (r *Recovery) some(f func(store int) bool) bool {
+	return slices.ContainsFunc(r.order[:r.count], f)
+}
 
-// passesOver reports whether the round would give up a longer archive than its own that it has no leave to give up.
+// passesOver reports whether the recovery would give up a longer archive than its own that it has no leave to give up.
 // A restore that accepted no loss may give up none, and a go-on none that was restored in the present incarnation.
-func (r *Round) passesOver(p Pledge, census Census) bool {
+func (r *Recovery) passesOver(p LogReport, census Census) bool {
 	switch {
-	case p.Segments <= r.pledges[r.longest].Segments:
+	case p.Segments <= r.logs[r.longest].Segments:
 		return false
 	case r.forced:
 		return p.Incarnation.Restored() && p.Incarnation.Counter >= census.Newest.Counter
@@ -229,23 +231,23 @@ func (r *Round) passesOver(p Pledge, census Census) bool {
 // outranksMost reports whether the highest counter would have a go-on give up the outcomes of an incarnation that a
 // majority are in. They may have been rolled back, or theirs may be the later one, begun by a clock that was behind.
 // Only an operator can tell.
-func (r *Round) outranksMost(pledged [MaxStores]Pledge, census Census) bool {
-	if census.Restoring || r.some(func(i int) bool { return pledged[i].Beginning && census.Counts(pledged[i].Incarnation) }) {
+func (r *Recovery) outranksMost(reported [MaxStores]LogReport, census Census) bool {
+	if census.Restoring || r.some(func(i int) bool { return reported[i].Beginning && census.Counts(reported[i].Incarnation) }) {
 		return false // the operator has chosen already
 	}
 	return r.some(func(i int) bool {
-		in, holders := pledged[i].Incarnation, 0
-		for _, p := range pledged {
+		in, holders := reported[i].Incarnation, 0
+		for _, p := range reported {
 			holders += rank(p.Incarnation == in)
 		}
-		return in.Begun() && !census.Counts(in) && pledged[i].Segments > 0 && holders >= Majority(r.stores)
+		return in.Begun() && !census.Counts(in) && reported[i].Segments > 0 && holders >= Majority(r.stores)
 	})
 }
 
-// wasCutShort reports whether an earlier round began an incarnation, and left too few logs in it for an ordinary round.
-func (r *Round) wasCutShort() bool {
+// wasCutShort reports whether an earlier recovery began an incarnation, and left too few logs in it for an ordinary recovery.
+func (r *Recovery) wasCutShort() bool {
 	logs, beginning := 0, false
-	for _, p := range r.pledges {
+	for _, p := range r.logs {
 		if p.Log != (Position{}) {
 			logs, beginning = logs+1, beginning || p.Beginning
 		}
@@ -253,25 +255,25 @@ func (r *Round) wasCutShort() bool {
 	return beginning && logs < Majority(r.stores)
 }
 
-// discount empties the pledges of the stores that belong to another history, and finds
+// discount empties the log reports of the stores that belong to another history, and finds
 // the longest archive among the rest.
-func (r *Round) discount() Census {
+func (r *Recovery) discount() Census {
 	var incarnations [MaxStores]Incarnation
 	var unused Set
-	for i, p := range r.pledges {
+	for i, p := range r.logs {
 		incarnations[i], unused = p.Incarnation, unused|Set(rank(p.Unused))<<i
 	}
 	census := censusBeside(unused, incarnations[:r.stores])
 	for i := range r.stores {
-		if p := &r.pledges[i]; !census.Counts(p.Incarnation) {
+		if p := &r.logs[i]; !census.Counts(p.Incarnation) {
 			p.Log, p.Hidden, p.Segments = Position{}, Position{}, 0
 		} else {
 			r.counting |= 1 << i
 		}
 	}
 	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {
-		p, q := r.pledges[i], r.pledges[j]
-		// An archive that is empty comes before one that is only counted so, since the round goes on from its real head.
+		p, q := r.logs[i], r.logs[j]
+		// An archive that is empty comes before one that is only counted so, since the recovery goes on from its real head.
 		return cmp.Or(cmp.Compare(p.Segments, q.Segments), rank(census.Counts(p.Incarnation))-rank(census.Counts(q.Incarnation)))
 	})
 	return census
@@ -279,13 +281,13 @@ func (r *Round) discount() Census {
 
 // choose narrows the order to a bare majority, with the best log last, so that it
 // is still frozen while others copy it. With one store more, the best log could be outvoted.
-func (r *Round) choose() error {
+func (r *Recovery) choose() error {
 	byLog := func(i, j int) int {
-		p, q := r.pledges[i].Log, r.pledges[j].Log
+		p, q := r.logs[i].Log, r.logs[j].Log
 		return rank(p.Before(q)) - rank(q.Before(p))
 	}
-	byRoom := func(i, j int) int { return rank(r.pledges[i].Full) - rank(r.pledges[j].Full) }
-	lost := func(i int) int { return rank(r.pledges[i].Log == Position{}) }
+	byRoom := func(i, j int) int { return rank(r.logs[i].Full) - rank(r.logs[j].Full) }
+	lost := func(i int) int { return rank(r.logs[i].Log == Position{}) }
 
 	stores := r.order[:r.count]
 	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j)) })
@@ -304,11 +306,11 @@ func (r *Round) choose() error {
 	return nil
 }
 
-// Hider returns a store whose disk may hide a later log than any that was pledged, or -1. Not even an operator's round
+// Hider returns a store whose disk may hide a later log than any that was reported, or -1. Not even an operator's recovery
 // gives that up, unless it leaves the store out.
-func (r *Round) Hider() int {
-	return slices.IndexFunc(r.pledges[:], func(hider Pledge) bool {
-		return !slices.ContainsFunc(r.pledges[:], func(p Pledge) bool { return !p.Log.Before(hider.Hidden) })
+func (r *Recovery) Hider() int {
+	return slices.IndexFunc(r.logs[:], func(hider LogReport) bool {
+		return !slices.ContainsFunc(r.logs[:], func(p LogReport) bool { return !p.Log.Before(hider.Hidden) })
 	})
 }
 
