@@ -68,6 +68,9 @@ type benchCmd struct {
 const benchModel = "bench"
 
 func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
+	if err := c.sizeFleet(); err != nil {
+		return usageError(err)
+	}
 	traffic, err := c.traffic()
 	if err != nil {
 		return err
@@ -92,8 +95,9 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		if c.Dir, err = os.MkdirTemp("", "sliceproof-bench-"); err != nil {
 			return err
 		}
+		interrupted := ctx.Err
 		defer func() {
-			if err == nil || ctx.Err() != nil {
+			if err == nil || interrupted() != nil {
 				os.RemoveAll(c.Dir)
 			} else {
 				con.note("the nodes' logs are in %s", c.Dir)
@@ -120,7 +124,14 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		defer con.ifSlow(10*time.Second, "stopping the nodes", nil)()
 		err = errors.Join(err, r.Close())
 	}()
-	if err := c.start(ctx, r, admin); err != nil {
+	meter := load.NewMeter(ctx, o.Layout, o.roots)
+	scaler := c.autoscaler(r, plan, meter)
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		err = errors.Join(err, scaler.Wait())
+	}()
+	if err := c.start(ctx, scaler, admin); err != nil {
 		return err
 	}
 
@@ -137,7 +148,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		return clientError(err)
 	}
 
-	meter := load.NewMeter(ctx, o.Layout, o.roots)
+	meter.Reset(ctx)
 	if r.Network != nil {
 		meter.Crossed = r.Network.Crossed
 	}
@@ -146,10 +157,20 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	events := slices.Concat(drill.events(c.drillFlags), drill.regionEvents(c.LoseRegion), shelf.rollouts(traffic.Length()))
+	events := slices.Concat(drill.events(c.drillFlags), drill.regionEvents(c.LoseRegion), shelf.rollouts(traffic.Length()), scaler.reclaims(ctx, con, c.Reclaim))
+	if c.Autoscale {
+		meter.Bought = scaler.Paid
+		defer scaler.follow(ctx, meter)()
+	}
 	report, err := c.offer(ctx, con, o, meter, load.Config{Traffic: traffic, Models: models, Events: events, Collector: collector})
 	if err != nil {
 		return err
+	}
+	var bought *starts
+	fleet := fmt.Sprintf("%d provers of %d cores, on a machine of %d", c.Provers, c.ProverCores, runtime.NumCPU())
+	if c.Autoscale {
+		bought = scaler.starts()
+		fleet = fmt.Sprintf("up to %s\nbought     %v", fleet, bought)
 	}
 	con.result(struct {
 		*load.Report
@@ -159,9 +180,10 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		Cores          int     `json:"cores"`
 		PublishSeconds float64 `json:"publish_seconds"`
 		Leaders        leaders `json:"leaders"` // when the load began
-	}{report, len(models), card.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds(), leading},
-		"models     %d, published in %.1f s; the first has %d parameters in %d slices\ncluster    %d provers of %d cores, on a machine of %d\nleaders    %v\n%v",
-		len(models), publishing.Seconds(), card.Parameters, card.Slices, c.Provers, c.ProverCores, runtime.NumCPU(), leading, report)
+		Bought         *starts `json:"bought,omitempty"`
+	}{report, len(models), card.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds(), leading, bought},
+		"models     %d, published in %.1f s; the first has %d parameters in %d slices\ncluster    %s\nleaders    %v\n%v",
+		len(models), publishing.Seconds(), card.Parameters, card.Slices, fleet, leading, report)
 	return report.Err()
 }
 
@@ -170,6 +192,9 @@ func (c *benchCmd) plan() (deploy.Plan, error) {
 	plan := deploy.Plan{
 		Stores: c.Stores, Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
 		Zones: c.Zones, Deadline: c.Deadline, TargetLatency: c.TargetLatency,
+	}
+	if c.Autoscale {
+		plan.Provers = 0
 	}
 	if c.InLine > 0 {
 		if plan.TargetLatency = c.ClusterTarget; c.TargetLatency < time.Second {
@@ -222,7 +247,11 @@ func (c *benchCmd) layOut(ctx context.Context, plan deploy.Plan) (err error) {
 // rig returns what will run the nodes, and the collector of their spans.
 func (c *benchCmd) rig(layout *deploy.Layout) (_ *rig.Rig, _ *load.Collector, err error) {
 	r, host := &rig.Rig{Layout: layout}, "127.0.0.1"
-	c.Provers = len(r.Nodes(cluster.Prover))
+	if listed := len(r.Nodes(cluster.Prover)); c.Autoscale != (listed == 0) || c.Cores > 0 && !c.Autoscale && listed != c.Provers {
+		return nil, nil, usageError(errors.New("the cluster in --dir differs in having --autoscale, or was made for other --cores"))
+	} else if listed > 0 {
+		c.Provers = listed
+	}
 	if c.ProverCores <= 0 {
 		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
 	}
@@ -274,25 +303,36 @@ func loneListing(model string) (_ synth.Listing, err error) {
 }
 
 func (c *benchCmd) startNode(r *rig.Rig, name string) error {
-	var flags []string
-	if c.Faults != "" && strings.HasPrefix(name, string(cluster.Prover)) {
+	return r.Start(name, c.nodeFlags(name, r.Node(name).Role)...)
+}
+
+func (c *benchCmd) nodeFlags(name string, role cluster.Role) (flags []string) {
+	if c.Faults != "" && role == cluster.Prover {
 		flags = append(flags, "--faults", c.Faults)
+	}
+	if c.Autoscale && role == cluster.Scheduler {
+		flags = append(flags, fmt.Sprint("--max-prover-cores=", c.Cores))
 	}
 	if c.Profile {
 		flags = append(flags, "--profile", filepath.Join(c.Dir, name, "cpu.prof"))
 	}
-	return r.Start(name, flags...)
+	return flags
 }
 
-func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) error {
+func (c *benchCmd) start(ctx context.Context, scaler *autoscaler, admin *client.Client) error {
+	r, provers := scaler.Rig, c.Provers
 	for _, node := range r.Layout.Nodes {
 		if err := c.startNode(r, node.Name); err != nil {
 			return err
 		}
 	}
+	if c.Autoscale { // The first provers try the models, and show the scheduler that there are zones.
+		provers = min(provers, max(1, len(c.Zones)))
+		scaler.Scale(ctx, provers)
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if _, err := rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Sound && s.Provers == c.Provers }); err != nil {
+	if _, err := rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Sound && s.Provers == provers }); err != nil {
 		return err
 	}
 	// A misspelled victim is better found now than minutes into the load.

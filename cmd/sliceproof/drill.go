@@ -17,6 +17,7 @@ type drillFlags struct {
 	Kill    []rig.Fault `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\", the stores' \"leader\", a \"machine\" with both, a zone or a part of the provers during the load, as in scheduler@2m,10%@2m,zone-a@1m+20s."`
 	Freeze  []rig.Fault `placeholder:"WHO@WHEN[+DOWN]" help:"Freeze them, so that they are as silent as behind a partition."`
 	Restart []rig.Fault `placeholder:"WHO@WHEN[+GAP]" help:"Stop and start them one by one, as a rollout does. WHO may be \"all\"."`
+	Reclaim []rig.Fault `placeholder:"PART@WHEN+NOTICE" help:"With --autoscale, take back a part of the provers, as in 50%@2m+30s."`
 }
 
 // A drill does that.

@@ -16,7 +16,7 @@ type inLineFlags struct {
 	InLine int `placeholder:"N" help:"In place of one model, generate and publish N trees and small networks. The k-th has a share of 1/k."`
 	Sudden int `placeholder:"N" help:"Halfway through, send this many more live requests at one instant."`
 
-	Beside        map[string]float64 `mapsep:"," placeholder:"WAY=RATE,..." help:"With --in-line, also send requests to --model, so many a second in each way: live, standard, files or bulk."`
+	Beside        map[string]float64 `mapsep:"," placeholder:"WAY=RATE,..." help:"With --in-line, also send requests to --model, so many a second in each way: live, standard, files or bulk. They follow the steps of --rate."`
 	BesideTarget  time.Duration      `placeholder:"D" help:"That model's target latency. Default: the cluster's."`
 	BesideTenants int                `placeholder:"N" help:"Send those from N tenants that send nothing else. By default every tenant sends both."`
 }

@@ -23,7 +23,7 @@ func init() {
 }
 
 type trafficFlags struct {
-	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent, rollouts, in-line, region-lost or notes."`
+	Scene    scene         `placeholder:"NAME" help:"Take the other flags' defaults from a scene of a national exchange: average-hour, peak, zone-lost, zone-silent, rollouts, in-line, region-lost, notes, day or backlog."`
 	Rate     []float64     `default:"400" help:"Mean requests a second. A list makes steps."`
 	Scale    float64       `default:"1" help:"Multiplies the rates."`
 	Duration time.Duration `default:"5m" help:"How long each rate lasts."`
@@ -35,6 +35,7 @@ type trafficFlags struct {
 	Rollouts int           `placeholder:"N" help:"During the load, publish and activate new versions of the N busiest models of --exchange or --in-line."`
 	WarmUp   time.Duration `placeholder:"D" help:"First offer the live and standard requests for this long, and report those apart."`
 	inLineFlags
+	dayFlags
 
 	Standard float64 `placeholder:"SHARE" help:"The share of the requests that come alone in the standard class."`
 	InFiles  float64 `placeholder:"SHARE" help:"The share that come in standard jobs."`
@@ -70,7 +71,7 @@ func (f trafficFlags) traffic() (load.Traffic, error) {
 		Rates: rates, Duration: f.Duration, Count: f.Count, Burst: f.Burst, Skew: f.Skew, Seed: f.Seed,
 		Standard: f.Standard, InFiles: f.InFiles, Bulk: f.Bulk, JobLines: f.JobLines,
 	}
-	if err := f.addTo(&traffic); err != nil {
+	if err := errors.Join(f.addTo(&traffic), f.shape(&traffic)); err != nil {
 		return load.Traffic{}, usageError(err)
 	}
 	return traffic, nil
@@ -209,6 +210,9 @@ func (f trafficFlags) offer(
 	if f.BesideTenants >= len(config.Tenants) {
 		return nil, usageError(errors.New("--beside-tenants must leave a tenant for the other requests"))
 	}
+	if f.fraction() < 1 {
+		con.note("on %d cores, no rate passes %.0f%% of the highest", f.Cores, 100*f.fraction())
+	}
 	bar := con.bar("answered")
 	defer bar.Close()
 	config.Deadline, config.Progress = o.Deadline.Duration, bar.Set
@@ -225,11 +229,13 @@ func (f trafficFlags) offer(
 		}
 		warmUp = &warm.Tally
 	}
+	meter.Autoscaled = f.Autoscale
 	meter.Reset(ctx)
 	metering, stop := context.WithCancel(ctx)
 	go meter.Run(metering)
 	report := load.Run(ctx, config)
 	stop()
 	report.WarmUp, report.Costs = warmUp, meter.Costs(context.WithoutCancel(ctx), report.Verified)
+	meter.Pay(report)
 	return report, nil
 }

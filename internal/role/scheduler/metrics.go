@@ -63,7 +63,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 			Buckets: []float64{1, 2, 3, 4, 5, 7, 10, 20, 30, 45, 60, 90, 180, 900, 3600, 6 * 3600, 24 * 3600},
 		}, []string{"class"}),
 		open:  gauges("open_requests", "On the elected scheduler: requests with no outcome, jobs' lines included.", "class"),
-		state: gauges("state", "On the elected scheduler: open requests and jobs, batches in flight, live, suspended and missing provers, live sealers, seconds of backlog, the oldest request's age, the deadline and the target latency.", "of"),
+		state: gauges("state", "On the elected scheduler: open requests and jobs, batches in flight, live, suspended and missing provers, the provers' cores, live sealers, seconds of backlog, the oldest request's age, the deadline and the target latency.", "of"),
 		// With no labels it is a vector only so that the other schedulers can leave it out.
 		wanted: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: prefix + "provers_wanted", Help: "On the elected scheduler: how many provers the promises and targets need. Autoscale on it.",
@@ -80,15 +80,16 @@ func newMetrics(r prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) observe(s report.Snapshot, open, sealers int, deadline, target time.Duration) {
-	suspended := 0
+	suspended, cores := 0, 0
 	for _, p := range s.Provers {
-		if p.Banned+p.Resting > 0 {
+		if cores += p.Cores; p.Banned+p.Resting > 0 {
 			suspended++
 		}
 	}
 	for of, n := range map[string]int{"open_requests": open, "open_jobs": s.OpenJobs, "batches": len(s.Batches), "provers": len(s.Provers), "suspended_provers": suspended, "sealers": sealers} {
 		m.state.WithLabelValues(of).Set(float64(n))
 	}
+	m.state.WithLabelValues("prover_cores").Set(float64(cores))
 	m.state.WithLabelValues("missing_provers").Set(float64(s.ProversMissing))
 	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)
 	m.state.WithLabelValues("oldest_seconds").Set(s.Oldest)

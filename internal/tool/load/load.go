@@ -71,7 +71,7 @@ func (c Config) WarmUp(length time.Duration) Config {
 	c.Rates, c.Duration, c.Count, c.Seed = []float64{c.Rates[0] * max(1-c.InFiles-c.Bulk, 1e-6)}, length, 0, c.Seed+1<<48
 	c.Standard, c.InFiles, c.Bulk, c.Sudden = c.Standard/max(1-c.InFiles-c.Bulk, 1e-6), 0, 0, 0
 	c.Beside = map[string]float64{wayNames[live]: c.Beside[wayNames[live]], wayNames[standard]: c.Beside[wayNames[standard]]}
-	c.Events, c.Collector = nil, nil
+	c.Hours, c.Events, c.Collector = nil, nil, nil
 	return c
 }
 
@@ -129,7 +129,7 @@ func Run(ctx context.Context, config Config) *Report {
 	calls := config.plan(len(config.Tenants), config.Models)
 	records := slices.Concat(calls...)
 	r := newRun(config, len(records))
-	r.traceEvery = 1 + int((slices.Max(config.Rates)+config.Beside[wayNames[live]])/tracedPerSecond)
+	r.traceEvery = 1 + int(slices.Max(config.Rates)*(1+config.Beside[wayNames[live]]/config.Rates[0])/tracedPerSecond)
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
 
 	var requests, background sync.WaitGroup
@@ -168,6 +168,7 @@ func Run(ctx context.Context, config Config) *Report {
 	background.Wait()
 
 	report := summarize(records[:begun], offered, elapsed, config.Deadline)
+	report.Phases = r.phases(records[:begun], offered, elapsed)
 	sent, received := config.Tenants[0].Traffic()
 	report.BytesSent, report.BytesReceived = sent-sentBefore, received-receivedBefore
 	report.mishap = errors.Join(mishaps...)

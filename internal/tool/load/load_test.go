@@ -237,3 +237,32 @@ func TestGeneratorsShareTheCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsBesideFollowTheRamps(t *testing.T) {
+	traffic := Traffic{Rates: []float64{100, 900, 400}, Duration: 50 * time.Second, Ramp: true, Burst: 1, Beside: map[string]float64{"standard": 100}}
+	traffic.Limit(500)
+	var counts [3]float64
+	for _, call := range traffic.plan(1, []Model{{Share: 1}, {Share: 1, Beside: true}}) {
+		counts[call[0].arrival/traffic.Duration] += 1 / traffic.Duration.Seconds()
+	}
+	for phase, want := range []float64{200, 600, 900} {
+		if mean := traffic.meanRate(phase); mean != want || math.Abs(counts[phase]/want-1) > 0.03 {
+			t.Errorf("phase %d has %.0f a second, and is said to have %v, not %v", phase, counts[phase], mean, want)
+		}
+	}
+}
+
+func TestADayWeighsItsPhasesByTheirHours(t *testing.T) {
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	m := &Meter{paid: []instalment{{at(0), Payment{1000, 0}}, {at(5), Payment{1020, 5}}, {at(15), Payment{1060, 15}}, {at(20), Payment{1160, 20}}}}
+	r := &Report{Tally: Tally{Verified: 600}, Phases: []Phase{
+		{Tally: Tally{Offered: 100, Verified: 100}, Rate: 10, from: at(0), to: at(10), length: 10 * time.Second, hours: 20},
+		{Tally: Tally{Offered: 1000, Verified: 500}, Rate: 100, from: at(10), to: at(20), length: 10 * time.Second, hours: 4},
+	}}
+	m.Pay(r)
+	// Five cores for 20 hours and thirteen for 4. What is refused pays for nothing.
+	want := Paid{Payment{160, 20}, 180.0 / 600, (5*20 + 13*4) / float64(10*20+50*4)}
+	if *r.Paid != want || r.Phases[1].PaidCores != (Payment{12, 1}) {
+		t.Errorf("got %+v and %+v, want %+v", *r.Paid, r.Phases[1].PaidCores, want)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +29,10 @@ type Meter struct {
 	// Crossed, if not nil, counts the bytes that have passed between regions. Call Reset after setting it.
 	Crossed       func() int64
 	crossedBefore int64
+	// Bought, if not nil, counts the core-seconds of the provers that have been paid for. Otherwise the meter goes by the cores that
+	// the scheduler has heard of, and with Autoscaled by those that it wants too. Call Reset after setting either.
+	Bought     func() float64
+	Autoscaled bool
 
 	layout    *deploy.Layout
 	http      *http.Client
@@ -38,14 +43,18 @@ type Meter struct {
 	nodes []*watchedNode
 	// mostReplicas is the most provers that a scheduler has had beyond those in the folder.
 	mostReplicas int
+	// paid has an instalment for each sample, and proverCores is the provers' cores at the last.
+	paid        []instalment
+	proverCores float64
 }
 
 type watchedNode struct {
 	deploy.Node
 	// own follows the node's process, and replicas what replicas have reported to that process.
 	own, replicas meteredNode
-	// provers is how many the node has as the elected scheduler.
-	provers int
+	// As the elected scheduler the node has so many provers, with proverCores in all, and asks for wanted.
+	provers, wanted int
+	proverCores     float64
 	// leads says that the node is the stores' leader.
 	leads bool
 	// silent says that the last attempt to read the node failed.
@@ -74,7 +83,7 @@ func NewMeter(ctx context.Context, layout *deploy.Layout, roots *x509.CertPool) 
 
 // Reset starts counting again. No other method may be running.
 func (m *Meter) Reset(ctx context.Context) {
-	m.began, m.nodes, m.mostReplicas = time.Now(), nil, 0
+	m.began, m.nodes, m.mostReplicas, m.paid = time.Now(), nil, 0, nil
 	m.watch(m.layout.Nodes)
 	m.Sample(ctx)
 	if m.generator = ownCoreSeconds(); m.Crossed != nil {
@@ -128,6 +137,35 @@ func (m *Meter) Sample(ctx context.Context) {
 		}
 	}
 	m.mostReplicas = max(m.mostReplicas, working-listed)
+	m.addInstalment()
+}
+
+const wantedSeries = "sliceproof_scheduler_provers_wanted"
+
+// Wanted reads the elected scheduler's figure for an autoscaler, or returns 0. It may be called at any time.
+func (m *Meter) Wanted(ctx context.Context) (provers int) {
+	for _, node := range m.layout.Nodes {
+		if node.Role == cluster.Scheduler {
+			values, _ := m.scrape(ctx, node)
+			provers = max(provers, int(values[wantedSeries]))
+		}
+	}
+	return provers
+}
+
+// Useful reports whether a prover is ready, and has done a task. It may be called at any time.
+func (m *Meter) Useful(ctx context.Context, prover deploy.Node) bool {
+	response, err := m.http.Get(strings.TrimSuffix(prover.Metrics, "metrics") + "readyz")
+	if err != nil {
+		return false
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		return false
+	}
+	values, _ := m.scrape(ctx, prover)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(values)), func(series string) bool {
+		return strings.HasPrefix(series, "sliceproof_prover_tasks_total") && strings.Contains(series, `outcome="done"`)
+	})
 }
 
 // ExpectStop reads some nodes that are about to be stopped or frozen, since a node's counters die with it.
@@ -178,6 +216,7 @@ func (n *watchedNode) take(values map[string]float64, err error, began time.Time
 	n.replicas.add(usage{started: own.started, cpu: values["sliceproof_scheduler_replica_cpu_seconds_total"], sent: values["sliceproof_scheduler_replica_sent_bytes_total"]})
 	n.leads = values["sliceproof_store_is_leader"] == 1
 	n.provers = int(values[`sliceproof_scheduler_state{of="provers"}`])
+	n.wanted, n.proverCores = int(values[wantedSeries]), values[`sliceproof_scheduler_state{of="prover_cores"}`]
 }
 
 func usageOf(values map[string]float64) usage {

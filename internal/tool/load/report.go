@@ -27,6 +27,7 @@ type Report struct {
 	// from one to the next is a backlog that grows.
 	Fifths   [5]Tally `json:"fifths"`
 	Timeline []Period `json:"timeline"`
+	Phases   []Phase  `json:"phases"`
 	// Tenants goes from the busiest to the quietest.
 	Tenants  []Tally                `json:"tenants"`
 	Versions map[receipt.Digest]int `json:"versions"`
@@ -42,6 +43,7 @@ type Report struct {
 	// WarmUp is the requests that were sent before the run, and that count nowhere else.
 	WarmUp *Tally `json:"warm_up,omitempty"`
 	Costs  *Costs `json:"costs,omitempty"`
+	Paid   *Paid  `json:"paid,omitempty"`
 
 	mishap error // of the events
 }
@@ -60,6 +62,16 @@ func (r record) group() string {
 		return r.model.Group
 	}
 	return wayNames[r.way]
+}
+
+func byGroup(records []record) map[string][]record {
+	groups := map[string][]record{}
+	for _, rec := range records {
+		if group := rec.group(); group != "" {
+			groups[group] = append(groups[group], rec)
+		}
+	}
+	return groups
 }
 
 // A Tally counts requests by their fates. Its latencies are of all that were not
@@ -133,7 +145,6 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 	r.ResultsPerSecond = float64(r.Verified) / max(r.OfferedSeconds, r.P50, 1e-3)
 	var fifths [5][]record
 	var tenants [][]record
-	groups := map[string][]record{}
 	for _, rec := range records {
 		i := min(4, 5*rec.arrival/max(offered, 1))
 		fifths[i] = append(fifths[i], rec)
@@ -141,9 +152,6 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 			tenants = append(tenants, nil)
 		}
 		tenants[rec.tenant] = append(tenants[rec.tenant], rec)
-		if group := rec.group(); group != "" {
-			groups[group] = append(groups[group], rec)
-		}
 		if rec.fate == verified {
 			r.Versions[rec.version]++
 		} else if rec.fate != refused && len(r.Errors) < 5 && !slices.Contains(r.Errors, rec.err.Error()) {
@@ -156,7 +164,7 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 	for _, part := range tenants {
 		r.Tenants = append(r.Tenants, tally(part, deadline))
 	}
-	for name, part := range groups {
+	for name, part := range byGroup(records) {
 		r.Groups[name] = Group{tally(part, deadline), timeline(part)}
 	}
 	return r
@@ -216,6 +224,14 @@ func (r *Report) String() string {
 		}
 		line("all roles", "%s%.5f core-seconds per verified result; %.1f cores busy; %.1f KB between nodes a result",
 			atLeast, c.CoreSecondsPerResult, c.CoreSeconds/r.ElapsedSeconds, c.BytesBetweenNodes*perResult/1e3)
+	}
+	for i, s := range r.Phases {
+		if len(r.Phases) > 1 {
+			line(fmt.Sprint("phase ", i+1), "%v", s)
+		}
+	}
+	if r.Paid != nil {
+		line("paid", "%v", r.Paid)
 	}
 	return strings.TrimSuffix(b.String(), "\n")
 }

@@ -22,6 +22,10 @@ type Traffic struct {
 	// Rates are mean requests a second. Each lasts for Duration, one after another.
 	Rates    []float64
 	Duration time.Duration
+	// Ramp says that each rate is reached only at the end of its time, in a straight line from the rate before.
+	Ramp bool
+	// Hours, if not empty, are the hours of a day that each rate stands for.
+	Hours []float64
 	// Count, if not zero, ends the traffic after that many requests.
 	Count int
 	// Burst is the rate in a burst as a multiple of the mean, from 1 to MaxBurst.
@@ -37,8 +41,8 @@ type Traffic struct {
 	Part, Parts int
 	// Sudden is how many more live requests arrive at one instant, halfway through.
 	Sudden int
-	// Beside is the requests a second, by their Ways, that go to the models which are Beside. They come from the last
-	// BesideTenants, who then send nothing else, or if that is zero from all the tenants.
+	// Beside is the requests a second, by their Ways, that go to the models which are Beside during the first rate. They follow the
+	// later rates in proportion. They come from the last BesideTenants, who then send nothing else, or if that is zero from all the tenants.
 	Beside        map[string]float64
 	BesideTenants int
 }
@@ -93,8 +97,12 @@ func (t Traffic) drawBeside(tenants int, models []*Model) (calls [][]record) {
 		}
 		var shares [len(wayNames)]float64
 		shares[w] = 1
+		var rates []float64
+		for _, rate := range t.Rates {
+			rates = append(rates, t.Beside[name]*rate/t.Rates[0])
+		}
 		calls = append(calls, Traffic{
-			Rates: []float64{t.Beside[name]}, Duration: t.Length(), Burst: 1, Skew: t.Skew, Seed: t.Seed + uint64(2+w)<<32,
+			Rates: rates, Duration: t.Duration, Ramp: t.Ramp, Burst: 1, Skew: t.Skew, Seed: t.Seed + uint64(2+w)<<32,
 			Standard: shares[standard], InFiles: shares[inFile], Bulk: shares[bulk], JobLines: t.JobLines,
 		}.draw(senders, models)...)
 	}
@@ -174,8 +182,37 @@ func (t Traffic) arrivals(tenants int) iter.Seq2[time.Duration, int] {
 // Length is how long requests keep arriving, unless Count ends them sooner.
 func (t Traffic) Length() time.Duration { return time.Duration(len(t.Rates)) * t.Duration }
 
+// Limit lowers the rates that pass some rate, and the requests beside them in proportion.
+func (t *Traffic) Limit(most float64) {
+	beside := map[string]float64{}
+	for name, rate := range t.Beside {
+		beside[name] = rate * min(1, most/t.Rates[0])
+	}
+	t.Rates, t.Beside = slices.Clone(t.Rates), beside
+	for i, rate := range t.Rates {
+		t.Rates[i] = min(rate, most)
+	}
+}
+
+// rateIn leaves out the bursts. Its second argument is the fraction of the step that has passed.
+func (t Traffic) rateIn(step int, done float64) float64 {
+	if !t.Ramp || step == 0 {
+		return t.Rates[step]
+	}
+	return t.Rates[step-1] + done*(t.Rates[step]-t.Rates[step-1])
+}
+
+// meanRate is that of a step, with the requests beside it.
+func (t Traffic) meanRate(step int) float64 {
+	first := t.Rates[0]
+	for _, name := range wayNames {
+		first += t.Beside[name]
+	}
+	return first * t.rateIn(step, 0.5) / t.Rates[0]
+}
+
 func (t Traffic) rate(at time.Duration) float64 {
-	mean := t.Rates[at/t.Duration]
+	mean := t.rateIn(int(at/t.Duration), float64(at%t.Duration)/float64(t.Duration))
 	if phase := float64(at%burstPeriod) / float64(burstPeriod); math.Abs(phase-0.5) < burstShare/2 {
 		return mean * t.Burst
 	}

@@ -32,20 +32,33 @@ func (k *Fault) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
+// Percent is the part of the provers that k means.
+func (k Fault) Percent() (int, error) {
+	number, ok := strings.CutSuffix(k.Who, "%")
+	percent, err := strconv.Atoi(number)
+	if !ok || err != nil || percent < 1 || percent > 100 {
+		return 0, fmt.Errorf("%q is not a part of the provers", k.Who)
+	}
+	return percent, nil
+}
+
+// partOf rounds up.
+func partOf(provers, percent int) int { return (provers*percent + 99) / 100 }
+
 // Victims returns the names that k means at this moment.
 func (r *Rig) Victims(ctx context.Context, admin *client.Client, k Fault) ([]string, error) {
 	if k.Who == "scheduler" {
 		status, err := Await(ctx, admin, func(s client.Status) bool { return s.Scheduler != "" })
 		return []string{status.Scheduler}, err
 	}
-	if number, ok := strings.CutSuffix(k.Who, "%"); ok {
-		percent, err := strconv.Atoi(number)
-		if err != nil || percent < 1 || percent > 100 {
-			return nil, fmt.Errorf("%q is not a part of the provers", k.Who)
+	if strings.HasSuffix(k.Who, "%") {
+		percent, err := k.Percent()
+		if err != nil {
+			return nil, err
 		}
 		provers := r.Nodes(cluster.Prover)
 		var names []string
-		for _, node := range provers[:(len(provers)*percent+99)/100] {
+		for _, node := range provers[:partOf(len(provers), percent)] {
 			names = append(names, node.Name)
 		}
 		return names, nil

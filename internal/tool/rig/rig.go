@@ -1,13 +1,14 @@
 // Package rig runs a cluster's nodes as processes of this machine, for a benchmark or a test that
 // means to kill them. Unlike "sliceproof up", it promises to restart nothing unless asked.
 //
-// It may import the public client and packages wan, deploy and cluster.
+// It may import the public client and packages wan, deploy, daemon and cluster.
 package rig
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -33,10 +34,10 @@ type Rig struct {
 	Network *wan.Network
 
 	mu      sync.Mutex
-	running map[string]*process
+	running map[string]*child
 }
 
-type process struct {
+type child struct {
 	cmd    *exec.Cmd
 	exited chan struct{}
 	err    error
@@ -67,11 +68,18 @@ func Region(node deploy.Node) int {
 
 // Start starts the named node, with flags after its argv.
 func (r *Rig) Start(name string, flags ...string) error {
+	node := r.Node(name)
+	if node.Name == "" {
+		return fmt.Errorf("no node is named %q", name)
+	}
+	return r.start(node, flags)
+}
+
+func (r *Rig) start(node deploy.Node, flags []string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	node := r.Node(name)
-	if node.Name == "" || r.running[name] != nil {
-		return fmt.Errorf("%s is not a stopped node", name)
+	if r.running[node.Name] != nil {
+		return fmt.Errorf("%s is not a stopped node", node.Name)
 	}
 	log, err := os.OpenFile(node.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -92,15 +100,15 @@ func (r *Rig) Start(name string, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	p := &process{cmd: cmd, exited: make(chan struct{})}
+	p := &child{cmd: cmd, exited: make(chan struct{})}
 	go func() {
 		p.err = cmd.Wait()
 		close(p.exited)
 	}()
 	if r.running == nil {
-		r.running = map[string]*process{}
+		r.running = map[string]*child{}
 	}
-	r.running[name] = p
+	r.running[node.Name] = p
 	return nil
 }
 
@@ -128,7 +136,9 @@ func (r *Rig) Freeze(name string) (thaw func() error, _ error) {
 
 // Stop sends a node SIGTERM. It is an error if the node doesn't then stop cleanly,
 // or had stopped by itself.
-func (r *Rig) Stop(name string) error {
+func (r *Rig) Stop(name string) error { return r.stopWithin(name, daemon.StopTime) }
+
+func (r *Rig) stopWithin(name string, notice time.Duration) error {
 	p, err := r.take(name)
 	if err != nil {
 		return err
@@ -141,7 +151,7 @@ func (r *Rig) Stop(name string) error {
 	p.cmd.Process.Signal(syscall.SIGTERM)
 	select {
 	case <-p.exited:
-	case <-time.After(daemon.StopTime):
+	case <-time.After(notice):
 		p.cmd.Process.Kill()
 		<-p.exited
 	}
@@ -151,7 +161,7 @@ func (r *Rig) Stop(name string) error {
 	return nil
 }
 
-func (r *Rig) take(name string) (*process, error) {
+func (r *Rig) take(name string) (*child, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.running[name]
@@ -164,13 +174,11 @@ func (r *Rig) take(name string) (*process, error) {
 
 // Close stops every node that is running.
 func (r *Rig) Close() error {
-	errs := make([]error, len(r.Layout.Nodes))
 	var wg sync.WaitGroup
 	r.mu.Lock()
-	for i, node := range r.Layout.Nodes {
-		if r.running[node.Name] != nil {
-			wg.Go(func() { errs[i] = r.Stop(node.Name) })
-		}
+	errs := make([]error, len(r.running))
+	for i, name := range slices.Sorted(maps.Keys(r.running)) {
+		wg.Go(func() { errs[i] = r.Stop(name) })
 	}
 	r.mu.Unlock()
 	wg.Wait()

@@ -49,6 +49,8 @@ type ProverView struct {
 	Release string `json:"release"`
 	Tasks   int    `json:"tasks"`
 	Slots   int    `json:"slots"`
+	// Cores is the prover's own word.
+	Cores int `json:"cores"`
 	// Speed is in proportion to the work that it does in a second.
 	Speed float64 `json:"speed"`
 	// Banned and Resting are how much longer it gets no work: for cheating, and
@@ -112,7 +114,7 @@ func (r *Reporter) Snapshot() Snapshot {
 	for _, prover := range r.fleet.Live() {
 		ban, rest := prover.Suspension(r.clock.Now)
 		s.Provers = append(s.Provers, ProverView{
-			prover.Name, prover.Zone, prover.Release, len(prover.Jobs()), prover.AllottedSlots(), r.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
+			prover.Name, prover.Zone, prover.Release, len(prover.Jobs()), prover.AllottedSlots(), prover.Cores, r.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
 		})
 	}
 	for _, b := range r.work.UnderWay() {
