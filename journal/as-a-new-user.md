@@ -18,7 +18,7 @@ Each of the others got 88 requests, of 11 lengths and with holes, padding on eit
 | Try every length | 131,000 tokens at 512, against 1,700 for the ladder |
 | **A ladder of lengths, each about 1.4 times the last, and each judged alone** | Built. For a module, the bounds that the exporter reports are tried too, so a branch is found however narrow its band |
 
-What remains: a file that computes with its length only in a band between two rungs, where no sample lies. The guide says so.
+A file that computed with its length only between two rungs still escaped. [A sweep of every length](lengths.md#preparing) now refuses it.
 
 A reranker from Hugging Face, on pairs of 1 to 512 tokens, was within 0.008 of its logits and equal to ONNX Runtime. On a cluster, jobs of 17 mixed lengths of a tiny BERT gave the file's own bits from a frame, Parquet, CSV and JSON lines.
 T5's masks, an `exp` at the end and a zero embedding for padding were refused or marked needlessly, and now work. ModernBERT's window with a mask is still refused.

@@ -99,6 +99,16 @@ Two things are unexplained:
 `prepare` works on fixed shapes. So it writes the model at two prime lengths, frees each file of its length, and requires the two to be equal. A dependence that it doesn't understand then shows as a difference.
 With both of PyTorch's exporters, a mean, a sum, a maximum, softmax attention over the lines, `logsumexp`, a masked mean, a standard deviation and a count all equalled ONNX Runtime's run of the new file in every bit. The last position, a table of positions and self-attention are refused in floats.
 
+A rule that holds only in a band of lengths escaped both that and [the ladder](as-a-new-user.md), and gave wrong scores with no mark.
+
+| Option | Verdict |
+|---|---|
+| Run both files at every length | 131,000 tokens at 512. It would still miss a rule that needs both a length and a certain token |
+| Follow the length as a symbol | Every operator would need a second rule, for its shapes |
+| **Convert the model again at every length, with no request** | Chosen. Shapes must follow a few laws, and each constant that meets the request must be a corner of the longest. Like nodes of different layers are converted once |
+
+It found one more fault. A transformer's mean of integers, such as the share of its tokens that are unknown, was divided by `max_length`. The ladder saw that only if its one sample had such a token. It is now refused.
+
 ## What went wrong
 
 - The first cluster that was given a transformer failed its trial. The importer shared equal constants within the longest program, and `Decode` did not. Both the encoding's references and a slice's statements go by that sharing. No small model of the tests had two equal constants.

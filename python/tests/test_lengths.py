@@ -74,8 +74,8 @@ class Lengths(unittest.TestCase):
         self.assertEqual([classes(n) for n in (1, 5, 100, 512)], [[1], [4, 5], [4, 8, 16, 32, 64, 100], [16, 32, 64, 128, 192, 256, 384, 512]])
 
     def test_a_rule_for_lengths_that_no_sample_has_is_not_lost(self) -> None:
-        band = "n = Shape<start = 1>(kind) four = Add(two, two) eight = Add(four, four) q = Div(n, eight) b = Equal(q, one) u = Cast<to = 1>(b)"  # 8 to 15 lines
-        with self.assertRaisesRegex(sliceproof.Refused, r"would differ from the original's at the lengths \[10, 14\]"):
+        band = "n = Shape<start = 1>(kind) c = Constant<value_ints = [12]>() b = Equal(n, c) u = Cast<to = 1>(b)"  # No rung of the ladder has 12 lines.
+        with self.assertRaisesRegex(sliceproof.Refused, "does something else at the length 12"):
             self.prepare(lines_model(f"{band} t = ReduceMax<keepdims = 0>(x, one) p = Add(t, u)"), max_length=20)
 
     def test_what_could_not_keep_one_answer_is_refused(self) -> None:

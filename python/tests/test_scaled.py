@@ -30,6 +30,8 @@ LAST_END = "b = Equal(mask, one) i = NonZero(b) j = Transpose(i) g = GatherND(h,
 HEADS = {
     "the first token": f"{FIRST} y = MatMul(p, out)",
     "the last token": "p = Gather<axis = 1>(h, last) y = MatMul(p, out)",
+    "the last by its number": "i = Add(count, last) g = Gather<axis = 1>(h, i) p = Squeeze(g, one) y = MatMul(p, out)",
+    "a sum over the number": "u = ReduceSum<keepdims = 0>(h, one) c = Cast<to = 1>(count) p = Div(u, c) y = MatMul(p, out)",
     "the last that the mask keeps": "c = ReduceSum<keepdims = 0>(mask, one) i = Add(c, last) g = Gather<axis = 1>(h, i) p = Squeeze(g, one) y = MatMul(p, out)",
     "the greatest word": "i = ArgMax<axis = 1, keepdims = 0>(ids) g = Gather<axis = 1>(h, i) p = Squeeze(g, one) y = MatMul(p, out)",
     "the last end token": f"{LAST_END} y = MatMul(p, out)",
@@ -165,7 +167,8 @@ class Scaled(unittest.TestCase):
 
     def test_what_depends_on_the_traced_length_is_refused(self) -> None:
         for head, reason in {
-            "u = ReduceSum<keepdims = 0>(h, one) c = Cast<to = 1>(count) d = Sqrt(c) p = Div(u, d) y = MatMul(p, out)": "would differ from the original",
+            "u = ReduceSum<keepdims = 0>(h, one) c = Cast<to = 1>(count) d = Sqrt(c) p = Div(u, d) y = MatMul(p, out)": "does something else at the length 19",
+            "c = Cast<to = 1>(mask) u = ReduceMean(c, one) g = Gather<axis = 1>(h, first) p = Mul(g, u) y = MatMul(p, out)": "computes with the number of tokens",
             "z = Slice(h, one, count, one) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)": "takes some of the tokens",
         }.items():
             with self.subTest(reason), self.assertRaisesRegex(sliceproof.Refused, reason):
@@ -173,9 +176,18 @@ class Scaled(unittest.TestCase):
         self.assertFalse(self.out.exists())
 
     def test_a_rule_for_lengths_that_no_sample_has_is_not_lost(self) -> None:
-        band = "c = Cast<to = 1>(count) g = Mul(c, quarter) i = Floor(g) j = Cast<to = 7>(i) b = Equal(j, two) u = Cast<to = 1>(b)"  # 8 to 11 tokens
-        with self.assertRaisesRegex(sliceproof.Refused, r"would differ from the original's at the lengths \[10\]"):
-            self.prepare(encoder(f"{FIRST} {band} z = MatMul(p, out) y = Add(z, u)"), texts(30, 6))
+        """No rung of the ladder has 12 tokens."""
+        band = "c = Constant<value_ints = [12]>() b = Equal(count, c) j = Cast<to = 7>(b) u = Cast<to = 1>(b)"
+        branch = "If<then_branch = yes () => (float[N, 3] m) { m = Neg(z) }, else_branch = no () => (float[N, 3] o) { o = Identity(z) }>(b)"
+        for name, rule in {
+            "a term": f"{FIRST} z = MatMul(p, out) y = Add(z, u)",
+            "a branch": f"{FIRST} z = MatMul(p, out) y = {branch}",
+            "another token": "g = Gather<axis = 1>(h, j) p = Squeeze(g, one) y = MatMul(p, out)",
+            "fewer tokens": "i = Sub(count, j) g = Slice(h, zero, i, one) p = ReduceMax<keepdims = 0>(g, one) y = MatMul(p, out)",
+            "a count of fewer": f"{FIRST} i = Sub(count, j) g = Slice(ids, zero, i, one) l = Size(g) d = Cast<to = 1>(l) z = MatMul(p, out) y = Add(z, d)",
+        }.items():
+            with self.subTest(name), self.assertRaisesRegex(sliceproof.Refused, "does something else at the length 12 than at 20"):
+                self.prepare(encoder(f"{band} {rule}"), texts(30, 6))
 
     def test_what_has_no_rule_is_calibrated_instead(self) -> None:
         head = "z = Slice(h, one, count, one) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)"

@@ -1,7 +1,7 @@
 """Trying a file at lengths that no sample has.
 
-Every exporter traces a model at one length, and so does prepare. A model that adds 1 to the score of a claim of over 40 lines
-may thus lose that rule, and samples of ten lines won't show it. So one sample is cut or repeated to each length of a ladder.
+Every exporter traces a module at one length, and may lose a branch that it takes at another. Samples of ten lines won't show that,
+nor an error that grows with the length. So one sample is cut or repeated to each length of a ladder.
 """
 
 from collections.abc import Mapping, Sequence

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from .._ragged import ragged
-from . import floats, ladder, ports
+from . import floats, ladder, ports, sweep
 from .exported import make_exact
 from .graph import Array, Unsupported
 from .preparation import Preparation, run_file
@@ -150,8 +150,8 @@ def prepare(
     """Saves the file. It raises Unsupported if that doesn't give the original's outputs, at the samples' lengths and at those of a ladder."""
     requests, axes = read_samples(model, samples, max_length)
     sizes = {size for t in model.graph.initializer for size in t.dims} | {size for x in requests[0].values() for size in x.shape[2:]}
-    files = []
-    for length in [prime for prime in _PRIMES if prime not in sizes][:2]:
+    files, primes = [], [prime for prime in _PRIMES if prime not in sizes][:2]
+    for length in primes:
         stretched = [ladder.at_length(request, axes, length) for request in (requests[0], requests[-1])]
         try:
             p = Preparation(model, {name: np.stack([request[name] for request in stretched]) for name in requests[0]}, floats.lower)
@@ -162,6 +162,7 @@ def prepare(
         files.append(_Freeing(floats.written(p), axes, length).freed())
     if len(files) < 2 or files[0] != files[1] or not p.original:
         raise Unsupported(f"it treats some positions unlike others, or computes on their number. {_ADVICE}")
+    sweep.check(p.model, {x.value.name: (x.tensor, x.samples.dtype) for x in p.inputs}, axes, [*primes, *range(1, max_length + 1)])
     helper.set_model_props(files[0], {entry.key: entry.value for entry in files[0].metadata_props} | {KEY: json.dumps(classes(max_length))})
 
     rows = np.sort(np.random.default_rng(0).permutation(len(requests))[:_MAX_TRIED])

@@ -14,7 +14,7 @@ import numpy as np
 import onnx
 from onnx import TensorProto, helper, inliner
 
-from .. import exported, lines, ports
+from .. import exported, lines, ports, sweep
 from .. import graph as g
 from ..convert import Plain, convert
 from ..graph import Array, Tensor, Unsupported
@@ -57,7 +57,8 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
     tensors = {name: Tensor("Input", [], (1, p.tokens if name in texts.tokens else len(row)), name=name) for name, row in texts.requests[0].items()}
     for name, t in tensors.items():
         t.integer = name in texts.tokens or texts.types[name].kind != "f"
-    plain = convert(model, {name: (t, texts.types[name]) for name, t in tensors.items()})
+    typed = {name: (t, texts.types[name]) for name, t in tensors.items()}
+    plain = convert(model, dict(typed))
     everything = g.ancestors([*plain.results, *plain.required])
     if not texts.varies and not any(t.op == "Softmax" and t.shape[-2:] == (p.tokens, p.tokens) for t in everything):
         raise NoTransformer("it has no attention among its tokens")
@@ -65,7 +66,8 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
         raise Unsupported("it has a class or a jump, near which only a calibrated model marks its results")
     if plain.liberties:
         raise NoTransformer(plain.liberties[0])
-    lowering = rules.Lowering(p, {t: _read(p, t, texts, everything) for t in tensors.values()})
+    counting = sweep.check(model, typed, dict.fromkeys(texts.tokens, 1), range(1, p.tokens + 1)) if texts.is_open else None
+    lowering = rules.Lowering(p, {t: _read(p, t, texts, everything) for t in tensors.values()}, counting)
     declared = []
     for value, t, dtype in zip(model.graph.output, plain.results, plain.types, strict=True):
         y, exponent, then = outputs.output(lowering, t)

@@ -51,8 +51,9 @@ def _token_after(t: Tensor, axis: int) -> int:
 class Lowering:
     """Computes tensors of the plain graph, each once."""
 
-    def __init__(self, p: Program, inputs: Mapping[Tensor, Coded | Real]) -> None:
+    def __init__(self, p: Program, inputs: Mapping[Tensor, Coded | Real], counting: set[str] | None) -> None:
         self.p = p
+        self._counting = counting  # the nodes of the file that take the length as a number, if the file takes any length
         self._values: dict[Tensor, Value] = dict(inputs)
         self._functions: dict[Tensor, Function] = {}  # the activations that are functions of an earlier one
         self._reals: dict[Tensor, Real] = {}
@@ -88,6 +89,10 @@ class Lowering:
 
     def _apply(self, t: Tensor, original: Tensor) -> Value:
         args = [self._values[x] if isinstance(x, Tensor) else x for x in t.args]
+        if self._counting and t.origin in self._counting and t.op not in g.MOVES | {"ReduceSum"}:
+            if t.op == "Div" and isinstance(args[0], Pooled) and (mean := self._mean(t, args[0], args[1])):
+                return mean
+            raise Unsupported("it computes with the number of tokens, and not as a mean of activations does")
         if t.op in g.MOVES - {"Pad"}:
             return self._move(t, args[0])
         if t.op in _EVALUATED:
@@ -174,7 +179,7 @@ class Lowering:
             return masks.apply(self.p, t, args)
         if len(exact := [x for x in args if isinstance(x, (Coded, np.ndarray))]) == len(args):
             return self._with_codes(t, exact)
-        if y := self._mean(args[0], args[1]) if t.op == "Div" and isinstance(args[0], Pooled) else self._weighted(t, args):
+        if y := self._mean(t, args[0], args[1]) if t.op == "Div" and isinstance(args[0], Pooled) else self._weighted(t, args):
             return y
         if function := self._as_function(t, args):
             self._functions[original] = function
@@ -237,11 +242,11 @@ class Lowering:
             return Weighted(tokens, weights.map(lambda condition: (condition != 0) == (fill is args[2])), bool(fill.any()))
         return None
 
-    def _mean(self, x: Pooled, divisor: Value) -> Real | None:
+    def _mean(self, t: Tensor, x: Pooled, divisor: Value) -> Real | None:
         if isinstance(divisor, Coded):
             return pooling.mean(self.p, x, divisor)
         # The graph was traced at the greatest length, which a mean over the tokens has for their number.
-        is_length = isinstance(divisor, np.ndarray) and divisor.size == 1 and divisor == self.p.tokens
+        is_length = isinstance(divisor, np.ndarray) and divisor.size == 1 and divisor == self.p.tokens and (self._counting is None or t.origin in self._counting)
         return pooling.mean(self.p, x, x.count) if is_length and x.count.code == codes.length(self.p).code else None
 
     def _product(self, t: Tensor, x: Value, y: Value) -> Value:

@@ -79,6 +79,7 @@ class Texts:
             raise NoTransformer("its inputs don't all have the shape [batch, tokens], or else [batch, features]")
         self._fixed, lengths = max(shapes[name][1] for name in self.tokens), set(of_tokens)
         self.varies, self.length = max_length is not None, max_length or max(lengths)
+        self.is_open = self.varies and not self._fixed  # whether the original takes other lengths too
         if self._fixed and self.varies and self._fixed != max_length:
             raise ValueError(f"the model takes just {self._fixed} tokens: give max_length={self._fixed}, or export it with that axis left open")
         if len(lengths) > 1 and not self.varies:
@@ -118,7 +119,7 @@ class Texts:
 
     def _rungs(self, request: Request) -> dict[int, Request]:
         """Stretches a request to each length of the ladder, with no token hidden."""
-        if not self.varies or self._fixed:
+        if not self.is_open:
             return {}
         whole = {name: np.ones_like(row) if name in self.tokens and _is_mask(name) else row for name, row in request.items()}
         return {n: ladder.at_length(whole, dict.fromkeys(self.tokens, 0), n) for n in ladder.lengths(self.length)}
