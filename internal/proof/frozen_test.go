@@ -15,7 +15,7 @@ func TestTheFrozenCostsAreFrozen(t *testing.T) {
 	for _, m := range []*model.Model{generate(synth.Demo), convolutions(), forest()} {
 		got = append(got, mustPlan(m, 2).newClass(64).leavesCost())
 	}
-	if want := []Cost{{0.031227842, 85854898}, {1.5894416020000002, 745125130}, {0.052304548, 91978132}}; !slices.Equal(got, want) {
+	if want := []Cost{{0.022418713, 76884760}, {1.5894416020000002, 745125130}, {0.052304548, 91978132}}; !slices.Equal(got, want) {
 		t.Errorf("the leaves cost %v, and must cost %v", got, want)
 	}
 }

@@ -46,6 +46,17 @@ func withoutWideTables(m *model.Model) (_ *model.Model, maxRows int) {
 	return &equal, tableRows / results // a result then costs less than a table's row more
 }
 
+// sameOps is the slice of the equal model that computes what a slice of m does.
+func sameOps(m *model.Model, s model.Slice, equal *model.Model) model.Slice {
+	after := func(ops int) int {
+		if ops == 0 {
+			return 0
+		}
+		return 1 + slices.IndexFunc(equal.Ops, func(op model.Op) bool { return op.Out == m.Ops[ops-1].Out })
+	}
+	return model.Slice{First: after(s.First), End: after(s.End)}
+}
+
 // weights are α and β, which are positive. Their form is α·a + β·b.
 type weights [2]int64
 

@@ -148,3 +148,35 @@ func TestAWrongQuotientWhoseRemainderIsCheckedByBytes(t *testing.T) {
 		})
 	}
 }
+
+// The second slice begins after a table, where the equal model has one op more.
+func TestEverySliceOfASmallBatchHasItsResidualSumsAsSteps(t *testing.T) {
+	const rows = 4
+	m := programs.Perceptron(1, pairedLen, 5)
+	compiler := NewCompiler(m)
+	for _, s := range m.Cut(2) {
+		p, err := compiler.Slice(s, rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &attempt{T: t, Program: p, memory: new(arena.Arena)}
+		t.Cleanup(a.memory.Release)
+		_, links := Links(m, s)
+		tensors, _ := m.Forward(programs.Inputs(m, rows, 1), links)
+		var arrays model.Arrays
+		a.Witness, arrays = p.Forward(a.memory, rows, tensors)
+		for _, id := range links {
+			if !reflect.DeepEqual(m.Pack(id, arrays[id]), tensors[id]) {
+				t.Errorf("slice %v has other values in tensor %d", s, id)
+			}
+		}
+		if a.expect(nil); len(p.Members) != 1 {
+			t.Errorf("slice %v has %d tables", s, len(p.Members))
+		}
+		same, _ := compiler.Slice(s, p.MaxRows)
+		next, _ := compiler.Slice(s, p.MaxRows+1)
+		if !reflect.DeepEqual(p.Statements, same.Statements) || reflect.DeepEqual(p.Statements, next.Statements) {
+			t.Errorf("the statements of slice %v don't change after %d rows", s, p.MaxRows)
+		}
+	}
+}
