@@ -30,6 +30,8 @@ type Pair struct {
 	factors [2]Factor
 	q       [3]field.Ext
 	memory  *arena.Arena
+	grid    grid        // nil unless the first rounds come from one
+	fixed   []field.Ext // the challenges by which the factors in the base field have yet to be folded
 	// A table is cut into equal parts, each of which a core folds in place. So only the first packs of each are in use.
 	parts, packs int
 }
@@ -40,8 +42,12 @@ const partPacks = 1 << 10
 // NewPair also returns the term's sum over the hypercube, for a Scale of one. No weight may be zero at 1.
 func NewPair(memory *arena.Arena, weights []Weight, a, b Factor) (*Pair, field.Ext) {
 	p := &Pair{Scale: field.ExtOne, weights: weights, factors: [2]Factor{a, b}, memory: memory}
-	p.cut()
-	p.sweep(nil, nil)
+	if p.cut(); a.Read != nil && b.Read != nil && len(weights) >= poly.Vars(gridBlock) {
+		p.grid = newGrid(weights, p.factors)
+		p.q = p.grid.quadratic(weights[1:gridRounds])
+	} else {
+		p.sweep(nil, nil)
+	}
 	if len(weights) == 0 {
 		return p, p.q[0]
 	}
@@ -66,7 +72,7 @@ func (p *Pair) Round() Poly {
 
 // Fold implements Term.
 func (p *Pair) Fold(r field.Ext) {
-	if p.parts > 1 && p.packs == 2*blockPacks {
+	if p.grid == nil && p.parts > 1 && p.packs == 2*blockPacks {
 		for i, f := range p.factors {
 			for part := range p.parts {
 				copy(f.Table[part*p.packs:], p.part(f, part)[:p.packs])
@@ -77,7 +83,12 @@ func (p *Pair) Fold(r field.Ext) {
 	}
 	p.Scale, p.weights = p.Scale.Mul(poly.Lerp(p.weights[0][0], p.weights[0][1], r)), p.weights[1:]
 	isLast := p.packs == 2 // A table keeps two packs, of which the second is then zero.
-	p.packs = max(2, p.packs/2)
+	if p.packs, p.fixed = max(2, p.packs/2), append(p.fixed, r); p.grid != nil && len(p.fixed) < gridRounds {
+		p.grid = p.grid.fold(r)
+		p.q = p.grid.quadratic(p.weights[1 : gridRounds-len(p.fixed)])
+		return
+	}
+	eq := poly.Eq(p.fixed)
 	for i, f := range p.factors {
 		if f.Read != nil {
 			p.factors[i].Table = arena.Make[field.Pack](p.memory, p.parts*p.packs)
@@ -91,14 +102,20 @@ func (p *Pair) Fold(r field.Ext) {
 			defer clear(table[1:2])
 		}
 		if f.Read == nil {
+			field.Warm(table[2*at:][:2*n])
 			field.Fold(table[at:][:n], table[2*at:][:2*n], r)
 			return
 		}
-		values := s.read[:2*n*field.Lanes]
-		f.Read(values, 2*(part*p.packs+at)*field.Lanes)
-		field.FoldBase(table[at:][:n], values, r)
+		values := s.read[:len(eq)*n*field.Lanes]
+		if f.Read(values, len(eq)*(part*p.packs+at)*field.Lanes); p.grid == nil {
+			field.FoldBase(table[at:][:n], values, r)
+			return
+		}
+		var hands [gridHands][]field.Elem
+		field.Deal(hands[:], values, s.spare[:len(values)])
+		field.Affine(table[at:][:n], field.Ext{}, hands[:], eq)
 	})
-	p.factors[0].Read, p.factors[1].Read = nil, nil
+	p.factors[0].Read, p.factors[1].Read, p.grid, p.fixed = nil, nil, nil, p.fixed[:0]
 }
 
 // Values returns the factors, once every variable is fixed.
@@ -123,10 +140,10 @@ func (p *Pair) part(f Factor, i int) field.Vec { return f.Table[len(f.Table)/p.p
 
 // scratch is a core's memory for one block. The halves are each factor's even and odd entries.
 type scratch struct {
-	halves     [2][2][blockPacks]field.Pack
-	product    [blockPacks]field.Pack
-	baseHalves [2][2][blockPacks * field.Lanes]field.Elem
-	read       [4 * blockPacks * field.Lanes]field.Elem
+	halves      [2][2][blockPacks]field.Pack
+	product     [blockPacks]field.Pack
+	baseHalves  [2][2][blockPacks * field.Lanes]field.Elem
+	read, spare [2 * gridBlock]field.Elem
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -161,7 +178,7 @@ func (p *Pair) sweep(claim *field.Ext, fold func(s *scratch, f Factor, part, at,
 	if claim != nil {
 		sum[1] = claim.Sub(p.weights[0][0].Mul(sum[0])).Mul(p.weights[0][1].Inv())
 	}
-	p.q = [3]field.Ext{sum[0], sum[1].Sub(sum[0]).Sub(sum[2]), sum[2]}
+	p.q = fromValues(sum[:])
 }
 
 // block returns one block's share of q(0), of q(1) if that is wanted, and of q's leading coefficient.

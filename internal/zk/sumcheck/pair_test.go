@@ -14,7 +14,7 @@ import (
 func TestAPairGivesTheProofOfItsThreeTables(t *testing.T) {
 	var memory arena.Arena
 	defer memory.Release()
-	for _, vars := range []int{0, 1, 4, 5, 6, 9, 10, 14, 16} {
+	for _, vars := range []int{0, 1, 4, 5, 6, 9, 10, 11, 14, 16, 18} {
 		for inBase := range 4 { // a bit for each factor
 			var weights []Weight
 			for pair := range slices.Chunk(zktest.Exts(1, 2*vars), 2) {
