@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // TempPrefix begins the name of a file that WriteFile has not finished.
@@ -153,6 +154,9 @@ func MakeDir(dir string) error {
 
 // SyncDir makes the creations, renames and removals in a folder durable.
 func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" { // which refuses to sync a folder
+		return nil
+	}
 	f, err := os.Open(dir)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -44,11 +43,11 @@ func reserve(size int64) int64 { return min(max(size/8, minReserve), maxReserve)
 // Measure looks at the disk again. It keeps a ballast file, and deletes that when another program has nearly
 // filled the disk, since Pebble can't even start on a full one.
 func (w *Watch) Measure() {
-	var fs syscall.Statfs_t
-	if syscall.Statfs(w.data, &fs) != nil {
+	usage, err := vfs.Default.GetDiskUsage(w.data)
+	if err != nil {
 		return
 	}
-	free, size := int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize)
+	free, size := int64(usage.AvailBytes), int64(usage.TotalBytes)
 	w.free.Store(free)
 	w.size.Store(size)
 	path := filepath.Join(w.data, "ballast")
@@ -60,14 +59,4 @@ func (w *Watch) Measure() {
 			f.Close()
 		}
 	}
-}
-
-// held returns the room that a file really takes. A power cut can leave the ballast
-// empty, and a copy can bring it back as one hole.
-func held(path string) int64 {
-	var file syscall.Stat_t
-	if syscall.Stat(path, &file) != nil {
-		return 0
-	}
-	return int64(file.Blocks) * 512
 }
