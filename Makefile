@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-python lint-vulnerabilities clean
+.PHONY: build wasm wasi jar java wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-java lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -36,7 +36,18 @@ npm: wasm nodejs
 	gzip -dc web/verify/verifier.wasm.gz > bin/npm/verifier.wasm
 	cd bin/npm && npm pack --silent --pack-destination ../../dist
 
-# Wheels, the npm package, archives and their checksums. The same source and Go give the same bytes.
+# The verifier for any host of WebAssembly.
+wasi:
+	GOEXPERIMENT= GOOS=wasip1 GOARCH=wasm go build -trimpath -buildvcs=false -buildmode=c-shared -ldflags=-s -o dist/sliceproof-verify.wasm ./web/wasi
+
+# That module, as a library and a command for Java.
+MAVEN = mvn --batch-mode --quiet --file web/jvm -Drevision=$(VERSION) -Dsliceproof.build=$(CURDIR)/bin/jvm -Dsliceproof.module=$(CURDIR)/dist/sliceproof-verify.wasm
+jar: wasi java
+	rm -rf bin/jvm
+	$(MAVEN) package
+	cp bin/jvm/sliceproof-$(VERSION).jar dist/
+
+# Wheels, the npm package, the jar, archives and their checksums. The same source and Go give the same bytes.
 release:
 	rm -rf dist
 	set -e; for os in linux darwin; do for arch in amd64 arm64; do \
@@ -44,7 +55,8 @@ release:
 		GOOS=$$os GOARCH=$$arch go build -trimpath -buildvcs=false -ldflags=-s -o bin/release/sliceproof ./cmd/sliceproof; \
 		tar -c --mtime=@0 --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX LICENSE README.md -C bin/release sliceproof | \
 			gzip -n > dist/sliceproof-$(VERSION)-$$os-$$arch.tar.gz; done; done
-	$(MAKE) npm
+	GOOS=windows GOARCH=amd64 go build -trimpath -buildvcs=false -ldflags=-s -o dist/sliceproof-$(VERSION)-windows-amd64.exe ./cmd/sliceproof
+	$(MAKE) npm jar
 	cd dist && sha256sum sliceproof-* > SHA256SUMS
 VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' python/pyproject.toml)
 
@@ -67,7 +79,7 @@ TSC := .cache/typescript/node_modules/.bin/tsc
 # The tests of services then have the machine to themselves, a few packages at a time, since each starts many clusters at once.
 test:
 	$(MAKE) -j system-packages .venv/installed $(RUFF) $(WITNESS)/liteagent compiled
-	$(MAKE) npm $(TSC)
+	$(MAKE) -j npm $(TSC) jar
 	$(MAKE) -j1 -k test-services test-others
 
 test-others:
@@ -82,7 +94,7 @@ compiled: build
 # Tests of nodes mostly wait, and a starved node times out. So tests that only compute get the cores that those leave.
 # Each stage names its longest packages first, since go test starts them in that order. See journal/test-time.md.
 COMPUTING := /(internal/(ml|proof|zk|role/scheduler/plan|storage/store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
-GO_TEST := SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
+GO_TEST := SLICEPROOF_JAVA=java SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
 test-services:
 	$(GO_TEST) -p 4 $(addprefix ./internal/,storage/store/external storage/store/builtin/server role/scheduler) $(addprefix ./test/,checker users routine jobs storage histories) \
 		$$(go list ./... | grep -Ev '$(COMPUTING)')
@@ -328,7 +340,7 @@ install = $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteracti
 
 # apt installs one thing at a time.
 system-packages:
-	$(MAKE) -j1 cc chromium iproute2 nodejs postgresql prometheus
+	$(MAKE) -j1 cc chromium iproute2 java nodejs postgresql prometheus
 
 # The pages are tested in Debian's Chromium.
 chromium:
@@ -347,6 +359,9 @@ postgresql:
 	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { $(call install,postgresql); }
 	@test -x /usr/sbin/pgbouncer || { $(call install,pgbouncer); }
 
+java:
+	@command -v mvn >/dev/null && command -v javac >/dev/null || { $(call install,default-jdk-headless maven); }
+
 nodejs:
 	@command -v npm >/dev/null || { $(call install,nodejs npm); }
 
@@ -359,7 +374,7 @@ prometheus:
 podman:
 	@which podman crun catatonit ip >/dev/null || { $(call install,podman crun catatonit iproute2); }
 
-lint: lint-go lint-python lint-vulnerabilities
+lint: lint-go lint-java lint-python lint-vulnerabilities
 
 lint-go:
 	@files=$$("$$(go env GOROOT)/bin/gofmt" -l .) && test -z "$$files" || { echo "run gofmt on: $$files"; exit 1; }
@@ -367,6 +382,11 @@ lint-go:
 	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	GOEXPERIMENT= go vet ./...
 	GOEXPERIMENT= GOOS=js GOARCH=wasm go vet ./web/wasm
+	GOEXPERIMENT= GOOS=wasip1 GOARCH=wasm go vet ./web/wasi
+	GOOS=windows go build -o /dev/null ./cmd/sliceproof
+
+lint-java: java
+	$(MAVEN) checkstyle:check
 
 # mypy takes the package, and the files that ruff.toml does not exclude, other than tests.
 MYPY := .venv/bin/mypy --strict --cache-dir .cache/mypy

@@ -20,7 +20,7 @@ import (
 const format2 = "../../receipt/testdata/format-2/"
 
 // stems lists the files that match a pattern with some ending, less that ending.
-func stems(t *testing.T, pattern, ending string) (stems []string) {
+func stems(t testing.TB, pattern, ending string) (stems []string) {
 	for _, path := range must(filepath.Glob(pattern + ending)) {
 		stems = append(stems, strings.TrimSuffix(path, ending))
 	}
@@ -38,7 +38,7 @@ type frozen struct {
 }
 
 // frozenReceipts reads those of every format. M.kind-N.receipt is M's request in another stack.
-func frozenReceipts(t *testing.T) (all []frozen) {
+func frozenReceipts(t testing.TB) (all []frozen) {
 	for _, stem := range stems(t, "../../receipt/testdata/format-*/*", ".receipt") {
 		model, _, _ := strings.Cut(stem, ".kind-")
 		f := frozen{Name: stem[strings.Index(stem, "format-"):], Receipt: must(os.ReadFile(stem + ".receipt")), Request: must(os.ReadFile(model + ".request.json"))}

@@ -1,4 +1,4 @@
-// Package verdict judges one receipt for a person. The command verify, the verifier's page and the package for Node all call
+// Package verdict judges one receipt for a person. The command verify, the verifier's page and the packages for Node and Java all call
 // Judge and show its words, so they can't disagree.
 //
 // It promises that a verdict shows no output of a receipt that has not been verified under a commitment which the caller gave.
@@ -24,6 +24,8 @@ import (
 // A Question is a receipt, and what it must be for. Only nil leaves a check out, so that an empty text can't turn one off.
 type Question struct {
 	Receipt []byte
+	// Share may be nil. It stands in for receipt.Share, and may return an equal part that an earlier receipt had, whose hash is known.
+	Share func(part []byte) *receipt.Shared
 	// Model is a commitment in hex. With none, the best verdict is Unpinned.
 	Model                       *string
 	Tenant, ID, InputCommitment *string
@@ -37,6 +39,8 @@ type Question struct {
 	// Witnesses are the keys of witnesses that must all have cosigned the inclusion file, and LoggedBefore is a time by which they must have.
 	Witnesses    []string
 	LoggedBefore *time.Time
+	// Terse leaves out the words of a good verdict that has no warning. On the JVM they take longer than the checks of a receipt whose seal is known.
+	Terse bool
 }
 
 // A Kind is what a program may act on.
@@ -85,6 +89,9 @@ func Judge(verifier *receipt.Verifier, q Question) Verdict {
 			return *v
 		}
 	}
+	if q.Terse && len(j.result.Saturated) == 0 && j.logged == nil {
+		return Verdict{Finding: Finding{Kind: Verified}, Result: j.result}
+	}
 	return accept(j.result, j.logged, j.witnessedAt)
 }
 
@@ -92,6 +99,7 @@ func Judge(verifier *receipt.Verifier, q Question) Verdict {
 type judgement struct {
 	Question
 	verifier    *receipt.Verifier
+	parts       receipt.Parts
 	request     *receipt.Request
 	job         string // of which the request says that it is a line
 	result      *receipt.Result
@@ -118,17 +126,22 @@ func (j *judgement) readRequest() *Verdict {
 // checkProof verifies a receipt under the model that it names, before it compares that with the expected one. A damaged card names
 // another model too, and only the proof tells that from a receipt which really is of another.
 func (j *judgement) checkProof() *Verdict {
-	named, err := receipt.NamedModel(j.Receipt)
+	start, own, seal, err := receipt.Split(j.Receipt)
 	if err != nil {
 		return notAReceipt.unless(err)
 	}
+	if j.Share == nil {
+		j.Share = receipt.Share
+	}
+	j.parts = receipt.Parts{Start: j.Share(start), Own: own, Seal: j.Share(seal)}
+	named := j.parts.NamedModel()
 	expected := named
 	if j.Model != nil {
 		if expected, err = receipt.ParseDigest(*j.Model); err != nil {
 			return notACommitment.unless(err)
 		}
 	}
-	j.result, err = j.verifier.Verify(j.Receipt, receipt.Expect{Model: named})
+	j.result, err = j.verifier.VerifyParts(j.parts, receipt.Expect{Model: named})
 	if err != nil && expected != named {
 		err = fmt.Errorf("its card is not that of the model %v, and may be damaged: %w", expected, err)
 	}
@@ -138,7 +151,7 @@ func (j *judgement) checkProof() *Verdict {
 	case err != nil:
 		return notAReceipt.unless(err)
 	case expected != named:
-		_, err = j.verifier.Verify(j.Receipt, receipt.Expect{Model: expected})
+		_, err = j.verifier.VerifyParts(j.parts, receipt.Expect{Model: expected})
 	}
 	return otherModel.unless(err)
 }
@@ -178,12 +191,12 @@ func (j *judgement) checkInput() *Verdict {
 		return nil
 	}
 	expect := receipt.Expect{Model: j.result.Model, ID: j.result.ID, Request: j.request}
-	result, err := j.verifier.Verify(j.Receipt, expect)
+	result, err := j.verifier.VerifyParts(j.parts, expect)
 	if err != nil && len(j.request.Salt) == 0 && j.Salt != nil {
 		if j.request.Salt, err = j.Salt(j.result.Tenant, j.result.ID); err != nil {
 			return noSalt.unless(err)
 		}
-		result, err = j.verifier.Verify(j.Receipt, expect)
+		result, err = j.verifier.VerifyParts(j.parts, expect)
 	}
 	switch {
 	case err == nil:
