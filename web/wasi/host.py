@@ -18,7 +18,7 @@ class Verifier:
         linker = wasmtime.Linker(self.store.engine)
         linker.define_wasi()
         instance = linker.instantiate(self.store, wasmtime.Module.from_file(self.store.engine, module))
-        self.exports: Any = instance.exports(self.store)
+        self.exports: dict[str, Any] = dict(instance.exports(self.store))
         self.exports["_initialize"](self.store)
 
     def judge(self, receipt: bytes, question: dict[str, Any]) -> Any:
