@@ -27,7 +27,7 @@ func init() {
 
 type initCmd struct {
 	Dir            string         `required:"" type:"path" help:"The cluster's folder."`
-	Stores         *int           `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
+	Stores         *int           `placeholder:"3" help:"Number of stores: 3 to 6, or 1 for a trial with no redundancy."`
 	Gateways       int            `default:"2" help:"Number of gateways."`
 	Schedulers     int            `placeholder:"N" help:"Number of schedulers, of which one is elected. Default: as many as gateways."`
 	Sealers        int            `placeholder:"N" help:"Number of sealers. Default: as many as gateways."`

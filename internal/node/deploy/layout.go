@@ -166,8 +166,8 @@ func (p Plan) Check() error {
 		return errors.New("a cluster on a database has no stores")
 	case p.External != nil && p.Cold != nil:
 		return errors.New("a cluster on a database has no cold tier, since all its outcomes are in its bucket already")
-	case p.External == nil && p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
-		return errors.New("a cluster has 1, 3 or 5 stores")
+	case p.External == nil && p.Stores != 1 && (p.Stores < 3 || p.Stores > 6):
+		return errors.New("a cluster has 3 to 6 stores, or 1")
 	case p.PublicURL != "" && !strings.HasPrefix(p.PublicURL, "https://"):
 		return errors.New("the public URL must begin with https://")
 	case p.From != nil && slices.ContainsFunc(p.MasterKeys, p.From.hasRetired):

@@ -276,7 +276,8 @@ func summarize(stores []store.StoreHealth) store.Health {
 	noPact := none(func(s store.StoreHealth) bool { return s.InPact })
 	h := store.Health{Stores: stores, Sound: whole && noPact && answering == len(stores)}
 	h.Redundant = h.Sound && len(stores) > 1 && none(func(s store.StoreHealth) bool { return s.Unchecked || s.Lossy })
-	h.Restartable = whole && (noPact && answering > majority || none(func(s store.StoreHealth) bool { return !s.Guarantor }))
+	needsNoPact := answering > majority || len(stores)%2 == 0
+	h.Restartable = whole && (noPact && needsNoPact || none(func(s store.StoreHealth) bool { return !s.Guarantor }))
 	serves := func(s store.StoreHealth) bool { return s.Quorum && (s.CaughtUp || s.LacksOnlyLost) }
 	h.Ready = !none(serves) && count(func(s store.StoreHealth) bool { return !s.Full }) >= majority
 	return h

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
 
 // CheckReplaceable refuses to replace a store if that would leave most stores with a successor that has not joined the others.
@@ -25,10 +26,10 @@ func CheckReplaceable(ctx context.Context, admin *cluster.Config, name string) e
 			lost = append(lost, peer.Name)
 		}
 	}
-	if 2*len(lost) <= len(admin.Stores) {
+	if len(lost) <= recovery.Minority(len(admin.Stores)) {
 		return nil
 	}
-	return fmt.Errorf("that would replace most of the stores at once (%s), and their old machines could go on serving. "+
+	return fmt.Errorf("that would replace half of the stores or more at once (%s), and their old machines could go on serving. "+
 		"Start any earlier successor, and let it join. If most stores are lost, restore a backup into a new cluster: "+
 		"see docs/guides/recovery.md", strings.Join(lost, ", "))
 }

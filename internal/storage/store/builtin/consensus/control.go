@@ -34,6 +34,9 @@ func (n *Node[R]) Synced() recovery.Position {
 	return recovery.Position{Term: term, Index: index}
 }
 
+// SyncedTerm returns the term that the node has synced to disk, which covers every vote that it has sent.
+func (n *Node[R]) SyncedTerm() uint64 { return n.syncedTerm.Load() }
+
 // Campaign stands for election now, instead of after a time-out.
 func (n *Node[R]) Campaign() { n.drive(func() { n.raw.Campaign() }) }
 

@@ -90,6 +90,7 @@ type Node[R any] struct {
 	appends, applies *queue
 	senders          map[uint64]*sender
 	writingSince     atomic.Pointer[time.Time] // nil while the appender is idle
+	syncedTerm       atomic.Uint64             // that of the vote on disk
 
 	mu         sync.Mutex
 	raw        *raft.RawNode
@@ -126,6 +127,7 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 		raw: raw, newLeader: make(chan struct{}), applied: c.Log.applied.Index, progress: make(chan struct{}),
 		proposals: map[uint64]chan R{}, reads: map[uint64]chan uint64{}, ledTerm: c.Log.Vote.Term,
 	}
+	n.syncedTerm.Store(c.Log.Vote.Term)
 	n.life, n.end = context.WithCancelCause(context.Background())
 	for member := range c.Count {
 		if member != c.Self {
@@ -169,7 +171,8 @@ func (n *Node[R]) mayTick() bool {
 		n.ledTerm = status.GetTerm()
 		return true
 	}
-	failed := max(status.GetTerm()-n.ledTerm, 1) - 1
+	// A recovery may have moved the term to a new epoch, which is no sign of failed elections.
+	failed := max(status.GetTerm()-max(n.ledTerm, recovery.EpochStart(status.GetTerm())), 1) - 1
 	n.ticks++
 	return n.writingSince.Load() == nil && n.ticks%(1<<min(failed, maxSlowing)) == 0
 }

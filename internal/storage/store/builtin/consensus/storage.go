@@ -39,6 +39,7 @@ func (n *Node[R]) runAppender(saved Vote) error {
 		if saved, err = n.append(messages, saved); err != nil {
 			return err
 		}
+		n.syncedTerm.Store(saved.Term)
 		n.writingSince.Store(nil)
 		n.drive(func() {
 			for _, m := range messages {

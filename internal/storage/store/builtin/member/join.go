@@ -49,7 +49,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	nonce := m.claim(0)
 	m.lifecycle.Unlock()
 
-	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true, Generations: m.Peers.Generations()})
+	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true, Generations: m.Peers.Generations()}, m.Disk.Download)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (m *Member) checkAlone(ctx context.Context) error {
 // Such a store has forgotten nothing, so it needs no barrier, and may itself be part of the quorum.
 func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
 	v := m.running.Load()
-	seed, err := m.download(ctx, leader, SnapshotRequest{})
+	seed, err := m.download(ctx, leader, SnapshotRequest{}, m.Disk.Download)
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,7 @@ type Member struct {
 	hasLog, copying  atomic.Bool
 	intact           atomic.Pointer[recovery.LogReport] // what it had when a pact's recovery turned it off; see resume.go
 	unused           atomic.Bool                        // as in a LogReport
+	established      atomic.Bool                        // the state has applied the first command of the store's incarnation
 	operatorCalled   atomic.Pointer[time.Time]          // when a go-on last did
 	started          atomic.Pointer[time.Time]          // when the voter last was
 	coordinating     atomic.Bool
@@ -100,6 +101,7 @@ func (m *Member) claim(without recovery.Set) recovery.Nonce {
 func (m *Member) readLog() (recovery.Position, uint64, error) {
 	last, term, err := m.Disk.Position()
 	m.unused.Store(last == state.Founded)
+	m.established.Store(err == nil && m.Disk.Meta().Incarnation == m.Peers.Incarnation().Incarnation)
 	if m.unreadable.Store(nil); voter.MayPass(err) {
 		m.unreadable.Store(&err)
 	}
@@ -238,6 +240,7 @@ func (m *Member) report() recovery.Report {
 		Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
 		Coordinating: m.coordinating.Load() || m.inForcedRecovery(), Beginning: m.Disk.Carried(), Process: m.process,
 		Spares: m.Pact().Spares(), Unused: m.unused.Load(), Failing: m.Disk.Fault() != nil || m.unreadable.Load() != nil,
+		Remembers: running != nil || m.Disk.Remembers(), Established: m.established.Load(), Intent: m.Disk.Intent(),
 	}
 }
 

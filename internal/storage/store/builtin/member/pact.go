@@ -82,7 +82,7 @@ func (m *Member) keepPact(ctx context.Context) {
 				away |= 1 << i
 			}
 		}
-		if pact.Out() == 0 && !silent.LeavesBareMajority(m.Peers.Count) {
+		if pact.Out() == 0 && !silent.CallsForPact(m.Peers.Count) {
 			continue
 		}
 		reports, stopped := m.ask(ctx)
@@ -111,7 +111,7 @@ func (m *Member) Guarantee(ctx context.Context, out recovery.Set) (none builtin.
 		return none, m.getRenewals(ctx, out)
 	}
 	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
-		proposed := out.LeavesBareMajority(m.Peers.Count)
+		proposed := out.CallsForPact(m.Peers.Count)
 		if m.pact.do(func(p *recovery.Pact) { proposed = proposed && p.Propose(out) }); !proposed {
 			return none, errNoPromise
 		}
@@ -204,7 +204,7 @@ func (m *Member) leaveGuarantors() {
 		return
 	}
 	reports, _ := m.Peers.Ask(ctx, m.report)
-	if out := cmp.Or(m.Pact().Out(), recovery.Silent(reports)); out.LeavesBareMajority(m.Peers.Count) {
+	if out := cmp.Or(m.Pact().Out(), recovery.Silent(reports)); out.CallsForPact(m.Peers.Count) {
 		for _, peer := range m.others(^out) {
 			GuaranteeCall.Call(ctx, m.Peers, peer, &out) // it may be stopping too
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -89,7 +90,7 @@ func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, afte
 func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, run recovery.Recovery, operator Operator) error {
 	frozen := make([]RecoveryReply, len(stores))
 	for call := run.Call(); call.Verb != recovery.Done; call = run.Call() {
-		if i := slices.IndexFunc(frozen, func(r RecoveryReply) bool { return r.Unread != "" }); call.Verb == recovery.Begin && i >= 0 {
+		if i := slices.IndexFunc(frozen, func(r RecoveryReply) bool { return r.Unread != "" }); call.Begins && i >= 0 {
 			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
 		}
 		if call.Verb == recovery.Begin && operator != nil {
@@ -146,6 +147,8 @@ func (m *Member) TakePart(ctx context.Context, r RecoveryRequest) (none Recovery
 		return none, ctx.Err() // the coordinator has given up, or this store is stopping
 	case call.Verb == recovery.Freeze:
 		return m.freeze(ctx, call)
+	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce) && recovery.Even(m.Peers.Count):
+		return m.noteIntent(call), nil
 	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
 		return m.confirm(ctx, call)
 	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
@@ -180,7 +183,7 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply Recovery
 	}
 	if reply.LogReport.Log == (recovery.Position{}) {
 		reply.LogReport.Hidden = m.Disk.Known()
-	} else if err == nil && (call.Without != 0 || call.Through) {
+	} else if err == nil && (call.Without != 0 || call.Through || call.Partial) {
 		promised, err := m.Disk.Promised()
 		if err != nil {
 			return reply, err
@@ -188,11 +191,21 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply Recovery
 		reply.Named = archive.InventoryOf(promised)
 	}
 	reply.LogReport.Generations, reply.LogReport.Beginning = m.Peers.Generations(), m.Disk.Carried()
-	reply.LogReport.Applied, reply.LogReport.Unused = m.Disk.Applied(), m.unused.Load()
+	reply.LogReport.Applied, reply.LogReport.Unused = m.Disk.Meta().Applied, m.unused.Load()
+	reply.LogReport.Remembers, reply.LogReport.Established, reply.LogReport.Intent = m.Disk.Remembers(), m.established.Load(), m.Disk.Intent()
 	return reply, err
 }
 
-// confirm finds out whether a promise has lapsed before it vouches for a pact. A store that is no guarantor asks too, so that the promises
+// noteIntent answers Confirm in an even cluster. A disk that can't be written fails no call, since a majority of the others are enough.
+func (m *Member) noteIntent(call recovery.Call) (reply RecoveryReply) {
+	if err := m.Disk.NoteIntent(call.Intent()); err != nil {
+		m.Log.Warn("can't write down what a recovery is about to do", "error", err)
+	}
+	reply.LogReport.Intent = m.Disk.Intent()
+	return reply
+}
+
+// confirm answers Confirm in an odd cluster. It finds out whether a promise has lapsed before it vouches for a pact. A store that is no guarantor asks too, so that the promises
 // which the recovery has made to it can lapse.
 func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply RecoveryReply, _ error) {
 	if call.Without != 0 {
@@ -318,13 +331,14 @@ func (m *Member) copyBest(ctx context.Context, r RecoveryRequest) (err error) {
 	var seed *voter.Seed
 	promised := m.Disk.Promised
 	if r.Call.Copy {
-		if seed, err = m.download(ctx, m.Peers.Stores()[r.Call.Best], SnapshotRequest{Nonce: r.BestNonce}); err != nil {
+		if seed, err = m.downloadBest(ctx, r); err != nil {
 			return err
 		}
 		defer seed.Discard()
 		promised = seed.Promised
 	}
-	if r.Call.Without != 0 || r.Call.Copy && r.undoesNothing() {
+	copiesAreFew := r.Call.Without != 0 || r.Call.Partial && !r.Call.Remembers
+	if copiesAreFew || r.Call.Copy && r.undoesNothing() {
 		err = m.gather(ctx, r, promised)
 	}
 	if err != nil || seed == nil {
@@ -332,4 +346,16 @@ func (m *Member) copyBest(ctx context.Context, r RecoveryRequest) (err error) {
 	}
 	m.intact.Store(nil)
 	return m.Disk.Install(seed)
+}
+
+// downloadBest takes the log's tail too in an even cluster, where the best log's store may be outvoted.
+func (m *Member) downloadBest(ctx context.Context, r RecoveryRequest) (*voter.Seed, error) {
+	request, load := SnapshotRequest{Nonce: r.BestNonce}, m.Disk.Download
+	if recovery.Even(m.Peers.Count) {
+		request.Tail = true
+		load = func(snapshot io.Reader) (*voter.Seed, error) {
+			return m.Disk.DownloadLog(snapshot, r.Call.BestLog, r.Call.Term)
+		}
+	}
+	return m.download(ctx, m.Peers.Stores()[r.Call.Best], request, load)
 }

@@ -42,6 +42,7 @@ func (m *Member) attend(ctx context.Context, v *voter.Voter, floor floor) error 
 	}
 	m.detail.Store("")
 	m.settled.Store(v)
+	m.established.Store(true)
 	m.Log.Info("voting and answering")
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -30,8 +30,9 @@ type SnapshotRequest struct {
 	// Generations are those of a store that joins. The majority that commits the entry must have the same, or they
 	// may yet count the joiner's old machine.
 	Generations recovery.Generations
-	// Nonce asks a store that is frozen under it, in a recovery that begins an incarnation.
+	// Nonce asks a store that a recovery has frozen under it. Tail then asks for the log's unapplied entries too.
 	Nonce recovery.Nonce
+	Tail  bool `cbor:",omitempty"`
 }
 
 // RequestSnapshot returns a donor's state, which checks itself, and the stamp of its incarnation.
@@ -57,7 +58,8 @@ func RequestSnapshot(
 	return response.Body, response.Header.Get(builtin.IncarnationHeader), nil
 }
 
-func (m *Member) download(ctx context.Context, donor cluster.Peer, request SnapshotRequest) (*voter.Seed, error) {
+// download has load make a seed of a donor's state.
+func (m *Member) download(ctx context.Context, donor cluster.Peer, request SnapshotRequest, load func(io.Reader) (*voter.Seed, error)) (*voter.Seed, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	body, _, err := RequestSnapshot(ctx, m.Peers, donor, request)
@@ -65,7 +67,7 @@ func (m *Member) download(ctx context.Context, donor cluster.Peer, request Snaps
 		return nil, err
 	}
 	defer body.Close()
-	return m.Disk.Download(body)
+	return load(body)
 }
 
 func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
@@ -79,7 +81,7 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	switch err = errors.Join(err, codec.Unmarshal(body, &request)); {
 	case err != nil:
 	case request.Nonce != 0:
-		err = m.writeFrozen(out, request.Nonce)
+		err = m.writeFrozen(out, request)
 	case request.Barrier && rpc.Caller(r).Role == cluster.Store && request.Generations != m.Peers.Generations():
 		err = recovery.ErrUntold
 	case request.Barrier:
@@ -92,13 +94,13 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (m *Member) writeFrozen(out *snapshotWriter, nonce recovery.Nonce) error {
+func (m *Member) writeFrozen(out *snapshotWriter, request SnapshotRequest) error {
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
-	if !m.gate.Holds(nonce) {
+	if !m.gate.Holds(request.Nonce) {
 		return ErrOvertaken
 	}
-	return m.Disk.WriteSnapshot(out)
+	return m.Disk.WriteSnapshot(out, request.Tail)
 }
 
 func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) error {

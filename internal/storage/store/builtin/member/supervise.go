@@ -65,7 +65,8 @@ func (m *Member) Run(ctx context.Context) error {
 		reports := m.Peers.Survey(ctx, m.report)
 		// A survey waits for a silent store, so it may have heard one that has since died beside one that has since woken.
 		// A recovery of all would then stop this store's voter for nothing.
-		steady := recovery.Silent(reports) == silent
+		// An even cluster loses nothing by that, since the next recovery starts the voter again without the other stores.
+		steady := recovery.Silent(reports) == silent || recovery.Even(m.Peers.Count)
 		silent = recovery.Silent(reports)
 		own := reports[m.Peers.Self]
 		pause = 100 * time.Millisecond
@@ -78,6 +79,8 @@ func (m *Member) Run(ctx context.Context) error {
 		run := recovery.OfAll(m.Peers.Count, incarnationValue())
 		if out := recovery.Spared(reports); out != 0 {
 			run = recovery.InPact(m.Peers.Count, out)
+		} else if absent, _ := recovery.Dispensable(reports); absent != 0 {
+			run = recovery.Partial(m.Peers.Count, absent)
 		}
 		action, donors := recovery.Next(m.Peers.Self, reports)
 		if action != recovery.Coordinate || slices.ContainsFunc(reports, coordinating) {
@@ -209,11 +212,15 @@ func (m *Member) whyWait(reports []*recovery.Report) error {
 			restored = true
 		}
 	}
+	_, obstacle := recovery.Dispensable(reports)
 	switch {
 	case census.Split:
 		return recovery.ErrSplit
 	case voting >= m.Peers.Majority():
 		return nil // they are electing a leader
+	case len(silent) > 0 && (obstacle == recovery.ErrUnfinished || obstacle == recovery.ErrNotEstablished):
+		return fmt.Errorf("%w, and there is no answer from %s: start every store, or see `sliceproof store go-on --without %s`",
+			obstacle, strings.Join(silent, ", "), strings.Join(silent, ","))
 	case len(silent) > 0:
 		return fmt.Errorf("there is no quorum, and no answer from %s, which may hold the newest log: start every store, "+
 			"with an empty disk if its own is lost, or see `sliceproof store go-on --without %s`",

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -21,30 +24,94 @@ func sortedSteps(n int, more ...step) []step {
 }
 
 // explore visits every state that can be reached from w. It returns their number, and
-// the story of a lost entry if there is one. States are known by 64-bit hashes.
+// the story of a lost entry if there is one.
 func explore(w world, more ...step) (states int, story []string) {
-	all, seed, seen := sortedSteps(w.n, more...), maphash.MakeSeed(), map[uint64]struct{}{}
-	path := make([]world, 200)
-	var visit func(depth int) bool
-	visit = func(depth int) bool {
-		here, next := &path[depth], &path[depth+1]
-		hash := maphash.Comparable(seed, *here)
-		if _, ok := seen[hash]; ok {
-			return false
-		}
-		seen[hash] = struct{}{}
-		for _, s := range all {
-			if *next = *here; s.take(next) && (next.broken || visit(depth+1)) {
-				story = append(story, s.name)
-				return true
-			}
-		}
-		return false
+	return exploreBy(w, sortedSteps(w.n, more...))
+}
+
+// exploreBy is explore with only the given steps.
+func exploreBy(w world, all []step) (states int, story []string) {
+	s := &search{steps: all, seed: maphash.MakeSeed(), idle: make(chan struct{}, runtime.GOMAXPROCS(0)-1)}
+	for _, step := range all {
+		s.coordinates = append(s.coordinates, strings.Contains(step.name, "recovery"))
 	}
-	path[0] = w
-	visit(0)
-	slices.Reverse(story)
-	return len(seen), story
+	s.visit(&w, nil)
+	s.helpers.Wait()
+	for i := range s.seen {
+		states += len(s.seen[i].hashes)
+	}
+	if found := s.story.Load(); found != nil {
+		story = *found
+	}
+	return states, story
+}
+
+// A search goes depth first, and hands a state to another goroutine whenever a processor is free. States are known by 64-bit hashes.
+type search struct {
+	steps       []step
+	coordinates []bool // which steps may change more than the cluster
+	seed        maphash.Seed
+	seen        [256]struct {
+		sync.Mutex
+		hashes map[uint64]struct{}
+	}
+	idle    chan struct{} // holds a token for each helper that is at work
+	helpers sync.WaitGroup
+	story   atomic.Pointer[[]string]
+}
+
+func (s *search) isNew(w *world) bool {
+	var hash uint64
+	if w.symmetric {
+		hash = w.hashUpToNumbering(s.seed)
+	} else {
+		hash = maphash.Comparable(s.seed, *w)
+	}
+	shard := &s.seen[hash%uint64(len(s.seen))]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.hashes == nil {
+		shard.hashes = map[uint64]struct{}{}
+	}
+	before := len(shard.hashes)
+	shard.hashes[hash] = struct{}{}
+	return len(shard.hashes) > before
+}
+
+var spareWorlds = sync.Pool{New: func() any { return new(world) }}
+
+func (s *search) visit(here *world, story []string) {
+	next := spareWorlds.Get().(*world)
+	defer spareWorlds.Put(next)
+	next.recoveries, next.floors = here.recoveries, here.floors
+	for i, step := range s.steps {
+		if i > 0 && s.coordinates[i-1] && !here.symmetric { // where each recovery tidies up after itself
+			next.recoveries, next.floors = here.recoveries, here.floors
+		}
+		if next.cluster = here.cluster; !step.take(next) {
+			continue
+		}
+		story := append(story, step.name)
+		if next.broken {
+			s.story.CompareAndSwap(nil, new(slices.Clone(story)))
+		}
+		if s.story.Load() != nil {
+			return
+		}
+		if !s.isNew(next) {
+			continue
+		}
+		select {
+		case s.idle <- struct{}{}:
+			w, story := *next, slices.Clone(story)
+			s.helpers.Go(func() {
+				s.visit(&w, story)
+				<-s.idle
+			})
+		default:
+			s.visit(next, story)
+		}
+	}
 }
 
 // Each budget is explored in full twice: with a flaw, which must lose an entry, and
@@ -148,24 +215,35 @@ func (w *world) try(take func(*world) bool) bool {
 }
 
 // heal runs the world with no more faults, and reports whether all stores vote.
-func (w *world) heal() bool {
+func (w *world) heal() bool { return w.healWithout(0) }
+
+// healWithout is heal while some stores stay silent.
+func (w *world) healWithout(away Set) bool {
 	w.left = budget{elections: 100, writes: 100, joins: 100, recoveries: 1}
 	w.active = [maxRecoveries]bool{}
 	each := func(f func(w *world, j int) bool) {
 		for j := range w.n {
-			w.try(func(w *world) bool { return f(w, j) })
+			w.try(func(w *world) bool { return !away.Has(j) && f(w, j) })
 		}
 	}
 	for attempt := 0; attempt < 12*w.n && !w.broken; attempt++ {
 		i := attempt % w.n
 		reports := make([]*Report, w.n)
 		for k, m := range w.stores[:w.n] {
-			reports[k] = &Report{Incarnation: m.in.incarnation(), Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0, Beginning: m.carried}
+			if !away.Has(k) {
+				reports[k] = w.report(&m)
+			}
 		}
-		if w.count(func(k int) bool { return reports[k].Voting }) == w.n {
+		if w.count(func(k int) bool { return away.Has(k) || reports[k].Voting }) == w.n {
 			return true
 		}
+		if away.Has(i) {
+			continue
+		}
 		if action, _ := Next(i, reports); action == Coordinate {
+			if absent, _ := Dispensable(reports); absent != 0 {
+				w.beginPartial(absent)
+			}
 			for w.call(0) {
 			}
 		}
@@ -189,4 +267,11 @@ func (w *world) heal() bool {
 		each((*world).endJoin)
 	}
 	return false
+}
+
+func (w *world) report(m *member) *Report {
+	return &Report{
+		Incarnation: m.in.incarnation(), Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0, Beginning: m.carried,
+		Remembers: m.voting || m.process.memory.Holds(), Established: m.established, Intent: m.knownIntent(),
+	}
 }

@@ -76,7 +76,7 @@ func (w *world) restoreBackup(i int) bool {
 		return false
 	}
 	m.disk = disk{log: backup, term: 1, in: label{counter: w.live.counter, mayUndo: !w.lossRefused || w.flaw == anyMark}, archive: backup}
-	m.memory, m.amnesiac = memory{}, true
+	m.memory, m.process, m.amnesiac = memory{}, process{}, true
 	return w.count(func(k int) bool { return w.stores[k].memory != memory{} }) == 0
 }
 
@@ -96,7 +96,7 @@ func (w *world) begin(m *member, c Call, floor log) {
 	if w.flaw != sameIncarnation {
 		m.in = labelOf(c.Incarnation)
 	}
-	if m.carried = true; w.flaw != floorLeftBehind {
+	if m.carried, m.established = true, false; w.flaw != floorLeftBehind {
 		m.archive = floor
 	}
 	// No disk is lost in these worlds once an operator has acted, so only the first act may give anything up.
@@ -110,7 +110,7 @@ func (w *world) begin(m *member, c Call, floor log) {
 
 // enter moves a store into an incarnation, in which it has no log.
 func (w *world) enter(m *member, in label, chain log) {
-	m.in, m.log, m.carried = in, log{}, false
+	m.in, m.log, m.carried, m.established = in, log{}, false, false
 	for w.flaw != keepSegments && !chain.extends(m.archive) {
 		m.archive = m.archive.prefix(m.archive.length - 1)
 	}

@@ -11,9 +11,9 @@ type Set uint8
 // Has reports whether a store is in the set.
 func (s Set) Has(store int) bool { return s>>store&1 == 1 }
 
-// LeavesBareMajority reports whether the set is the largest minority that a cluster can lose.
-func (s Set) LeavesBareMajority(stores int) bool {
-	return s != 0 && stores-bits.OnesCount8(uint8(s)) == Majority(stores)
+// CallsForPact reports whether the stores that are left without this set need a Pact: they are a bare majority of an odd cluster.
+func (s Set) CallsForPact(stores int) bool {
+	return !Even(stores) && s != 0 && bits.OnesCount8(uint8(s)) == Minority(stores)
 }
 
 // ErrNoGuarantor ends a recovery in a pact.

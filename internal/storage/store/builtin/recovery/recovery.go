@@ -34,7 +34,7 @@ package recovery
 import "math"
 
 // MaxStores is the size of the largest cluster.
-const MaxStores = 5
+const MaxStores = 6
 
 // Majority is the size of a quorum of n stores.
 func Majority(n int) int { return n/2 + 1 }
@@ -86,15 +86,18 @@ type Report struct {
 	Process     uint64 // drawn at each start
 
 	Voting       bool // its voter is on
-	Leaderless   bool // and knows of no leader
-	Led          bool // it knows of one, and has settled
+	Leaderless   bool // its voter is on, and knows of no leader
+	Led          bool // its voter knows of a leader, and has settled
 	HasLog       bool
 	Full         bool
 	Coordinating bool // it is making a recovery's calls, or is in an operator's recovery
-	Beginning    bool // as in a LogReport
-	Spares       Set  // likewise
-	Unused       bool // likewise
 	Failing      bool // its disk returns errors
+
+	// These predict the fields of a LogReport that have the same names.
+	Beginning, Unused      bool
+	Spares                 Set
+	Remembers, Established bool   `cbor:",omitempty"`
+	Intent                 Intent `cbor:",omitzero"`
 }
 
 // An Action is what a store should try next.
@@ -131,9 +134,13 @@ func Next(self int, reports []*Report) (Action, []int) {
 			donors = append(donors, i)
 		}
 	}
-	switch n := len(reports); {
-	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0 || beginning),
-		Spared(reports) != 0 && voting < Majority(n):
+	n := len(reports)
+	dispensable, _ := Dispensable(reports)
+	allCanRecover := answered == n && (logs >= Majority(n) || census.Restoring && logs > 0 || beginning)
+	// A store that has a leader may have it from stores that this one can't reach.
+	someCanRecover := dispensable != 0 && len(donors) == 0 && !reports[self].Led
+	switch {
+	case voting < Majority(n) && (allCanRecover || someCanRecover || Spared(reports) != 0):
 		return Coordinate, nil
 	case !reports[self].Voting && len(donors) > 0:
 		return Join, donors
@@ -145,7 +152,11 @@ func Next(self int, reports []*Report) (Action, []int) {
 // up. It can't join without a leader. So if this lasts, it should coordinate a recovery Through itself.
 func Parted(self int, reports []*Report) bool {
 	voting := 0
-	for _, r := range reports {
+	dispensable, _ := Dispensable(reports)
+	for i, r := range reports {
+		if r == nil && dispensable.Has(i) {
+			continue
+		}
 		if r == nil || r.Coordinating || r.Voting && !r.Leaderless {
 			return false
 		}

@@ -28,6 +28,15 @@ type LogReport struct {
 	Spares Set
 	// Unused says that the log is as a new cluster's is founded, and has had no leader.
 	Unused bool `cbor:",omitempty"`
+
+	// Only an Even cluster uses the rest.
+
+	// Remembers says that the store's Memory holds, so its disk is not an old one.
+	Remembers bool `cbor:",omitempty"`
+	// Established says that the state has applied the first command of the store's incarnation, which has therefore had a leader.
+	Established bool `cbor:",omitempty"`
+	// Intent is the one on the store's disk. It is also the store's answer to Confirm.
+	Intent Intent `cbor:",omitzero"`
 }
 
 // A Verb is a kind of call in a recovery.
@@ -38,6 +47,7 @@ const (
 	Freeze Verb = iota
 	// Confirm fails unless the gate still holds the nonce. Once all stores have
 	// confirmed, there was an instant at which all their log reports were true at once.
+	// In an Even cluster the store also writes down the recovery's Intent.
 	Confirm
 	// Begin moves the best log into a new incarnation, if the recovery may undo what was committed.
 	// The best log goes first, so that a recovery that is cut short leaves no worse log ahead of it.
@@ -70,7 +80,21 @@ type Call struct {
 	Without Set
 	// Through says that the recovery is one through a store.
 	Through bool `cbor:",omitempty"`
+	// Begins says that the recovery is going to begin Incarnation. It is set from when that is decided.
+	Begins bool `cbor:",omitempty"`
+
+	// Only an Even cluster uses the rest.
+
+	// Partial says that the recovery leaves some stores out, and undoes nothing.
+	Partial bool `cbor:",omitempty"`
+	// Remembers says that the store to be started has forgotten nothing.
+	Remembers bool `cbor:",omitempty"`
+	// BestLog is where the best log ends. A store that must Copy takes that log up to there, applied or not.
+	BestLog Position `cbor:",omitzero"`
 }
+
+// Intent returns what a store of an Even cluster writes down at Confirm.
+func (c Call) Intent() Intent { return Intent{c.Term, c.Incarnation.Counter} }
 
 var (
 	ErrTooFewStores = errors.New("a majority of the stores must take part: start empty ones in place of those that are lost")
@@ -90,6 +114,7 @@ var (
 type Recovery struct {
 	stores  int
 	forced  bool
+	partial bool            // set by Partial
 	without Set             // set by InPact
 	bridge  [MaxStores]bool // set by Through
 	logs    [MaxStores]LogReport
@@ -97,6 +122,8 @@ type Recovery struct {
 	next     Incarnation
 	longest  int
 	counting Set
+	// term is the one in which the stores start. It is zero until the recovery has been decided.
+	term uint64
 
 	verb  Verb
 	step  int // how many calls of this verb are done
@@ -153,29 +180,45 @@ func (r *Recovery) Call() Call {
 	if r.verb == Done {
 		return Call{Verb: Done}
 	}
-	c := Call{Verb: r.verb, Store: r.order[r.step], Without: r.without, Through: r.bridge != [MaxStores]bool{}}
+	c := Call{Verb: r.verb, Store: r.order[r.step], Without: r.without, Through: r.bridge != [MaxStores]bool{}, Partial: r.partial}
+	if r.term != 0 {
+		c.Term, c.Incarnation, c.Begins = r.term, r.next, r.forced
+	}
 	if r.verb >= Begin {
-		for _, p := range r.logs {
-			c.Term = max(c.Term, p.Term+1)
-		}
-		c.Incarnation, c.Best, c.Longest = r.next, r.order[r.count-1], r.longest
+		c.Best, c.Longest = r.order[r.count-1], r.longest
 		if r.verb == Begin {
 			c.Store = c.Best
 		}
-		own := r.logs[c.Store]
-		c.Copy = c.Store != c.Best && (own.Incarnation != r.next || own.Log == Position{} || r.without != 0 && own.Log.Before(r.logs[c.Best].Applied))
+		c.Copy, c.Remembers = r.mustCopy(c.Store, c.Best), r.remembers(c.Store)
+		if Even(r.stores) {
+			c.BestLog = r.logs[c.Best].Log
+		}
 	}
 	c.Nonce = r.logs[c.Store].Nonce
 	return c
 }
 
+// mustCopy reports whether a store can't start with its own log.
+func (r *Recovery) mustCopy(store, best int) bool {
+	own := r.logs[store]
+	switch {
+	case store == best:
+		return false
+	case own.Incarnation != r.next || own.Log == Position{}:
+		return true
+	case Even(r.stores):
+		return !r.remembers(store) && own.Log.Before(r.logs[best].Log)
+	}
+	return r.without != 0 && own.Log.Before(r.logs[best].Applied)
+}
+
 // Succeeded records that the call was made. Only Freeze and Confirm return anything.
-func (r *Recovery) Succeeded(p LogReport) error {
-	switch r.verb {
+func (r *Recovery) Succeeded(reply LogReport) error {
+	switch own := &r.logs[r.order[r.step]]; r.verb {
 	case Freeze:
-		r.logs[r.order[r.step]] = p
+		*own = reply
 	case Confirm:
-		r.logs[r.order[r.step]].Spares = p.Spares
+		own.Spares, own.Intent = reply.Spares, reply.Intent
 	}
 	r.step++
 	if r.step < r.count && r.verb != Begin {
@@ -183,9 +226,45 @@ func (r *Recovery) Succeeded(p LogReport) error {
 	}
 	r.step = 0
 	r.verb++
-	if r.verb != Begin {
-		return nil
+	switch {
+	case r.verb == Confirm && Even(r.stores):
+		return r.decideEarly()
+	case r.verb == Begin:
+		return r.confirmed()
 	}
+	return nil
+}
+
+// decideEarly decides before Confirm, which must carry the Intent. A recovery that could not succeed leaves no Intent behind.
+func (r *Recovery) decideEarly() error {
+	if err := r.decide(); err != nil {
+		return err
+	}
+	trial := *r
+	return trial.choose()
+}
+
+// confirmed chooses the stores to start, once all that take part have confirmed.
+func (r *Recovery) confirmed() error {
+	if Even(r.stores) {
+		recorded := 0
+		for _, report := range r.logs {
+			recorded += rank(report.Intent.Term >= r.term)
+		}
+		if recorded < Majority(r.stores) {
+			return errUnrecorded
+		}
+	} else if err := r.decide(); err != nil {
+		return err
+	}
+	if !r.forced {
+		r.verb = Start
+	}
+	return r.choose()
+}
+
+// decide finds from the log reports whether the recovery may go on, and in which incarnation and term.
+func (r *Recovery) decide() error {
 	reported := r.logs
 	census := r.discount()
 	switch {
@@ -195,20 +274,32 @@ func (r *Recovery) Succeeded(p LogReport) error {
 		return ErrSplit
 	case r.some(func(i int) bool { return r.passesOver(reported[i], census) }):
 		return ErrPartlyRestored
+	case r.partial:
+		r.next = census.Newest
+		if err := r.checkPartial(census); err != nil {
+			return err
+		}
 	case r.without != 0:
 		if !r.some(func(i int) bool { return r.logs[i].Spares == r.without && r.logs[i].Log != Position{} }) {
 			return ErrNoGuarantor
 		}
-		r.verb, r.next = Start, census.Newest
+		r.next = census.Newest
 	case r.forced || census.Restoring || r.wasCutShort():
 		r.forced, r.next.Counter = true, max(r.next.Counter, census.Highest+1)
 	default:
-		r.verb, r.next = Start, census.Newest
+		r.next = census.Newest
 	}
-	return r.choose()
+	var highest uint64
+	for _, report := range r.logs {
+		highest = max(highest, report.Term, report.Intent.Term)
+	}
+	if r.term = highest + 1; Even(r.stores) {
+		r.term = EpochStart(highest) + epochTerms
+	}
+	return nil
 }
 
-// Counts reports whether a store's archive is of the history that the recovery keeps. It is false until all have confirmed.
+// Counts reports whether a store's archive is of the history that the recovery keeps. It is false until the recovery has been decided.
 func (r *Recovery) Counts(store int) bool { return r.counting.Has(store) }
 
 // some reports whether f holds of any store that takes part.
@@ -279,8 +370,10 @@ func (r *Recovery) discount() Census {
 	return census
 }
 
-// choose narrows the order to a bare majority, with the best log last, so that it
-// is still frozen while others copy it. With one store more, the best log could be outvoted.
+// choose narrows the order to the stores that start, with the best log last, so that it is still frozen while others copy it.
+//
+// Those are a bare majority. In an odd cluster, one store more could outvote the best log. An Even cluster also starts every store that
+// remembers, which costs nothing. Any other store joins later, so that the cluster does not wait for its copy.
 func (r *Recovery) choose() error {
 	byLog := func(i, j int) int {
 		p, q := r.logs[i].Log, r.logs[j].Log
@@ -288,15 +381,20 @@ func (r *Recovery) choose() error {
 	}
 	byRoom := func(i, j int) int { return rank(r.logs[i].Full) - rank(r.logs[j].Full) }
 	lost := func(i int) int { return rank(r.logs[i].Log == Position{}) }
+	ready := func(i int) int { return rank(r.remembers(i) && !r.logs[i].Full) }
 
 	stores := r.order[:r.count]
-	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j)) })
-	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), byRoom(i, j)) })
-	r.count = Majority(r.stores)
+	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j), ready(j)-ready(i)) })
+	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), byRoom(i, j), ready(j)-ready(i)) })
+	empty, free := 0, 1
+	for _, i := range stores[1:] {
+		empty, free = empty+lost(i), free+ready(i)
+	}
+	r.count = max(Majority(r.stores), free)
 	switch {
 	case lost(stores[0]) == 1:
 		return ErrNoLog
-	case lost(stores[r.count-1]) == 1 && !r.forced && r.without == 0:
+	case empty > Minority(r.stores) && !r.forced && r.without == 0:
 		return ErrTooFewLogs
 	case r.Hider() >= 0:
 		return ErrHiddenLog

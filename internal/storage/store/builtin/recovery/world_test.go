@@ -6,16 +6,24 @@ import "fmt"
 // this package's own Gate and Recovery. Each step is one message or one fault, so a
 // store that is paused or cut off is just one that the schedule neglects.
 type world struct {
-	n          int
-	stores     [MaxStores]member
+	cluster
 	recoveries [maxRecoveries]Recovery
-	active     [maxRecoveries]bool
-	left       budget
-	flaw       flaw
+	floors     [maxRecoveries][MaxStores]log // each store's archive, as it told each recovery
+}
+
+// A cluster is all of a world but for its coordinators, which are most of its bytes and change in few steps.
+type cluster struct {
+	n      int
+	stores [MaxStores]member
+	active [maxRecoveries]bool
+	left   budget
+	flaw   flaw
 	// bridged has every recovery go through the last store.
 	bridged bool
 	// resuming lets a store be intact, as package member defines that.
 	resuming bool
+	// symmetric has a search take two worlds for one if they differ only in how the stores are numbered. See even_world_test.go.
+	symmetric bool
 
 	committed  log
 	commitTerm int8
@@ -25,19 +33,18 @@ type world struct {
 	broken     bool // a committed entry was lost, or an undone one came back
 
 	// These are for the operator's acts, in operator_test.go.
-	archives    bool                          // whether stores archive what they know to be committed
-	live        label                         // the last incarnation to begin, to which committed belongs
-	begunAt     int8                          // the last entry that was made before then
-	without     int8                          // the stores that a go-on leaves out, as a set
-	floors      [maxRecoveries][MaxStores]log // each store's archive, as it told each recovery
-	kept        log                           // the archive from which the live incarnation went on
-	lossRefused bool                          // the operator restores without accepting any loss
+	archives    bool  // whether stores archive what they know to be committed
+	live        label // the last incarnation to begin, to which committed belongs
+	begunAt     int8  // the last entry that was made before then
+	without     int8  // the stores that a go-on leaves out, as a set
+	kept        log   // the archive from which the live incarnation went on
+	lossRefused bool  // the operator restores without accepting any loss
 }
 
 const maxRecoveries, maxLog = 3, 8
 
 // A budget bounds the steps that would otherwise make the world infinite.
-type budget struct{ elections, writes, crashes, losses, backups, joins, recoveries, goOns, restores, pacts, leaves int8 }
+type budget struct{ elections, writes, crashes, losses, backups, joins, recoveries, goOns, restores, pacts, leaves, rollbacks int8 }
 
 // A flaw leaves out one rule, to show that the rule is needed and that the check can fail.
 type flaw int8
@@ -69,6 +76,14 @@ const (
 	outlastRecovery // stay a guarantor through a recovery of all the stores
 	noNewPromise    // start a store in a pact's recovery without its promise
 	allIntact       // take a store for intact though it was not voting
+
+	anyMajority    // hold a partial recovery as if no store had restarted
+	ownLog         // start a store that may have forgotten without the whole best log
+	nextTerm       // start one term above the highest, and not in the next epoch
+	epochUnwritten // leave the term out of the Intent
+	goOnUnwritten  // leave the incarnation out of the Intent
+	intentReplaced // let a new Intent replace the one on disk
+	remembersAgain // compare each reading of the log only with the one before
 )
 
 type entry struct{ term, id int8 }
@@ -99,6 +114,10 @@ type disk struct {
 	in         label
 	archive    log  // the entries whose segments it has
 	carried    bool // its log has begun an incarnation, and has not been started since
+
+	// These are only for even clusters.
+	intent      intent
+	established bool
 }
 
 type member struct {
@@ -107,7 +126,9 @@ type member struct {
 	// its disk, and has not yet been reported redundant. Only a minority may be.
 	amnesiac bool
 	memory
-	party party // which a crash takes too, and a new term does not
+	// A crash takes these too, and a new term does not.
+	party   party
+	process process
 }
 
 // memory is what a crash takes.
@@ -129,9 +150,9 @@ const joinNonce = 100
 // newWorld returns a healthy cluster, led by store 0.
 func newWorld(n int, left budget, f flaw) world {
 	first := log{1, [maxLog]entry{{1, 0}}}
-	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{counter: 1, value: 1}}
+	w := world{cluster: cluster{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{counter: 1, value: 1}}}
 	for i := range n {
-		w.stores[i] = member{disk: disk{log: first, term: 1, vote: 1, in: w.live}, memory: memory{voting: true}}
+		w.stores[i] = member{disk: disk{log: first, term: 1, vote: 1, in: w.live, established: Even(n)}, memory: memory{voting: true}}
 	}
 	w.stores[0].leads, w.stores[0].commit = true, 1
 	return w
@@ -236,6 +257,8 @@ func (w *world) replicate(i, j int) bool {
 	} else if leader.log.extends(w.committed) {
 		w.committed, w.commitTerm = leader.log, leader.term
 		leader.amnesiac, follower.amnesiac = false, false
+		leader.established, follower.established = Even(w.n), Even(w.n)
+		w.broken = Even(w.n) && w.hasRival(i)
 	} else {
 		w.broken = !w.committed.extends(leader.log)
 	}
@@ -256,7 +279,7 @@ func (w *world) count(f func(int) bool) (count int) {
 
 func (w *world) crash(i int) bool {
 	was := w.stores[i]
-	w.stores[i].memory, w.stores[i].party = memory{}, party{}
+	w.stores[i].memory, w.stores[i].party, w.stores[i].process = memory{}, party{}, process{}
 	return was != w.stores[i] && spend(&w.left.crashes)
 }
 
@@ -279,7 +302,12 @@ func (w *world) wipe(i int) bool {
 }
 
 func (w *world) lose(i int) bool {
-	w.stores[i].amnesiac, w.stores[i].memory, w.stores[i].party = true, memory{}, party{}
+	w.stores[i].memory, w.stores[i].party, w.stores[i].process = memory{}, party{}, process{}
+	return w.impair(i)
+}
+
+func (w *world) impair(i int) bool {
+	w.stores[i].amnesiac = true
 	return spend(&w.left.losses) && w.count(func(k int) bool { return w.stores[k].amnesiac }) <= w.n-Majority(w.n)
 }
 
@@ -330,6 +358,7 @@ func (w *world) endJoin(i int) bool {
 	m.amnesiac = m.amnesiac && !m.seed.extends(w.committed)
 	m.log, m.term, m.vote, m.memory = m.seed, int8(m.seed.position().Term), int8(i+1), memory{voting: true}
 	m.carried, w.broken = false, w.servesUndone(m)
+	m.intent, m.process, m.established = intent{}, process{}, Even(w.n)
 	return true
 }
 
@@ -359,6 +388,7 @@ func (w *world) call(r int) bool {
 	switch c.Verb {
 	case Freeze:
 		w.noteIntact(m, c)
+		w.stopVoter(m)
 		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
 		m.gate.Claim(Nonce(r + 1))
 		w.floors[r][c.Store] = m.archive
@@ -369,15 +399,23 @@ func (w *world) call(r int) bool {
 		if w.claimed(c.Store, c.Without); c.Without != 0 {
 			report.Spares, report.Applied = m.party.Spares(), w.applied(m).position()
 		}
+		if Even(w.n) {
+			w.reportEven(m, &report)
+		}
 	case Confirm:
 		ok = m.gate.Holds(c.Nonce) || w.flaw == noConfirm
 		report.Spares = w.testimony(m, run.logs[c.Store])
+		if ok && Even(w.n) {
+			report.Intent = w.noteIntent(m, c)
+		}
 	case Begin:
 		if ok = m.gate.Holds(c.Nonce); ok {
 			w.begin(m, c, w.floor(r, c))
 		}
 	case Start:
-		if ok = m.gate.Open(c.Nonce) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Nonce)); ok {
+		if Even(w.n) {
+			ok = w.startEven(r, c)
+		} else if ok = m.gate.Open(c.Nonce) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Nonce)); ok {
 			w.copyAndRaise(m, c, w.floor(r, c))
 			w.start(m, c)
 		}

@@ -35,15 +35,24 @@ func (d *drill) accepted(label string, segments, rows int) (work []store.Finish)
 // Each harm comes while chains of two schedulers are on their way between distant stores. A store then loses its disk.
 func TestAHarmInTheMiddleOfAChain(t *testing.T) {
 	t.Parallel()
+	const ofSix = "of six, the leader's region is cut off and a follower loses its disk"
 	for name, harm := range map[string]func(d *drill, leader int){
 		"the leader loses its disk": func(d *drill, leader int) { d.wipe(leader); d.start(leader) },
 		"a follower loses its disk": func(d *drill, leader int) { d.wipe((leader + 1) % 3); d.start((leader + 1) % 3) },
 		"the leader is cut off":     func(d *drill, leader int) { d.cutOff(leader); time.Sleep(3 * time.Second); d.reconnect(leader) },
 		"all stores crash":          func(d *drill, _ int) { d.kill(d.all()...); d.start(d.all()...) },
+		ofSix: func(d *drill, leader int) {
+			d.cutOff(leader)
+			d.cutOff((leader + 3) % 6)
+			d.wipe((leader + 1) % 6)
+			d.start((leader + 1) % 6)
+			d.await("the four have recovered", func(h store.Health) bool { return h.Stores[(leader+1)%6].Quorum })
+			d.network.cut.Clear()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := layOut(t, 3).wire().begin()
+			d := layOut(t, map[bool]int{false: 3, true: 6}[name == ofSix]).wire().begin()
 			work, leader := d.accepted("a", 60, 3), d.leader()
 			d.network.roundTrip.Store(int64(70 * time.Millisecond))
 			credentials := must(rpc.LoadCredentials(d.config("gateway-1")))

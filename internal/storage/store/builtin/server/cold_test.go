@@ -65,6 +65,7 @@ func TestColdTier(t *testing.T) {
 	}{
 		"nothing is lost under load":                     {3, nothingColdIsLostUnderLoad},
 		"only old bodies need the bucket":                {3, onlyOldBodiesNeedTheBucket},
+		"six stores recover without a region":            {6, sixStoresRecoverWithoutARegionOrTheBucket},
 		"a pack that is not read back moves nothing":     {1, aPackThatIsNotReadBackMovesNothing},
 		"a lone store mends its stubs from the bucket":   {1, aLoneStoreMendsItsStubs},
 		"a lost pack is reported, and a backup mends it": {1, aLostPackIsMendedByABackup},
@@ -112,6 +113,21 @@ func nothingColdIsLostUnderLoad(t *testing.T, d coldDrill) {
 	check(os.Truncate(d.files(0, "archive/stubs/*/*.stubs")[0], 1000))
 	d.start(d.all()...)
 	l.settle()
+}
+
+func sixStoresRecoverWithoutARegionOrTheBucket(t *testing.T, d coldDrill) {
+	d.decide("old", "old")
+	d.awaitAllCold(d.all()...)
+	d.front.Set(servers.Refusing)
+	d.kill(d.region()...)
+	d.wipe(1)
+	d.start(1)
+	d.decide("new", "new")
+	d.front.Set(servers.Faithful)
+	d.expect("old", "old")
+	d.awaitAllCold(d.allBut(d.region()...)...)
+	d.start(d.region()...)
+	d.awaitRedundant()
 }
 
 func onlyOldBodiesNeedTheBucket(t *testing.T, d coldDrill) {

@@ -163,3 +163,20 @@ func TestBesideASilentZoneAFailedDiskMayTakeLongToReplace(t *testing.T) {
 	d.start(1)
 	d.expectAcceptance("after", time.Minute)
 }
+
+// A recovery leaves out a store whose disk fails, as it does one that is silent.
+func TestSixStoresRecoverBesideAFailingDisk(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 6).begin()
+	d.decide("x", "first")
+	mend := d.failWrites(0)
+	d.decide("y", "second")
+	d.awaitDiskErrors(0)
+	d.kill(1, 3)
+	d.start(1)
+	d.decide("z", "third")
+	mend()
+	d.start(3)
+	d.awaitRedundant()
+	d.expect("y", "second")
+}

@@ -27,6 +27,8 @@ type network struct {
 	held sync.Map
 	// parted has the pairs of names between which Raft is held back too.
 	parted sync.Map
+	// muted has the names whose Raft messages alone are held back.
+	muted sync.Map
 	// resets counts the times that all connections were to end, and lose what had been held back.
 	resets atomic.Int64
 	// roundTrip is the time.Duration between any two stores, and between a gateway and any store but the one that is beside it.
@@ -103,7 +105,7 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 		defer end()
 		for buffer := make([]byte, 32<<10); ; {
 			size, err := src.Read(buffer)
-			for n.has(&n.cut, from) || n.has(&n.cut, to) || n.has(&n.parted, pair) || state.NegotiatedProtocol == "h2" && n.has(&n.held, pair) {
+			for n.holdsBack(pair, state.NegotiatedProtocol != "h2") {
 				time.Sleep(20 * time.Millisecond)
 			}
 			if n.resets.Load() != resets {
@@ -116,6 +118,16 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	}
 	go pump(back, front)
 	pump(front, back)
+}
+
+func (n *network) holdsBack(pair [2]string, raft bool) bool {
+	switch {
+	case n.has(&n.cut, pair[0]), n.has(&n.cut, pair[1]), n.has(&n.parted, pair):
+		return true
+	case raft:
+		return n.has(&n.muted, pair[0])
+	}
+	return n.has(&n.held, pair)
 }
 
 // delayed writes to one end of a connection between two nodes, half of their round trip later. end closes it after that.

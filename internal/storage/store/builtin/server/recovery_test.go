@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -278,7 +279,7 @@ var faults = flag.Int("faults", 15, "the number of faults in each run of TestRan
 // have lost a disk since the cluster was last redundant.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	for _, stores := range []int{3, 5} {
+	for _, stores := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(1, uint64(stores)))
@@ -311,7 +312,7 @@ func TestRandomFaults(t *testing.T) {
 					d.kill(d.all()...)
 					healAll()
 				default:
-					if losses++; losses > stores/2 {
+					if losses++; losses > recovery.Minority(stores) {
 						healAll()
 						d.awaitRedundant()
 						losses = 1

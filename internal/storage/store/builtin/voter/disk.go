@@ -36,7 +36,7 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download, Carried, Notes, Fault and Retry.
+// at a time, except for Download, Carried, Remembers, Intent, Notes, Fault and Retry.
 type Disk struct {
 	dir         string
 	self, count int
@@ -45,7 +45,10 @@ type Disk struct {
 	unusable    bool              // Position found the log damaged, or another store's
 	shown       recovery.Position // what Position last returned for the present files
 	known       recovery.Position // the log's end when it was last read or written
-	applied     recovery.Position // how far Position last found the state
+	meta        state.Meta        // of the state that Position last found
+	memory      recovery.Memory   // of the last voter
+	remembers   atomic.Bool       // memory.Holds, for callers that hold no lock
+	intent      atomic.Pointer[recovery.Intent]
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
 	fenced      atomic.Bool
@@ -63,7 +66,7 @@ func OpenDisk(config *cluster.Config, incarnation uint64, diskSize int64, log *s
 		// Pebble keeps a few write-ahead logs of this size. Larger ones mean fewer compactions.
 		memTable: uint64(min(max(diskSize/128, 4<<20), 64<<20)),
 	}
-	if err := d.undoHalfInstall(); err != nil {
+	if err := cmp.Or(d.undoHalfInstall(), d.loadIntent()); err != nil {
 		return nil, err
 	}
 	for _, path := range durable.Glob(config.Data, stateFolder+".*") {
@@ -138,12 +141,14 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	err := classify(d.undoHalfInstall())
 	if err == nil {
 		err = d.inspect(func(c *contents) error {
-			last, term, d.applied = c.log.Last(), c.log.Vote.Term, c.view.Meta.Applied
+			last, term, d.meta = c.log.Last(), c.log.Vote.Term, c.view.Meta
 			carried = c.owner.Incarnations[0] != d.incarnation
 			return d.notebook.noteDisk(c.view, c.log)
 		})
 	}
 	d.carried.Store(carried)
+	d.memory.Check(last, term)
+	d.remembers.Store(d.memory.Holds())
 	d.unusable, d.shown = errors.Is(err, ErrNoLog) && !errors.Is(err, errGivenUp), last
 	if !MayPass(err) {
 		d.known = last
@@ -151,8 +156,11 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	return last, term, err
 }
 
-// Applied returns the last entry that the state had applied, if Position has just found a log.
-func (d *Disk) Applied() recovery.Position { return d.applied }
+// Meta returns that of the state, if Position has just found a log.
+func (d *Disk) Meta() state.Meta { return d.meta }
+
+// Remembers reports whether a voter of this process has stopped with no fault, and Position has ever since found all that the voter had synced.
+func (d *Disk) Remembers() bool { return d.remembers.Load() }
 
 // Known returns how far the log went before the disk's errors hid it. That is recovery.Unknown if it has not been read since the store started.
 func (d *Disk) Known() recovery.Position { return d.known }
@@ -161,11 +169,16 @@ func (d *Disk) Known() recovery.Position { return d.known }
 // or replaced since.
 func (d *Disk) Carried() bool { return d.carried.Load() }
 
-// WriteSnapshot verifies the files, and writes the state.
-func (d *Disk) WriteSnapshot(w io.Writer) error {
+// WriteSnapshot verifies the files, and writes the state: for Download, or with the log's tail for DownloadLog.
+func (d *Disk) WriteSnapshot(w io.Writer, withTail bool) error {
 	var writing error // which is no sign of damage
 	err := d.inspect(func(c *contents) error {
-		writing = c.view.WriteSnapshot(w)
+		if withTail {
+			writing = c.log.WriteTail(w)
+		}
+		if writing == nil {
+			writing = c.view.WriteSnapshot(w)
+		}
 		return nil
 	})
 	return errors.Join(err, writing)

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,12 +19,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 )
 
-// A Seed is a whole state, ready beside the one in use. To Raft it is a follower that has just been sent a snapshot.
+// A Seed is a whole state, ready beside the one in use. To Raft it is a follower that has just been sent a snapshot, and
+// perhaps some entries after that.
 type Seed struct {
 	dir  string
 	db   *kv.DB // nil once it is closed
 	at   recovery.Position
 	vote consensus.Vote
+	log  *consensus.Log // nil unless the seed has a tail
 }
 
 func (d *Disk) newSeed(fill func(*pebble.DB) error) (_ *Seed, err error) {
@@ -59,6 +62,33 @@ func (d *Disk) Download(snapshot io.Reader) (*Seed, error) {
 	})
 }
 
+// DownloadLog makes a seed of a snapshot with its log's tail, which must end at last. The seed starts in term.
+func (d *Disk) DownloadLog(snapshot io.Reader, last recovery.Position, term uint64) (*Seed, error) {
+	r := bufio.NewReader(snapshot)
+	s, err := d.newSeed(func(db *pebble.DB) error {
+		if err := consensus.LoadTail(db, r); err != nil {
+			return err
+		}
+		_, err := state.LoadSnapshot(db, r)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.vote = consensus.Vote{Term: term}
+	if err = s.vote.Save(s.db.DB); err == nil {
+		s.log, err = consensus.ReadLog(s.db.DB, s.at)
+	}
+	if err == nil && s.log.Last() != last {
+		err = errors.New("the best log has changed since it was reported")
+	}
+	if err != nil {
+		s.Discard()
+		return nil, err
+	}
+	return s, nil
+}
+
 // Promised is Disk.Promised for a seed that has not been installed.
 func (s *Seed) Promised() (*store.Contents, error) {
 	view, err := state.NewView(s.db.DB)
@@ -66,7 +96,10 @@ func (s *Seed) Promised() (*store.Contents, error) {
 		return nil, err
 	}
 	defer view.Close()
-	return view.ContentsAfter(nil)
+	if s.log == nil {
+		return view.ContentsAfter(nil)
+	}
+	return (&contents{view: view, log: s.log}).promised()
 }
 
 // Discard deletes a seed, unless it has been installed.
