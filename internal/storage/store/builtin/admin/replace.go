@@ -29,7 +29,7 @@ func CheckReplaceable(ctx context.Context, admin *cluster.Config, name string) e
 	if len(lost) <= recovery.Minority(len(admin.Stores)) {
 		return nil
 	}
-	return fmt.Errorf("that would replace half of the stores or more at once (%s), and their old machines could go on serving. "+
+	return fmt.Errorf("that would replace most of the stores, or half, at once (%s), and their old machines could go on serving. "+
 		"Start any earlier successor, and let it join. If most stores are lost, restore a backup into a new cluster: "+
 		"see docs/guides/recovery.md", strings.Join(lost, ", "))
 }

@@ -241,6 +241,7 @@ func (m *Member) report() recovery.Report {
 		Coordinating: m.coordinating.Load() || m.inForcedRecovery(), Beginning: m.Disk.Carried(), Process: m.process,
 		Spares: m.Pact().Spares(), Unused: m.unused.Load(), Failing: m.Disk.Fault() != nil || m.unreadable.Load() != nil,
 		Remembers: running != nil || m.Disk.Remembers(), Established: m.established.Load(), Intent: m.Disk.Intent(),
+		SeenVoting: m.Peers.SeenVoting(),
 	}
 }
 

@@ -193,6 +193,7 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply Recovery
 	reply.LogReport.Generations, reply.LogReport.Beginning = m.Peers.Generations(), m.Disk.Carried()
 	reply.LogReport.Applied, reply.LogReport.Unused = m.Disk.Meta().Applied, m.unused.Load()
 	reply.LogReport.Remembers, reply.LogReport.Established, reply.LogReport.Intent = m.Disk.Remembers(), m.established.Load(), m.Disk.Intent()
+	reply.LogReport.SeenVoting = m.Peers.SeenVoting()
 	return reply, err
 }
 

@@ -26,6 +26,22 @@ func (s *Set) Generations() (g recovery.Generations) {
 	return g
 }
 
+// SeenVoting is for a recovery.LogReport.
+func (s *Set) SeenVoting() recovery.Generations {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seenVoting
+}
+
+// noteVoting takes the report of store number i, which was called as peer. A replaced machine's certificate would have been refused.
+func (s *Set) noteVoting(i int, peer cluster.Peer, report *recovery.Report) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if report.Voting && report.Generations[i] == peer.Generation {
+		s.seenVoting[i] = max(s.seenVoting[i], peer.Generation)
+	}
+}
+
 // tellOfReplacements tells a store of those that it has missed, but not of its own: only new keys make it its successor.
 // What fails is left for the next survey.
 func (s *Set) tellOfReplacements(ctx context.Context, to cluster.Peer, knows recovery.Generations) {

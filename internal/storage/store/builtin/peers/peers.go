@@ -60,6 +60,8 @@ type Set struct {
 	newest uint64
 	// confirmed says that this process has entered the incarnation, or seen a majority in it.
 	confirmed bool
+	// seenVoting has the latest generation of each store that has told this process that it votes.
+	seenVoting recovery.Generations
 }
 
 // Open reads the store's incarnation, which is the zero one if there is no sound record.
@@ -224,6 +226,7 @@ func (s *Set) askOthers(ctx context.Context) ([]*recovery.Report, []error) {
 		if i != s.Self {
 			wg.Go(func() {
 				if reports[i], failures[i] = ReportCall.Call(ctx, s, peer, &builtin.None{}); reports[i] != nil {
+					s.noteVoting(i, peer, reports[i])
 					s.tellOfReplacements(ctx, peer, reports[i].Generations)
 				}
 			})

@@ -76,7 +76,7 @@ type Intent struct {
 	Counter uint64
 }
 
-// With returns an Intent that covers both. A new Intent must not replace an earlier one, since the new recovery may yet fail.
+// With returns an Intent that covers both.
 func (i Intent) With(other Intent) Intent {
 	return Intent{max(i.Term, other.Term), max(i.Counter, other.Counter)}
 }
@@ -117,7 +117,7 @@ func Partial(stores int, absent Set) Recovery {
 
 // checkPartial returns why the stores that have reported can't go on without the others, or nil.
 func (r *Recovery) checkPartial(census Census) error {
-	var present, restarted int
+	var present, restarted, newSuccessors int
 	established := false
 	for _, i := range r.order[:r.count] {
 		report := r.logs[i]
@@ -126,16 +126,14 @@ func (r *Recovery) checkPartial(census Census) error {
 		}
 		hasLog := report.Log != Position{}
 		established = established || hasLog && report.Established
-		// A successor with no log may never have voted. Its old machine may then still be voting with the absent stores, and is stopped
-		// only by a majority of the other stores that know of the successor.
-		isNewSuccessor := !hasLog && report.Generations[i] > 0
-		hidesTerm := report.Hidden != Position{}
-		if !isNewSuccessor && !hidesTerm {
+		// A disk that returns errors hides its term, and is not among the minority that may have lost something. So it does not count.
+		if report.Hidden == (Position{}) {
 			present, restarted = present+1, restarted+rank(!r.remembers(i))
+			newSuccessors += rank(r.isNewSuccessor(i))
 		}
 	}
 	switch {
-	case !Enough(r.stores, present, restarted):
+	case !Enough(r.stores, present, restarted), present-newSuccessors < Majority(r.stores):
 		return ErrNotEnough
 	case r.wasCutShort():
 		return ErrUnfinished
@@ -143,6 +141,17 @@ func (r *Recovery) checkPartial(census Census) error {
 		return ErrNotEstablished
 	}
 	return nil
+}
+
+// isNewSuccessor reports whether a store has replaced another machine, and may never have voted. Such a store can't make up a majority.
+//
+// Suppose that it could. A is replaced, though its machine is still running, and the successor goes on with B, C and D. The region of E and F
+// has heard nothing. D's folder then goes back to an old copy. The old A remembers, so it could go on with D, E and F in a history of their own.
+// That can't happen once a majority of the other stores know of the successor, which a join requires too.
+func (r *Recovery) isNewSuccessor(store int) bool {
+	generation := r.logs[store].Generations[store]
+	seenVoting := r.some(func(i int) bool { return r.logs[i].SeenVoting[store] >= generation })
+	return generation > 0 && r.logs[store].Log == Position{} && !seenVoting
 }
 
 // remembers reports whether a store of an Even cluster can start with its own log.
@@ -176,6 +185,6 @@ func Dispensable(reports []*Report) (absent Set, _ error) {
 func (r Report) expectedLog() LogReport {
 	return LogReport{
 		Incarnation: r.Incarnation, Generations: r.Generations, Log: Position{Index: uint64(rank(r.HasLog))},
-		Beginning: r.Beginning, Unused: r.Unused, Remembers: r.Remembers, Established: r.Established, Intent: r.Intent,
+		Beginning: r.Beginning, Unused: r.Unused, Remembers: r.Remembers, Established: r.Established, Intent: r.Intent, SeenVoting: r.SeenVoting,
 	}
 }

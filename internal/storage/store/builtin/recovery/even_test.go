@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A schedule is a budget to explore in full, from the end of a story: with a flaw, which must lose an entry, and without.
+// An evenSchedule is a budget to explore in full, from the end of a story: with its flaw, if it has one, which must lose an entry, and without.
 type evenSchedule struct {
 	name   string
 	story  string
@@ -21,7 +21,7 @@ func (c evenSchedule) check(t *testing.T, start world, all []step) {
 	if c.deep && !*deep {
 		t.Skip("needs -deep")
 	}
-	for _, f := range []flaw{c.flaw, sound} {
+	for _, f := range slices.Compact([]flaw{c.flaw, sound}) {
 		w := start
 		w.flaw, w.left = f, plenty
 		w.left.goOns, w.left.rollbacks = 1, 1
@@ -39,13 +39,12 @@ func TestEveryScheduleOfFourStores(t *testing.T) {
 	for _, c := range []evenSchedule{
 		{"a go-on is cut short", goOnFrozen, goOnUnwritten, budget{elections: 1, writes: 1, recoveries: 1}, false},
 		{"a go-on is cut short at any time", "", goOnUnwritten, budget{elections: 1, writes: 1, recoveries: 1, goOns: 1}, true},
-		{"a go-on is overtaken", "recovery 0 makes a call; recovery 1 is a go-on" + strings.Repeat("; recovery 1 makes a call", 7),
-			intentReplaced, budget{elections: 1, writes: 1, recoveries: 1}, true},
-		{"an old disk takes the best log", "", ownLog, budget{elections: 1, writes: 1, crashes: 1, losses: 1, joins: 1, recoveries: 1}, true},
+		{"a go-on overtakes a recovery", "recovery 0 makes a call; recovery 1 is a go-on", goOnUnwritten, budget{elections: 1, writes: 1, recoveries: 1}, true},
+		{"a crash, a loss and a join", "", sound, budget{elections: 1, writes: 1, crashes: 1, losses: 1, joins: 1, recoveries: 1}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(4, budget{}, sound)
-			w.archives, w.without = c.flaw != ownLog, 1<<3
+			w.archives, w.without = c.flaw == goOnUnwritten, 1<<3
 			c.check(t, w, sortedSteps(4, evenSteps(4)...))
 		})
 	}
@@ -173,6 +172,12 @@ func TestPartialRecoveriesThatMustNotStart(t *testing.T) {
 				all[i].Generations[0] = 1
 			}
 		}, ErrNotEnough},
+		"a successor that has voted is empty": {func(first *LogReport, all []LogReport) {
+			*first, all[1].SeenVoting[0] = LogReport{}, 1
+			for i := range all {
+				all[i].Generations[0] = 1
+			}
+		}, nil},
 	} {
 		all := slices.Repeat([]LogReport{{Incarnation: live, Log: Position{1, 1}, Remembers: true, Established: true}}, 4)
 		c.change(&all[0], all)

@@ -56,8 +56,6 @@ func (w *world) noteIntent(m *member, c Call) Intent {
 		written.Term = 0
 	case goOnUnwritten:
 		written.Counter = 0
-	case intentReplaced:
-		written = c.Intent()
 	}
 	m.intent, m.process.intent = intentOf(written), intent{}
 	return next

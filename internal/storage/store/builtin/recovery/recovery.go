@@ -96,8 +96,9 @@ type Report struct {
 	// These predict the fields of a LogReport that have the same names.
 	Beginning, Unused      bool
 	Spares                 Set
-	Remembers, Established bool   `cbor:",omitempty"`
-	Intent                 Intent `cbor:",omitzero"`
+	Remembers, Established bool        `cbor:",omitempty"`
+	Intent                 Intent      `cbor:",omitzero"`
+	SeenVoting             Generations `cbor:",omitzero"`
 }
 
 // An Action is what a store should try next.

@@ -37,6 +37,8 @@ type LogReport struct {
 	Established bool `cbor:",omitempty"`
 	// Intent is the one on the store's disk. It is also the store's answer to Confirm.
 	Intent Intent `cbor:",omitzero"`
+	// SeenVoting has, for each store, the latest generation that this store's process has seen vote.
+	SeenVoting Generations `cbor:",omitzero"`
 }
 
 // A Verb is a kind of call in a recovery.

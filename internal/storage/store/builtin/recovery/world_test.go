@@ -82,7 +82,6 @@ const (
 	nextTerm       // start one term above the highest, and not in the next epoch
 	epochUnwritten // leave the term out of the Intent
 	goOnUnwritten  // leave the incarnation out of the Intent
-	intentReplaced // let a new Intent replace the one on disk
 	remembersAgain // compare each reading of the log only with the one before
 )
 

@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 )
@@ -282,7 +283,14 @@ func TestANewSuccessorDoesNotMakeUpAMajority(t *testing.T) {
 	d.awaitRedundant()
 
 	// A successor that has voted is like any other store.
-	d.kill(0, 1, 3)
+	peer := must(rpc.LoadCredentials(d.config("admin")))
+	defer peer.Close()
+	eventually(t, "a survey has seen it vote", func() bool {
+		report, err := peers.ReportCall.Call(d.ctx, peer, peer.Stores()[2], &builtin.None{})
+		return err == nil && report.SeenVoting[1] > 0
+	})
+	d.kill(0, 3)
+	d.wipe(1)
 	d.start(1)
 	d.expectAcceptance("after", patience)
 	d.expect("x", "first")
