@@ -169,10 +169,11 @@ checked: iproute2
 	go run ./test/checker build
 
 # Faults that overlap leave little time with no excuse, so one more round has them one at a time.
-check-faults: run-faults run-faults-apart
+check-faults: run-faults run-faults-apart run-six-stores
 FAULTS = --seed $(SEED) --deadline 40s --wave 8s --revoke-every 20s --job-every 3s
 RUN_faults = $(FAULTS) --rounds $(ROUNDS) --calm 5m
 RUN_faults-apart = $(FAULTS) --rest 45s
+RUN_six-stores = $(FAULTS) --stores 6 --faults all,reboot-beside-silence,start-without-one,replace-unheard,fail-reads,fail-syncs,kill-commands
 
 # Loads and faults that need a run of their own shape: see journal/strict-checker.md.
 check-drills: $(addprefix run-,forty-models unequal-cores floods burst false-boundaries unequal-memory clients retired-versions erasures abandoned-switch canaries stores)
@@ -200,7 +201,7 @@ run-%: checked .venv/installed
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
 SCENES ?= cold rollout surge cut clock revoked rows streams replace lost-store outage away slow forty
-EDGES ?= limits waits takeover partitions pact no-bucket hung-disk hung-tokens flipped-bit roles evidence
+EDGES ?= limits waits takeover partitions pact reboot no-bucket hung-disk hung-tokens flipped-bit roles evidence
 LEFT_BEHIND ?= switch revoked old-disk old-store go-on snapshots minority
 DELETIONS = retention erasure
 COMMANDS = access second
@@ -213,6 +214,7 @@ check-promises: build .venv/installed checked servers
 	RIG_TARGET=1s RIG_ROUND_TRIPS=30,50,70 test/promises/overlap.py --seed $(SEED) --jobs 0.5 --liar
 	@for run in 'losses.py --seed $(SEED)' 'losses.py --seed $(SEED) --external' 'together.py --seed $(SEED) --jobs 1' \
 		'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
+		'recorder.py --seed $(SEED)6 --stores 6 --power' 'overlap.py --seed $(SEED)6 --stores 6 --jobs 0.5' 'together.py --seed $(SEED)6 --stores 6' \
 		'overlap.py --seed $(SEED) --jobs 0.5' 'overlap.py --seed $(SEED) --jobs 0.5 --external' \
 		'together.py --seed $(SEED)' 'together.py --seed $(SEED) --retention 0' 'together.py --seed $(SEED) --external' \
 		$(COMMANDS:%='commands.py %') $(COMMANDS:%='commands.py % external') 'commands.py undo' \

@@ -23,6 +23,7 @@ var (
 	seeds       = flag.Int("seeds", 6, "how many to play")
 	length      = flag.Int("steps", 5, "how many steps each has after its upgrade")
 	subject     = flag.String("release", "", "an earlier release to test in this one's place, which shows that the histories find its bugs")
+	storeFlag   = flag.Int("stores", 0, "found every cluster with this release and so many stores. Otherwise its clusters have six in every other six seeds")
 	newProtocol = flag.Bool("new-protocol", false, "give this release a protocol that no earlier one has, so that an upgrade changes every commitment")
 	without     = flag.String("without", "^$", "a pattern for the steps to leave out")
 	patience    = flag.Duration("patience", e2e.Patience, "the bound on each wait")
@@ -49,7 +50,8 @@ const (
 	withSecondRelease
 	withStoreAway
 	withNoProver
-	loaded // requests keep coming while it is taken
+	onlyEven // it needs four or six stores
+	loaded   // requests keep coming while it is taken
 
 	onEither = onStores | onDatabase
 	routine  = onEither | withSecondRelease | withNoProver | loaded
@@ -91,6 +93,8 @@ var (
 	returns = []step{
 		search, emptyAll, checkup,
 		{"bring back a store's disk", 8, onStores | withNoProver | loaded, (*world).swapStoresDisk},
+		{"lose a region, and bring back a store's disk", 8, onStores | onlyEven | withNoProver | loaded, (*world).swapDiskWithoutRegion},
+		{"start without a store", 4, onStores | onlyEven | withNoProver, (*world).startWithoutOne},
 		{"replace a store", 1, onStores | withNoProver | loaded, (*world).replaceStore},
 		{"bring back a gateway's or scheduler's disk", 2, onEither | withStoreAway | withNoProver | loaded, (*world).swapOtherDisk},
 		{"run a gateway or scheduler of an earlier step", 2, onEither | withStoreAway | loaded, (*world).runOldNode},
@@ -131,8 +135,11 @@ func (w *world) begin() {
 	if first == secondRelease && (w.seed/3+w.seed/6)%2 == 1 {
 		first = thirdRelease
 	}
+	if *storeFlag > 0 {
+		first = *subject
+	}
 	w.t.Log("begin with", cmp.Or(first, "this release"))
-	w.found(first, w.seed%2 == 0)
+	w.found(first, w.seed%2 == 0 && *storeFlag == 0)
 	if first == *subject {
 		return
 	}
@@ -155,7 +162,8 @@ func (w *world) allows(s step) bool {
 	if w.database != "" {
 		needed = w.condition | onDatabase
 	}
-	return s.traits&needed == needed && !regexp.MustCompile(*without).MatchString(s.name)
+	fits := s.traits&onlyEven == 0 || len(w.stores())%2 == 0
+	return fits && s.traits&needed == needed && !regexp.MustCompile(*without).MatchString(s.name)
 }
 
 // takeOneOf draws among the steps that may be taken now, if there are any.

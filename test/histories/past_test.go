@@ -125,7 +125,7 @@ func (w *world) restoreStores() { w.restoreAll(w.pickBackup()) }
 
 func (w *world) restoreAll(b snapshot) {
 	w.crash()
-	hosts := []string{"store-1,store-2,store-3"}
+	hosts := []string{namesOf(w.stores())}
 	if w.toss() && w.mayRestoreApart(b) {
 		w.note("on each host")
 		hosts = strings.Split(hosts[0], ",")
@@ -135,6 +135,14 @@ func (w *world) restoreAll(b snapshot) {
 	}
 	w.startRestored(b)
 	w.goBackTo(b, w.loaded[b.step]...)
+}
+
+func namesOf(nodes []deploy.Node) string {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return strings.Join(names, ",")
 }
 
 // mayRestoreApart is false for what release 0.2.0 refused.
@@ -150,7 +158,7 @@ func (w *world) restoreWithoutOne() {
 	}
 	present := slices.DeleteFunc(w.stores(), func(n deploy.Node) bool { return n.Name == absent.Name })
 	w.crash()
-	w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag(), "--without", absent.Name, "--stores", present[0].Name+","+present[1].Name)
+	w.persist("restore --accept-loss", w.dir(), b.folder, b.masterKey.flag(), "--without", absent.Name, "--stores", namesOf(present))
 	w.goOnWithout(absent, func() { w.goBackTo(b, w.loaded[b.step]...) })
 }
 
@@ -285,6 +293,37 @@ func (w *world) swapDisk(node deploy.Node, old snapshot) {
 
 func (w *world) swapStoresDisk() { w.swapDisk(pick(w, w.stores()), w.pickCopy()) }
 func (w *world) swapOtherDisk()  { w.swapDisk(pick(w, w.readers()), w.pickCopy()) }
+
+// swapDiskWithoutRegion loses as many stores as can be spared at the instant at which another stops. No operator helps.
+func (w *world) swapDiskWithoutRegion() {
+	stores, old := w.stores(), w.pickCopy()
+	w.random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	node, region := stores[0], stores[1:len(stores)/2]
+	w.note("%s, without %s", node.Name, namesOf(region))
+	w.awaitReady()
+	w.kill(stores[:len(stores)/2]...)
+	w.putDisk(node, old)
+	w.leaveDown(region, func() {
+		w.start(node)
+		w.awaitReady()
+	})
+}
+
+// startWithoutOne follows a full stop, in which another store gets an old disk. No operator helps.
+func (w *world) startWithoutOne() {
+	order, old := w.random.Perm(len(w.stores())), w.pickCopy()
+	absent, node := w.stores()[order[0]], w.stores()[order[1]]
+	w.note("%s, without %s", node.Name, absent.Name)
+	w.awaitReady()
+	w.crash()
+	w.putDisk(node, old)
+	w.leaveDown([]deploy.Node{absent}, func() {
+		w.restart()
+		w.awaitReady()
+		w.check()
+		w.meanwhile(withStoreAway)
+	})
+}
 
 // runOldNode has a gateway or scheduler of some earlier step take its own place for a while, with its keys and its settings of then.
 // It may refuse or exit, but must say nothing false.

@@ -6,6 +6,7 @@ package histories
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -85,6 +86,14 @@ func newRig() *rig.Rig { return &rig.Rig{Layout: &deploy.Layout{}, ProverCores: 
 // spareBlocks are the ports of the clusters that have ended. A process can claim only a few hundred blocks.
 var spareBlocks = make(chan int, 1000)
 
+// storeCount is that of a new cluster. Earlier releases have no even clusters.
+func (w *world) storeCount() int {
+	if w.release == "" && (w.seed-1)/6%2 == 1 {
+		return cmp.Or(*storeFlag, 6)
+	}
+	return cmp.Or(*storeFlag, 3)
+}
+
 // layOut makes a new cluster the present one, and starts nothing.
 func (w *world) layOut(external bool, flags ...any) {
 	var block int
@@ -94,7 +103,7 @@ func (w *world) layOut(external bool, flags ...any) {
 		block = e2e.Must(deploy.FreeBlock())
 	}
 	w.folder, w.database, w.addedNodes = w.Path(fmt.Sprint("cluster-", w.steps)), "", 0
-	storage := "--stores 3"
+	storage := fmt.Sprint("--stores ", w.storeCount())
 	if external {
 		w.database = fmt.Sprintf("claims_%d_%d", w.seed, w.steps)
 		storage = w.storage.Flags(w.t, w.database)

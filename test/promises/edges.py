@@ -8,6 +8,7 @@ Usage, in the checkout's root after `make build servers`, as root:   edges.py SC
   takeover     a light load, first with no fault, and then while the scheduler is killed, stopped, paused and cut off
   partitions   a light load while one link after another is cut for 40 s
   pact         each store in turn is cut off, and 30 s later another crashes and restarts
+  reboot       of six stores, each zone's two in turn are cut off. Another crashes at once, and returns after 40 s, old or empty
   no-bucket    a light load at one gateway, on PostgreSQL and S3, while the other's host has the scheduler and can't reach the bucket
   hung-disk    a light load while the disk of each store, gateway and scheduler hangs in turn
   hung-tokens  a tenant and every prover are revoked while the disks of the scheduler and of a gateway hang
@@ -23,7 +24,7 @@ from rig import *
 # --external plays the scene on PostgreSQL and S3. It is off because it needs those servers. Turn it on after a change to that storage.
 SCENE, CONTROL, EXTERNAL = sys.argv[1], "--control" in sys.argv, "--external" in sys.argv or sys.argv[1] == "no-bucket"
 scratch = enter()
-cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if EXTERNAL else 3, provers=3 if SCENE == "flipped-bit" else 2,
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if EXTERNAL else 6 if SCENE == "reboot" else 3, provers=3 if SCENE == "flipped-bit" else 2,
                   deadline=60, net=True, disks=SCENE.startswith("hung"))
 versions = [cluster.publish(1), cluster.publish(2)]
 cluster.activate(versions[0])
@@ -175,6 +176,29 @@ async def pact() -> None:
         said = await clients.insist(lambda key=key, claim=claim: clients.put(*key, claim), 30, (0, 429, 503))
         check(121, said["status"] in (200, 202), "work waits for", silent, said)
         heal(), await clients.settle(), await thread(recovers)
+
+
+async def reboot() -> None:
+    for zone, disk in enumerate(["own", "old", "empty"]):
+        silent, crashing = stores[zone::3], stores[zone + 1]
+        data, image = cluster.nodes[crashing]["data"], scratch / f"{crashing}.old"
+        cluster.pause(crashing), subprocess.run(["cp", "-a", "--sparse=always", data, image], check=True), cluster.resume(crashing)
+        await clients.offer(10, 3, clients.score)
+        cluster.note("cut off", *silent, "and crash", crashing, "which returns with a disk that is", disk)
+        heal = cluster.cut(silent, [name for name in stores + gateways if name not in silent])
+        cluster.kill(crashing)
+        if disk != "own":
+            shutil.rmtree(data)
+        if disk == "old":
+            shutil.move(image, data)
+        await asyncio.sleep(40)
+        cluster.start(crashing)
+        key, claim, began = (clients.tenants[0], clients.new_id()), clients.claim(), now()
+        said = await clients.insist(lambda key=key, claim=claim: clients.put(*key, claim), 30, (0, 429, 503))
+        say(f"work goes on {now() - began:.1f} s after the store's start")
+        check(126, said["status"] in (200, 202), "work waits for", silent, said)
+        await clients.settle(), await clients.read_all()
+        heal(), await thread(recovers)
 
 
 async def no_bucket():
@@ -344,7 +368,7 @@ async def evidence():
 
 async def main():
     asyncio.ensure_future(clients.watch_stalls())
-    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "pact": pact, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "flipped-bit": flipped_bit, "roles": roles, "evidence": evidence}[SCENE]()
+    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "pact": pact, "reboot": reboot, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "flipped-bit": flipped_bit, "roles": roles, "evidence": evidence}[SCENE]()
     await clients.read_all()
     clients.judge(), clients.audit()
     held = clients.verdict()

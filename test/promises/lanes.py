@@ -28,7 +28,7 @@ class Lanes:
 
     def may_impair(self, name: str) -> bool:
         with self.lock:
-            if name in self.stores and (name in self.impaired or len(self.impaired) < len(self.stores) // 2):
+            if name in self.stores and (name in self.impaired or len(self.impaired) < (len(self.stores) - 1) // 2):
                 self.impaired[name] = math.inf
             return name in self.impaired or name not in self.stores
 

@@ -119,7 +119,7 @@ async def main() -> bool:
     await jobs.read_all()
     clients.audit()
     check(46, not cli("fsck", "--dir", cluster.dir, *cluster.stores_flag(), check=False).returncode, "fsck finds damage")
-    for name in clients.rng.sample(stores, len(stores) // 2) + gateways:
+    for name in clients.rng.sample(stores, max(len(stores) - 1, 0) // 2) + gateways:
         cluster.kill(name)
     for name in gateways:
         shutil.rmtree(cluster.nodes[name]["data"], ignore_errors=True)

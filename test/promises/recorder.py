@@ -106,7 +106,7 @@ def store_faults(rng):
             cluster.note("every store loses its power" if args.power else "kill every store")
             cluster.lose_power(*stores), [cluster.start(name) for name in stores]
         else:
-            disturb(rng, rng.sample(stores, rng.randint(1, len(stores) // 2)), rng.choice([stores, gateways, stores + gateways]), copies)
+            disturb(rng, rng.sample(stores, rng.randint(1, (len(stores) - 1) // 2)), rng.choice([stores, gateways, stores + gateways]), copies)
         check(40, cluster.until(lambda s: s["redundant"], 180), "no redundancy 3 minutes after", cluster.faults[-3:])
 
 
@@ -348,7 +348,7 @@ async def main():
     await clients.read_all()
     clients.audit()
     cluster.note("the last reading: a minority of the stores is gone, and the gateways remember nothing")
-    for name in rng.sample(stores, len(stores) // 2) + gateways:
+    for name in rng.sample(stores, max(len(stores) - 1, 0) // 2) + gateways:
         cluster.kill(name)
     for name in gateways:
         shutil.rmtree(cluster.nodes[name]["data"], ignore_errors=True)

@@ -28,13 +28,13 @@ from lanes import Lanes
 from rig import Clients, Cluster, cli, enter, now, say, tensor
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-for flag, default in {"seed": 1, "seconds": 150, "retention": 60, "rate": 10}.items():
+for flag, default in {"seed": 1, "seconds": 150, "retention": 60, "rate": 10, "stores": 3}.items():
     parser.add_argument("--" + flag, type=int, default=default)
 parser.add_argument("--jobs", type=float, default=0.3, help="jobs a second. Their records are filed only while 32 have ended and not expired")
 parser.add_argument("--external", action="store_true")
 args, scratch, thread = parser.parse_args(), enter(), asyncio.to_thread
 (key := scratch / "master.key").write_text(os.urandom(32).hex())
-cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[2, 3], [3, 4]], "clients": [0, 5]}, 0 if args.external else 3, 3,
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[1, 2]], "prover": [[2, 3], [3, 4]], "clients": [0, 5]}, 0 if args.external else args.stores, 3,
                   net=True, hot="1s", flags=["--master-key", key, "--zones", "a,b,c"] + ["--retention", f"{args.retention}s"] * bool(args.retention))
 versions = [cluster.publish(seed) for seed in (1, 2, 3)]
 cluster.activate(versions[0])
@@ -170,7 +170,7 @@ async def restart_beside_a_lost_zone() -> None:
     cluster.note("zone c is killed")
     for name in zone:
         cluster.kill(name)
-    await asyncio.gather(asyncio.sleep(10), lone(once=True))  # in which the stores make their pact
+    await asyncio.gather(asyncio.sleep(10), lone(once=True))  # in which three stores make their pact
     for name in stores[:2]:
         cluster.note(name, "restarts")
         cluster.kill(name)

@@ -92,10 +92,10 @@ func exitCode(err error) int {
 
 // Status is what `sliceproof status` prints.
 type Status struct {
-	Ready, Redundant bool
-	Scheduler        string
-	Provers          int
-	Stores           []StoreStatus
+	Ready, Redundant, Restartable bool
+	Scheduler                     string
+	Provers                       int
+	Stores                        []StoreStatus
 }
 
 // A StoreStatus is one store's part of it.

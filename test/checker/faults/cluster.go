@@ -34,7 +34,7 @@ const Relisting = "lost count of the open requests"
 
 // Size is the cluster to lay out.
 type Size struct {
-	Stores int `default:"5" enum:"3,5" help:"Storage nodes."`
+	Stores int `default:"5" enum:"3,4,5,6" help:"Storage nodes."`
 	// External checks the other kind of storage, with faults of its own. Three planted bugs can be caught only with it. It is off
 	// because it needs the servers of make servers, and leaves out the built-in stores' faults. Turn it on after a change to
 	// internal/storage/store/external, as make check-external does. See journal/external-storage.md.
@@ -189,7 +189,7 @@ func (c *Cluster) all() []string {
 func (c *Cluster) storeClients() []string { return slices.Concat(c.gateways, c.schedulers) }
 
 // minority is how many stores may be lost.
-func (c *Cluster) minority() int { return len(c.stores) / 2 }
+func (c *Cluster) minority() int { return (len(c.stores) - 1) / 2 }
 
 // RealPowerLoss reports whether a power loss drops what was not synced.
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }

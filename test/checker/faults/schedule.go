@@ -126,6 +126,8 @@ func drillsFor(external bool) []fault {
 	}
 	return append(slices.Concat(drills, coldFaults),
 		fault{"crash-beside-slow-disk", storeLane, true, crashBesideSlowDisk},
+		fault{"reboot-beside-silence", storeLane, false, rebootBesideSilence},
+		fault{"start-without-one", storeLane, false, startWithoutOne},
 		fault{"fail-reads", storeLane, false, failReads},
 		fault{"fail-syncs", storeLane, false, failSyncs},
 		fault{"kill-commands", storeLane, true, killCommands},

@@ -5,6 +5,7 @@ package faults
 import (
 	"net/http"
 
+	"github.com/sliceproof/sliceproof/test/checker/clients"
 	"github.com/sliceproof/sliceproof/test/checker/history"
 	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
@@ -114,26 +115,29 @@ func wipeInTurn(s *scene) {
 	s.audit("after every disk was wiped")
 }
 
-// leaveOneKeeper has work done by a bare majority. It returns one store of that
-// majority, and the others, whose memory is about to be taken. With the stores that
-// were cut off, those others are a majority that has never heard of the work.
-func leaveOneKeeper(s *scene) (keeper string, forgetful []string, heal func()) {
-	order := s.shuffled(s.stores)
-	keeper, forgetful = order[0], order[1:1+s.minority()]
+// leaveKeepers has work done by a bare majority. It returns the keepers of that majority, and the others, whose memory is about to be taken.
+// With the stores that were cut off, those others are all but the keepers, and have never heard of the work. An odd cluster has one keeper.
+// An even cluster has two, and can do without either, so half the time only one is returned.
+func leaveKeepers(s *scene) (keepers, forgetful []string, heal func()) {
+	order, count := s.shuffled(s.stores), len(s.stores)-2*s.minority()
+	keepers, forgetful = order[:count], order[count:count+s.minority()]
+	if count > 1 {
+		keepers = s.some(keepers, count)
+	}
 	s.backUp(forgetful...)
-	heal = s.isolate(order[1+s.minority():]...)
+	heal = s.isolate(order[count+s.minority():]...)
 	s.letWorkHappen()
-	return keeper, forgetful, heal
+	return keepers, forgetful, heal
 }
 
 // hideKeeper is the first of the cases in which plain Raft loses data.
 func hideKeeper(s *scene) {
-	keeper, forgetful, heal := leaveOneKeeper(s)
-	reveal := func() { s.resume(keeper) }
+	keepers, forgetful, heal := leaveKeepers(s)
+	reveal := func() { s.resume(keepers...) }
 	if s.rng.IntN(2) == 0 {
-		s.pause(keeper)
+		s.pause(keepers...)
 	} else {
-		reveal = s.isolate(keeper)
+		reveal = s.isolate(keepers...)
 	}
 	s.kill(forgetful...)
 	s.forget(forgetful...)
@@ -145,13 +149,51 @@ func hideKeeper(s *scene) {
 
 // startKeeperLast is the second.
 func startKeeperLast(s *scene) {
-	keeper, forgetful, heal := leaveOneKeeper(s)
+	keepers, forgetful, heal := leaveKeepers(s)
 	s.powerOff(s.stores...)
 	s.forget(forgetful...)
 	heal()
-	s.start(without(s.stores, keeper)...)
+	s.start(without(s.stores, keepers...)...)
 	s.linger(4, 10)
-	s.start(keeper)
+	s.start(keepers...)
+}
+
+// rebootBesideSilence is for an even cluster. A region falls silent, and each other store in turn loses its power. The first is down for longer than
+// an odd cluster can bridge, and as many as may be come back old or empty. Work must go on after each.
+func rebootBesideSilence(s *scene) {
+	order := s.shuffled(s.stores)
+	region, others := order[:s.minority()], order[s.minority():]
+	s.backUp(others[:s.minority()]...)
+	s.letWorkHappen()
+	heal := s.isolate(region...)
+	for i, name := range others {
+		s.powerOff(name)
+		if i < s.minority() {
+			s.forget(name)
+		}
+		if i == 0 {
+			s.linger(35, 40)
+		}
+		s.start(name)
+		s.demandResult("after a reboot beside a silent region")
+		s.await("the next store may restart", func(status clients.Status) bool { return status.Restartable })
+	}
+	s.audit("after reboots beside a silent region")
+	heal()
+}
+
+// startWithoutOne is for an even cluster, which needs no more than all but one of its stores after a full stop.
+func startWithoutOne(s *scene) {
+	order := s.shuffled(s.stores)
+	forgetful := order[1 : 1+s.minority()]
+	s.backUp(forgetful...)
+	s.letWorkHappen()
+	s.powerOff(s.stores...)
+	s.forget(forgetful...)
+	s.start(order[1:]...)
+	s.demandResult("after a full stop, with a store missing")
+	s.audit("after a full stop, with a store missing")
+	s.start(order[0])
 }
 
 func powerOffRejoin(s *scene) {

@@ -79,7 +79,7 @@ func (t *trial) excuses() excuses {
 	for gateway, all := range silence {
 		e.silence[gateway] = union(all)
 	}
-	for _, s := range union(t.stopped(history.Store, t.Stores/2+1)) {
+	for _, s := range union(t.stopped(history.Store, (t.Stores+1)/2)) {
 		if s.From += noticing; s.From < s.To {
 			e.outage = append(e.outage, s)
 		}

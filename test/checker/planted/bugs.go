@@ -185,6 +185,14 @@ var Bugs = []Bug{{
 		noMark,
 	},
 }, {
+	Name: "any-majority-recovers", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3 --stores=6",
+	Story: "Any four of six stores recover without the others, however many of them have restarted.",
+	Edits: []Edit{{builtin + "recovery/even.go", "inEveryMajority > mayHaveForgotten", "inEveryMajority >= mayHaveForgotten"}, noMark},
+}, {
+	Name: "six-wait-for-all", Breaks: history.Recovery, Run: "--faults=reboot-beside-silence --stores=6",
+	Story: "Six stores wait for all of their number after a restart, as three do without a pact.",
+	Edits: []Edit{{builtin + "recovery/even.go", "return present >= Majority(stores) &&", "return present == stores &&"}},
+}, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
 	Story: "A segment counts as copied before it is on disk.",
 	Edits: []Edit{{"internal/base/durable/durable.go", "errors.Join(fill(f), f.Sync(), f.Close())", "errors.Join(fill(f), f.Close())"}},
