@@ -2,10 +2,13 @@ package scheduler_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
@@ -39,5 +42,24 @@ func TestAnInLineRequestDoesNotWaitForTheLinesOfAnEarlierTermsBatches(t *testing
 	r.jobEnds(job.Key)
 	if waited := *patience.Load(); waited > r.within/2 {
 		t.Errorf("the new term would wait %v for a job's lines", waited)
+	}
+}
+
+// BenchmarkTakeOver is the work of a new term that finds a peak's open requests, with the 60M model's inputs. It has no round trips.
+func BenchmarkTakeOver(b *testing.B) {
+	r := newRigWithNoScheduler(b, deploy.Plan{Gateways: 2, Deadline: roomy})
+	r.publish("wide", compiled(synth.Spec{Inputs: 1000, Width: 8, Layers: 1, Outputs: 1}, 1)())
+	for range 22 {
+		r.acceptFor("wide", 1000, time.Now())
+	}
+	for terms := 1; b.Loop(); terms++ {
+		r.startCandidate("scheduler-1")
+		r.eventually("it has taken over", func() bool { return r.log.count("took over") == terms })
+		r.stop("scheduler-1")
+	}
+	for line := range strings.Lines(r.log.String()) {
+		if _, times, found := strings.Cut(line, `msg="took over"`); found {
+			b.Log(times)
+		}
 	}
 }

@@ -142,6 +142,7 @@ func (t *term) run() error {
 	tookOver := t.watch("taking over", takeOverLimit)
 	defer tookOver()
 	t.Log.Info("elected scheduler", "term", t.number)
+	elected := time.Now()
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
 	defer t.withdraw()
@@ -153,7 +154,7 @@ func (t *term) run() error {
 		following, listAgain := context.WithCancel(t.ctx)
 		err := t.Store.Follow(following, func(change store.Change) {
 			if t.planner == nil {
-				if t.takeOver(change) {
+				if t.takeOver(change, elected) {
 					t.serving.Store(t)
 					t.notice.serve(t.number)
 					ticking.Go(t.tick)
@@ -207,7 +208,8 @@ func piecesTime(open []store.Request) time.Duration {
 }
 
 // takeOver rebuilds the planner from the first listing of what is open.
-func (t *term) takeOver(change store.Change) bool {
+func (t *term) takeOver(change store.Change, elected time.Time) bool {
+	listed := time.Now()
 	// The recorded batches' versions are needed at once. The planner starts only
 	// then, since it counts the provers' time to find it from its start.
 	known := map[shape.Digest]*version{}
@@ -231,6 +233,7 @@ func (t *term) takeOver(change store.Change) bool {
 	if t.ctx.Err() != nil {
 		return false
 	}
+	read := time.Now()
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
 	config.StoringOverlap = t.storingOverlap()
@@ -257,7 +260,8 @@ func (t *term) takeOver(change store.Change) bool {
 				go t.Store.DropBatch(t.ctx, record.ID)
 			}
 		}
-		t.Log.Info("took over", "requests", len(t.requests), "batches", recovered)
+		t.Log.Info("took over", "requests", len(t.requests), "batches", recovered,
+			"listing", listed.Sub(elected), "reading", read.Sub(listed), "planning", time.Since(read))
 	})
 	if config.Provers > 0 { // which have calls open here, so any that don't come at once have stopped with the last scheduler
 		time.AfterFunc(pulse.MinLimit, func() { t.step(func(p *plan.Planner, _ time.Time) { p.EndWarmup() }) })
