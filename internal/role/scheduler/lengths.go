@@ -31,14 +31,16 @@ func (c *lengthClass) costsName() string {
 	return costsName + "-" + strconv.Itoa(c.shortened)
 }
 
-// readLengths returns the classes of a version whose manifest has been read, the longest first.
+// readLengths returns the classes of a version whose manifest has been read, the longest first. It reads the costs of all but the longest.
 func (l *library) readLengths(v *version) (classes []*lengthClass) {
 	card := v.manifest.Card()
 	var reading sync.WaitGroup // since a new term waits for these, and each is a round trip between regions
 	defer reading.Wait()
 	for _, length := range slices.Backward(v.manifest.Lengths()) {
 		c := &lengthClass{commitment: v.commitment, length: length, shortened: card.Shortened(receipt.WidthAt(card.Inputs, length))}
-		reading.Go(func() { l.measurements.load(v.commitment, c.costsName(), &c.costs) })
+		if len(classes) > 0 {
+			reading.Go(func() { l.measurements.load(v.commitment, c.costsName(), &c.costs) })
+		}
 		classes = append(classes, c)
 	}
 	return classes

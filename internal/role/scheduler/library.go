@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -84,6 +85,10 @@ func (l *library) version(commitment shape.Digest) *version {
 }
 
 func (l *library) read(ctx context.Context, v *version) {
+	// A new term waits for this, and each read takes round trips between regions. So the costs that every version has are read meanwhile.
+	var longest capacity.Costs
+	var reading sync.WaitGroup
+	reading.Go(func() { l.measurements.load(v.commitment, costsName, &longest) })
 	v.file, v.err = l.Store.File(ctx, v.commitment, store.ManifestFile)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
@@ -93,6 +98,8 @@ func (l *library) read(ctx context.Context, v *version) {
 	}
 	if v.err == nil {
 		v.lengths = l.readLengths(v)
+		reading.Wait()
+		v.lengths[0].costs = longest
 	} else if l.ctx.Err() == nil {
 		v.err = fmt.Errorf("%w: %v", errUnreadable, v.err)
 	}

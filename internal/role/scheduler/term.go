@@ -195,13 +195,13 @@ func (t *term) withdraw() {
 const recoveryTime = 10 * time.Second
 
 // piecesTime is how long a new term waits for the lines of the recorded batches. At a peak those are hundreds of megabytes, and every
-// request waits meanwhile. So jobs give way: they get half of the shortest target of an open live request, and their batches are made again if that is too little.
+// request waits meanwhile. So jobs give way: they get a quarter of the shortest target of an open live request, and their batches are made again if that is too little.
 func piecesTime(open []store.Request) time.Duration {
 	const shortTarget = 2 * time.Second // A longer one is not worth the work that would be lost.
 	wait := recoveryTime
 	for _, r := range open {
 		if target := r.Due.Sub(r.Accepted); r.Class == service.Live && target > 0 && target <= shortTarget {
-			wait = min(wait, target/2)
+			wait = min(wait, target/4)
 		}
 	}
 	return wait

@@ -62,6 +62,7 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 				return none, err
 			}
 			behind = 0
+			s.synced.at.Store(&arrived) // so that the next pages of a listing need no Sync
 		}
 		var meta state.Meta
 		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {

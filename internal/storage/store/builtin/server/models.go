@@ -106,7 +106,9 @@ func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens
 
 // elect writes only for a request that may win. Every scheduler that is not elected asks all the time.
 func (s *server) elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
-	if request.Stale != store.NeverStale {
+	// A request that would win by this store's own state goes straight into the log, which decides it anyway. That saves a takeover a Sync.
+	known, unread := member.ReadStale(ctx, s.member, (*state.View).Leader)
+	if _, seemsToWin := request.Wins(known); request.Stale != store.NeverStale && (unread != nil || !seemsToWin) {
 		current, err := query(ctx, s, (*state.View).Leader)
 		if _, wins := request.Wins(current); err != nil || !wins {
 			return current, err
