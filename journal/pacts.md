@@ -1,7 +1,7 @@
 # A restart while a zone is away
 
 **The problem.** The loss of a zone leaves a bare majority of the stores. If one of those restarted, nobody could vouch for its disk, so all work stopped until the zone was back ([S4](bugs/S4-no-card-without-a-quorum.md)).
-[storage.md](../docs/design/storage.md#pacts) has the design that we chose.
+[recovery.md](../docs/design/recovery.md#pacts) has the design that we chose. Four or six stores [need no pact](even-clusters.md).
 
 | Option | Outcome |
 |---|---|

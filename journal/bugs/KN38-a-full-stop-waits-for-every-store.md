@@ -17,3 +17,5 @@ A and B now hold just what they held then, so they start too. The request is los
 [S4](S4-no-card-without-a-quorum.md) is the same story with A still running. `status` names the way out: an empty store in the third's place, by which the operator vouches for the other two disks.
 
 **Test.** `TestAMajorityGoesOnAfterAFullStop` is expected to fail. `TestAFailingDiskDoesNotLetTwoStaleLogsStart` has two stores that must not start.
+
+**In 0.3.0** [four or six stores](../even-clusters.md) go on. For three or five this is a limit, which the promises state.

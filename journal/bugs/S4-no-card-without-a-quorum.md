@@ -13,3 +13,5 @@ The second half is left as it is. Suppose that store-1 and store-3 commit a requ
 **Cost.** Without a quorum a card takes 2 s. A version has one more file for each of its names.
 
 **Since then.** [Pacts](../pacts.md) let the survivors restart, and `TestEachSurvivorRestartsWhileAZoneIsAway` tests that. What is left is a crash that comes before the pact, for the reason above.
+
+**In 0.3.0** [four or six stores](../even-clusters.md) go on. For three or five this is a limit, which the promises state.

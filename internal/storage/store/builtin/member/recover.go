@@ -30,21 +30,25 @@ type RecoveryRequest struct {
 	Call recovery.Call
 	// ByOperator asks the store to coordinate no recovery of its own for a while, which would spoil this one.
 	ByOperator bool
-	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
-	Floor     store.Head
+
+	// The rest is for Begin and Start. An archive counts if it is of the incarnation that the recovery keeps.
+
+	// Floor is the last segment of the longest archive that counts.
+	Floor store.Head
+	// BestNonce lets a store copy the best log, for as long as that log's store stays frozen.
 	BestNonce recovery.Nonce
-	// Whole is as far as an archive that counts has no gap. What lies between that and Floor may be of another history.
+	// Whole is the last segment before any gap, in the archive that gets furthest so. The segments from there to Floor may be of another history.
 	Whole store.Head
-	// Beyond is the last of the replies' Beyond, among the stores that are in the recovery's incarnation already.
+	// Beyond is the last committed segment beyond a gap, among the stores that are in the recovery's incarnation already.
 	Beyond store.Head
 	// TookPart says which stores have reported.
 	TookPart [recovery.MaxStores]bool
-	// Record is the best log's, as it was reported.
+	// Record is the incarnation in which the best log was reported.
 	Record incarnation.Record
 	// Keyring is the latest of the archives that count. The best log may be behind it, and no other way leads a keyring into a
 	// new incarnation.
 	Keyring store.Keyring
-	// Named is the best log's, as it was reported.
+	// Named lists the segments, model files and jobs' inputs that the best log refers to. A store that may have lost them copies them before it votes.
 	Named archive.Inventory `cbor:",omitzero"`
 }
 
@@ -299,6 +303,9 @@ const searchedSegments = 1000
 // gather copies all that the best log names, since this store is about to count as one of its few copies. It does without what no
 // store that answers has, and gives none of that up: a store that is away may have it. If the recovery names nothing, it goes by the log
 // that this store is to start with.
+//
+// In an even cluster the log's tail may yet be dropped, and a file that the tail retires is then needed again. The syncer fetches that file once
+// the voter has settled. Until then the store is not caught up, so it still counts as impaired, and no other store is told that it may restart.
 func (m *Member) gather(ctx context.Context, r RecoveryRequest, own func() (*store.Contents, error)) error {
 	if len(r.Named.Files) == 0 {
 		promised, err := own()

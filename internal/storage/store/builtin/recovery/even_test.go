@@ -62,7 +62,7 @@ func TestEveryScheduleOfSixStores(t *testing.T) {
 		{"a disk goes back under its store", committed + "; 2 is wiped", remembersAgain, budget{elections: 1, losses: 1, rollbacks: 1, recoveries: 2}, true},
 		{"a disk has gone back under its store", committed + "; 2 is wiped; 3 goes back while it runs", remembersAgain, budget{elections: 1, recoveries: 2}, false},
 		{"votes are forgotten", votedHigh + "; 4 is wiped", nextTerm, budget{elections: 1, writes: 1, recoveries: 1}, false},
-		{"the epoch is written down", "0 crashes; a recovery without [4 5] starts 3", epochUnwritten, budget{elections: 2, writes: 1, losses: 2, recoveries: 1}, true},
+		{"a recovery is cut short", "0 crashes; a recovery without [4 5] starts 3", sound, budget{elections: 2, writes: 1, losses: 2, recoveries: 1}, true},
 
 		{"with no story, the best log is taken whole", "", ownLog, budget{elections: 1, writes: 1, losses: 2, recoveries: 2}, true},
 		{"with no story, votes are forgotten", "", nextTerm, budget{elections: 2, writes: 1, losses: 2, recoveries: 2}, true},

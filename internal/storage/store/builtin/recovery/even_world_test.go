@@ -52,7 +52,7 @@ func (w *world) noteIntent(m *member, c Call) Intent {
 	next := c.Intent().With(m.knownIntent())
 	written := next
 	switch w.flaw {
-	case nextTerm, epochUnwritten:
+	case nextTerm:
 		written.Term = 0
 	case goOnUnwritten:
 		written.Counter = 0

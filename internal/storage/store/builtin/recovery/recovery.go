@@ -1,32 +1,30 @@
 // Package recovery decides when a store may vote. It promises that no committed entry is lost while at
 // most a minority of the disks are lost or out of date.
 //
-// A store can't tell a crash from an old copy of its disk, and Raft is safe only
-// if voters remember what they promised. So a store starts with its voter off, and
-// turns it on in one of two ways:
+// The failure. A and B commit a request while C lags. A restarts with an old copy of its disk, which A can't tell from a crash. If A simply voted,
+// A and C could elect a leader that lacks the request. Raft is safe only if voters remember what they acknowledged. So a store starts with its voter
+// off, and turns the voter on in one of two ways:
 //
-//   - It joins: the others commit a new entry without it, and it takes a copy of
-//     their state from after that entry, which covers all that it ever promised.
-//   - It is chosen in a Recovery: every store stops and shows its log, and a bare
-//     majority that includes the best log starts. Any leader then needs the best
-//     log's vote. After a Pact, a recovery can do without the stores that are away.
+//   - The store joins, if the other stores have a leader. They commit a new entry without the store, which then copies their state.
+//   - Otherwise the store is chosen in a Recovery. The stores stop voting and report their logs, and a majority start again from the best log.
+//     A recovery needs every store, unless the cluster is Even or has made a Pact.
 //
-// An operator may also override these rules, by a restore or by going on without some
-// stores. That begins a new Incarnation, in which the logs of older ones count as empty.
+// An operator may override these rules, by a restore or by going on without some stores. That begins a new Incarnation, in which the logs of older
+// incarnations count as empty.
 //
-// The set of members never changes. The argument is below, and
-// model_test.go checks it. The package does no I/O and imports nothing of the project.
+// The set of members never changes. The arguments are below, in even.go and in pact.go, and the model in world_test.go checks them. The package
+// does no I/O and imports nothing of the project.
 package recovery
 
-// Why joining is safe. The entry that the others commit is the barrier. The joiner copies their archive, and their state from
-// after the barrier, and counts as having voted in that copy's term. It had stopped voting before the barrier was proposed. So
-// every entry that it ever acknowledged, and that can still be committed, is in the copy. It may also have voted for a candidate
-// who has not yet won. That candidate lacks the barrier, so the majority that hold it will refuse their votes.
+// Why joining is safe. The entry that the other stores commit is the barrier. The joiner copies their archive, and their state from after the
+// barrier, and counts as having voted in that copy's term. The joiner had stopped voting before the barrier was proposed. So the copy has every entry
+// that the joiner ever acknowledged and that can still be committed. The joiner may also have voted for a candidate who has not yet won. That
+// candidate lacks the barrier, so the majority that hold the barrier will refuse their votes.
 //
-// Why a recovery is safe. Its stores start in a term above all that were reported. A committed entry was on a majority, and at most a
-// minority have lost their disks, so some log report has it. Then the best log has it, by Raft's own argument for elections. Among a
-// bare majority a candidate needs every vote, the best log's included. Likewise some store remembers each term that had a leader,
-// so none is used twice.
+// Why a recovery of all the stores is safe. A committed entry was on a majority, and at most a minority have lost their disks, so some store reports
+// a log with the entry. Then the best log has the entry, by Raft's own argument for elections. In an odd cluster only a bare majority start, so a
+// candidate needs every vote, the best log's included. Some store also remembers each term that had a leader. The stores start in a higher term than
+// any that was reported, so no term is used twice.
 //
 // A recovery needs logs on a majority, so empty disks never found a cluster. If an archive goes beyond the best log, a majority were
 // rolled back, and the stores commit those segments again before they answer.

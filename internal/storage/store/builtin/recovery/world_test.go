@@ -80,7 +80,6 @@ const (
 	anyMajority    // hold a partial recovery as if no store had restarted
 	ownLog         // start a store that may have forgotten without the whole best log
 	nextTerm       // start one term above the highest, and not in the next epoch
-	epochUnwritten // leave the term out of the Intent
 	goOnUnwritten  // leave the incarnation out of the Intent
 	remembersAgain // compare each reading of the log only with the one before
 )

@@ -319,7 +319,7 @@ func TestAnEvenClusterIsFoundedAndRestoredByAllItsStores(t *testing.T) {
 	d.expect("kept", "kept")
 }
 
-func TestThreeStoresMoveToSixByARestore(t *testing.T) {
+func TestThreeStoresMoveToSixAndBackByRestores(t *testing.T) {
 	t.Parallel()
 	old := layOut(t, 3).begin()
 	old.decide("x", "first")
@@ -333,6 +333,13 @@ func TestThreeStoresMoveToSixByARestore(t *testing.T) {
 	d.start(1)
 	d.decide("y", "second")
 	d.expect("x", "first")
+
+	backup, back := d.newBackup(), d.succeed(3)
+	check(back.restore(backup, true, back.all()...))
+	back.start(back.all()...)
+	back.decide("z", "third")
+	back.expect("x", "first")
+	back.expect("y", "second")
 }
 
 // A recovery gives up no segment. Only the operator does, once every store has answered.
