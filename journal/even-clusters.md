@@ -44,7 +44,12 @@ Chains, filed jobs and `give-up` needed no rule. A segment is on four disks befo
 
 The model runs the real code of recoveries. Six stores have too many schedules to search call by call, so there a recovery is one step that may stop before any Start, and worlds that differ only in the stores' numbers count once. Each budget is searched to its end, first with a planted bug.
 
-SEARCHES
+| Stores | Budget | Planted bug | States without it |
+|---|---|---|---|
+| 4 | A go-on at any time, a recovery, an election and a write | D | 1,660,850 |
+| 4 | A crash, a loss, a join, a recovery, an election and a write | | 12,115,725 |
+| 6 | Two losses, two recoveries, an election and a write | No copy of the best log | 2,982,504 |
+| 6 | After a commit and a loss: a disk goes back under its store, two recoveries and an election | B | 2,364,913 |
 
 **Wrong guesses.** Three planted bugs lost nothing.
 

@@ -3,6 +3,7 @@ package voter
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"net"
@@ -96,5 +97,17 @@ func unapplyAll(t *testing.T, db *kv.DB) {
 	check(state.Found(db.DB))
 	if log := must(consensus.ReadLog(db.DB, state.Founded)); len(log.After(1)) != 6 {
 		t.Fatal("the log has been trimmed")
+	}
+}
+
+// Later releases must read this file as it is.
+func TestTheIntentsFormat(t *testing.T) {
+	t.Parallel()
+	const golden = "a2645465726d1b000000020000000067436f756e74657203" +
+		"0174588b00ef8cb4b05afe72d629a65148153eaf5b0faa3d1cef75aabeb68b23"
+	data, intent := t.TempDir(), recovery.Intent{Term: 2 << 32, Counter: 3}
+	check(openDisk(data, 1).NoteIntent(intent))
+	if got := hex.EncodeToString(must(os.ReadFile(filepath.Join(data, "intent")))); got != golden || openDisk(data, 1).Intent() != intent {
+		t.Errorf("the file is %s, and reads as %v", got, openDisk(data, 1).Intent())
 	}
 }
