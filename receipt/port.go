@@ -22,6 +22,8 @@ type Port struct {
 	Lengths []int `json:"lengths,omitempty"`
 	// Columns name an input's values, so that a table's can be matched to them. They decide no code.
 	Columns []string `json:"columns,omitempty"`
+	// Reasons name an output's values, each of which is a share of the raw score. They decide no code.
+	Reasons []string `json:"reasons,omitempty"`
 	// Vocabulary turns the strings of a BYTES port into numbers: their places in it. An input's vocabulary is
 	// sorted, and a string that is not in it gets the number len(Vocabulary).
 	Vocabulary []string `json:"vocabulary,omitempty"`
@@ -86,7 +88,7 @@ func CheckPorts(inputs, outputs []Port) error {
 	if err := errors.Join(checkPorts(inputs, false), checkPorts(outputs, true)); err != nil {
 		return err
 	}
-	return cmp.Or(checkVarying(inputs, outputs), checkColumns(inputs))
+	return cmp.Or(checkVarying(inputs, outputs), checkColumns(inputs), checkReasons(inputs, outputs))
 }
 
 func checkPorts(ports []Port, outputs bool) error {

@@ -24,6 +24,8 @@ type Result struct {
 	InputCommitment Digest   `json:"input_commitment"`
 	Outputs         []Tensor `json:"outputs"`
 	SecurityBits    int      `json:"security_bits"`
+	// TopReasons is nil unless the model has reasons.
+	TopReasons []Reason `json:"top_reasons,omitzero"`
 	// Rows is the batch's size class, and Row the request's place in it, which is random.
 	Row  int `json:"row"`
 	Rows int `json:"rows"`
@@ -112,6 +114,7 @@ func (v *Verifier) VerifyParts(parts Parts, e Expect) (*Result, error) {
 		Model: e.Model, Tenant: r.Entry.Tenant, ID: r.Entry.ID, InputCommitment: r.Entry.InputCommitment,
 		Outputs: r.Card.Dequantize(r.Entry.Output), SecurityBits: known.bits, Row: r.Row, Rows: r.Rows,
 	}
+	result.TopReasons = r.Card.TopReasons(result.Outputs)
 	if Lengths(r.Card.Inputs) != nil {
 		_, result.Length = SplitCut(r.Slices)
 	}

@@ -60,6 +60,9 @@ func publicConstants(p receipt.Port) (lines []string) {
 	if len(p.Columns) > 0 {
 		lines = append(lines, "names\t"+briefList("%.20q", p.Columns))
 	}
+	if len(p.Reasons) > 0 {
+		lines = append(lines, "reasons\t"+briefList("%.20q", p.Reasons))
+	}
 	if len(p.Vocabulary) > 0 {
 		lines = append(lines, "vocabulary\t"+briefList("%.20q", p.Vocabulary))
 	}

@@ -29,6 +29,7 @@ type unprovedResult struct {
 	ID              string              `json:"id"`
 	InputCommitment receipt.Digest      `json:"input_commitment"`
 	Outputs         []receipt.Tensor    `json:"outputs"`
+	TopReasons      []receipt.Reason    `json:"top_reasons,omitzero"`
 	Saturated       receipt.Saturations `json:"saturated,omitempty"`
 }
 
@@ -54,7 +55,8 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 		}
 		for k, codes := range m.Run(inputs) {
 			batch[k].claim.Saturated = append(batch[k].claim.Saturated, card.Saturated(codes)...)
-			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), card.Dequantize(codes), batch[k].claim.Saturated}
+			outputs := card.Dequantize(codes)
+			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), outputs, card.TopReasons(outputs), batch[k].claim.Saturated}
 			if con.json {
 				results = append(results, result)
 			} else if err := json.NewEncoder(con.stdout).Encode(result); err != nil {

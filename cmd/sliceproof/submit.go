@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/csvinput"
 	"github.com/sliceproof/sliceproof/internal/tool/submit"
+	"github.com/sliceproof/sliceproof/internal/tool/verdict"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -157,6 +158,9 @@ func reportSubmission(con *console, s submitReport) error {
 				values = t.Text
 			}
 			fmt.Fprintf(&outputs, "%s = %v\n", t.Name, values)
+		}
+		if s.First.TopReasons != nil {
+			fmt.Fprintf(&outputs, "top reasons: %s\n", verdict.Reasons(s.First.TopReasons))
 		}
 	}
 	con.result(s, "%s%d of %d verified, in %s", &outputs, s.Verified, s.Requests, s.Results)

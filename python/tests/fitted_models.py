@@ -306,10 +306,10 @@ def own_answer(model: Any, rows: Any) -> np.ndarray:
     return model.predict(xgboost.DMatrix(rows, enable_categorical=True) if isinstance(model, xgboost.Booster) else rows)
 
 
-def check(model: Any, rows: Any, path: Path) -> None:
+def check(model: Any, rows: Any, path: Path) -> sliceproof.Outputs:
     """Holds a prepared file to the model on rows that prepare has not seen, and to ONNX Runtime in every bit."""
     outputs, expected = sliceproof.run(path, rows), own_answer(model, rows)
-    ((name, proved),) = outputs.items()
+    name, proved = next(iter(outputs.items()))
     if name == "probabilities":
         np.testing.assert_allclose(proved[:, 1] if expected.ndim == 1 else proved, expected, rtol=0, atol=1e-5)
     else:
@@ -319,7 +319,8 @@ def check(model: Any, rows: Any, path: Path) -> None:
     feeds = from_frame(table, ports, True)
     unmarked = [i for i in range(len(proved)) if i not in outputs.marked]
     assert len(unmarked) > 0.9 * len(proved), f"{len(outputs.marked)} rows are marked"
-    one_answer.check(path, [{n: x[i : i + 1] for n, x in feeds.items()} for i in unmarked], [{name: proved[i : i + 1]} for i in unmarked])
+    one_answer.check(path, [{n: x[i : i + 1] for n, x in feeds.items()} for i in unmarked], [{n: y[i : i + 1] for n, y in outputs.items()} for i in unmarked])
+    return outputs
 
 
 def prepare_and_check(make: Callable[[], tuple[Any, Form]], path: Path) -> Any:

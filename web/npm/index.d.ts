@@ -35,6 +35,8 @@ export interface Result {
   id: string;
   input_commitment: string;
   outputs: Tensor[];
+  /** If the model has reasons: up to three that raise the score most, the greatest first. A name is the publisher's text. */
+  top_reasons?: { name: string; share: number }[];
   security_bits: number;
   /** The request's place in its batch, and the batch's size. */
   row: number;

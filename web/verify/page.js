@@ -104,6 +104,7 @@ function list(facts) {
   const rows = (name, label, draw) => facts.filter((fact) => fact.name === name).map(({ value }) => [html("dt", {}, label), html("dd", {}, draw(value))]);
   return html("dl", {},
     rows("output", "Output", (value) => html("strong", { class: "score" }, value)),
+    rows("reasons", "Top reasons", (value) => [value, note("Each has raised the raw score by so much. The names are the model's publisher's.")]),
     rows("tenant", "Insurer", (value) => value),
     rows("id", "Request", (value) => value),
     rows("input", "Input", (value) => [html("code", {}, value), note(request ? `This is the commitment to the input in ${request.name}.`

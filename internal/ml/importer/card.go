@@ -4,6 +4,7 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/trees"
@@ -24,5 +25,21 @@ func describe(m *model.Model, g *onnx.Graph) error {
 	if err := receipt.NameColumns(m.Inputs, g.Columns); err != nil {
 		return fmt.Errorf("the file's %s: %w", onnx.ColumnsKey, err)
 	}
+	if err := nameReasons(m, g.Reasons); err != nil {
+		return fmt.Errorf("the file's %s: %w", onnx.ReasonsKey, err)
+	}
 	return nil
+}
+
+func nameReasons(m *model.Model, names []string) error {
+	const output = "reasons"
+	if names == nil {
+		return nil
+	}
+	at := slices.IndexFunc(m.Outputs, func(p receipt.Port) bool { return p.Name == output })
+	if at < 0 {
+		return fmt.Errorf("the model has no output %q", output)
+	}
+	m.Outputs[at].Reasons = names
+	return receipt.CheckPorts(m.Inputs, m.Outputs)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -82,12 +83,13 @@ type rowWriter struct {
 	file      *parquet.GenericWriter[any]
 	hasClaims bool
 	outputs   []outputColumn
+	cards     map[receipt.Digest]*receipt.Card
 	// like has some outputs of each version, which show how they are shaped.
 	like map[receipt.Digest][]receipt.Tensor
 }
 
 func newRowWriter(file io.Writer, versions []*Version, cards map[receipt.Digest]*receipt.Card, hasClaims bool) *rowWriter {
-	w := &rowWriter{hasClaims: hasClaims, like: map[receipt.Digest][]receipt.Tensor{}}
+	w := &rowWriter{hasClaims: hasClaims, cards: cards, like: map[receipt.Digest][]receipt.Tensor{}}
 	schema, repetitive := &columns{Group: parquet.Group{}}, parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 	schema.add("tenant", repetitive)
 	schema.add("id", parquet.String())
@@ -105,7 +107,7 @@ func newRowWriter(file io.Writer, versions []*Version, cards map[receipt.Digest]
 			continue
 		}
 		like, width := outputsOf(cards[v.Commitment]), 0
-		for _, t := range like {
+		for _, t := range slices.Concat(like, scorefile.ReasonColumns(cards[v.Commitment].TopReasons(like))) {
 			if width += t.Len(); !slices.Contains(w.outputs, columnOf(t)) {
 				w.outputs = append(w.outputs, columnOf(t))
 				schema.add(t.Name, columnOf(t).node())
@@ -154,6 +156,8 @@ func (w *rowWriter) row(r *scored) (row parquet.Row) {
 		optional(r.claim != receipt.Digest{}, textValue(r.claim.String()[:32]))
 	}
 	outputs := r.values.takeValues(w.like[r.model])
+	top := w.cards[r.model].TopReasons(outputs)
+	outputs = append(outputs, scorefile.ReasonColumns(top)[:len(top)]...) // so the other ranks are null
 	for _, c := range w.outputs {
 		i := slices.IndexFunc(outputs, func(t receipt.Tensor) bool { return columnOf(t) == c })
 		switch {

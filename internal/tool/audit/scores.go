@@ -113,21 +113,14 @@ func (f *folder) addRow(row scorefile.Row, tenant string) error {
 	model := *cmp.Or(row.Model, new(receipt.Digest))
 	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(row.Unmarked).digest(model)
 	if like := f.outputs[model]; like != nil && row.HasScore() { // otherwise no receipt is of that model
-		outputs, err := row.Scores(like)
+		outputs, err := row.Scores(f.cards[model], like)
 		if err != nil {
 			return err
-		}
-		if !slices.EqualFunc(outputs, like, sameShape) {
-			return errors.New("its outputs are not those of its model")
 		}
 		r = r.values(outputs)
 	}
 	f.byID.Add(r)
 	return nil
-}
-
-func sameShape(a, b receipt.Tensor) bool {
-	return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && a.Len() == b.Len()
 }
 
 func (f *folder) takeRow(id string, r record) scoreRow {

@@ -33,12 +33,25 @@ type Row struct {
 	names, cells []string // of a table's outputs
 }
 
-// Scores returns the row's outputs. A table does not give their shapes and types, so like must be some outputs of the same model.
-func (r Row) Scores(like []receipt.Tensor) ([]receipt.Tensor, error) {
-	if r.names == nil {
-		return r.Outputs, nil
+// Scores returns the row's outputs. It returns an error unless they are shaped as like, which are some outputs of the card's model,
+// and unless the row's top reasons follow from them.
+func (r Row) Scores(card *receipt.Card, like []receipt.Tensor) ([]receipt.Tensor, error) {
+	outputs, reasons := r.Outputs, []receipt.Tensor(nil)
+	if r.names != nil {
+		all, err := parseCells(r.names, r.cells, Line{Outputs: like, TopReasons: card.TopReasons(like)}.Columns())
+		if err != nil {
+			return nil, err
+		}
+		outputs, reasons = all[:len(like)], all[len(like):]
 	}
-	return parseCells(r.names, r.cells, like)
+	if !slices.EqualFunc(outputs, like, sameShape) {
+		return nil, errors.New("its outputs are not those of its model")
+	}
+	return outputs, r.checkReasons(card.TopReasons(outputs), reasons)
+}
+
+func sameShape(a, b receipt.Tensor) bool {
+	return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && a.Len() == b.Len()
 }
 
 var (

@@ -16,6 +16,8 @@ type Line struct {
 	Tenant  string           `json:"tenant,omitempty"`
 	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
+	// TopReasons is nil unless the model has reasons.
+	TopReasons []receipt.Reason `json:"top_reasons,omitzero"`
 	// Saturated is the receipt's own mark that the outputs may mean nothing. An input that was clamped does not set it.
 	Saturated bool `json:"saturated,omitzero"`
 	// ModelName and Fingerprint are the request's, so that a later run can tell whether it has been changed.

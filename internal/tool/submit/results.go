@@ -75,7 +75,7 @@ func (s *Summary) count(line Line, result *receipt.Result, resumed bool, err err
 		}
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
-		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
+		line.Tenant, line.Model, line.Outputs, line.TopReasons = result.Tenant, new(result.Model), result.Outputs, result.TopReasons
 		line.Saturated = slices.Contains(result.Saturated, receipt.Activation)
 		s.Verified++
 		if len(result.Saturated) > 0 {

@@ -46,8 +46,8 @@ func (r *run) writeScores() error {
 	columns := scorefile.Header(nil)
 	found := errors.New("the first result names the columns")
 	err := r.eachResult(func(line Line) error {
-		if names, _ = scorefile.Cells(line.Outputs); names != nil {
-			columns = scorefile.Header(line.Outputs)
+		if names, _ = scorefile.Cells(line.Columns()); names != nil {
+			columns = scorefile.Header(line.Columns())
 			return found
 		}
 		return nil
@@ -59,7 +59,7 @@ func (r *run) writeScores() error {
 		table := csv.NewWriter(file)
 		table.Write(columns)
 		err := r.eachResult(func(line Line) error {
-			own, values := scorefile.Cells(line.Outputs)
+			own, values := scorefile.Cells(line.Columns())
 			end := []string{"", "", line.Error}
 			switch {
 			case line.Error != "":

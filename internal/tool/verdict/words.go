@@ -68,7 +68,7 @@ var TooLong = Verdict{Finding: notAReceipt, Detail: "a file is longer than any o
 
 // A Fact is one thing that a receipt proves.
 type Fact struct {
-	Name  string `json:"name"` // model, tenant, id, input, length, output, logged or dated
+	Name  string `json:"name"` // model, tenant, id, input, length, output, reasons, logged or dated
 	Value string `json:"value"`
 }
 
@@ -82,6 +82,9 @@ func accept(r *receipt.Result, logged *logproof.Logged, witnessedAt time.Time) V
 	}
 	for _, t := range r.Outputs {
 		v.Facts = append(v.Facts, Fact{"output", quote(t.Name) + " = " + Values(t)})
+	}
+	if r.TopReasons != nil {
+		v.Facts = append(v.Facts, Fact{"reasons", Reasons(r.TopReasons)})
 	}
 	for _, mark := range Marks {
 		if warning := mark.Warning(r.ID, r.Saturated); warning != "" {
@@ -124,6 +127,18 @@ func Values(t receipt.Tensor) string {
 		}
 	}
 	return strings.Join(words, " ")
+}
+
+// Reasons spells a result's top reasons, such as "amount" +1.25, "age" +0.031.
+func Reasons(top []receipt.Reason) string {
+	if len(top) == 0 {
+		return "none raises the score"
+	}
+	var words []string
+	for _, reason := range top {
+		words = append(words, fmt.Sprintf("%s %+.3g", quote(reason.Name), reason.Share))
+	}
+	return strings.Join(words, ", ")
 }
 
 // quote also spells out the characters that Go counts as printable, and that a screen does not show.

@@ -14,7 +14,7 @@ from typing import Any
 from . import _program
 from ._labels import frame_ids
 from ._program import Refused
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, warn_if_saturated, with_shapes, write_requests
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, top_reasons, warn_if_saturated, with_shapes, write_requests
 
 File = str | os.PathLike[str]
 
@@ -36,6 +36,8 @@ class Outputs(Arrays):
 
     #: As in Proofs.
     marked: list[int]
+    #: As in Scores.
+    top_reasons: list[dict[str, float]]
 
 
 def _naming(columns: Sequence[str] | None) -> list[str]:
@@ -136,6 +138,7 @@ def run(
     results = with_shapes(attempt, arrays, ports)["results"]
     outputs = Outputs(stack([result["outputs"] for result in results]))
     outputs.marked = _marked([result.get("saturated", []) for result in results])
+    outputs.top_reasons = [top_reasons(result) for result in results]
     return outputs
 
 

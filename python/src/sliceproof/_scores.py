@@ -6,14 +6,14 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from numpy.typing import NDArray
 
 from ._program import Error, Refused
-from ._tensors import Arrays, stack, warn_if_saturated
+from ._tensors import Arrays, stack, top_reasons, warn_if_saturated
 
 
 @dataclass(frozen=True)
@@ -26,6 +26,8 @@ class Scores:
     commitments: list[str]
     #: By ID, the values that lay outside the model's range and were clamped, or are unknown categories, as an input's name and a flat index.
     saturated: dict[str, list[tuple[str, int]]]
+    #: For each claim, the shares of up to three reasons that raise its score most, by name and the greatest first.
+    top_reasons: list[dict[str, float]] = field(default_factory=list)
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self.outputs[name]
@@ -60,6 +62,7 @@ class Folder:
         indexes: list[int] = []
         ids: list[str] = []
         commitments: list[str] = []
+        reasons: list[dict[str, float]] = []
 
         def verified() -> Iterator[Any]:
             with self.results.open(encoding="utf-8") as file:
@@ -68,6 +71,7 @@ class Folder:
                     if "error" not in line:
                         ids.append(line["id"])
                         commitments.append(sys.intern(line["model_commitment"]))
+                        reasons.append(top_reasons(line))
                         yield line["outputs"]
 
         outputs = stack(verified())
@@ -77,6 +81,7 @@ class Folder:
             outputs=outputs,
             ids=ids,
             commitments=commitments,
+            top_reasons=reasons,
             saturated={id: [(value["input"], value["index"]) for value in values] for id, values in answer.get("saturated", {}).items()},
         )
         marked = answer.get("saturated", {}).values()

@@ -2,8 +2,9 @@
 
 import json
 import math
-import warnings
 import re
+import sys
+import warnings
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby, islice
@@ -206,6 +207,10 @@ def to_tensors(arrays: Arrays) -> list[dict[str, Any]]:
         {"name": name, "shape": a.shape or [1], "datatype": _DATATYPES[a.dtype.name], "data": _data(a)}
         for name, a in arrays.items()
     ]
+
+
+def top_reasons(result: Mapping[str, Any]) -> dict[str, float]:
+    return {sys.intern(reason["name"]): float(reason["share"]) for reason in result.get("top_reasons", ())}
 
 
 def warn_if_saturated(subject: str, lists: Iterable[Sequence[Mapping[str, Any]]], stacklevel: int, see: str = "") -> None:

@@ -3,12 +3,12 @@
 import json
 import os
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from ._program import Refused, run
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, warn_if_saturated, with_shapes
+from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, top_reasons, warn_if_saturated, with_shapes
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,8 @@ class Proved:
     saturated: list[tuple[str, int]]
     #: A bound on the request's length, if the version takes any. Otherwise 0.
     length_class: int = 0
+    #: As one claim's in ``Scores.top_reasons``.
+    top_reasons: dict[str, float] = field(default_factory=dict)
 
 
 def extract(folder: str | os.PathLike[str], id: str | int, *, tenant: str | None = None) -> bytes:
@@ -74,7 +76,7 @@ def verify(
         a = _verify(receipt, commitment, args)
     saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
     warn_if_saturated("the claim has", [a.get("saturated", [])], 2, ": see Proved.saturated")
-    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated, a.get("length_class", 0))
+    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated, a.get("length_class", 0), top_reasons(a))
 
 
 def _verify(receipt: bytes | str | os.PathLike[str], commitment: str, flags: list[str]) -> dict[str, Any]:

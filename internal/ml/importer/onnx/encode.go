@@ -41,6 +41,10 @@ func (g *Graph) Encode() []byte {
 		text, _ := json.Marshal(g.Columns)
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(ColumnsKey), Value: new(string(text))})
 	}
+	if g.Reasons != nil {
+		text, _ := json.Marshal(g.Reasons)
+		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(ReasonsKey), Value: new(string(text))})
+	}
 	if g.Lengths != nil {
 		text, _ := json.Marshal(g.Lengths)
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(LengthsKey), Value: new(string(text))})

@@ -26,12 +26,13 @@ const (
 	Scaled    = "sliceproof.scaled" // the integer operators of norm-scaled rows, which only an exact form's source has
 )
 
-// These keys in a model's metadata give Graph.Salt, and Graph.Watched, Graph.Columns and Graph.Lengths as JSON. All other metadata is ignored.
+// These keys in a model's metadata give Graph.Salt, and Graph.Watched, Graph.Columns, Graph.Reasons and Graph.Lengths as JSON. All other metadata is ignored.
 const (
 	SaltKey    = "sliceproof.salt"
 	WatchKey   = "sliceproof.watch"
 	FloatsKey  = "sliceproof.floats"
 	ColumnsKey = "sliceproof.columns"
+	ReasonsKey = "sliceproof.reasons"
 	LengthsKey = "sliceproof.lengths"
 )
 
@@ -51,6 +52,7 @@ type Graph struct {
 	Prepared        bool                // whether it names prepare as its producer
 	Earlier         bool                // whether it is to be read as release 0.2.0 did
 	Columns         map[string][]string // for some inputs, a name for each of their values
+	Reasons         []string            // a name for each value of the output "reasons"
 	// Lengths are the classes of length, if the inputs have a LengthAxis. They ascend, and the last is the greatest length.
 	Lengths []int
 	// Watched maps some values to the integers at which they mark a result. They count as outputs do for which nodes the graph holds.

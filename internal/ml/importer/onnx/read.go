@@ -105,6 +105,11 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 			if len(text) > maxColumnsText || r.graph.Columns != nil || json.Unmarshal(text, &r.graph.Columns) != nil || r.graph.Columns == nil {
 				return invalid("its %s is given twice, is over %d bytes, or doesn't map inputs to lists of names", ColumnsKey, maxColumnsText)
 			}
+		case ReasonsKey:
+			text := []byte(entry.GetValue())
+			if len(text) > maxColumnsText || r.graph.Reasons != nil || json.Unmarshal(text, &r.graph.Reasons) != nil || len(r.graph.Reasons) == 0 {
+				return invalid("its %s is given twice, is over %d bytes, or is not a list of names", ReasonsKey, maxColumnsText)
+			}
 		case LengthsKey:
 			text := []byte(entry.GetValue())
 			if len(text) > maxLengthsText || r.graph.Lengths != nil || json.Unmarshal(text, &r.graph.Lengths) != nil || len(r.graph.Lengths) == 0 {

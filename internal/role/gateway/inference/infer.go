@@ -4,6 +4,7 @@ package inference
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -117,11 +118,13 @@ func sameKind(a, b receipt.Tensor) bool {
 // describeRows returns an answer's parameters. The protocol allows no list there, so commas join the rows' values.
 func describeRows(rows []*core.Request) map[string]string {
 	var ids, models, inputs, receipts, salts, saturated []string
+	var reasons [][]receipt.Reason
 	for i, r := range rows {
 		o := r.Outcome
 		ids, receipts = append(ids, o.ID), append(receipts, "/v1/requests/"+o.ID+"/receipt")
 		models, inputs = append(models, o.ModelCommitment.String()), append(inputs, o.InputCommitment.String())
 		salts = append(salts, hex.EncodeToString(r.Salt))
+		reasons = append(reasons, o.TopReasons)
 		if len(r.Saturated)+len(o.Saturated) > 0 {
 			saturated = append(saturated, fmt.Sprint(i))
 		}
@@ -129,6 +132,10 @@ func describeRows(rows []*core.Request) map[string]string {
 	parameters := map[string]string{"model_commitment": join(models), "input_commitment": join(inputs), "receipt": join(receipts)}
 	if slices.Max(salts) != "" {
 		parameters["salt"] = join(salts)
+	}
+	if slices.ContainsFunc(reasons, func(top []receipt.Reason) bool { return top != nil }) {
+		text, _ := json.Marshal(reasons) // A name may have a comma. No share is NaN or infinite.
+		parameters["top_reasons"] = string(text)
 	}
 	if len(rows) > 1 {
 		parameters["ids"], parameters["saturated_rows"] = join(ids), join(saturated)

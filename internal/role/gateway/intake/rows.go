@@ -31,6 +31,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	if card == nil || !TakesRows(card) {
 		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
 	}
+	outputs = limit.ReasonValues(card.Reasons())
 	for _, p := range card.Outputs {
 		outputs += p.Width()
 	}

@@ -115,3 +115,12 @@ const PutsPerCore = 1024
 
 // StoreTime is how long a caller is kept waiting for the stores before a 503. It outlasts an election among them.
 const StoreTime = 8 * time.Second
+
+// ReasonValues is how many values of OutputBytes a result's top reasons count for, given the names of all the model's.
+func ReasonValues(names []string) (values int) {
+	const top, escaped = 3, 16 // infer escapes a name twice, and makes two copies of that
+	for _, name := range names {
+		values = max(values, top*(1+(escaped*len(name)+OutputBytes-1)/OutputBytes))
+	}
+	return values
+}

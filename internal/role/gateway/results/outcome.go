@@ -28,7 +28,7 @@ func OutputBytes(card *receipt.Card) (bytes int) {
 	for _, p := range card.Outputs {
 		bytes += len(p.Name) + p.Width()*limit.OutputBytes
 	}
-	return bytes
+	return bytes + limit.ReasonValues(card.Reasons())*limit.OutputBytes
 }
 
 // Outcome describes an accepted request. For a decided one it depends on nothing
@@ -55,6 +55,7 @@ func (r *Reader) Describe(ctx context.Context, status store.Status) (_ api.Outco
 		}
 		codes := b.row.Output
 		o.Status, o.Outputs, o.Saturated = api.Done, b.Card.Dequantize(codes), b.Card.Saturated(codes)
+		o.TopReasons = b.Card.TopReasons(o.Outputs)
 	}
 	return o, b, nil
 }

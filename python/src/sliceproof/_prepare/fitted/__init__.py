@@ -24,8 +24,8 @@ from .. import bound, exported, floats
 from ..graph import Array, Unsupported
 from ..preparation import Preparation, run_file
 from ..report import Report, compare
-from . import libraries
-from .features import GAP_TEXT, Graph, Matrix, NeedsFloats, Number, Source
+from . import libraries, reasons
+from .features import GAP_TEXT, UNNAMED, Graph, Matrix, NeedsFloats, Number, Source
 from .samples import column_of, made_rows, rows_of, sources_of, table_of
 
 _MAX_TRIED = 2000  # of the samples
@@ -51,21 +51,31 @@ class _Reading:
     sources: list[Source]  # of each column of the samples
 
 
-def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int], trees_only: bool) -> _Reading:
-    g, sources = Graph(trees_only), sources_of(whole)
+def _labels(table: Any) -> list[Any]:
+    return list(table.columns if hasattr(table, "iloc") else range(table.shape[1]))
+
+
+def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int], named: reasons.Reasons | None, trees_only: bool) -> _Reading:
+    sources = sources_of(whole)
+    if named is not None:
+        reasons.assign(named, _labels(whole), sources)
+    g = Graph(trees_only, list(named or ()))
     scores = libraries.of(model).read(g, model, Matrix([Number(source) for source in sources], table), method)
     if scores.width != np.prod(shape):
         raise Unsupported(f"prepare misreads it, since its {method} gives {np.prod(shape)} values")
     name = "probabilities" if method == "predict_proba" else "prediction"
+    outputs = {name: (scores.tensor, g.real if name == "prediction" else np.float32, shape)}
+    if named:
+        outputs[reasons.OUTPUT] = reasons.chosen(g, scores, method), np.float32, [len(named)]
     by_input: dict[str, list[Source]] = {}
     for i, source in enumerate(sources):
         is_plain = source.dtype is not object and column_of(table, i).dtype.kind in "fiub"
         if source.tensor in g.read_as or is_plain and source.tensor in g.given:
             by_input.setdefault(source.tensor, []).append(source)
-    if name in by_input:
+    for name in outputs.keys() & by_input:
         raise Unsupported(f"its output would have the name of the column {name!r}: rename that column")
     inputs = [g.declared(tensor, group) for tensor, group in by_input.items()]
-    return _Reading(g.finish(inputs, name, scores.tensor, g.real if name == "prediction" else np.float32, shape), g, sources)
+    return _Reading(g.finish(inputs, outputs), g, sources)
 
 
 def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
@@ -113,6 +123,7 @@ def prepare(
     tolerance: float,
     columns: Sequence[str] | None,
     bound_columns: list[str],
+    named: reasons.Reasons | None,
     say: Callable[[str], None],
 ) -> Report:
     library = libraries.of(model)
@@ -138,9 +149,9 @@ def prepare(
             raise ValueError(f"the model's own {method} refuses the samples: {error}") from error
         say("reading the model")
         try:
-            reading = _read(model, whole, table, method, groups[0][2].shape[1:], True)
+            reading = _read(model, whole, table, method, groups[0][2].shape[1:], named, True)
         except NeedsFloats:
-            reading = _read(model, whole, table, method, groups[0][2].shape[1:], False)
+            reading = _read(model, whole, table, method, groups[0][2].shape[1:], named, False)
         for what, rows in made_rows(table, reading.sources):
             try:
                 groups.append((what, rows, own(rows)))
@@ -154,7 +165,7 @@ def prepare(
         file, draft = reading.file, Path(folder, "prepared.onnx")
         if not reading.graph.trees_only:
             file = _in_floats(file, arrays)
-        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | {"sliceproof.salt": secrets.token_hex(32)})
+        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | reasons.metadata(reading.graph) | {"sliceproof.salt": secrets.token_hex(32)})
         onnx.save(file, draft)
         exported.make_exact(draft)
         count, output = sum(len(rows) for _, rows, _ in groups), file.graph.output[0].name
@@ -172,4 +183,6 @@ def prepare(
         notes.append(f"The columns of probabilities are the classes {np.asarray(model.classes_).tolist()!s:.200}.")
     if unread := [source.tensor for source in reading.sources if source.tensor not in arrays]:
         notes.append(f"The model reads nothing of {', '.join(unread):.300}, so no receipt depends on those columns. bound= ties them to it.")
+    if named and (left := [label for label, source in zip(_labels(whole), reading.sources, strict=True) if source.reason == UNNAMED and source.tensor in arrays]):
+        notes.append(f"No reason names the columns {left!s:.300}, so their share of the score is in none, and they are never a top reason.")
     return _Report({output: accuracy}, None, 0, len(table), notes, {}, int(proved.marked[: len(table)].sum()), proved.row_cost, 0, count - len(table), method)

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array, Unsupported
-from . import exporter, forest, libraries, links, steps
+from . import exporter, forest, libraries, links, reasons, steps
 from .features import Feature, Graph, Matrix, Scores
 from .forest import Forest, Tree
 from .functions import FUNCTIONS
@@ -124,11 +124,11 @@ def _isolation_forest(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     weights = np.atleast_2d(model.coef_.toarray() if hasattr(model.coef_, "toarray") else model.coef_).T
-    sums = Scores(g.product(x.features, weights, model.intercept_), weights.shape[1])
+    sums = Scores(g.product(x.features, weights, model.intercept_), weights.shape[1], reasons.of_product(g, x.features, x.sample, weights))
     if method != "predict_proba":
         return links.linked(g, sums, _LINKS[type(model._base_loss.link).__name__]) if hasattr(model, "_base_loss") else sums
     if getattr(model, "loss", "") == "modified_huber":
-        return links.normalized(g, Scores(g.apply("Add", g.apply("Mul", g.apply("Clip", sums.tensor, -1, 1), 0.5), 0.5), sums.width))
+        return links.normalized(g, Scores(g.apply("Add", g.apply("Mul", g.apply("Clip", sums.tensor, -1, 1), 0.5), 0.5), sums.width, sums.shares))
     is_one_against_rest = kind_of(model) == "SGDClassifier" or getattr(model, "multi_class", "") == "ovr" or getattr(model, "solver", "") == "liblinear"
     return links.normalized(g, links.linked(g, sums, "Sigmoid")) if is_one_against_rest else links.probabilities(g, sums)
 
@@ -143,9 +143,14 @@ def _perceptron(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 
 def _mean(g: Graph, parts: Sequence[Scores], weights: Any = None) -> Scores:
-    shares = np.ones(len(parts)) if weights is None else np.array(weights, float)
-    terms = [g.apply("Mul", part.tensor, share) for part, share in zip(parts, shares / shares.sum(), strict=True)]
-    return Scores(g.apply("Sum", *terms), parts[0].width) if len(parts) > 1 else parts[0]
+    votes = np.ones(len(parts)) if weights is None else np.array(weights, float)
+
+    def mean(tensors: Sequence[str]) -> str:
+        return g.apply("Sum", *(g.apply("Mul", x, vote) for x, vote in zip(tensors, votes / votes.sum(), strict=True)))
+
+    if len(parts) == 1:
+        return parts[0]
+    return Scores(mean([part.tensor for part in parts]), parts[0].width, tuple(map(mean, zip(*(part.shares for part in parts), strict=True))))
 
 
 def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
@@ -165,15 +170,16 @@ def _calibrated(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
         scores = _any(g, pair.estimator, x, "decision_function" if has_margins else "predict_proba")
         if pair.method == "temperature":
             logits = scores.tensor if has_margins else g.apply("Log", g.apply("Add", scores.tensor, 1e-12))
-            return links.probabilities(g, Scores(logits, scores.width), float(pair.calibrators[0].beta_) * (2 if scores.width == 1 else 1))
+            return links.probabilities(g, Scores(logits, scores.width, scores.shares), float(pair.calibrators[0].beta_) * (2 if scores.width == 1 else 1))
         places = range(scores.width)[-len(pair.calibrators) :]
         parts = [_calibrator(g, calibrator, g.pick(scores.tensor, [k], scores.width)) for k, calibrator in zip(places, pair.calibrators, strict=True)]
-        return links.normalized(g, Scores(g.join(parts), len(parts)))
+        return links.normalized(g, Scores(g.join(parts), len(parts), scores.shares))
 
     return _mean(g, [one(pair) for pair in model.calibrated_classifiers_])
 
 
 def _voting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    g.refuse_reasons("the models that vote have no raw score in common")
     return _mean(g, [_any(g, each, x, method) for each in model.estimators_], model._weights_not_none)
 
 
@@ -182,6 +188,7 @@ def _bagging(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 
 def _stacking(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    g.refuse_reasons("a stack's last model reads other models' scores, and not the columns")
     features: list[Feature] = []
     for each, own in zip(model.estimators_, [own for own in model.stack_method_ if own != "drop"], strict=True):
         scores = _any(g, each, x, own)
@@ -194,7 +201,7 @@ def _side_by_side(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     if hasattr(model, "classes_") and kind_of(model) != "OneVsRestClassifier":
         raise Unsupported("it is a classifier of several targets: train a model for each")
     parts = [_any(g, each, x, method) for each in model.estimators_]
-    scores = Scores(g.join([g.pick(part.tensor, [part.width - 1], part.width) for part in parts]), len(parts))
+    scores = Scores(g.join([g.pick(part.tensor, [part.width - 1], part.width) for part in parts]), len(parts), sum((part.shares for part in parts), ()))
     return links.normalized(g, scores) if method == "predict_proba" and not model.multilabel_ else scores
 
 
@@ -211,7 +218,7 @@ def _transformed_target(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
         y = g.apply("Add", g.apply("Mul", y, one - zero), zero)
     else:
         raise Unsupported(f"its target has passed a {kind_of(transformer)}, which prepare can't undo")
-    return Scores(y, scores.width)
+    return Scores(y, scores.width, scores.shares)
 
 
 _MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {

@@ -29,8 +29,12 @@ def _inlined(g: Graph, step: Any, x: Matrix, options: dict[str, Any] | None) -> 
 
 
 def transform(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
-    width = sample.shape[1]
-    return g.computed(g.reshape(g.cast(_inlined(g, step, x, None)[-1], np.float32), [width]), width, np.float32)
+    width, behind = sample.shape[1], frozenset().union(*map(g.reasons_behind, x.features))
+    if len(behind) > 1:
+        g.refuse_reasons(f"prepare can't follow single columns through its {type(step).__name__}: give all of that step's columns one reason")
+    y = g.reshape(g.cast(_inlined(g, step, x, None)[-1], np.float32), [width])
+    g.behind[y] = behind
+    return g.computed(y, width, np.float32)
 
 
 def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:

@@ -22,6 +22,7 @@ OPSETS = {"": 21, ML: 4}
 Function = Callable[[Array], Array]
 #: One ONNX operator, with its second operand if it has one. "Fill" replaces NaN, and "Swap" its first number by its second.
 Step = tuple[str, tuple[float, ...]]
+UNNAMED = -1  # the reason of a column that no reason names
 
 
 class NeedsFloats(Exception):
@@ -40,6 +41,7 @@ class Source:
     gap: Any = np.nan  # or None, if an encoder was fitted with that
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
     keys: list[Any] = field(default_factory=list)  # the categories that some step knows
+    reason: int = UNNAMED  # of an input's column: its place among the graph's reasons
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,6 +83,7 @@ class Matrix:
 class Scores:
     tensor: str
     width: int
+    shares: tuple[str, ...] = ()  # if reasons were asked for: for each raw score behind these, a tensor with a column for each reason
 
 
 def is_gap(value: Any) -> bool:
@@ -98,8 +101,10 @@ def element_type(dtype: Any) -> int:
 class Graph(Writer):
     """With trees_only, it is for the importer of trees, which adds leaves exactly and continues in doubles."""
 
-    def __init__(self, trees_only: bool) -> None:
+    def __init__(self, trees_only: bool, reasons: Sequence[str] = ()) -> None:
         super().__init__()
+        self.reasons = list(reasons)  # their names
+        self.behind: dict[str, frozenset[int]] = {}  # for each computed tensor, the reasons of the columns that it is made of
         self.trees_only, self.real = trees_only, np.float64 if trees_only else np.float32
         self.read_as: dict[str, set[Any]] = defaultdict(set)  # the types that each tensor is read in
         self.given: set[str] = set()  # the tensors that some trees were given, even if no split tests them
@@ -112,6 +117,20 @@ class Graph(Writer):
     def leave_trees(self) -> None:
         if self.trees_only:
             raise NeedsFloats
+
+    def node(self, op: str, *inputs: str | Array, domain: str = "", **attributes: Any) -> str:
+        y = super().node(op, *inputs, domain=domain, **attributes)
+        self.behind[y] = frozenset().union(*(self.behind.get(x, ()) for x in inputs if isinstance(x, str)))
+        return y
+
+    def reasons_behind(self, feature: Feature) -> frozenset[int]:
+        if isinstance(feature, Coded):
+            return self.behind[feature.code]
+        return self.behind[feature.source.tensor] if feature.source.given is None else frozenset([feature.source.reason])
+
+    def refuse_reasons(self, cause: str) -> None:
+        if self.reasons:
+            raise Unsupported(f"it can't have reasons=, since {cause}")
 
     def cast(self, x: str, dtype: Any) -> str:
         return self.node("Cast", x, to=element_type(dtype))
@@ -137,7 +156,9 @@ class Graph(Writer):
                 runs.append([])
             runs[-1].append(source)
         parts = [self.pick(run[0].tensor, [source.index for source in run], run[0].width) for run in runs]
-        return self.join(parts if dtype is object else [self.cast(part, dtype) for part in parts])
+        x = self.join(parts if dtype is object else [self.cast(part, dtype) for part in parts])
+        self.behind[x] = frozenset().union(*(self.reasons_behind(Number(source)) for source in sources))
+        return x
 
     def computed(self, x: str, width: int, dtype: Any) -> list[Feature]:
         return [Number(Source(x, i, width, dtype)) for i in range(width)]
@@ -257,11 +278,14 @@ class Graph(Writer):
             code, values = self.code(feature.source, list(categories)), [*cases_of(feature, categories), object()]
         return Coded(code, np.array([np.nan if is_gap(value) else places.get(value, unseen) for value in values]))
 
-    def finish(self, inputs: list[onnx.ValueInfoProto], name: str, x: str, dtype: Any, shape: Sequence[int]) -> onnx.ModelProto:
-        self.cast(self.reshape(x, shape), dtype)
-        self.nodes[-1].output[0] = name
-        output = helper.make_tensor_value_info(name, element_type(dtype), ["batch", *shape])
-        graph = helper.make_graph(self.nodes, "fitted", inputs, [output], list(self.constants.values()))
+    def finish(self, inputs: list[onnx.ValueInfoProto], outputs: dict[str, tuple[str, Any, Sequence[int]]]) -> onnx.ModelProto:
+        """outputs has each one's tensor, type and shape."""
+        declared = []
+        for name, (x, dtype, shape) in outputs.items():
+            self.cast(self.reshape(x, shape), dtype)
+            self.nodes[-1].output[0] = name
+            declared.append(helper.make_tensor_value_info(name, element_type(dtype), ["batch", *shape]))
+        graph = helper.make_graph(self.nodes, "fitted", inputs, declared, list(self.constants.values()))
         return helper.make_model(graph, opset_imports=[helper.make_opsetid(*pair) for pair in OPSETS.items()], ir_version=10)
 
     def declared(self, name: str, sources: Sequence[Source]) -> onnx.ValueInfoProto:

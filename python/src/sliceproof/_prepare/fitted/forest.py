@@ -5,7 +5,7 @@ values' order, a search with the steps' own code finds the least value of the co
 the threshold. So no rounding can send a request another way than in training, and the steps' constants stay secret.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -14,6 +14,7 @@ from onnx import AttributeProto, helper, numpy_helper
 
 from ..graph import Array, Unsupported
 from ..writer import ML
+from . import reasons
 from .features import Coded, Feature, Function, Graph, Number, Scores, Source
 
 _LARGEST = float(np.finfo(np.float32).max)
@@ -198,6 +199,19 @@ def _joined(trees: Sequence[Tree]) -> tuple[Tree, Array]:
     return Tree(yes, no, whole("feature"), as_float64(whole("limit")), whole("gap_is_yes") != 0, values, whole("cover"), 0, members, whole("skips")), roots
 
 
+def _with_shares(terms: tuple[Array, Array, Array], base: Array, paths: Iterable[tuple[Array, Array]], tree: Array, targets: Array) -> tuple[Array, Array, Array]:
+    """Adds the leaves' shares to their values. Each term has a leaf, a target and a weight. The shares of each score follow all the scores."""
+    every = [terms]
+    for leaves, shares in paths:
+        leaf, score, reason = np.nonzero(shares)
+        every.append((leaves[leaf], len(base) + (targets[tree[leaves[leaf]]] + score) * shares.shape[2] + reason, shares[leaf, score, reason]))
+    at, target, weight = map(np.concatenate, zip(*every, strict=True))
+    unit = reasons.unit_of(tree[at], target, weight, np.pad(base, (0, max(0, target.max() + 1 - len(base)))))
+    weight = np.where(target < len(base), weight, np.round(weight / unit) * unit)
+    order = np.argsort(at, kind="stable")  # ONNX Runtime takes a leaf's weights only if they are together.
+    return at[order], target[order], weight[order]
+
+
 def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
     """Returns the sums of the leaves and the base."""
     for source in dict.fromkeys(f.source for f in features if isinstance(f, Number)):
@@ -227,16 +241,24 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
 
     tree = np.searchsorted(roots, np.arange(len(nodes.yes)), "right") - 1
     width, targets = nodes.values.shape[1], np.array([each.target for each in forest.trees])
+    count, named = len(forest.base), len(g.reasons)
+    terms = leaves.repeat(width), (targets[tree[leaves], None] + np.arange(width)).ravel(), nodes.values[leaves].ravel()
+    if named:
+        parts = reasons.portions(g, features)[np.where(nodes.yes < 0, 0, nodes.feature).clip(max=len(features) - 1)]
+        terms = _with_shares(terms, forest.base, reasons.along_paths(levels, nodes.yes, nodes.no, nodes.values, nodes.cover, parts), tree, targets)
+    (at, target, weight), base = terms, np.pad(forest.base, (0, count * named))
     lists = {
         "nodes_treeids": tree[kept], "nodes_nodeids": kept, "nodes_featureids": columns[kept], "nodes_missing_value_tracks_true": splits.nan_is_yes[kept],
         "nodes_truenodeids": nodes.yes[kept].clip(0), "nodes_falsenodeids": nodes.no[kept].clip(0),
-        "target_treeids": tree[leaves].repeat(width), "target_nodeids": leaves.repeat(width), "target_ids": targets[tree[leaves], None] + np.arange(width),
+        "target_treeids": tree[at], "target_nodeids": at, "target_ids": target,
     }  # fmt: skip
-    y = g.node("TreeEnsembleRegressor", x, domain=ML, n_targets=len(forest.base))
+    y = g.node("TreeEnsembleRegressor", x, domain=ML, n_targets=len(base))
     attributes = g.nodes[-1].attribute
     # The helper of ONNX looks at each value of a list in Python.
     attributes.extend(AttributeProto(name=name, type=AttributeProto.INTS, ints=values.ravel().astype(int).tolist()) for name, values in lists.items())
     attributes.add(name="nodes_modes", type=AttributeProto.STRINGS, strings=np.where(nodes.yes[kept] < 0, b"LEAF", b"BRANCH_LT").tolist())
-    for name, values in {"nodes_values": splits.threshold[kept], "target_weights": nodes.values[leaves].ravel(), "base_values": forest.base}.items():
+    for name, values in {"nodes_values": splits.threshold[kept], "target_weights": weight, "base_values": base}.items():
         attributes.append(helper.make_attribute(name + "_as_tensor", numpy_helper.from_array(values.astype(dtype))))
-    return Scores(g.cast(y, g.real), len(forest.base))
+    y = g.cast(y, g.real)
+    shares = tuple(g.pick(y, range(first, first + named), len(base)) for first in range(count, len(base), named or 1))
+    return Scores(g.pick(y, range(count), len(base)), count, shares)

@@ -7,14 +7,14 @@ from .features import Graph, Scores
 
 def both_classes(g: Graph, second: Scores) -> Scores:
     """Takes the second class's probability, or else those of all classes."""
-    return Scores(g.join([g.apply("Sub", 1, second.tensor), second.tensor]), 2) if second.width == 1 else second
+    return Scores(g.join([g.apply("Sub", 1, second.tensor), second.tensor]), 2, second.shares) if second.width == 1 else second
 
 
 def normalized(g: Graph, scores: Scores) -> Scores:
     """Takes each class's probability against all others."""
     if scores.width == 1:
         return both_classes(g, scores)
-    return Scores(g.apply("Div", scores.tensor, g.node("ReduceSum", scores.tensor, integers(1))), scores.width)
+    return Scores(g.apply("Div", scores.tensor, g.node("ReduceSum", scores.tensor, integers(1))), scores.width, scores.shares)
 
 
 def linked(g: Graph, sums: Scores, link: str, gain: float = 1) -> Scores:
@@ -26,7 +26,7 @@ def linked(g: Graph, sums: Scores, link: str, gain: float = 1) -> Scores:
             x = g.apply("Add", g.apply("Max", x, 0), g.apply("Log", g.apply("Add", g.apply("Exp", g.apply("Neg", g.apply("Abs", x))), 1)))
         case "SignedSquare":
             x = g.apply("Mul", x, g.apply("Abs", x))
-    return Scores(x, sums.width)
+    return Scores(x, sums.width, sums.shares)
 
 
 def probabilities(g: Graph, sums: Scores, gain: float = 1) -> Scores:
