@@ -92,7 +92,7 @@ def holds(short: str, folder: Path) -> bool:
         with torch.no_grad():
             expected, halved = (np.concatenate([m(torch.tensor([row])).float().numpy() for row in rows]) for m in (model, copy.deepcopy(model).bfloat16()))
         proved = sliceproof.run(out, {"input_ids": rows})
-        ours, theirs = compare(expected, proved["output"].reshape(expected.shape), None), compare(expected, halved, None)
+        ours, theirs = compare(expected, proved["prediction"].reshape(expected.shape), None), compare(expected, halved, None)
         print(f"{short}{part}, {sum(map(len, rows))} tokens, {len(proved.marked)} marked: {ours}\n  in bfloat16: {theirs}", flush=True)
         is_near &= (ours.error_over_spread or 0) <= 0.01 and (ours.agreement or 0) >= (theirs.agreement or 0) and not proved.marked
     return is_near

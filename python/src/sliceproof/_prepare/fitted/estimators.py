@@ -124,7 +124,7 @@ def _isolation_forest(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
 
 def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     weights = np.atleast_2d(model.coef_.toarray() if hasattr(model.coef_, "toarray") else model.coef_).T
-    sums = Scores(g.product(x.features, weights, model.intercept_), weights.shape[1], reasons.of_product(g, x.features, x.sample, weights))
+    sums = reasons.of_product(g, x.features, x.sample, weights, model.intercept_) if g.reasons else Scores(g.product(x.features, weights, model.intercept_), weights.shape[1])
     if method != "predict_proba":
         return links.linked(g, sums, _LINKS[type(model._base_loss.link).__name__]) if hasattr(model, "_base_loss") else sums
     if getattr(model, "loss", "") == "modified_huber":

@@ -1,5 +1,6 @@
 """Loading a model from a path: an ONNX file, a library's own file, or a folder of MLflow."""
 
+import importlib
 import json
 from pathlib import Path
 from typing import Any
@@ -11,6 +12,7 @@ from . import libraries
 
 # How a pickle begins, and each of joblib's compressions of one.
 _PICKLES = (b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x80\x05", b"\x78", b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"\x5d\x00\x00", b"\x04\x22\x4d\x18")
+_GIVE_THE_MODEL = "load the model with its library, and give prepare the model itself"
 
 
 def load(path: Path, trust_pickle: bool) -> Any:
@@ -29,13 +31,22 @@ def load(path: Path, trust_pickle: bool) -> Any:
             return _of_xgboost(path)
         if b'"features_info"' in path.read_bytes():
             return _of_catboost(path, "json")
-    if start.startswith(_PICKLES):
+    is_pytorchs = start.startswith(b"PK") and b"data.pkl" in start
+    if is_pytorchs or start.startswith(_PICKLES):
         if not trust_pickle:
             raise Unsupported("it is a pickle, and loading one runs whatever code is in it. If you trust the file, give trust_pickle=True")
-        import joblib
-
-        return joblib.load(path)
+        return _of_pytorch(path) if is_pytorchs else importlib.import_module("joblib").load(path)
+    if start.startswith(b"PK") or start[8:10] == b'{"':
+        raise Unsupported(f"it is an archive or a file of safetensors: {_GIVE_THE_MODEL}")
     return onnx.load(path)
+
+
+def _of_pytorch(path: Path) -> Any:
+    torch = importlib.import_module("torch")
+    module = torch.load(path, map_location="cpu", weights_only=False)
+    if not isinstance(module, torch.nn.Module):
+        raise Unsupported(f"it holds weights and no module: {_GIVE_THE_MODEL}")
+    return module
 
 
 def _of_catboost(path: Path, kind: str) -> Any:
@@ -66,6 +77,8 @@ def _of_mlflow(folder: Path, trust_pickle: bool) -> Any:
     import yaml
 
     flavors = yaml.safe_load((folder / "MLmodel").read_text()).get("flavors", {})
+    if "pytorch" in flavors and (path := folder / flavors["pytorch"].get("model_data", "data") / "model.pth").is_file():
+        return load(path, trust_pickle)
     for name in ("xgboost", "lightgbm", "catboost", "onnx", "sklearn"):
         if not (flavor := flavors.get(name)):
             continue

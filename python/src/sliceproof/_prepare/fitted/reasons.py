@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array, Unsupported
+from ..writer import integers
 from .features import UNNAMED, Feature, Graph, Scores, Source
 
 KEY = "sliceproof.reasons"
@@ -77,18 +78,19 @@ def unit_of(trees: Array, targets: Array, weights: Array, base: Array) -> float:
     return float(2.0 ** np.frexp((greatest.sum(0) + np.abs(base)).max() / (_MAX_SUM - 4 * len(greatest)))[1])
 
 
-def of_product(g: Graph, features: Sequence[Feature], sample: Any, weights: Array) -> tuple[str, ...]:
-    """Returns a linear model's shares, for each column of its weights."""
-    if not g.reasons:
-        return ()
+def of_product(g: Graph, features: Sequence[Feature], sample: Any, weights: Array, bias: Any) -> Scores:
+    """Returns a linear model's scores as the sums of their shares, so that each term is proved once."""
     means, parts, count = np.asarray(sample.astype(np.float64).mean(axis=0)).ravel(), portions(g, features), weights.shape[1]
+    unnamed = (1 - parts.sum(1)).round(12)
     by_reason = []
-    for part in parts.T:
+    for part in [*parts.T, unnamed] if unnamed.any() else parts.T:
         at = np.flatnonzero(part) if part.any() else np.zeros(1, int)  # A reason may have only columns that a step drops.
         own = weights[at] * part[at, None]
         by_reason.append(g.product([features[i] for i in at], own, -means[at] @ own))
     joined, width = g.join(by_reason), count * len(by_reason)
-    return tuple(g.pick(joined, range(k, width, count), width) for k in range(count))
+    sums = g.join([g.node("ReduceSum", g.pick(joined, range(k, width, count), width), integers(1)) for k in range(count)])
+    shares = tuple(g.pick(joined, range(k, count * len(g.reasons), count), width) for k in range(count))
+    return Scores(g.apply("Add", sums, bias + means @ weights), count, shares)
 
 
 def chosen(g: Graph, scores: Scores, method: str) -> str:
