@@ -296,6 +296,7 @@ MORE: dict[str, Callable[[], tuple[Any, Form]]] = {
     "support_vectors": lambda: fit(scaled(svm.SVR()), RISK, full),
     "support_vectors_calibrated": lambda: fit(scaled(calibrated(svm.SVC(), "sigmoid")), TWO, full),
     "bayes": lambda: fit(naive_bayes.GaussianNB(), TWO, full),
+    "bayes_far_from_zero": lambda: fit(naive_bayes.GaussianNB(), THREE, lambda frame: full(frame) + [0, 0, 1_700_000_000, 0, 2020, 0, 0, 0]),
     "neighbours": lambda: fit(scaled(neighbors.KNeighborsRegressor()), RISK, full),
 }  # fmt: skip
 

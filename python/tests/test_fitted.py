@@ -12,7 +12,7 @@ import numpy as np
 import onnx
 import pandas as pd
 from skl2onnx import to_onnx
-from sklearn import compose, feature_extraction, pipeline, preprocessing, svm
+from sklearn import compose, feature_extraction, impute, pipeline, preprocessing, svm
 
 import fitted_models as f
 import sliceproof
@@ -64,6 +64,26 @@ class FittedTest(unittest.TestCase):
             scores = sliceproof.run(self.out, rows := f.plain(f.TEST).assign(kind=text))
             np.testing.assert_allclose(scores["probabilities"], model.predict_proba(rows), atol=1e-5)
             self.assertEqual(len(scores.marked), len(rows))
+
+    def test_none_and_nan_are_told_apart_as_the_model_does(self) -> None:
+        def with_gaps(frame: pd.DataFrame, young: Any, old: Any) -> pd.DataFrame:
+            kinds = [young if age < 30 else old if age > 75 else kind for age, kind in zip(frame.age, f.filled(frame).kind, strict=True)]
+            return f.plain(frame).assign(kind=pd.Series(kinds, dtype=object))
+
+        imputed = pipeline.make_pipeline(impute.SimpleImputer(strategy="constant"), preprocessing.OneHotEncoder(handle_unknown="ignore"))
+        imputed = pipeline.make_pipeline(compose.make_column_transformer((imputed, ["kind"]), ("passthrough", ["rate"])), f.forest())
+        rows = with_gaps(f.TEST, None, np.nan)
+        for gaps, model in [
+            ((np.nan, np.nan), f.encoded(f.forest())), ((None, None), f.encoded(f.logistic())), ((None, np.nan), f.encoded(f.xgb())),
+            ((np.nan, np.nan), imputed),
+        ]:  # fmt: skip
+            with self.subTest(gaps=gaps, model=model):
+                train = with_gaps(f.TRAIN, *gaps)
+                self.prepare(model.fit(train, f.TWO), train[:100].infer_objects() if None not in gaps else train[:100])
+                np.testing.assert_allclose(sliceproof.run(self.out, rows)["probabilities"], model.predict_proba(rows), atol=1e-5)
+        self.prepare(f.fit(f.encoded(f.forest(), preprocessing.OneHotEncoder()), f.TWO, f.plain)[0], f.plain(f.TEST))
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.run(self.out, rows)
 
     def test_what_the_model_refuses_has_no_unmarked_score(self) -> None:
         rows = [f.plain(f.TEST[:1]).assign(**changed) for changed in ({"provider": "new"}, {"zone": 8}, {"provider": np.nan})]

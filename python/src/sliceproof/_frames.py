@@ -20,6 +20,9 @@ from ._ragged import of_claims, ragged
 #: One of a model's inputs as its card lists it, with a "name", a "datatype" and a "shape".
 Port = Mapping[str, Any]
 
+#: scikit-learn's encoders tell None from NaN. A fitted model's column then lists one of these, for the one that is not its usual gap.
+NONE_TEXT, NAN_TEXT = "sliceproof:none", "sliceproof:nan"
+
 DTYPES = {
     "FP32": "float32",
     "FP64": "float64",
@@ -152,6 +155,10 @@ def _is_missing(value: Any) -> bool:
         return True
 
 
+def text_of_gap(value: Any) -> str | None:
+    return NONE_TEXT if value is None else NAN_TEXT if isinstance(value, numbers.Real) and _is_missing(value) else None
+
+
 def _filled(what: str, texts: NDArray[Any], gaps: NDArray[Any], missing: list[str | None]) -> NDArray[Any]:
     """Gives each gap the string that stands for one in its column, as Gap.Fill in package receipt has chosen it."""
     filled = np.where(gaps, np.resize(np.array(missing, object), texts.shape), texts)
@@ -178,6 +185,9 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
             if not isinstance(value, kinds) or isinstance(value, np.timedelta64):
                 raise TypeError(f"{what} has {value!r}, and the model takes {'strings' if kinds is str else 'numbers'} there")
         if datatype == "BYTES":
+            for text in {NONE_TEXT, NAN_TEXT}.intersection(port.get("vocabulary", ()) if gaps.any() else ()):
+                is_listed = np.vectorize(text_of_gap, [object])(given) == text
+                given, gaps = np.where(is_listed, text, given), gaps & ~is_listed
             is_nan = gaps & np.vectorize(lambda value: isinstance(value, numbers.Real), [bool])(given)
             for some, texts in (is_nan, port.get("nan")), (gaps & ~is_nan, port.get("missing")):
                 missing = texts or [""] * _width(port)

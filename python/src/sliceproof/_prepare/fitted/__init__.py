@@ -19,7 +19,7 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import helper
 
-from ..._frames import _is_missing
+from ..._frames import _is_missing, text_of_gap
 from .. import bound, exported, floats
 from ..graph import Array, Unsupported
 from ..preparation import Preparation, run_file
@@ -78,15 +78,22 @@ def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int],
     return _Reading(g.finish(inputs, outputs), g, sources)
 
 
+def _gap(source: Source, value: Any) -> Any:
+    """Returns what a client sends for a missing value."""
+    if source.dtype is not object:
+        return np.nan
+    return source.other_gap if source.other_gap and source.other_gap == text_of_gap(value) else GAP_TEXT
+
+
 def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
     """Returns the file's inputs for some rows."""
     dtypes = {value.name: helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type) for value in reading.file.graph.input}
     columns: dict[str, list[Array]] = {name: [] for name in dtypes}
     for i, source in enumerate(reading.sources):
         if source.tensor in dtypes:
-            column, gap = np.asarray(column_of(table, i)), np.nan if source.dtype is not object else GAP_TEXT
+            column = np.asarray(column_of(table, i))
             is_plain = column.dtype.kind in "fiub" and source.dtype is not object
-            columns[source.tensor].append(np.array(column if is_plain else [gap if _is_missing(value) else value for value in column], dtypes[source.tensor]))
+            columns[source.tensor].append(np.array(column if is_plain else [_gap(source, value) if _is_missing(value) else value for value in column], dtypes[source.tensor]))
     return {name: np.stack(each, 1) for name, each in columns.items()}
 
 

@@ -133,6 +133,18 @@ def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     return links.normalized(g, links.linked(g, sums, "Sigmoid")) if is_one_against_rest else links.probabilities(g, sums)
 
 
+def _gaussian_bayes(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    """The means are subtracted in doubles. The exporter's float32 would lose the digits of a column that is far from 0."""
+
+    def squared(feature: Feature, mean: float, spread: float) -> Feature:
+        return feature.through(lambda v: ((v - mean) / spread) ** 2, [("Sub", (mean,)), ("Div", (spread,)), ("Pow", (2,))])
+
+    logits = []
+    for means, spreads, prior in zip(model.theta_.astype(np.float64), np.sqrt(model.var_.astype(np.float64)), model.class_prior_, strict=True):
+        logits.append(g.product(list(map(squared, x.features, means, spreads)), np.full((len(means), 1), -0.5), np.log(prior) - np.log(spreads).sum()))
+    return links.probabilities(g, Scores(g.join(logits), len(logits)))
+
+
 def _perceptron(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     g.leave_trees()
     y = g.product(x.features, model.coefs_[0], model.intercepts_[0])
@@ -227,6 +239,7 @@ _MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
     "HistGradientBoosting": _histogram_boosting,
     "AdaBoost": _adaboost,
     "IsolationForest": _isolation_forest,
+    "GaussianNB": _gaussian_bayes,
     "MLP": _perceptron,
     "CalibratedClassifierCV": _calibrated,
     "Voting": _voting,

@@ -39,6 +39,7 @@ class Source:
     dtype: Any  # float32, float64, or object for strings
     given: Any = None  # the column of all samples
     gap: Any = np.nan  # or None, if an encoder was fitted with that
+    other_gap: str | None = None  # the string for NaN or None, whichever is not the gap, if an encoder tells them apart
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
     keys: list[Any] = field(default_factory=list)  # the categories that some step knows
     reason: int = UNNAMED  # of an input's column: its place among the graph's reasons
@@ -249,10 +250,10 @@ class Graph(Writer):
         return self.find(code, np.arange(count), np.arange(count), count) if self.trees_only else code
 
     def code(self, source: Source, keys: Sequence[Any], refused: Sequence[bool] = (False, False)) -> str:
-        """Numbers a source's categories. A gap follows the keys, and an unseen value comes last. A request with either may be refused."""
-        source.keys += keys
+        """Numbers a source's categories. A gap follows the keys, and an unseen value comes last. refused says which of the last few refuse a request."""
+        source.keys += [key for key in keys if key != source.other_gap]
         count, places = len(keys), np.arange(len(keys) + 2)
-        places[count:][list(refused)] = count + 2
+        places[-len(refused) :][list(refused)] = count + 2
         if keys and isinstance(keys[0], str):
             source.dtype = object
         if source.dtype is not object:

@@ -95,7 +95,9 @@ def with_columns(table: Any, columns: Mapping[int, Any]) -> Any:
     changed = table.copy()
     for i, values in columns.items():
         dtype, new = table.dtypes.iloc[i], pd.Series(list(values), table.index, object)
-        if dtype.name == "category":
+        if any(value is None for value in new):  # Any other type would make a NaN of it.
+            dtype = np.dtype(object)
+        elif dtype.name == "category":
             known = set(dtype.categories)
             dtype = pd.CategoricalDtype([*dtype.categories, *(value for value in new.dropna().unique() if value not in known)], dtype.ordered)
         elif dtype.kind in "iub":
@@ -140,6 +142,7 @@ def made_rows(table: Any, sources: Sequence[Source]) -> Iterator[tuple[str, Any]
     for i in random.permutation(len(sources))[:_MAX_COLUMNS].tolist():
         name = sources[i].tensor if sources[i].width == 1 else i
         if column_of(table, i).dtype.kind not in "mM":
-            yield f"rows with a gap in the column {name!r}", with_columns(some(_EACH), {i: [sources[i].gap] * _EACH})
+            for gap in (np.nan, None) if sources[i].dtype is object else (sources[i].gap,):
+                yield f"rows with the gap {gap} in the column {name!r}", with_columns(some(_EACH), {i: [gap] * _EACH})
         if i in keys:
             yield f"rows with an unseen category in the column {name!r}", with_columns(some(_EACH), {i: [unseen(sources[i], keys[i])] * _EACH})

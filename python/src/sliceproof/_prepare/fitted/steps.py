@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from ..._frames import text_of_gap
 from ..graph import Array, Unsupported
 from . import exporter, functions
 from .features import Coded, Feature, Function, Graph, Matrix, Number, Step, cases_of, is_gap
@@ -58,6 +59,10 @@ def _union(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     return [f for features, name in parts for f in _weighted(features, (step.transformer_weights or {}).get(name))]
 
 
+def _are_same(a: Array | None, b: Array | None) -> bool:
+    return a is b if a is None or b is None else np.array_equal(a, b, equal_nan=True)
+
+
 def _encoder(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     """Asks the encoder what it makes of each category, of a gap, and of an unseen value."""
     count = len(x.features)
@@ -87,6 +92,11 @@ def _encoder(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
             gap = next((key for key in categories.tolist()[::-1] if is_gap(key)), gap) if is_gap(gap) else gap
             feature.source.gap = gap if is_gap(gap) else np.nan
             others = [answer(i, gap), answer(i, unseen(feature.source, keys or [0]))]
+            if keys and isinstance(keys[0], str):
+                other_gap = np.nan if feature.source.gap is None else None
+                if not _are_same(other := answer(i, cases_of(feature, [keys[0], other_gap])[1]), others[0]):
+                    feature.source.other_gap = text_of_gap(other_gap)
+                    keys, others = [*keys, feature.source.other_gap], [other, *others]
             code = g.code(feature.source, keys, [other is None for other in others])
             rows = [answers(i, known)] if known else []
             table = np.concatenate(rows + [np.zeros((1, widths[i])) if other is None else other for other in others])
