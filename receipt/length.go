@@ -111,8 +111,8 @@ func checkVarying(inputs, outputs []Port) error {
 			break
 		}
 	}
-	if fixed, each := widths(inputs); values > MaxWidth || each > (MaxWidth-fixed)/longest(inputs) || work > maxStageValues/longest(inputs) {
-		return fmt.Errorf("the longest request would have more than %d values or codes, or stages that compute more than %d", MaxWidth, maxStageValues)
+	if fixed, each := widths(inputs); values > MaxWidth || each > (MaxInputCodes-fixed)/longest(inputs) || work > maxStageValues/longest(inputs) {
+		return fmt.Errorf("the longest request would have more than %d values or %d codes, or stages that compute more than %d", MaxWidth, MaxInputCodes, maxStageValues)
 	}
 	return nil
 }

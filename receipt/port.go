@@ -95,7 +95,10 @@ func checkPorts(ports []Port, outputs bool) error {
 	if len(ports) == 0 {
 		return errors.New("a model needs an input and an output")
 	}
-	var sum portSum
+	sum := portSum{mostCodes: MaxInputCodes}
+	if outputs {
+		sum.mostCodes = MaxWidth
+	}
 	for i, p := range ports {
 		if p.Flag {
 			if !outputs || i < len(ports)-1 {
@@ -131,14 +134,15 @@ func checkPorts(ports []Port, outputs bool) error {
 // A portSum adds up some ports, and holds them to the format's limits.
 type portSum struct {
 	values, codes, work int
+	mostCodes           int
 	text                int // the most bytes that the outputs' strings could come to
 	shared              int // the values of the joined inputs just before, or the codes of the output before
 }
 
 func (s *portSum) add(codes, work int) error {
 	s.codes, s.work = s.codes+codes, s.work+work
-	if s.codes > MaxWidth || s.work > maxStageValues {
-		return fmt.Errorf("more than %d codes in all, or stages that compute more than %d values", MaxWidth, maxStageValues)
+	if s.codes > s.mostCodes || s.work > maxStageValues {
+		return fmt.Errorf("more than %d codes in all, or stages that compute more than %d values", s.mostCodes, maxStageValues)
 	}
 	return nil
 }

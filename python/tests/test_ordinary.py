@@ -153,7 +153,6 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         with self.assertRaisesRegex(sliceproof.Refused, "250,000 values.*209,715"):
             self.prepare(model("(float[N, 1] x) => (float[N, 250000] y) { y = Mul(x, w) }", w=normal(250_000)), {"x": normal(2, 1)})
 
-    @unittest.expectedFailure  # MO16
     def test_a_picture_of_299_pixels_is_taken(self) -> None:
         self.prepare(model("(float[N, 3, 299, 299] x) => (float[N, 3, 299] y) { y = Gather<axis = 3>(x, first) }", first=0), {"x": normal(2, 3, 299, 299)})
 

@@ -152,8 +152,8 @@ func (b *Builder) Finish(inputs, outputs []TensorID) (*Model, error) {
 	if err := m.checkWritten(); err != nil {
 		return nil, err
 	}
-	if n := max(m.Tensors[m.Input].Shape[0], m.Tensors[m.Output].Shape[0]); n > receipt.MaxWidth {
-		return nil, fmt.Errorf("the model takes or gives %d codes, and at most %d are allowed", n, receipt.MaxWidth)
+	if in, out := m.Tensors[m.Input].Shape[0], m.Tensors[m.Output].Shape[0]; in > receipt.MaxInputCodes || out > receipt.MaxWidth {
+		return nil, fmt.Errorf("the model takes %d codes and gives %d, and at most %d and %d are allowed", in, out, receipt.MaxInputCodes, receipt.MaxWidth)
 	}
 	return &m, nil
 }

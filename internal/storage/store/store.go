@@ -166,7 +166,7 @@ type Models interface {
 
 const (
 	// MaxCodes bounds a request's quantized input.
-	MaxCodes = 1 << 20
+	MaxCodes = 4 << 20
 	// MaxTogether bounds the requests of one AcceptAll, and MaxCodesTogether the sum of their quantized inputs.
 	MaxTogether, MaxCodesTogether = 1024, 8 << 20
 	// MaxSegment bounds an encoded segment.
