@@ -90,9 +90,12 @@ func TestBadVaryingPorts(t *testing.T) {
 		"other lengths":    func(in, _ []Port) { in[0].Lengths = []int{2, 30} },
 		"lengths in a row": func(in, _ []Port) { in[0].Lengths[0] = 4 },
 		"too long":         func(in, _ []Port) { in[0].Lengths[2] = MaxLength + 1 },
-		"too wide":         func(in, _ []Port) { in[0].Shape = []int{Varying, MaxWidth / 40} },
-		"joined":           func(in, _ []Port) { in[0].Joined, in[0].Readings, in[1].Readings = true, nil, []Reading{{}} },
-		"an output":        func(in, out []Port) { out[0].Shape, out[0].Lengths = []int{Varying}, in[0].Lengths },
+		"too wide":         func(in, _ []Port) { in[0].Shape = []int{Varying, MaxWidth / 20} },
+		"too many codes": func(in, _ []Port) {
+			in[0].Shape, in[0].Readings = []int{Varying, MaxWidth / 40}, slices.Repeat(in[0].Readings, 3)
+		},
+		"joined":    func(in, _ []Port) { in[0].Joined, in[0].Readings, in[1].Readings = true, nil, []Reading{{}} },
+		"an output": func(in, out []Port) { out[0].Shape, out[0].Lengths = []int{Varying}, in[0].Lengths },
 	} {
 		in, out := varyingPorts()
 		if change(in, out); CheckPorts(in, out) == nil {

@@ -72,7 +72,7 @@ In that last comparison two figures were worse in every run. The p99 of the file
 - **Histories.** Of the 200 seeds from 42000, at ten steps each, 193 passed. They ran on eight commits from ab0c8006 to c077c939. None lost a result or freed an ID.
   Two failures were [EH2](fixed/EH2-a-draft-kept-a-retired-master-key.md), three were [EH3](fixed/EH3-another-keys-retirement-held-up-the-master-keys.md), and two were faults of the histories. All seven passed once those were mended.
 - **The record.** An independent checker judged four runs of 134fd6ee, with 103 faults, on both kinds of storage and through an upgrade. It found no loss, second outcome or wrong score.
-- **The first reports' scripts.** At ca98987b, 149 of 154 passed, two of them on a second run with the cores that they need. AC13 and MO16 fail, and are open.
+- **The first reports' scripts.** At ca98987b, 149 of 154 passed, two of them on a second run with the cores that they need. AC13 and MO16 failed. AC13 is open.
   Three no longer run: OP2's can't catch the update halfway, and EX8's and SC6's are refused some of their jobs.
 - `check-race` and `check-damage` passed at 4ba9761c. [The other long checks](../promises-checked.md#the-long-checks-before-the-release-of-021) have their own table.
 
