@@ -1,7 +1,5 @@
 """Ordinary models and samples, which prepare must take."""
 
-import unittest
-
 import numpy as np
 import onnx
 import pandas

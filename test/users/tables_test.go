@@ -49,7 +49,7 @@ func (u *users) columnsByName(t *testing.T) {
 	}
 }
 
-func (u *users) verifierPageAndFormat1(t *testing.T) {
+func (u *users) verifierPageAndFrozenReceipts(t *testing.T) {
 	if os.Getenv("SLICEPROOF_CHROMIUM") == "" {
 		t.Skip("needs SLICEPROOF_CHROMIUM and make wasm, which make test provides")
 	}
@@ -66,4 +66,8 @@ func (u *users) verifierPageAndFormat1(t *testing.T) {
 			page.await("#verdict", "a category that the model doesn't know at", "area")
 		}
 	}
+	page, model := openTab(t, url, url, 900), filepath.Join(folder, "../format-2/reasons")
+	page.drop(model + ".receipt")
+	page.enter("#model", receipt.Digest(sha256.Sum256(e2e.Must(os.ReadFile(model+".card.json")))).String())
+	page.await("#verdict", "Verified", "Top reasons", `"Größe" +0.456, "rate" +0.0936, "where, and <what>" +0.00693`)
 }

@@ -40,6 +40,7 @@ class Source:
     given: Any = None  # the column of all samples
     gap: Any = np.nan  # or None, if an encoder was fitted with that
     other_gap: str | None = None  # the string for NaN or None, whichever is not the gap, if an encoder tells them apart
+    knows_unseen: bool = True  # whether the model's own answer to an unseen category means anything
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
     keys: list[Any] = field(default_factory=list)  # the categories that some step knows
     reason: int = UNNAMED  # of an input's column: its place among the graph's reasons

@@ -86,7 +86,7 @@ def of_product(g: Graph, features: Sequence[Feature], sample: Any, weights: Arra
     for part in [*parts.T, unnamed] if unnamed.any() else parts.T:
         at = np.flatnonzero(part) if part.any() else np.zeros(1, int)  # A reason may have only columns that a step drops.
         own = weights[at] * part[at, None]
-        by_reason.append(g.product([features[i] for i in at], own, -means[at] @ own))
+        by_reason.append(g.product([features[i] for i in at.tolist()], own, -means[at] @ own))
     joined, width = g.join(by_reason), count * len(by_reason)
     sums = g.join([g.node("ReduceSum", g.pick(joined, range(k, width, count), width), integers(1)) for k in range(count)])
     shares = tuple(g.pick(joined, range(k, count * len(g.reasons), count), width) for k in range(count))

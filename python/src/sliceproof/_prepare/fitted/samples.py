@@ -10,8 +10,7 @@ from ..graph import Array, Unsupported
 from .features import Source
 
 ARRAY = "X"  # the only input, if the samples are an array of numbers
-# XGBoost 3.2 takes an unseen string for the next category in their order, and refuses only one that comes after all.
-_UNSEEN = "~ a category that training has not seen"
+_UNSEEN = "a category that training has not seen"
 _AT_EDGES, _EACH = 1500, 4  # rows: at the splits, and with a gap or an unseen category in each column
 _MAX_VALUES = 1 << 18  # of the rows at the splits
 _MAX_COLUMNS = 100  # that get such rows of their own
@@ -144,5 +143,5 @@ def made_rows(table: Any, sources: Sequence[Source]) -> Iterator[tuple[str, Any]
         if column_of(table, i).dtype.kind not in "mM":
             for gap in (np.nan, None) if sources[i].dtype is object else (sources[i].gap,):
                 yield f"rows with the gap {gap} in the column {name!r}", with_columns(some(_EACH), {i: [gap] * _EACH})
-        if i in keys:
+        if i in keys and sources[i].knows_unseen:
             yield f"rows with an unseen category in the column {name!r}", with_columns(some(_EACH), {i: [unseen(sources[i], keys[i])] * _EACH})

@@ -8,7 +8,7 @@ import numpy as np
 
 from ..graph import Array, Unsupported
 from . import forest, links
-from .features import Graph, Matrix, Scores
+from .features import Graph, Matrix, Number, Scores
 from .forest import Forest, Tree
 from .samples import categories_of, is_sparse
 
@@ -97,7 +97,9 @@ def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     features, stored = list(x.features), trees.get("cats", {}).get("enc") or [None] * len(x.features)
     for i, given in enumerate(categories_of(x.sample)):
         if known := _trained_categories(stored[i], given or []):
-            features[i] = g.coded(features[i], known)
+            if isinstance(feature := features[i], Number):  # XGBoost 3.2 refuses an unseen value, or takes it for a neighbour in their order.
+                feature.source.knows_unseen = False
+            features[i] = g.coded(feature, known)
     gap = getattr(model, "missing", None)
     gap_values = [0.0] * is_sparse(x.sample) + ([] if gap is None or np.isnan(gap) else [float(np.float32(gap))])
     sums = forest.write(g, Forest(listed, base, forest.as_float32, gap_values), features)
