@@ -48,7 +48,7 @@ func TestUsers(t *testing.T) {
 	t.Run("VerifierPage", u.verifierPage)
 	t.Run("VerifierPageSaysWhatIsSo", u.verifierPageSaysWhatIsSo)
 	t.Run("ThePageAndTheCommandAgree", u.thePageAndTheCommandAgree)
-	t.Run("VerifierPageAndFormat1", u.verifierPageAndFrozenReceipts)
+	t.Run("VerifierPageAndFrozenReceipts", u.verifierPageAndFrozenReceipts)
 	t.Run("NpmPackage", u.npmPackage)
 	t.Run("ColumnsByName", u.columnsByName)
 	t.Run("SubmitATable", u.submitTable)

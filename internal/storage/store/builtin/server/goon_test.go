@@ -200,7 +200,7 @@ func TestAGoOnThatTheStoresCompleteSucceeds(t *testing.T) {
 	d := layOut(t, 3).begin()
 	for i := range 40 {
 		r := request(i, d.version)
-		r.Codes = make([]byte, store.MaxCodes)
+		r.Codes = make([]byte, 1<<20)
 		must(d.client.Accept(d.ctx, r, d.version))
 	}
 	d.awaitRedundant()
