@@ -148,7 +148,7 @@ func (c trial) agree(t *testing.T) (reason string) {
 	if c.inclusion != nil && got.Checkpoint.RetiredKey == strings.HasPrefix(cmp.Or(c.logKeys, logtest.PublicKey), logtest.PublicKey) {
 		t.Errorf("under the keys %s, Python says %+v", c.logKeys, got.Checkpoint)
 	}
-	want.SecurityBits, want.Saturated = 0, nil
+	want.SecurityBits, want.Saturated, want.TopReasons = 0, nil, nil // The top reasons only sort an output.
 	if !reflect.DeepEqual(&got.Result, want) {
 		t.Errorf("Go gives %+v, and Python gives %+v", want, got.Result)
 	}
