@@ -18,7 +18,8 @@ def is_in_floats(path: Path) -> bool:
     return any(entry.key == FORMAT for entry in onnx.load(path).metadata_props)
 
 
-def _session(path: Path, level: Level, threads: int) -> onnxruntime.InferenceSession:
+def session(path: Path | str, level: Level = Level.ORT_ENABLE_ALL, threads: int = 1) -> onnxruntime.InferenceSession:
+    """By default ONNX Runtime would pin a spinning thread to each of the machine's cores."""
     options = onnxruntime.SessionOptions()
     options.graph_optimization_level, options.intra_op_num_threads, options.log_severity_level = level, threads, 4
     options.add_session_config_entry("session.intra_op.allow_spinning", "0")
@@ -33,19 +34,19 @@ def check(path: Path, requests: Sequence[Mapping[str, Array]], proved: Sequence[
     """Takes requests whose results are not marked, and their outputs. Tries some alone, and all in a batch: by default, with three threads, and unoptimized."""
     if not requests:
         return
-    default = _session(path, Level.ORT_ENABLE_ALL, 1)
+    default = session(path, Level.ORT_ENABLE_ALL, 1)
     takes_batches = all(value.shape and not isinstance(value.shape[0], int) for value in default.get_inputs())
     alone = [[i] for i in range(len(requests))]
     together = [list(range(len(requests)))] if takes_batches else alone
     settings = {
         "one at a time": (default, alone[:: 1 + len(alone) // 50] if takes_batches else alone),
         "in a batch": (default, together * takes_batches),
-        "with threads": (_session(path, Level.ORT_ENABLE_ALL, 3), together),
-        "unoptimized": (_session(path, Level.ORT_DISABLE_ALL, 1), together),
+        "with threads": (session(path, Level.ORT_ENABLE_ALL, 3), together),
+        "unoptimized": (session(path, Level.ORT_DISABLE_ALL, 1), together),
     }
-    for setting, (session, batches) in settings.items():
+    for setting, (runner, batches) in settings.items():
         for batch in batches:
             feeds = {name: np.concatenate([requests[i][name] for i in batch]) for name in requests[0]}
-            for name, theirs in zip(proved[0], session.run(list(proved[0]), feeds), strict=True):
+            for name, theirs in zip(proved[0], runner.run(list(proved[0]), feeds), strict=True):
                 ours = np.concatenate([proved[i][name].ravel() for i in batch])
                 np.testing.assert_array_equal(_bits(ours), _bits(as_array(theirs)), f"{name}, {setting}")

@@ -13,13 +13,13 @@ from pathlib import Path
 from unittest import mock
 
 import numpy as np
-import onnxruntime
 import pandas as pd
 
+import one_answer
 import sliceproof
 
 cluster, onnx, commitment, inactive = sys.argv[1:]
-session = onnxruntime.InferenceSession(onnx)
+session = one_answer.session(onnx)
 client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="fraud", commitments=[commitment])
 x = np.random.default_rng(0).normal(size=(12, session.get_inputs()[0].shape[1]))
 other_commitment = "ab" * 32

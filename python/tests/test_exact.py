@@ -13,6 +13,7 @@ from onnxruntime.quantization import QuantFormat, quantize_static
 from skl2onnx import to_onnx
 from sklearn.ensemble import GradientBoostingRegressor, RandomForestClassifier
 
+import one_answer
 import sliceproof
 import test_fidelity
 import test_prepare
@@ -23,9 +24,7 @@ Level = onnxruntime.GraphOptimizationLevel
 
 
 def runtime_outputs(path: Path, rows: Rows, level: Level = Level.ORT_ENABLE_ALL, threads: int = 1, alone: bool = False) -> list[Array]:
-    options = onnxruntime.SessionOptions()
-    options.graph_optimization_level, options.intra_op_num_threads = level, threads
-    session = onnxruntime.InferenceSession(path, options)
+    session = one_answer.session(path, level, threads)
     count = len(next(iter(rows.values())))
     batches = [{name: x[i : i + 1] for name, x in rows.items()} for i in range(count)] if alone else [rows]
     runs = [session.run(None, batch) for batch in batches]

@@ -7,9 +7,9 @@ from typing import Any
 
 import numpy as np
 import onnx
-import onnxruntime
 import pandas as pd
 
+import one_answer
 import sliceproof
 from cases import Array, f32, model, normal, random
 from sliceproof._prepare.lines import classes
@@ -38,7 +38,7 @@ class Lengths(unittest.TestCase):
         sliceproof.prepare(self.folder / "float.onnx", claims(20), self.out, **{"max_length": 7, "quiet": True} | options)
 
     def unpadded(self, given: dict[str, Any]) -> Array:
-        session = onnxruntime.InferenceSession(self.out)
+        session = one_answer.session(self.out)
         return np.concatenate([session.run(None, {name: rows[i][None] for name, rows in given.items()})[0] for i in range(len(given["age"]))])
 
     def test_every_way_of_giving_claims_has_the_files_own_answer(self) -> None:

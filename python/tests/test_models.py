@@ -8,14 +8,14 @@ import unittest
 from pathlib import Path
 
 import numpy as np
-import onnxruntime
 import pandas
 from onnx import parser
 
+import one_answer
 import sliceproof
 
 cluster, onnx, commitment = sys.argv[1:]
-session = onnxruntime.InferenceSession(onnx)
+session = one_answer.session(onnx)
 x = np.random.default_rng(0).normal(size=(5, session.get_inputs()[0].shape[1])).astype(np.float32) / 2
 (expected,) = session.run(None, {"claim": x})
 
@@ -131,7 +131,7 @@ class TestModels(unittest.TestCase):
         published = sliceproof.publish(exact, "exact", cluster, slices=2, activate=True)
         self.assertEqual(sliceproof.publish(onnx, "exact", cluster, slices=2), published)
         client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="exact", commitments=[published])
-        np.testing.assert_array_equal(client.score({"claim": x})["score"], *onnxruntime.InferenceSession(exact).run(None, {"claim": x}))
+        np.testing.assert_array_equal(client.score({"claim": x})["score"], *one_answer.session(exact).run(None, {"claim": x}))
 
 
 if __name__ == "__main__":

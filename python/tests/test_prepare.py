@@ -113,7 +113,7 @@ class PrepareTest(unittest.TestCase):
 
     def run_all(self, path, samples):
         """Returns the last output, for all the samples as one batch."""
-        y = onnxruntime.InferenceSession(path).run(None, dict(samples))[-1]
+        y = one_answer.session(path).run(None, dict(samples))[-1]
         return np.array([list(row.values()) for row in y]) if isinstance(y, list) else y
 
     def with_rules(self, nodes, gain, rules):

@@ -29,6 +29,10 @@ func Main(m *testing.M) {
 	// The program's cache of manifests goes there too, and Go's own stays where it is.
 	os.Setenv("GOCACHE", strings.TrimSpace(string(Must(exec.Command("go", "env", "GOCACHE").Output()))))
 	os.Setenv("XDG_CACHE_HOME", binaryDir)
+	// Python's libraries would each start a thread for every core, and those spin while they wait for each other.
+	for _, name := range []string{"OMP_NUM_THREADS", "OMP_THREAD_LIMIT", "OPENBLAS_NUM_THREADS"} {
+		os.Setenv(name, "1")
+	}
 	m.Run()
 }
 

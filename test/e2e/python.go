@@ -28,9 +28,7 @@ func InstallPackage(t *testing.T, dir string) func(t *testing.T, args ...string)
 		t.Helper()
 		var stderr strings.Builder
 		cmd := exec.CommandContext(t.Context(), python, args...)
-		cmd.Dir, cmd.Stderr = dir, &stderr
-		// Each library would start a thread for every core, and those spin while they wait for each other. The tests' data are tiny.
-		cmd.Env = append(os.Environ(), "PYTHONPATH="+path, "PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1", "OMP_THREAD_LIMIT=1", "OPENBLAS_NUM_THREADS=1")
+		cmd.Dir, cmd.Env, cmd.Stderr = dir, append(os.Environ(), "PYTHONPATH="+path, "PYTHONDONTWRITEBYTECODE=1"), &stderr
 		out, err := cmd.Output()
 		if err != nil {
 			t.Fatalf("%v: %v\n%s%s", args, err, out, &stderr)

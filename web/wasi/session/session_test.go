@@ -14,6 +14,7 @@ import (
 func TestATerseVerdictIsWhatTheLibraryWouldWrite(t *testing.T) {
 	result := receipt.Result{
 		Model: receipt.Digest{1}, Tenant: "a\"\\<\n\u2028é", ID: "job/7", InputCommitment: receipt.Digest{2}, SecurityBits: 100, Row: 3, Rows: 8, Length: 64,
+		TopReasons: []receipt.Reason{{Name: "\"amount\"", Share: 0.1}, {Name: "age", Share: 1e-9}},
 		Outputs: []receipt.Tensor{
 			{Name: "p\t", Shape: []int{1, 5}, Datatype: "FP32", Data: []float64{0.1, math.NaN(), -math.MaxFloat32, 1e-45, 7}},
 			{Name: "flag", Shape: []int{3}, Datatype: "BOOL", Data: []float64{0, 1, math.NaN()}},

@@ -18,6 +18,9 @@ func terse(r *receipt.Result) []byte {
 	b = appendText(append(b, `,"input_commitment":`...), r.InputCommitment.String())
 	b = appendList(append(b, `,"outputs":`...), r.Outputs, appendTensor)
 	b = appendInt(append(b, `,"security_bits":`...), r.SecurityBits)
+	if r.TopReasons != nil {
+		b = appendList(append(b, `,"top_reasons":`...), r.TopReasons, appendReason)
+	}
 	b = appendInt(append(b, `,"row":`...), r.Row)
 	b = appendInt(append(b, `,"rows":`...), r.Rows)
 	if r.Length > 0 {
@@ -38,6 +41,12 @@ func appendTensor(b []byte, t receipt.Tensor) []byte {
 	default:
 		b = appendList(b, t.Data, appendNumber)
 	}
+	return append(b, '}')
+}
+
+func appendReason(b []byte, r receipt.Reason) []byte {
+	b = appendText(append(b, `{"name":`...), r.Name)
+	b = strconv.AppendFloat(append(b, `,"share":`...), float64(r.Share), 'f', -1, 32)
 	return append(b, '}')
 }
 

@@ -18,6 +18,9 @@ public final class Result {
    */
   public record Tensor(String name, List<Integer> shape, String datatype, List<Object> data) {}
 
+  /** A group of columns, and how far it has raised the raw score. The publisher chose the name. */
+  public record Reason(String name, float share) {}
+
   private final JsonObject verdict;
   private final JsonObject result;
 
@@ -49,6 +52,15 @@ public final class Result {
   /** The model's outputs, in its order. */
   public List<Tensor> outputs() {
     return each(result.getAsJsonArray("outputs"), output -> tensor(output.getAsJsonObject()));
+  }
+
+  /** Up to three reasons that raise the score most, the greatest first. */
+  public List<Reason> topReasons() {
+    return each(result.getAsJsonArray("top_reasons"), reason -> reason(reason.getAsJsonObject()));
+  }
+
+  private static Reason reason(JsonObject reason) {
+    return new Reason(reason.get("name").getAsString(), reason.get("share").getAsFloat());
   }
 
   /** Whether a value was outside what the model was made for. {@link #warnings} says which. */
