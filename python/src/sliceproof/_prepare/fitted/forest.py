@@ -199,7 +199,7 @@ def _joined(trees: Sequence[Tree]) -> tuple[Tree, Array]:
     return Tree(yes, no, whole("feature"), as_float64(whole("limit")), whole("gap_is_yes") != 0, values, whole("cover"), 0, members, whole("skips")), roots
 
 
-def _with_shares(terms: tuple[Array, Array, Array], base: Array, paths: Iterable[tuple[Array, Array]], tree: Array, targets: Array) -> tuple[Array, Array, Array]:
+def _add_shares(terms: tuple[Array, Array, Array], base: Array, paths: Iterable[tuple[Array, Array]], tree: Array, targets: Array) -> tuple[Array, Array, Array]:
     """Adds the leaves' shares to their values. Each term has a leaf, a target and a weight. The shares of each score follow all the scores."""
     every = [terms]
     for leaves, shares in paths:
@@ -245,7 +245,7 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
     terms = leaves.repeat(width), (targets[tree[leaves], None] + np.arange(width)).ravel(), nodes.values[leaves].ravel()
     if named:
         parts = reasons.portions(g, features)[np.where(nodes.yes < 0, 0, nodes.feature).clip(max=len(features) - 1)]
-        terms = _with_shares(terms, forest.base, reasons.along_paths(levels, nodes.yes, nodes.no, nodes.values, nodes.cover, parts), tree, targets)
+        terms = _add_shares(terms, forest.base, reasons.along_paths(levels, nodes.yes, nodes.no, nodes.values, nodes.cover, parts), tree, targets)
     (at, target, weight), base = terms, np.pad(forest.base, (0, count * named))
     lists = {
         "nodes_treeids": tree[kept], "nodes_nodeids": kept, "nodes_featureids": columns[kept], "nodes_missing_value_tracks_true": splits.nan_is_yes[kept],
@@ -259,6 +259,4 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
     attributes.add(name="nodes_modes", type=AttributeProto.STRINGS, strings=np.where(nodes.yes[kept] < 0, b"LEAF", b"BRANCH_LT").tolist())
     for name, values in {"nodes_values": splits.threshold[kept], "target_weights": weight, "base_values": base}.items():
         attributes.append(helper.make_attribute(name + "_as_tensor", numpy_helper.from_array(values.astype(dtype))))
-    y = g.cast(y, g.real)
-    shares = tuple(g.pick(y, range(first, first + named), len(base)) for first in range(count, len(base), named or 1))
-    return Scores(g.pick(y, range(count), len(base)), count, shares)
+    return reasons.with_shares(g, g.cast(y, g.real), count)

@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array, Unsupported
-from ..writer import integers
 from .features import UNNAMED, Feature, Graph, Scores, Source
 
 KEY = "sliceproof.reasons"
@@ -79,18 +78,17 @@ def unit_of(trees: Array, targets: Array, weights: Array, base: Array) -> float:
 
 
 def of_product(g: Graph, features: Sequence[Feature], sample: Any, weights: Array, bias: Any) -> Scores:
-    """Returns a linear model's scores as the sums of their shares, so that each term is proved once."""
-    means, parts, count = np.asarray(sample.astype(np.float64).mean(axis=0)).ravel(), portions(g, features), weights.shape[1]
-    unnamed = (1 - parts.sum(1)).round(12)
-    by_reason = []
-    for part in [*parts.T, unnamed] if unnamed.any() else parts.T:
-        at = np.flatnonzero(part) if part.any() else np.zeros(1, int)  # A reason may have only columns that a step drops.
-        own = weights[at] * part[at, None]
-        by_reason.append(g.product([features[i] for i in at.tolist()], own, -means[at] @ own))
-    joined, width = g.join(by_reason), count * len(by_reason)
-    sums = g.join([g.node("ReduceSum", g.pick(joined, range(k, width, count), width), integers(1)) for k in range(count)])
-    shares = tuple(g.pick(joined, range(k, count * len(g.reasons), count), width) for k in range(count))
-    return Scores(g.apply("Add", sums, bias + means @ weights), count, shares)
+    """Returns a linear model's scores and their shares. One wider product is cheaper to prove than one for each reason, but in the largest batches."""
+    means, count, named = np.asarray(sample.astype(np.float64).mean(axis=0)).ravel(), weights.shape[1], len(g.reasons)
+    of_shares = (weights[:, :, None] * portions(g, features)[:, None]).reshape(len(weights), count * named)
+    return with_shares(g, g.product(features, np.hstack([weights, of_shares]), np.append(np.broadcast_to(bias, count), -means @ of_shares)), count)
+
+
+def with_shares(g: Graph, y: str, count: int) -> Scores:
+    """Takes apart a tensor that has some raw scores, and then the shares of each."""
+    named = len(g.reasons)
+    width = count * (1 + named)
+    return Scores(g.pick(y, range(count), width), count, tuple(g.pick(y, range(first, first + named), width) for first in range(count, width, named or 1)))
 
 
 def chosen(g: Graph, scores: Scores, method: str) -> str:
