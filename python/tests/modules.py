@@ -105,6 +105,8 @@ class Frames(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, "trust_pickle=True"):
             sliceproof.prepare(folder, self.numbers, self.out)
         self.check(folder, self.numbers, self.numbers.numpy(), "prediction", layer(self.numbers), trust_pickle=True)
+        torch.export.save(torch.export.export(layer, (self.numbers,), dynamic_shapes=({0: torch.export.Dim.DYNAMIC},)), folder / "layer.pt2")
+        self.check(folder / "layer.pt2", self.numbers, self.numbers.numpy(), "prediction", layer(self.numbers), trust_pickle=True)
         torch.save(layer.state_dict(), folder / "weights.pt")
         with self.assertRaisesRegex(sliceproof.Refused, "weights and no module"):
             sliceproof.prepare(folder / "weights.pt", self.numbers, self.out, trust_pickle=True)

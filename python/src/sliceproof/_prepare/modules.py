@@ -66,13 +66,20 @@ def _numbers(name: str, rows: Any) -> Array:
     return values
 
 
+def _call(module: Any, tensors: Mapping[str, Any]) -> Any:
+    """Gives forward its first arguments by position, since a module that torch.export has made takes no names for those."""
+    parameters = inspect.signature(module.forward).parameters.values()
+    first = [p.name for p in itertools.takewhile(lambda p: p.name in tensors and p.kind is not p.KEYWORD_ONLY, parameters)]
+    return module(*(tensors[name] for name in first), **{name: x for name, x in tensors.items() if name not in first})
+
+
 def _as_taken(module: Any, rows: Mapping[str, Array]) -> dict[str, Any]:
     """Returns tensors that forward takes. Whole numbers may be an embedding's indexes, or amounts that a table happens to hold as integers."""
     torch, errors = sys.modules["torch"], []
     for types in itertools.islice(itertools.product(*([torch.float32] if x.dtype.kind == "f" else [None, torch.float32] for x in rows.values())), _MAX_TYPINGS):
         tensors = {name: torch.tensor(x, dtype=dtype) for (name, x), dtype in zip(rows.items(), types, strict=True)}
         try:
-            module(**{name: x[:1].clone() for name, x in tensors.items()})
+            _call(module, {name: x[:1].clone() for name, x in tensors.items()})
         except Exception as error:  # noqa: BLE001 A module may raise anything.
             errors.append(error)
         else:
@@ -100,7 +107,8 @@ def _quietly(module: Any) -> Iterator[None]:
     level = log.level
     try:
         log.setLevel(logging.ERROR)
-        module.eval()
+        with contextlib.suppress(NotImplementedError):  # A module that torch.export has made keeps its mode.
+            module.eval()
         with warnings.catch_warnings(), contextlib.redirect_stdout(io.StringIO()), contextlib.redirect_stderr(io.StringIO()):
             warnings.simplefilter("ignore")
             yield
@@ -187,10 +195,10 @@ def export(
     class Named(torch.nn.Module):  # type: ignore[name-defined,misc]
         def __init__(self) -> None:
             super().__init__()
-            self.inner = module
+            self.inner, self.training = module, False
 
         def forward(self, *inputs: Any) -> tuple[Any, ...]:
-            return tuple(_results(self.inner(**dict(zip(example, inputs, strict=True)))).values())
+            return tuple(_results(_call(self.inner, dict(zip(example, inputs, strict=True)))).values())
 
     def feeds(length: int) -> dict[str, Array]:
         return ladder.at_length({name: x.numpy() for name, x in example.items()}, dict.fromkeys(varying, 1), length)
@@ -208,11 +216,11 @@ def export(
     with _quietly(module), torch.no_grad():
         tensors = _as_taken(module, tried)
         example = {name: x[:1].clone() for name, x in tensors.items()}
-        first = _results(module(**{name: x.clone() for name, x in example.items()}))
+        first = _results(_call(module, {name: x.clone() for name, x in example.items()}))
         outputs = list(first)
         open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in varying else None for name in example),) if max_length else None
         try:
-            program = torch.onnx.export(Named().eval(), tuple(example.values()), path, input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True)
+            program = torch.onnx.export(Named(), tuple(example.values()), path, input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True)
         except ModuleNotFoundError as missing:
             raise Unsupported(f"PyTorch's exporter needs {missing.name}: install it") from None
         except torch.onnx.OnnxExporterError as error:

@@ -190,6 +190,8 @@ def prepare(
         notes.append(f"The columns of probabilities are the classes {np.asarray(model.classes_).tolist()!s:.200}.")
     if unread := [source.tensor for source in reading.sources if source.tensor not in arrays]:
         notes.append(f"The model reads nothing of {', '.join(unread):.300}, so no receipt depends on those columns. bound= ties them to it.")
+    if unused := [name for name in bound_columns if all(source.tensor != name for source in reading.sources)]:
+        notes.append(f"Receipts are tied to {unused!s:.300}. Whatever you compute from those before sending a request is outside the proof.")
     if named and (left := [label for label, source in zip(_labels(whole), reading.sources, strict=True) if source.reason == UNNAMED and source.tensor in arrays]):
         notes.append(f"No reason names the columns {left!s:.300}, so their share of the score is in none, and they are never a top reason.")
     return _Report({output: accuracy}, None, 0, len(table), notes, {}, int(proved.marked[: len(table)].sum()), proved.row_cost, 0, count - len(table), method)

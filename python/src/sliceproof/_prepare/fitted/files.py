@@ -31,7 +31,7 @@ def load(path: Path, trust_pickle: bool) -> Any:
             return _of_xgboost(path)
         if b'"features_info"' in path.read_bytes():
             return _of_catboost(path, "json")
-    is_pytorchs = start.startswith(b"PK") and b"data.pkl" in start
+    is_pytorchs = start.startswith(b"PK") and (b"data.pkl" in start or path.suffix == ".pt2")
     if is_pytorchs or start.startswith(_PICKLES):
         if not trust_pickle:
             raise Unsupported("it is a pickle, and loading one runs whatever code is in it. If you trust the file, give trust_pickle=True")
@@ -43,7 +43,7 @@ def load(path: Path, trust_pickle: bool) -> Any:
 
 def _of_pytorch(path: Path) -> Any:
     torch = importlib.import_module("torch")
-    module = torch.load(path, map_location="cpu", weights_only=False)
+    module = torch.export.load(path).module() if path.suffix == ".pt2" else torch.load(path, map_location="cpu", weights_only=False)
     if not isinstance(module, torch.nn.Module):
         raise Unsupported(f"it holds weights and no module: {_GIVE_THE_MODEL}")
     return module
@@ -77,7 +77,7 @@ def _of_mlflow(folder: Path, trust_pickle: bool) -> Any:
     import yaml
 
     flavors = yaml.safe_load((folder / "MLmodel").read_text()).get("flavors", {})
-    if "pytorch" in flavors and (path := folder / flavors["pytorch"].get("model_data", "data") / "model.pth").is_file():
+    for path in sorted((folder / flavors["pytorch"].get("model_data", "data")).glob("model.pt[h2]")) if "pytorch" in flavors else ():
         return load(path, trust_pickle)
     for name in ("xgboost", "lightgbm", "catboost", "onnx", "sklearn"):
         if not (flavor := flavors.get(name)):
