@@ -42,7 +42,7 @@ With two witnesses, dates held for jobs' lines and failures, and after erasure, 
 
 Of 56 models of the four libraries, 48 were prepared. Each got 1,500 new rows with their columns reversed, and then gaps, unseen categories, and numbers from 1e-40 to 1e300 in each column. No unmarked score was over 1e-5 from `predict`, but for one kind:
 the empty string, `None` and NaN are one missing value to a request, and scikit-learn's encoders and XGBoost may tell them apart. Scores then differed by 0.1 to 0.7.
-The empty string is now an unseen category. The text `nan` stands for a gap in its place, so that text still differed with no mark, until a gap got a string of its own, `sliceproof:missing`. `None` where training had NaN is scored as that gap, where scikit-learn's encoders see an unseen category.
+The empty string is now an unseen category. The text `nan` stands for a gap in its place, so that text still differed with no mark, until a gap got a string of its own, `sliceproof:missing`. `None` where training had NaN was scored as that gap, where scikit-learn's encoders see an unseen category, until it [got one too](fitted-models.md#wrong-guesses).
 
 Six of the eight refusals were for missing 1e-5: least squares on a column of years and on one of timestamps, naive Bayes, polynomial features before a forest, a logarithm before XGBoost, and isotonic calibration. The others were splines, and a stack that tells doubles apart. That was at b6023d87.
 Least squares now passes, since far columns are centred. The logarithm's refusal came from a misreading, which is mended: the logarithm of 0 was taken for a gap, and not for minus infinity. Only the rows that `prepare` makes at the splits had caught it.

@@ -21,7 +21,7 @@ A user's model reached us only through an exporter. An ordinary fraud pipeline b
 - **Linear models and perceptrons go through floats.** `skl2onnx` exports what is left, such as PCA and support vector machines.
 - **Nothing rests on all that.** The finished file is run by `model run` on the samples, on rows on both sides of the splits, and on a gap and an unseen value in each column. It must agree with the model's own `predict`.
 
-Each `Tree` has a row of values and a cover for every node. So a leaf can later carry each reason's share of its path as more columns of that row.
+Each `Tree` has a row of values and a cover for every node, from which [reasons](reasons.md) are made.
 
 ## Results
 
@@ -39,10 +39,10 @@ These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up cl
 
 ## What the comparison found
 
-- **XGBoost 3.2 scores an unseen string as the next category in their order**, and refuses only one that comes after all. We take it for a gap, as pandas does under the training's type, and mark the result. The unseen value of the test sorts last.
+- **XGBoost 3.2 scores an unseen string as the next category in their order**, and refuses only one that comes after all. We take it for a gap, as pandas does under the training's type, and mark the result. The comparison leaves those rows out. It first used a string that sorts last, but with categories that are not ASCII XGBoost scores even that, and a model then passed only by chance.
 - XGBoost 3.2 also cuts off its saved categories if they are not ASCII. They then come from the samples.
 - **XGBoost's own sum is the limit for exponential objectives.** It adds leaves in float32, so 1,000 trees of `reg:gamma` on costs of 3,000 are up to 2.6 × 10^-5 of their size from the exact sum. That rounding is allowed: 3 × 2^-24 × (the base + 1) × the root of the trees' number.
-- An isotonic calibration of XGBoost is refused at 4 × 10^-5, since a steep step magnifies XGBoost's float32. `tolerance=` takes it.
+- An isotonic calibration of XGBoost is refused at up to 4 × 10^-5, on under 1% of rows, since a steep step magnifies XGBoost's float32. Only a proof that rounds after each tree could follow that. `tolerance=` takes it.
 - CatBoost with several targets and statistics of categories differs, and is refused.
 - Our own mistakes: the sign of a support vector machine's margin, and a gap in a column that an indicator also reads.
 
@@ -53,6 +53,16 @@ These are single runs on three busy cores of an AMD EPYC, with 24,000 made-up cl
 - A gap was first sent as the empty string, so a real empty string got a gap's score with no mark, where the model takes it for an unseen category. Then it was `nan`, with the same fault for that text. It is now `sliceproof:missing`.
 - A regression on an unscaled year was off by 3 × 10^-5 in float32. A column that is far from 0 is now centred in doubles first.
 - `run` of a data frame took 10 s for a logistic regression, since it asked `inspect` for the inputs and got every estimate of costs too. With `--no-costs` the whole test takes 2 s, and not 29.
+- `None` and NaN were one gap, and scikit-learn's encoders take the one that training lacked for an unseen category. Refusing it would have refused models that were trained on both. So the encoder is asked about each. If its answers differ, the column lists `sliceproof:none` or `sliceproof:nan` as one more category, which Python sends. A table's null is still the gap of training.
+- Naive Bayes went through the exporter's float32, and was off by 0.03 on a column of timestamps. Reading it as one quadratic form mended that, and broke the digits' data set, where a class's variance is a billionth of another's. Squaring each class's own distances does both: seven models are within 5 × 10^-6.
+
+## PyTorch's modules
+
+A module was exported and then held only to ONNX Runtime's run of that export, unless it had `max_length`. A frame worked only as a lone argument of floats, with no `id` and no bound column.
+The export, which takes one request, is now held to `forward` on a whole batch. That also refuses a module whose answer depends on the batch's other rows. The bound is 10^-4 of the output's size, since two libraries' float32 sums differ. Tabular modules and a tiny BERT were within 5 × 10^-7.
+A module doesn't say whether a column of integers is an index or an amount, so `forward` is tried with each. Nor does it say that it is a classifier, so its last step names the output. Logits are a `prediction`.
+
+Folders that MLflow 3.19 itself saved were tried for all five libraries. Its default for PyTorch is a file of `torch.export`, which needed a loader of its own.
 
 ## What is left
 
