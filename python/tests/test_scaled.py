@@ -95,6 +95,21 @@ class Scaled(unittest.TestCase):
                 self.prepare(encoder(head))
                 self.check(texts(20))
 
+    def test_a_picked_token_pays_for_no_other_in_the_last_layer(self) -> None:
+        first, mean = (self.prepare(encoder(HEADS[name])).row_cost for name in ("the first token", "a mean"))
+        self.assertLess(first, 0.7 * mean)
+
+    def test_a_few_great_rows_cost_the_others_no_bits(self) -> None:
+        for name, axis in ("up", 1), ("down", 1), ("down", 0):
+            with self.subTest(name, axis=axis):
+                original = encoder(HEADS["a mean"])
+                (t,) = (t for t in original.graph.initializer if t.name == name)
+                weights = onnx.numpy_helper.to_array(t).copy()
+                np.moveaxis(weights, axis, 0)[5] *= 50
+                t.CopyFrom(onnx.numpy_helper.from_array(weights, name))
+                self.prepare(original)
+                self.check(texts(20))
+
     def test_a_receipt_has_the_files_own_answer(self) -> None:
         self.prepare(encoder(HEADS["the last token"]))
         given = {"ids": [np.array([3, 1, 4]), np.arange(LONGEST)], "mask": [np.ones(3, int), np.ones(LONGEST, int)]}
