@@ -229,6 +229,20 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{namespace="bad",severity="warning"}', value: 1}]
 
+  - name: SliceproofBackupIsBehind
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_backup_lag_seconds{namespace="bad"}', values: 30+60x20}
+      - {series: 'sliceproof_backup_lag_seconds{namespace="good"}', values: 30x20}
+      - {series: 'sliceproof_backup_lag_seconds{namespace="never"}', values: 0x20}
+    promql_expr_test:
+      - expr: &backupIsBehind count by (namespace, severity) (ALERTS{alertname="SliceproofBackupIsBehind",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: *backupIsBehind
+        eval_time: 16m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
+
   - name: SliceproofBackupIsOld
     interval: 5m
     input_series:

@@ -112,7 +112,7 @@ func (c *giveUpCmd) survey(ctx context.Context, stores store.Store) (first uint6
 		first, err = store.FirstAt(ctx, stores, head, c.From.start)
 	}
 	if err == nil {
-		backedUp, err = store.LastBackup(ctx, stores)
+		backedUp, err = store.LastBackup(ctx, stores, store.AnyBackup)
 	}
 	return first, backedUp, err
 }

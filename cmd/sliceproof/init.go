@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -112,12 +110,10 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 				con.note("warning: the new cluster gets no master key, since the old one's keys can't be read (%v). If that had one, add --master-key.", err)
 			}
 		}
-		if err := access.Recall(ctx, &plan); err != nil {
+		if unheard, err := access.Recall(ctx, &plan); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
-		}
-		if plan.FromTenants, err = access.Tenants(ctx, plan.From); err != nil {
-			plan.FromTenants = slices.Collect(maps.Keys(plan.From.Tenants))
-			con.note("warning: the old cluster can't list its tenants (%v), so only those in its cluster.json get tokens. Use `tenant add` for any others.", err)
+		} else if unheard != nil {
+			con.note("warning: the old cluster can't list its tenants (%v), so only those in its cluster.json get tokens now. The restore adds the backup's others.", unheard)
 		}
 	}
 	if plan.External != nil {

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/sliceproof/sliceproof/internal/admin/access"
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -30,12 +33,16 @@ func init() {
 }
 
 type restoreCmd struct {
-	Backup    string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
+	Backup    string   `arg:"" placeholder:"B" help:"The backup's folder, or its s3:// URL."`
 	Dir       string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder, or on a store's host the one that holds the store's own."`
 	Stores    []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 	Without   []string `placeholder:"NODE" help:"The other stores that the command asks you to name. Make sure that they are switched off."`
 	MasterKey string   `type:"path" placeholder:"FILE" help:"The master key that the backup was taken under, if the cluster now has another."`
-	ForHosts  bool     `help:"Restore nothing, but note in cluster.json what the stores' hosts need for a backup from before the present master key."`
+	ForHosts  bool     `help:"Restore nothing, but note in cluster.json what the stores' hosts need for another cluster's backup, or one from before the present master key."`
+	AsOf      moment   `placeholder:"TIME" help:"Pass over all that was written to the bucket after this time, as in RFC 3339. Name one from before any intruder."`
+	// KeepTokens spares each tenant a change of its token. It is off because a new cluster is often laid out after a theft.
+	// Turn it on if no token can have been stolen. See journal/locked-backup.md.
+	KeepTokens bool `help:"Let the tenants' old tokens work in a new cluster. Never after an intruder."`
 	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
 	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
 	// and journal/bugs/fixed/S2-a-refused-restore-undid-results.md.
@@ -48,9 +55,33 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context, con *console) error {
+	err := c.restore(ctx, con)
+	if history.IsBucket(c.Backup) && errors.Is(err, store.ErrUnavailable) {
+		return unreachableError(err)
+	}
+	return err
+}
+
+func (c *restoreCmd) open(ctx context.Context, con *console) (*history.Manifest, error) {
+	if !history.IsBucket(c.Backup) {
+		return history.Open(c.Backup)
+	}
+	m, err := history.OpenBucket(ctx, c.Backup, c.AsOf.end)
+	if err == nil && (c.AsOf.end.IsZero() || m.Locked.Meddled.Before(c.AsOf.end)) {
+		warnOfMeddling(con, m.Locked)
+	}
+	return m, err
+}
+
+func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 	if c.Database != "" || c.Blobs != "" || c.Trial {
 		return usageError(fmt.Errorf("a cluster no longer moves in place. Lay out a new one with `sliceproof init --dir NEW --from %s "+
 			"--database … --blobs …`, and restore the backup into that", c.Dir))
+	}
+	if !history.IsBucket(c.Backup) {
+		if c.Backup = kong.ExpandPath(c.Backup); !c.AsOf.end.IsZero() {
+			return usageError(errors.New("--as-of needs a bucket, since a folder has only its last backup"))
+		}
 	}
 	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
 	var stores []*cluster.Config
@@ -62,7 +93,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			return usageError(err)
 		}
 	}
-	m, err := history.Open(c.Backup)
+	m, err := c.open(ctx, con)
 	if err != nil {
 		return err
 	}
@@ -89,12 +120,17 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
 	}
 	erasures := access.ListedErasures(c.Dir, held)
-	if err := c.fitKeys(ctx, con, m, held, operator, operator != nil && len(stores) == len(operator.Stores)); err != nil {
+	together := operator != nil && len(stores) == len(operator.Stores)
+	if err := c.fitKeys(ctx, con, m, held, operator, together); err != nil {
 		return err
 	}
 	inherited, ended := access.Inherited(ctx, c.Dir, held)
 	revoked.Merge(inherited)
-	m.EndedInNew = ended
+	if m.EndedInNew = ended; !isOwn {
+		if m.IssuedInNew, err = c.carryTokens(held, revoked, together); err != nil {
+			return err
+		}
+	}
 	result, next := describeBackup(m), "Start the gateways and the provers."
 	var tokens *store.Tokens
 	if stores == nil {
@@ -134,11 +170,24 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			result["tokens"] = working
 			con.note("These tokens work again, so revoke any that should not: %s.", cmp.Or(strings.Join(working, ", "), "none"))
 		}
+	} else if c.KeepTokens {
+		con.note("The cluster goes on from another's backup of %s, and takes its tenants' tokens, but no other token or certificate. Switch that one off for good. "+
+			"Revoke again any token that was revoked since. The tenants need the log's key and ca.pem from the new cluster's folder.", when)
 	} else {
 		con.note("The cluster goes on from another's backup of %s, and takes none of its tokens or certificates. Switch that one off for good. "+
 			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
 	}
+	if result["lost_from"] = m.Time; m.Locked != nil {
+		con.note("Whatever was accepted from %s on is lost, which is the last %v. Ask the tenants to send it again: its IDs are free.",
+			m.Time.Format(time.RFC3339), time.Since(m.Time).Round(time.Second))
+	}
+	if m.Locked != nil && stores != nil {
+		con.note("The stores serve old results from the backup's bucket while they copy them, so give them its keys. Keep the backup until `status` no longer asks for that.")
+	}
 	warnOfUndoneDeletions(con)
+	if revoked.Merge(*cmp.Or(tokens, new(store.Tokens))); m.Locked != nil {
+		warnOfLaterErasures(con, held, revoked)
+	}
 	for _, tenant := range erasures.Doubtful {
 		con.note("warning: release 0.2.0 erased %s, and may have added it again before this backup. If it did not, run `tenant erase` again.", tenant)
 	}
@@ -151,6 +200,15 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(result, "Restored %d segments. %s", m.Inventory.Head.Number, next)
 	return nil
+}
+
+// warnOfLaterErasures is the operator's chance to refuse an intruder's erasures, which the old nodes' disks may have passed on.
+func warnOfLaterErasures(con *console, backup *store.Contents, known store.Tokens) {
+	later := slices.DeleteFunc(known.Erased(), func(tenant string) bool { return backup.Tokens.Revoked[store.ErasedEntry(tenant)] })
+	if slices.Sort(later); len(later) > 0 {
+		con.note("warning: these tenants were erased after the backup, and will be again once the nodes start: %s. If an intruder may have done that, "+
+			"start nothing. Restore on a clean machine, into a cluster that is laid out without --from.", strings.Join(later, ", "))
+	}
 }
 
 // warnOfUndoneDeletions ends a command that may have taken the cluster back to before an erasure or an expiry.
@@ -192,18 +250,46 @@ func (c *restoreCmd) fitKeys(ctx context.Context, con *console, m *history.Manif
 	})
 }
 
+// carryTokens returns the tokens that a new cluster gets with another's backup. Stores that are not restored together must all
+// get the same, so cluster.json carries them to their hosts.
+func (c *restoreCmd) carryTokens(held *store.Contents, revoked store.Tokens, together bool) (map[string]string, error) {
+	name := fmt.Sprint(held.Cluster, " ", held.Taken.UnixNano())
+	if !together && !c.ForHosts {
+		if layout, err := deploy.Load(c.Dir); err == nil && layout.Carried[name] != nil {
+			return layout.Carried[name], nil
+		} else if c.KeepTokens {
+			return nil, usageError(errors.New("in the operator's folder, first run `restore --for-hosts --keep-tokens`, and copy its cluster.json here"))
+		}
+		return nil, nil
+	}
+	issued, err := access.Carry(c.Dir, held, revoked, c.KeepTokens)
+	if err != nil || together {
+		return issued, err
+	}
+	return issued, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
+		l.Carried = map[string]map[string]string{name: issued}
+		return nil
+	})
+}
+
 func (c *restoreCmd) prepareHosts(ctx context.Context, con *console) error {
 	operator, err := loadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}
-	m, err := history.Open(c.Backup)
+	m, err := c.open(ctx, con)
 	if err != nil {
 		return err
 	}
 	held, err := m.Contents(false)
 	if err == nil {
 		err = c.fitKeys(ctx, con, m, held, operator, false)
+	}
+	if err == nil && held.Cluster != operator.Cluster {
+		revoked, _ := access.Remembered(c.Dir, held) // whose failure stops each host's restore
+		inherited, _ := access.Inherited(ctx, c.Dir, held)
+		revoked.Merge(inherited)
+		_, err = c.carryTokens(held, revoked, false)
 	}
 	if err == nil {
 		con.result(describeBackup(m), "Nothing has been restored yet.")
@@ -229,6 +315,8 @@ func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *history.Manif
 		err = withStorage(old, func(storage history.Storage, credentials *rpc.Credentials) error {
 			if err := admin.CheckGatewaysOff(ctx, old, credentials); err != nil {
 				return err
+			} else if admin.StoresAreOff(ctx, old) {
+				return errors.New("its storage can't show that the backup lacks nothing, since no store is running: start it")
 			}
 			return m.CheckLast(ctx, storage)
 		})

@@ -106,7 +106,9 @@ func describeNodes(s api.Status) (text string) {
 
 func describeStore(s api.Store) string {
 	text := fmt.Sprintf("%s, %d segments", s.Phase, s.Segments)
-	if s.Cold > 0 {
+	if s.InBackup > 0 {
+		text += fmt.Sprintf(", %d of them still only in the backup", s.InBackup)
+	} else if s.Cold > 0 {
 		text += fmt.Sprintf(", %d of them cold", s.Cold)
 	}
 	return text

@@ -66,6 +66,7 @@ var (
 	// changes take a cluster forward.
 	changes = []step{
 		backUp,
+		{"back up to a locked bucket", 4, routine | withStoreAway, (*world).backUpToBucket},
 		{"replace the master key", 4, routine | withStoreAway, (*world).replaceKey},
 		{"replace another key", 1, routine, (*world).replaceOtherKey},
 		{"replace the model, and retire the old one", 1, onEither | withSecondRelease, (*world).replaceModel},
@@ -83,6 +84,8 @@ var (
 	recoveries = []step{
 		{"move to a new cluster", 1, onEither, (*world).move},
 		{"restore", 3, onStores, (*world).restoreStores},
+		{"restore from a locked bucket", 4, onStores, (*world).restoreFromBucket},
+		{"lose everything but a locked bucket", 3, onEither, (*world).loseEverything},
 		{"restore without a store", 4, onStores, (*world).restoreWithoutOne},
 		{"go on without a store", 1, onStores | withNoProver, (*world).goOnWithoutOne},
 		{"go on from old disks", 2, onStores, (*world).goOnFromOldDisks},
@@ -111,10 +114,12 @@ func TestAnOperatorsHistoryLosesNothing(t *testing.T) {
 	}
 	t.Setenv("GOMAXPROCS", "2") // for the nodes, whose idle threads would otherwise take much of the time
 	storage := startStorage(t)
+	locked := e2e.Must(storage.Bucket.CreateLocked(t.Context()))
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, storage)
+			w.locked = locked
 			w.begin()
 			w.take(backUp)
 			for i := range *length {

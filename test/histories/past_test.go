@@ -48,7 +48,7 @@ func (w *world) snapshot(kind string) snapshot {
 // backUp may update the last backup. If that is killed, the folder must be one backup or the other.
 func (w *world) backUp() {
 	b, last := w.snapshot("backup"), len(w.backups)-1
-	if last < 0 || w.backups[last].step <= w.wentBack || w.toss() {
+	if last < 0 || w.backups[last].step <= w.wentBack || history.IsBucket(w.backups[last].folder) || w.toss() {
 		w.persist("backup", w.dir(), "--out", b.folder)
 		w.backups = append(w.backups, b)
 		return

@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -177,6 +178,10 @@ func (w *world) setRetention(retention time.Duration, nodes ...deploy.Node) {
 }
 
 func (w *world) expireAll() {
+	var inBackup []store.Heading // of which no copy has a file
+	if w.front != nil {
+		inBackup = w.headings(0)
+	}
 	w.setRetention(shortRetention, w.readers()...)
 	maps.DeleteFunc(w.kept, func(r request, o outcome) bool {
 		if o.result != "" && slices.Contains(w.tenants, r.tenant) {
@@ -193,6 +198,9 @@ func (w *world) expireAll() {
 	w.setRetention(0, w.readers()...)
 	for _, name := range w.copies[len(w.copies)-1].segments {
 		w.deleted[name] = true
+	}
+	for _, h := range inBackup {
+		w.deleted[fmt.Sprintf("%x", h.Body)] = true
 	}
 }
 
@@ -222,11 +230,12 @@ func (w *world) move() {
 	w.openAccounts()
 	w.start(w.load()...)
 	w.awaitReady()
-	w.backups, w.copies = nil, nil
+	w.backups, w.copies, w.bucketFolder = nil, nil, ""
 	w.backUp()
 }
 
 func (w *world) runCheckers() {
+	w.awaitCopiedBack()
 	w.must("fsck", w.dir())
 	approved := strings.Join(slices.Compact(slices.Sorted(maps.Values(w.compiled))), ",")
 	if report := w.must("audit", w.dir(), "--rows rows.parquet --model", approved); (len(report.Losses) > 0) != (w.losses > 0) {

@@ -42,6 +42,7 @@ type world struct {
 	seed    int
 	random  *rand.Rand
 	storage *e2e.Storage
+	locked  *servers.Locked
 
 	innerSteps   []step // anyStep, which a step could name only by a cycle
 	steps, depth int
@@ -59,6 +60,7 @@ type world struct {
 	hasLengths atomic.Bool       // once a version has taken any length. Earlier releases refuse least_length.
 
 	past
+	lockedBackup
 	accounts
 	expectations
 	traces

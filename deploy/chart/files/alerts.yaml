@@ -103,6 +103,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The last backup is over 26 hours old.
+      - alert: SliceproofBackupIsBehind
+        expr: min by (namespace) (sliceproof_backup_lag_seconds > 0) > 15 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: The locked backup is over 15 minutes behind. See the log of `backup --follow`.
       - alert: SliceproofBadSeal
         expr: increase(sliceproof_scheduler_bad_seals_total[1h]) > 0
         labels: {severity: warning}

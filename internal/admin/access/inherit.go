@@ -4,6 +4,9 @@ package access
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -11,16 +14,28 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/lease"
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
 // Recall adds to a plan's old layout, in memory, the restrictions that its cluster.json lacks. The new folder gets the erasures,
 // since the old one may be gone by the time of a restore.
-func Recall(ctx context.Context, plan *deploy.Plan) error {
-	known := copiesOf(ctx, plan.From, true)
+//
+// It also lists the plan's tenants. unheard says that the old storage gave no answer, so that only those in its cluster.json are known.
+func Recall(ctx context.Context, plan *deploy.Plan) (unheard, _ error) {
+	known, unheard := copiesOf(ctx, plan.From, true)
 	plan.FromErasures = store.Erasing(known.Erased()...)
-	return remember(plan.From, known)
+	if err := remember(plan.From, known); err != nil {
+		return nil, err
+	}
+	if unheard == nil {
+		plan.FromTenants, unheard = Tenants(ctx, plan.From)
+	}
+	if unheard != nil {
+		plan.FromTenants = slices.Collect(maps.Keys(plan.From.Tenants))
+	}
+	return unheard, nil
 }
 
 // Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
@@ -34,7 +49,8 @@ func Inherited(ctx context.Context, dir string, backup *store.Contents) (none st
 	if old == nil || old == l {
 		return none, nil
 	}
-	all, ended := copiesOf(ctx, old, true), map[string]bool{}
+	all, _ := copiesOf(ctx, old, true)
+	ended = map[string]bool{}
 	all.Merge(backup.Tokens)
 	if known, err := ledger(old, all); err == nil {
 		works := map[string]bool{}
@@ -56,8 +72,8 @@ type remnants interface {
 }
 
 // copiesOf unites what a cluster's storage, its nodes' disks on this machine, its folder and the user's have of its tokens.
-// It waits for a quorum only if the cluster may be running.
-func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) *store.Tokens {
+// It waits for a quorum only if the cluster may be running, and says why it heard from none.
+func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) (_ *store.Tokens, unheard error) {
 	all, _ := remembered(l)
 	for _, n := range l.Nodes {
 		config, err := cluster.LoadConfig(n.Config)
@@ -72,11 +88,13 @@ func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) *store.Tokens 
 	}
 	if own, err := deploy.LoadAdmin(l.Dir); err == nil {
 		users, _ := kept(own.Cluster)
-		all.Merge(users)
+		if all.Merge(users); admin.StoresAreOff(ctx, own) {
+			return &all, errors.New("its stores are not running")
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefPatience)
 	defer cancel()
-	withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error {
+	unheard = withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error {
 		var asking sync.WaitGroup
 		asking.Go(func() { all.Merge(stores.Store.(remnants).RemainingTokens(ctx)) })
 		if !mayRun {
@@ -89,5 +107,5 @@ func copiesOf(ctx context.Context, l *deploy.Layout, mayRun bool) *store.Tokens 
 		}
 		return err
 	})
-	return &all
+	return &all, unheard
 }

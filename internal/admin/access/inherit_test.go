@@ -26,7 +26,7 @@ func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
 	check := func(left string) {
 		old := must(deploy.Load(c.Dir))
 		inherited, _ := Inherited(t.Context(), next, &store.Contents{Cluster: id})
-		if must(0, Recall(t.Context(), &deploy.Plan{From: old})); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
+		if must(Recall(t.Context(), &deploy.Plan{From: old})); old.Tenants["insurer-02"] != "" || !slices.Equal(old.Erased, inherited.Erased()) || len(grant.Private(&inherited)) != 1 {
 			t.Errorf("with %s left, it inherits %v, and %q are erased", left, inherited, old.Erased)
 		}
 	}
@@ -105,7 +105,7 @@ func TestAMoveKeepsAnErasureThoughTheOldFolderIsGone(t *testing.T) {
 	backup := &store.Contents{Cluster: must(deploy.LoadAdmin(c.Dir)).Cluster, Taken: time.Now(), Tokens: *must(tellStores(t.Context(), c.Dir, store.Tokens{}))}
 	must(0, EraseTenant(t.Context(), c.Dir, "acme"))
 	plan := deploy.Plan{From: must(deploy.Load(c.Dir)), Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}
-	must(0, Recall(t.Context(), &plan))
+	must(Recall(t.Context(), &plan))
 	plan.From.Dir += "-elsewhere"
 	must(deploy.Init(next, plan))
 	if erased := new(must(Remembered(next, backup))).Erased(); !slices.Equal(erased, []string{"acme"}) {

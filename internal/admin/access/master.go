@@ -47,7 +47,8 @@ func RetiredMasterKeys(ctx context.Context, l *deploy.Layout, backup *store.Cont
 	users, _ := readKept(backup.Cluster) // Remembered reports a damaged one
 	retired := slices.Concat(backup.Tokens.RetiredMasterKeys(), users.RetiredMasterKeys())
 	if own := folderOf(backup.Cluster, l); own != nil && own.Dir != "" {
-		retired = slices.Concat(retired, own.RetiredMasterKeys, copiesOf(ctx, own, false).RetiredMasterKeys())
+		copies, _ := copiesOf(ctx, own, false)
+		retired = slices.Concat(retired, own.RetiredMasterKeys, copies.RetiredMasterKeys())
 	}
 	return retired
 }

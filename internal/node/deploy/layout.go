@@ -103,6 +103,9 @@ type Layout struct {
 	// Keyrings has some backups' keyrings under the present master key, for the stores' hosts, which have none.
 	Keyrings map[string][]byte `json:"keyrings,omitempty"`
 
+	// Carried has the tokens that a new cluster gets with a backup, for the stores' hosts. Its key names the backup.
+	Carried map[string]map[string]string `json:"carried_tokens,omitempty"`
+
 	// From is the folder of Plan.From, if there was one.
 	From string `json:"from,omitempty"`
 

@@ -6,17 +6,24 @@ import (
 	"time"
 )
 
-// backupName is that of a cached value. It only feeds the status and an alert.
-const backupName = "last-backup"
+// A BackupKind is the name of a cached value, which has the time of the last such backup. It only feeds the status and the alerts.
+type BackupKind string
 
-// NoteBackup records that a backup holds all from before some time.
-func NoteBackup(ctx context.Context, s Models, at time.Time) error {
-	return s.PutCached(ctx, Digest{}, backupName, at.UTC().AppendFormat(nil, time.RFC3339))
+const (
+	// AnyBackup is noted by each.
+	AnyBackup BackupKind = "last-backup"
+	// FollowingBackup is noted by `backup --follow`, which is expected to come again within minutes.
+	FollowingBackup BackupKind = "last-following-backup"
+)
+
+// NoteBackup records that a backup holds all from before some time. The zero time says that no more such backups are expected.
+func NoteBackup(ctx context.Context, s Models, kind BackupKind, at time.Time) error {
+	return s.PutCached(ctx, Digest{}, string(kind), at.UTC().AppendFormat(nil, time.RFC3339))
 }
 
 // LastBackup returns the time that NoteBackup was given, or zero.
-func LastBackup(ctx context.Context, s Models) (time.Time, error) {
-	text, err := s.Cached(ctx, Digest{}, backupName)
+func LastBackup(ctx context.Context, s Models, kind BackupKind) (time.Time, error) {
+	text, err := s.Cached(ctx, Digest{}, string(kind))
 	if errors.Is(err, ErrNotFound) {
 		return time.Time{}, nil
 	} else if err != nil {

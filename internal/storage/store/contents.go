@@ -62,6 +62,8 @@ type Contents struct {
 	Term, Index, Promises uint64
 	// Taken is when a backup of them began.
 	Taken time.Time
+	// FirstTokens has the tenant of each token that the cluster was laid out with, by the token's hash. No ledger has those, but a backup may.
+	FirstTokens map[string]string
 	// Sealed says that release 0.1.0 had moved the cluster away from this ledger.
 	Sealed bool
 	// WentBack says that a gateway has shown this ledger to have lost something. No backup is taken of it.

@@ -269,6 +269,8 @@ type StoreHealth struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// Cold is the last segment that it has moved to the cold bucket.
 	Cold uint64 `json:"cold,omitempty"`
+	// InBackup is the last segment that it has yet to copy from the locked backup that the cluster was restored from.
+	InBackup uint64 `json:"in_backup,omitempty"`
 	// LostModel says that no store has some file of an active version, since a go-on gave it up or the bucket has lost it.
 	LostModel bool `json:"lost_model,omitempty"`
 	// InPact says that it shuts out the stores that were away. Guarantor says that it can vouch for another's restart without them.

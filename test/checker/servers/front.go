@@ -36,9 +36,13 @@ const (
 	Silent
 	// Forgetful confirms each write as the bucket would, and drops it.
 	Forgetful
+	// NoWholePacks refuses to give a whole pack, so that a restored store can serve from a backup, but can't copy it.
+	NoWholePacks
 )
 
-func (m Mode) String() string { return [...]string{"faithful", "refusing", "silent", "forgetful"}[m] }
+func (m Mode) String() string {
+	return [...]string{"faithful", "refusing", "silent", "forgetful", "no whole packs"}[m]
+}
 
 // StartFront listens on a free port of a host.
 func (b Bucket) StartFront(host string) (*Front, error) {
@@ -67,6 +71,8 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch mode := Mode(f.mode.Load()); {
 	case mode == Refusing:
 		w.WriteHeader(http.StatusServiceUnavailable)
+	case mode == NoWholePacks && strings.Contains(r.URL.Path, "/packs/") && r.Header.Get("Range") == "":
+		w.WriteHeader(http.StatusForbidden)
 	case r.Method == http.MethodPut && f.SlowDowns.Add(-1) >= 0:
 		w.WriteHeader(http.StatusServiceUnavailable)
 		fmt.Fprint(w, "<Error><Code>SlowDown</Code></Error>")

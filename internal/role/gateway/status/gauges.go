@@ -14,6 +14,7 @@ var (
 	nodesUp       = prometheus.NewDesc("sliceproof_nodes_up", "The nodes that are up, as this gateway sees them.", []string{"role", "zone"}, nil)
 	zoneRedundant = prometheus.NewDesc("sliceproof_zone_redundant", "1 if the cluster would be ready without any one zone.", nil, nil)
 	lastBackup    = prometheus.NewDesc("sliceproof_backup_timestamp_seconds", "When the last backup was taken, or 0.", nil, nil)
+	backupLag     = prometheus.NewDesc("sliceproof_backup_lag_seconds", "How far `backup --follow` is behind, or 0 if it has never run.", nil, nil)
 )
 
 // gauges export a recent status. Anybody may scrape them, so a scrape waits for nothing, and seldom begins a reading.
@@ -28,7 +29,7 @@ func (h *Handler) Gauges() prometheus.Collector {
 }
 
 func (gauges) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{serving, nodesUp, zoneRedundant, lastBackup} {
+	for _, d := range []*prometheus.Desc{serving, nodesUp, zoneRedundant, lastBackup, backupLag} {
 		descriptions <- d
 	}
 }
@@ -50,4 +51,9 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(zoneRedundant, prometheus.GaugeValue, one[s.ZoneRedundant])
 	metrics <- prometheus.MustNewConstMetric(lastBackup, prometheus.GaugeValue, float64(max(0, s.LastBackup.Unix())))
+	var lag float64
+	if !s.FollowedUntil.IsZero() {
+		lag = max(0, time.Since(s.FollowedUntil).Seconds())
+	}
+	metrics <- prometheus.MustNewConstMetric(backupLag, prometheus.GaugeValue, lag)
 }

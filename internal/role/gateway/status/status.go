@@ -102,7 +102,8 @@ func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
 			known = fresh
 			status.Refused = append(status.Refused, h.unprovable(ctx, fresh)...)
 		}
-		status.LastBackup, _ = store.LastBackup(ctx, h.Stores)
+		status.LastBackup, _ = store.LastBackup(ctx, h.Stores, store.AnyBackup)
+		status.FollowedUntil, _ = store.LastBackup(ctx, h.Stores, store.FollowingBackup)
 		if settings, err := retention.ReadSettings(ctx, h.Stores, h.Credentials.Roster()); err == nil {
 			agreed, problem := settings.Agreed()
 			if status.Retention = agreed.Seconds(); agreed > 0 {
@@ -161,7 +162,7 @@ func (h *Handler) summary(ctx context.Context) (api.Status, error) {
 		s.Redundant = s.Redundant && !st.LostModel
 		s.Stores = append(s.Stores, api.Store{
 			Name: st.Name, Phase: st.Phase, Quorum: st.Quorum, CaughtUp: st.CaughtUp,
-			Full: st.Full, Segments: st.Segments, Cold: st.Cold, Detail: st.Detail,
+			Full: st.Full, Segments: st.Segments, Cold: st.Cold, InBackup: st.InBackup, Detail: st.Detail,
 		})
 	}
 	return s, nil

@@ -15,6 +15,9 @@ import (
 // oldBackup is a day, and some slack for a nightly backup.
 const oldBackup = 26 * time.Hour
 
+// mostBackupLag is what `backup --follow` is to keep within.
+const mostBackupLag = 15 * time.Minute
+
 // warnings lists all in a status that needs the operator. The command and the page show this list and judge nothing themselves,
 // so that one can't be green while the other warns.
 func warnings(s api.Status, now time.Time) []api.Warning {
@@ -51,6 +54,11 @@ func warnings(s api.Status, now time.Time) []api.Warning {
 	add("retention", s.RetentionProblem)
 	if age := now.Sub(s.LastBackup); !s.LastBackup.IsZero() && age > oldBackup {
 		add("backup", fmt.Sprintf("the last was taken %d hours ago", int(age.Hours())))
+	} else if lag := now.Sub(s.FollowedUntil); !s.FollowedUntil.IsZero() && lag > mostBackupLag {
+		add("backup", fmt.Sprintf("`backup --follow` is %d minutes behind", int(lag.Minutes())))
+	}
+	if i := slices.IndexFunc(s.Stores, func(store api.Store) bool { return store.InBackup > 0 }); i >= 0 {
+		add("restore", fmt.Sprintf("%s has yet to copy %d segments from the backup, so keep that", s.Stores[i].Name, s.Stores[i].InBackup))
 	}
 	for _, w := range s.Witnesses {
 		if w.Problem != "" {

@@ -18,7 +18,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
-	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 )
 
 // Storage is a running cluster's.
@@ -26,6 +25,9 @@ type Storage interface {
 	store.Ledger
 	store.Blobs
 }
+
+// tries is how often a backup reads the ledger. What the cluster deletes during the copy, a later ledger does not need, and each try has less left to copy.
+const tries = 5
 
 // Take writes a backup to dir, or brings the one there up to date. It reads all that is there again, and mends it.
 func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
@@ -53,10 +55,9 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if last.Number > copied.Last.Number {
 		copied.Last = last
 	}
-	// What the cluster deletes during the copy, a later state does not need. Each try has less left to copy.
 	var m *Manifest
 	var losses []string
-	for range 5 {
+	for range tries {
 		if m, err = takeState(ctx, previous, from, copied.Lost); err != nil {
 			return nil, err
 		}
@@ -94,10 +95,14 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 		losses = findings.Problems
 	}
 	if len(losses) > 0 {
-		return nil, fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
-			strings.Join(losses, "; "))
+		return nil, errLosses(losses)
 	}
 	return m, nil
+}
+
+func errLosses(losses []string) error {
+	return fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
+		strings.Join(losses, "; "))
 }
 
 // statesIn lists the files that have a name like statePath's, and nothing else that the folder may hold.
@@ -108,37 +113,26 @@ func statesIn(dir string) []string {
 // takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them. It leaves out
 // the files that have lost a blob, unless the previous ones have them.
 func takeState(ctx context.Context, previous *Manifest, from Storage, lost []store.Digest) (*Manifest, error) {
-	m := &Manifest{Version: version, Time: time.Now().UTC(), dir: previous.dir}
-	partial := filepath.Join(m.dir, "state-partial")
+	partial := filepath.Join(previous.dir, "state-partial")
 	if _, err := readState(partial, false); unreadable(err) {
 		return nil, err
 	} else if err == nil { // an interrupted update had finished writing it
-		if err := m.nameState(partial); err != nil {
+		if err := (&Manifest{dir: previous.dir}).nameState(partial); err != nil {
 			return nil, err
 		}
 	}
-	c, err := from.Contents(ctx)
+	held, err := previous.ledgers()
 	if err != nil {
 		return nil, err
 	}
-	if previous.Version != 0 && previous.Incarnation.Cluster != c.Cluster {
-		return nil, fmt.Errorf("%s is a backup of another cluster", m.dir)
-	}
-	lacking := modelfile.Lacking(ctx, &c.Catalog, c.Files, from)
-	if keeps, err := keepsAll(ctx, c, from, previous); err != nil {
+	c, lacking, err := takeLedger(ctx, from, previous.dir, held)
+	if err != nil {
 		return nil, err
-	} else if !keeps && lacking != nil {
-		return nil, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", m.dir, strings.Join(lacking, "; "))
-	} else if !keeps {
-		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", m.dir)
 	}
-	listed := len(c.Files)
-	c.Files = slices.DeleteFunc(c.Files, func(f store.FileBlobs) bool {
-		return slices.ContainsFunc(f.Blobs, func(blob store.Digest) bool { return slices.Contains(lost, blob) }) &&
-			!slices.ContainsFunc(previous.Inventory.Files, func(had store.FileBlobs) bool { return had.File == f.File })
-	})
-	m.Incarnation.Cluster, m.Incarnation.Counter, m.Incarnation.Value = c.Cluster, c.Incarnation.Counter, c.Incarnation.ID
-	m.Inventory, m.lacksFile = archive.InventoryOf(c), lacking != nil || lacksCard(c) || len(c.Files) < listed
+	lacksFile := lacking != nil || lacksCard(c)
+	lacksFile = leaveOutLost(c, lost, previous.Inventory.Files) || lacksFile
+	m := manifestOf(c)
+	m.dir, m.lacksFile = previous.dir, lacksFile
 	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
@@ -175,23 +169,18 @@ func (m *Manifest) nameState(path string) (err error) {
 	return errors.Join(os.Rename(path, m.statePath()), durable.SyncDir(m.dir))
 }
 
-// keepsAll reports whether c has all that an update would delete: the previous state, and any sound one that an interrupted update has left.
-func keepsAll(ctx context.Context, c *store.Contents, blobs store.Blobs, previous *Manifest) (bool, error) {
+// ledgers returns all that an update would delete: the state, and any sound one that an interrupted update has left.
+func (m *Manifest) ledgers() ([]*store.Contents, error) {
 	// The manifest shows this much even if its state is lost.
-	held := []*store.Contents{{Promises: previous.Meta.Promises, Head: previous.Inventory.Head, Files: previous.Inventory.Files}}
-	for _, path := range statesIn(previous.dir) {
+	held := []*store.Contents{{Cluster: m.Incarnation.Cluster, Promises: m.Meta.Promises, Head: m.Inventory.Head, Files: m.Inventory.Files}}
+	for _, path := range statesIn(m.dir) {
 		if earlier, err := readState(path, false); unreadable(err) {
-			return false, err
+			return nil, err
 		} else if err == nil {
 			held = append(held, earlier)
 		}
 	}
-	for _, earlier := range held {
-		if includes, err := c.Includes(ctx, blobs, earlier); !includes || c.Promises < earlier.Promises {
-			return false, err
-		}
-	}
-	return true, nil
+	return held, nil
 }
 
 // unreadable reports whether a file that failed may yet be sound.

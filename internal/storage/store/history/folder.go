@@ -1,14 +1,14 @@
 // Package history backs a cluster up and restores it. It sees storage only as a store.Ledger, store.Blobs and a store.Target,
 // so a backup of either kind can be restored to either kind.
 //
-// A backup is a folder:
+// A backup is in a bucket with Object Lock (bucket.go), or else is a folder:
 //
 //	manifest     what the backup holds, written last
 //	state-HASH   the ledger's contents, as a snapshot of a built-in store's state
 //	archive/     the segments up to their head, and the models, as a built-in store keeps them
 //
 // It promises that an interrupted backup leaves the previous one whole, and that a backup which Check passes can be restored.
-// It imports packages store, fsck and modelfile, and those below builtin that have these files' formats.
+// It imports packages store, fsck, locked and modelfile, and those below builtin that have these files' formats.
 package history
 
 import (
@@ -29,6 +29,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/storage/store/fsck"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
 	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 )
 
@@ -40,12 +41,18 @@ type Manifest struct {
 	State       store.Digest // the hash of the snapshot
 	Meta        state.Meta
 	Inventory   archive.Inventory
+	// FirstTokens are those of store.Contents.
+	FirstTokens map[string]string `cbor:",omitempty"`
 
-	dir string // the folder that it was read from
+	// The backup is in the folder dir, unless it is Locked.
+	dir    string
+	Locked *locked.Backup `json:"-" cbor:"-"`
 	// lacksFile says, while it is being taken, that a published version may lack one.
 	lacksFile bool
 	// EndedInNew may be set before a Restore into another cluster, to the hashes of that one's tokens that are to be revoked.
 	EndedInNew map[string]bool `json:"-" cbor:"-"`
+	// IssuedInNew may be set before such a Restore too, to the entries of that cluster's store.Tokens.Issued.
+	IssuedInNew map[string]string `json:"-" cbor:"-"`
 }
 
 const (
@@ -79,16 +86,23 @@ func (m *Manifest) archivePath() string { return filepath.Join(m.dir, archive.Fo
 
 // Get implements store.Blobs.
 func (m *Manifest) Get(ctx context.Context, blob store.Blob) ([]byte, error) {
+	if m.Locked != nil {
+		return m.Locked.Get(ctx, blob)
+	}
 	return archive.FolderSource(m.archivePath(), m.Inventory.Keyring).Get(ctx, blob)
 }
 
 // Contents reads the backup's ledger. The open requests have their inputs only if those are asked for.
 func (m *Manifest) Contents(inputs bool) (*store.Contents, error) {
+	if m.Locked != nil {
+		return m.Locked.Contents(inputs)
+	}
 	c, err := readState(m.statePath(), inputs)
 	if err != nil {
 		return nil, err
 	}
 	c.Cluster, c.Incarnation, c.Taken = m.Incarnation.Cluster, store.Incarnation{Counter: m.Incarnation.Counter, ID: m.Incarnation.Value}, m.Time
+	c.FirstTokens = m.FirstTokens
 	return c, nil
 }
 
@@ -103,7 +117,9 @@ func readState(path string, inputs bool) (*store.Contents, error) {
 
 // Beyond returns the last segment in the backup's folder, if an interrupted update has left any after its head, or else zero.
 func (m *Manifest) Beyond() uint64 {
-	if last, _ := archive.LastSound(m.archivePath()); last.Number > m.Inventory.Head.Number {
+	if m.Locked != nil {
+		return 0
+	} else if last, _ := archive.LastSound(m.archivePath()); last.Number > m.Inventory.Head.Number {
 		return last.Number
 	}
 	return 0

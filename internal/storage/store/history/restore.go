@@ -14,14 +14,10 @@ import (
 // none of the tokens and revocations, so that nothing of the old cluster fits it. The limits and the erasures stay.
 // The backup's own cluster also gets the changes that are known to have been made since.
 func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target, acceptLoss bool, since ...store.Tokens) error {
-	findings, err := m.Check(ctx)
+	blobs, lost, err := m.checkForRestore(ctx)
 	if err != nil {
 		return err
-	}
-	if len(findings.Problems) > 0 {
-		return fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
-	}
-	if lost := findings.Forms.Lost(m.Inventory.Keyring); lost != "" && !acceptLoss {
+	} else if lost != "" && !acceptLoss {
 		return fmt.Errorf("%s: if the bucket has them again, update the backup, or else add --accept-loss", lost)
 	}
 	c, err := m.Contents(true)
@@ -34,9 +30,25 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 	}
 	if c.Cluster != cluster {
 		c.Tokens = store.Tokens{Revoked: store.Erasing(c.Tokens.Erased()...), Limits: c.Tokens.Limits}
-		c.Tokens.Merge(store.Tokens{Revoked: m.EndedInNew})
+		c.Tokens.Merge(store.Tokens{Issued: m.IssuedInNew, Revoked: m.EndedInNew})
 	}
-	return to.Load(ctx, c, m, acceptLoss)
+	return to.Load(ctx, c, blobs, acceptLoss)
+}
+
+// checkForRestore returns the backup's blobs, and says which segment's body they lack, if any. It reads all of a folder.
+// A locked backup is checked as it is read, since reading all of it first would take days.
+func (m *Manifest) checkForRestore(ctx context.Context) (_ store.Blobs, lost string, _ error) {
+	if m.Locked != nil {
+		return m.Locked, m.Locked.Lacks(), nil
+	}
+	findings, err := m.Check(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(findings.Problems) > 0 {
+		return nil, "", fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
+	}
+	return m, findings.Forms.Lost(m.Inventory.Keyring), nil
 }
 
 // CheckLast succeeds if the storage holds just what the backup does. Storage that has gone on from old disks may differ in both ways.

@@ -98,3 +98,21 @@ func CheckGatewaysOff(ctx context.Context, admin *cluster.Config, credentials *r
 		return nil
 	})
 }
+
+// StoresAreOff reports whether each store's host says that the store is not running, so that there is no quorum to wait for.
+func StoresAreOff(ctx context.Context, admin *cluster.Config) bool {
+	credentials, err := rpc.LoadCredentials(admin)
+	if err != nil {
+		return false
+	}
+	defer credentials.Close()
+	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond) // a refusal takes one round trip
+	defer cancel()
+	running := onEach(admin.Stores, func(peer cluster.Peer) error {
+		if _, err := rpc.PingCall.Call(ctx, credentials, peer, &struct{}{}); !isOff(err) {
+			return store.ErrUnavailable
+		}
+		return nil
+	})
+	return running == nil && len(admin.Stores) > 0
+}

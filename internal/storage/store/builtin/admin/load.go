@@ -193,10 +193,20 @@ func moveAside(data string) (aside string, _ error) {
 	return aside, nil
 }
 
+// indexed blobs are those of a locked backup, from which a store needs no segment before it serves.
+type indexed interface {
+	// FetchIndex is an archive.Copy's Log.
+	FetchIndex(ctx context.Context, dir string, want archive.Inventory) error
+}
+
 func fill(ctx context.Context, config *cluster.Config, c *store.Contents, blobs store.Blobs, record incarnation.Record) error {
 	tier, err := cold.Open(config)
+	copied := archive.Copy{Dir: filepath.Join(config.Data, archive.Folder), From: blobs.Get, Tier: tier}
+	if backup, isIndexed := blobs.(indexed); isIndexed {
+		copied.Log = backup.FetchIndex
+	}
 	if err == nil {
-		err = (&archive.Copy{Dir: filepath.Join(config.Data, archive.Folder), From: blobs.Get, Tier: tier}).Extend(ctx, archive.InventoryOf(c))
+		err = copied.Extend(ctx, archive.InventoryOf(c))
 	}
 	if err != nil {
 		return err

@@ -2,7 +2,7 @@
 //
 // It promises that what it returns has just been checked against its hash, that what it has been given is on disk
 // when the call returns, and that Lookup is exact for the head that it names. It records what it finds damaged, and
-// leaves fetching a sound copy to its owner. It imports packages store, builtin, cold, fsck, kv, checksummed and rpc.
+// leaves fetching a sound copy to its owner. It imports packages store, builtin, cold, diskspace, fsck, kv, checksummed and rpc.
 package archive
 
 import (
@@ -63,6 +63,7 @@ type Archive struct {
 	moved   atomic.Uint64 // the last segment that has a stub
 	unmoved atomic.Uint64 // Move has dealt with the segments before it
 	trouble troubles
+	back    copyingBack
 }
 
 // Folder is the archive's name in a store's data folder, and in a backup.
@@ -84,6 +85,7 @@ func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
 	a.trouble.excuse(a.Keyring().GivenUp)
 	a.dir.dropPartial()
 	a.findMoved()
+	checksummed.Load(a.dir.join(inBackupFile), &a.back.last)
 	err := a.findPieces()
 	if err != nil {
 		return nil, err

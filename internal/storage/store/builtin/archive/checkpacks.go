@@ -23,7 +23,7 @@ func (c *checker) checkPack(ctx context.Context, s *Stub) []byte {
 	if c.Cold++; s.Pack != c.current {
 		c.current, c.segments = s.Pack, nil
 		if c.outage == nil {
-			c.outage = c.Note(fmt.Sprintf("segments %d to %d", s.Pack.First, s.Number), noVerdict(c.findPack(ctx)))
+			c.outage = c.Note(fmt.Sprintf("segments %d to %d", s.Pack.First, s.Number), noVerdict(c.findPack(ctx, s)))
 		}
 	}
 	if c.segments == nil {
@@ -32,15 +32,17 @@ func (c *checker) checkPack(ctx context.Context, s *Stub) []byte {
 	return c.segments[s.Number-s.Pack.First]
 }
 
-func (c *checker) findPack(ctx context.Context) (err error) {
+func (c *checker) findPack(ctx context.Context, s *Stub) error {
+	tier, err := s.tier(c.Tier)
 	switch {
-	case c.Tier == nil:
-		return errNoTier
+	case err != nil:
 	case c.AllPacks || c.fetched < scrubBytes:
-		c.segments, err = c.Tier.ReadPack(ctx, c.current)
+		c.segments, err = tier.ReadPack(ctx, c.current)
 		for _, data := range c.segments {
 			c.fetched += int64(len(data))
 		}
+	case s.Backup != nil: // a listing does not show a version that has been written over
+		_, err = tier.Read(ctx, c.current, s.Head())
 	case !slices.Contains(c.listed, c.current):
 		if c.listed, err = c.Tier.List(ctx, c.current.First); err == nil && !slices.Contains(c.listed, c.current) {
 			err = cold.Missing(c.current)

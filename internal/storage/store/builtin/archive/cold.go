@@ -25,15 +25,11 @@ var (
 // readCold does not wait for a bucket that is known to be silent, since a tenant's new results queue behind its old ones.
 // Probe finds out when it is back.
 func (a *Archive) readCold(ctx context.Context, s *Stub) (data []byte, err error) {
-	switch {
-	case a.tier == nil && s.Lost:
-		err = s.errLost()
-	case a.tier == nil:
-		err = errNoTier
-	case a.tier.Silent():
+	tier, err := s.tier(a.tier)
+	if err == nil && tier.Silent() {
 		err = errSilent
-	default:
-		data, err = a.tier.Read(ctx, s.Pack, s.Head())
+	} else if err == nil {
+		data, err = tier.Read(ctx, s.Pack, s.Head())
 		a.trouble.noteRead(ctx, s, err)
 	}
 	return data, noVerdict(err)
@@ -55,7 +51,7 @@ func (e unanswered) Unwrap() []error { return []error{e.error, store.ErrUnavaila
 func (a *Archive) Probe(ctx context.Context) {
 	moved, _ := a.Cold()
 	lost := a.trouble.anyLost()
-	if k, _ := a.committed(a.dir.walk(), cmp.Or(lost, 1+rand.N(max(moved, 1)))); k.stub != nil {
+	if k, _ := a.committed(a.dir.walk(), cmp.Or(lost, 1+rand.N(max(moved, 1)))); k.stub != nil && k.stub.Backup == nil {
 		data, err := a.tier.Read(ctx, k.stub.Pack, k.Head())
 		if a.trouble.noteRead(ctx, k.stub, err); err == nil && lost > 0 { // whoever has put it back may have had an old version
 			a.thinAgain(lost)
@@ -115,6 +111,9 @@ func (t *troubles) noteMove(err error) {
 func (t *troubles) noteRead(ctx context.Context, s *Stub, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if s.Backup != nil { // whose answers say nothing of the cold bucket. CopyBack reports them
+		defer func(before error) { t.reading = before }(t.reading)
+	}
 	switch {
 	case err == nil:
 		if t.reading = nil; t.lost[s.Pack].segment == s.Number { // a damaged pack may still give its other segments

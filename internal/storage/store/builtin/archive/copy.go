@@ -43,6 +43,8 @@ type Copy struct {
 	Last store.Head
 	// Tier may be nil. Otherwise the segments that are due go on to it, since the disk may be too small for all.
 	Tier *cold.Tier
+	// Log, if it is set, writes the log into Dir. Extend then reads no segment.
+	Log func(ctx context.Context, dir string, want Inventory) error
 	// Forms are those of the segments that Extend has left in the folder.
 	Forms fsck.Forms
 
@@ -79,7 +81,7 @@ func (c *Copy) Extend(ctx context.Context, want Inventory) error {
 	if lacking != nil {
 		return fmt.Errorf("%w: model %w", ErrNoPiece, lacking)
 	}
-	if err := c.copyLog(ctx, want.Head, want.Keyring.Disposal); err != nil {
+	if err := c.copyLog(ctx, want); err != nil {
 		return err
 	}
 	for number, err := range f.after(want.Head.Number) { // left by a copy that was interrupted
@@ -136,7 +138,11 @@ func (f folder) orTwin(number uint64, data []byte, ring store.Keyring) []byte {
 	return data
 }
 
-func (c *Copy) copyLog(ctx context.Context, want store.Head, d store.Disposal) error {
+func (c *Copy) copyLog(ctx context.Context, inventory Inventory) error {
+	if c.Log != nil {
+		return c.Log(ctx, c.Dir, inventory)
+	}
+	want, d := inventory.Head, inventory.Keyring.Disposal
 	if !c.disposal.Covers(d) { // so segments that were right may now be too full
 		c.whole, c.Forms, c.tooFull, c.plain = store.Head{}, fsck.Forms{}, nil, nil
 	}

@@ -33,6 +33,7 @@ import (
 //	keyring                         a copy of the replicated state's
 //	survivors                       the jobs that have outlasted the last expiry
 //	thinned                         how far the keyring's disposal has been applied
+//	in-backup                       the last segment that has yet to be copied from a locked backup
 //	offers/                         links to the index's tables, for a peer to copy
 //	index/                          Pebble: derived from the segments, and expendable
 //

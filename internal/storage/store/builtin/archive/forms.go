@@ -55,7 +55,9 @@ type gap struct {
 // noteForm must be called after the segment has been read. The keyring then accounts for all that this store has deleted.
 func (a *Archive) noteForm(k kept) {
 	d := a.Keyring().Disposal
-	if k.tooFull(d) {
+	if k.stub != nil && k.stub.Backup != nil {
+		a.noteInBackup(k.stub)
+	} else if k.tooFull(d) {
 		a.thinAgain(k.Number)
 	}
 	deleted := k.deleted()

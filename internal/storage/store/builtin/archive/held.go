@@ -152,6 +152,9 @@ func (a *Archive) PutStubs(stubs []Stub) error {
 		}
 		a.forgetDamage(s.Head())
 	}
+	for _, s := range slices.Backward(stubs) {
+		a.noteInBackup(&s)
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const listTime = 3 * time.Second
 
 // missing returns those of one hundred's stubs whose packs are not there. It does not ask a bucket that is known to be down.
 func (a *Archive) missing(ctx context.Context, stubs []Stub) ([]Stub, error) {
+	stubs = slices.DeleteFunc(slices.Clone(stubs), func(s Stub) bool { return s.Backup != nil }) // CopyBack finds out about those
 	if a.tier == nil || len(stubs) == 0 {
 		return stubs, nil
 	}
@@ -35,7 +37,7 @@ func (a *Archive) missing(ctx context.Context, stubs []Stub) ([]Stub, error) {
 		}
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(stubs), func(s Stub) bool { return slices.Contains(listed, s.Pack) }), nil
+	return slices.DeleteFunc(stubs, func(s Stub) bool { return slices.Contains(listed, s.Pack) }), nil
 }
 
 // CanFollow reports whether the bucket says that it has the packs of all of a Held's stubs.
@@ -125,16 +127,30 @@ func (a *Archive) replaceStub(ctx context.Context, s *Stub, copies func(Item) []
 	if a.dir.hasFile(s.Number) || s.isSpent() {
 		return nil
 	}
-	if _, err := a.readCold(ctx, s); a.tier != nil && !errors.Is(err, store.ErrColdLost) { // the pack may have been put back
+	if _, err := a.readCold(ctx, s); (a.tier != nil || s.Backup != nil) && !errors.Is(err, store.ErrColdLost) { // the pack may have been put back
 		return err
 	}
+	return a.takeFullest(ctx, s, a.otherCopies(ctx, s, copies))
+}
+
+// otherCopies looks for a segment wherever its own stub does not lead. Any of the copies may be nil.
+func (a *Archive) otherCopies(ctx context.Context, s *Stub, copies func(Item) []Held) [][]byte {
 	found := [][]byte{a.FindCold(ctx, s.Head())} // since a restore may divide the segments into other packs
 	for _, held := range copies(s.Head()) {
-		if last := len(held.Stubs) - 1; last >= 0 && held.Stubs[last].Pack != s.Pack {
+		if last := len(held.Stubs) - 1; last >= 0 && !held.Stubs[last].leadsLike(s) {
 			held.Data, _ = fetchCold(ctx, a.tier, &held.Stubs[last])
 		}
 		found = append(found, held.Data)
 	}
+	return found
+}
+
+func (s *Stub) leadsLike(other *Stub) bool {
+	return s.Pack == other.Pack && reflect.DeepEqual(s.Backup, other.Backup)
+}
+
+// takeFullest gives a segment that has a stub a file again.
+func (a *Archive) takeFullest(ctx context.Context, s *Stub, found [][]byte) error {
 	a.aging.Lock()
 	defer a.aging.Unlock()
 	d, own := a.Keyring().Disposal, kept{Heading: s.Heading, stub: s}

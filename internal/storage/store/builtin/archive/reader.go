@@ -68,11 +68,10 @@ func (r *Reader) Segment(ctx context.Context, number uint64) (*store.Segment, er
 }
 
 // fetchCold is for an operator's command. Unless the pack is lost, its error is store.ErrUnavailable.
-func fetchCold(ctx context.Context, tier *cold.Tier, s *Stub) ([]byte, error) {
-	if tier == nil && s.Lost {
-		return nil, s.errLost()
-	} else if tier == nil {
-		return nil, noVerdict(errNoTier)
+func fetchCold(ctx context.Context, own *cold.Tier, s *Stub) ([]byte, error) {
+	tier, err := s.tier(own)
+	if err != nil {
+		return nil, noVerdict(err)
 	}
 	data, err := tier.Read(ctx, s.Pack, s.Head())
 	return data, noVerdict(err)

@@ -29,6 +29,21 @@ type Stub struct {
 	Work []byte `cbor:",omitempty"`
 	// Lost says that it was made of store.Remains.
 	Lost bool `cbor:",omitempty"`
+	// Backup says that the pack is not in the cold bucket, but in a locked backup (copyback.go).
+	Backup *cold.BackupPack `cbor:",omitempty"`
+}
+
+// tier returns the one that has the stub's pack. own is the archive's, and may be nil.
+func (s *Stub) tier(own *cold.Tier) (*cold.Tier, error) {
+	switch {
+	case s.Backup != nil:
+		return s.Backup.Tier()
+	case own != nil:
+		return own, nil
+	case s.Lost:
+		return nil, s.errLost()
+	}
+	return nil, errNoTier
 }
 
 // size is about its bytes.

@@ -136,7 +136,7 @@ func (t thinning) thin(ctx context.Context, first, last uint64) error {
 			files = append(files, k.Head())
 		} else if k.stub.Lost || t.Expires(k.SegmentHeader) && a.Keyring().GivenUp.Has(number) && a.lacksPack(ctx, k.stub) {
 			lost = append(lost, k)
-		} else if t.again || unlisted || k.tooFull(t.Disposal) {
+		} else if k.stub.Backup == nil && (t.again || unlisted || k.tooFull(t.Disposal)) { // CopyBack thins the others
 			packs[k.stub.Pack] = append(packs[k.stub.Pack], *k.stub)
 		}
 	}

@@ -25,11 +25,22 @@ type Tier struct {
 	// MayWrite, if it is set before any call, is asked just before each pack is written.
 	MayWrite func(context.Context) error
 
+	*source
+	hot time.Duration
+	// version is that of a BackupPack, or else empty.
+	version string
+}
+
+// A source is a bucket that has packs.
+type source struct {
 	objects *bucket.Bucket
-	hot     time.Duration
 	// doubting lets one Read at a time hold a whole pack in memory.
 	doubting *semaphore.Weighted
 	silent   atomic.Bool
+}
+
+func newSource(objects *bucket.Bucket) *source {
+	return &source{objects: objects, doubting: semaphore.NewWeighted(1)}
 }
 
 // Open returns nil if the cluster has no cold tier. It makes no call.
@@ -41,7 +52,7 @@ func Open(config *cluster.Config) (*Tier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Tier{objects: objects, hot: config.Cold.Hot.Duration, doubting: semaphore.NewWeighted(1)}, nil
+	return &Tier{source: newSource(objects), hot: config.Cold.Hot.Duration}, nil
 }
 
 // Period is the most time that one pack covers.
@@ -67,7 +78,7 @@ func (t *Tier) Try(ctx context.Context) error {
 
 // Write returns once the bucket has given back a pack of just these segments.
 func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
-	object := p.encode(segments)
+	object := p.Encode(segments)
 	if t.MayWrite != nil {
 		if err := t.MayWrite(ctx); err != nil {
 			return err
@@ -85,7 +96,7 @@ func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
 
 // ReadPack returns all of a pack's segments.
 func (t *Tier) ReadPack(ctx context.Context, p Pack) ([][]byte, error) {
-	object, err := t.objects.Get(ctx, p.String())
+	object, err := t.get(ctx, p)
 	switch segments := p.decode(object); {
 	case errors.Is(err, bucket.ErrNoAnswer):
 		return nil, err
@@ -105,11 +116,11 @@ func Missing(p Pack) error { return fmt.Errorf("%w %s, which is missing", store.
 func (t *Tier) Read(ctx context.Context, p Pack, segment store.Head) ([]byte, error) {
 	var data []byte
 	err := t.watch(func() (err error) {
-		data, err = t.objects.GetRange(ctx, p.String(), p.slot(segment.Number), 2*offsetSize)
+		data, err = t.objects.GetRange(ctx, p.String(), t.version, p.slot(segment.Number), 2*offsetSize)
 		return err
 	})
 	if begin, end, ok := extent(data); ok {
-		data, err = t.objects.GetRange(ctx, p.String(), begin, end-begin)
+		data, err = t.objects.GetRange(ctx, p.String(), t.version, begin, end-begin)
 	}
 	if err == nil && store.SegmentHash(data) == segment.Hash || errors.Is(err, bucket.ErrNoAnswer) {
 		return data, err
@@ -136,7 +147,7 @@ func (t *Tier) List(ctx context.Context, number uint64) (packs []Pack, _ error) 
 }
 
 // Each calls f with every pack in the bucket.
-func (t *Tier) Each(ctx context.Context, f func(Pack)) error { return t.each(ctx, "packs/", f) }
+func (t *Tier) Each(ctx context.Context, f func(Pack)) error { return t.each(ctx, PackFolder, f) }
 
 func (t *Tier) each(ctx context.Context, prefix string, f func(Pack)) error {
 	for name, err := range t.objects.List(ctx, prefix, "") {

@@ -18,6 +18,8 @@ const (
 	Hundred = 100
 	// PackBytes bounds a pack of more than one segment.
 	PackBytes = 32 << 20
+	// PackFolder begins the name of every pack.
+	PackFolder = "packs/"
 )
 
 // A Pack names one. The last segment's hash covers all the others, so no two histories give one name different segments.
@@ -29,15 +31,15 @@ type Pack struct {
 
 // String is the name of the pack's object.
 func (p Pack) String() string {
-	return fmt.Sprintf("packs/%012d-%012d-%x", p.First, p.Last.Number, p.Last.Hash)
+	return fmt.Sprintf(PackFolder+"%012d-%012d-%x", p.First, p.Last.Number, p.Last.Hash)
 }
 
 // prefix begins the names of all the packs in a segment's hundred.
-func prefix(number uint64) string { return fmt.Sprintf("packs/%010d", number/Hundred) }
+func prefix(number uint64) string { return fmt.Sprintf(PackFolder+"%010d", number/Hundred) }
 
 func parseName(name string) (p Pack, ok bool) {
 	var hash []byte
-	fmt.Sscanf(name, "packs/%d-%d-%x", &p.First, &p.Last.Number, &hash)
+	fmt.Sscanf(name, PackFolder+"%d-%d-%x", &p.First, &p.Last.Number, &hash)
 	copy(p.Last.Hash[:], hash)
 	return p, p.String() == name
 }
@@ -54,7 +56,8 @@ func extent(slot []byte) (begin, end int, ok bool) {
 	return begin, end, begin < end && end-begin <= store.MaxSegment
 }
 
-func (p Pack) encode(segments [][]byte) []byte {
+// Encode returns the pack's object.
+func (p Pack) Encode(segments [][]byte) []byte {
 	offset := p.slot(p.Last.Number + 2)
 	table := binary.BigEndian.AppendUint32([]byte{packFormat}, uint32(offset))
 	for _, s := range segments {

@@ -20,7 +20,7 @@ func (s *Syncer) coldPause() time.Duration {
 	return mean/2 + rand.N(mean)
 }
 
-// age gives each segment the keyring's form, and sends what is due to any cold bucket, until ctx ends. A wrong clock changes only when a segment moves.
+// age gives each segment the keyring's form, sends what is due to any cold bucket, and copies back what a restore has left in its backup, until ctx ends. A wrong clock changes only when a segment moves.
 func (s *Syncer) age(ctx context.Context) {
 	var failure error
 	for process.Sleep(ctx, s.coldPause()) {
@@ -40,22 +40,27 @@ func (s *Syncer) age(ctx context.Context) {
 			}
 			if more, failure = thinned && err == nil, err; s.archive.Tier() != nil {
 				moved, err := s.archive.Move(ctx, time.Now()) // whose failure the archive reports
-				more = more || moved && err == nil
+				if more = more || moved && err == nil; moved {
+					continue // since the disk may have no room for more than it must keep
+				}
 			}
+			more = s.archive.CopyBack(ctx, s.heardCopies) || more
 		}
 	}
 }
 
+// heardCopies passes over a store that is silent, which is asked the next time.
+func (s *Syncer) heardCopies(segment archive.Item) []archive.Held {
+	held, _ := s.allCopies(s.life, segment)
+	return held
+}
+
 // replaceLost asks the other stores for the segments whose stubs lead nowhere, until ctx ends. It spends little time on a loss that lasts.
 func (s *Syncer) replaceLost(ctx context.Context) {
-	copies := func(segment archive.Item) []archive.Held {
-		held, _ := s.allCopies(ctx, segment) // a store that is silent is asked the next time
-		return held
-	}
 	const often, seldom = 250 * time.Millisecond, time.Minute
 	for pause := often; process.Sleep(ctx, pause); {
 		began := time.Now()
-		if pause = often; s.Wanted().Revision > 0 && s.Diverged() == nil && s.archive.ReplaceLost(ctx, copies) != nil {
+		if pause = often; s.Wanted().Revision > 0 && s.Diverged() == nil && s.archive.ReplaceLost(ctx, s.heardCopies) != nil {
 			pause = min(time.Second+10*time.Since(began), seldom)
 		}
 	}

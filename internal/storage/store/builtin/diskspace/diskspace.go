@@ -38,6 +38,12 @@ func (w *Watch) Size() int64 { return w.size.Load() }
 // Full reports whether the disk is down to its reserve.
 func (w *Watch) Full() bool { return w.Size() > 0 && w.Free() < reserve(w.Size()) }
 
+// Roomy reports whether a folder's disk has twice its reserve free, or can't be measured.
+func Roomy(dir string) bool {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	return err != nil || int64(usage.AvailBytes) >= 2*reserve(int64(usage.TotalBytes))
+}
+
 func reserve(size int64) int64 { return min(max(size/8, minReserve), maxReserve) }
 
 // Measure looks at the disk again. It keeps a ballast file, and deletes that when another program has nearly

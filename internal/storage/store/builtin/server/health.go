@@ -96,6 +96,12 @@ func (s *server) health(ctx context.Context, q builtin.HealthQuery) (store.Store
 	if h.Segments, h.Cold = head.Number, moved; trouble != nil {
 		h.Detail = strings.TrimPrefix(h.Detail+"; "+trouble.Error(), "; ")
 	}
+	if h.InBackup, trouble = s.archive.InBackup(); trouble != nil {
+		h.Detail = strings.TrimPrefix(fmt.Sprintf("%s; old results can't be copied from the backup: %v", h.Detail, trouble), "; ")
+	}
+	if s.archive.Tier() == nil && h.InBackup > 0 { // so the stubs are all the backup's
+		h.Cold = 0
+	}
 	return h, nil
 }
 

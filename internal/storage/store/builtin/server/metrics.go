@@ -48,6 +48,8 @@ func newMetrics(s *server, registry *prometheus.Registry) *metrics {
 		return max(0, float64(s.syncer.Wanted().Head.Number)-archived())
 	})
 	gauge("cold_segments", "Segments that have been moved to the cold bucket.", func() float64 { moved, _ := s.archive.Cold(); return float64(moved) })
+	gauge("segments_in_backup", "Segments that have yet to be copied from the backup that the cluster was restored from.",
+		func() float64 { last, _ := s.archive.InBackup(); return float64(last) })
 	flag("cold_trouble", "Whether the cold bucket fails, or has lost a pack.", func() bool { _, trouble := s.archive.Cold(); return trouble != nil })
 	gauge("disk_free_bytes", "Room on the data folder's disk.", func() float64 { return float64(s.space.Free()) })
 	gauge("open_records", "Requests that have no outcome.", func() float64 { return float64(s.meta().Open) })

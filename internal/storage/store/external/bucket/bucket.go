@@ -78,8 +78,8 @@ func Open(rawURL, folder string, tries Tries) (*Bucket, error) {
 	}
 	query := u.Query()
 	for name := range query {
-		if name != "endpoint" && name != "region" && name != "credentials" {
-			return nil, fmt.Errorf("the bucket's URL may have endpoint, region and credentials, but not %s", name)
+		if name != "endpoint" && name != "region" && name != "credentials" && name != "profile" {
+			return nil, fmt.Errorf("the bucket's URL may have endpoint, region, credentials and profile, but not %s", name)
 		}
 	}
 	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
@@ -90,7 +90,7 @@ func Open(rawURL, folder string, tries Tries) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := findKeys(query.Get("credentials"))
+	keys, err := findKeys(query.Get("credentials"), query.Get("profile"))
 	if err != nil {
 		return nil, err
 	}
@@ -183,8 +183,9 @@ func (b *Bucket) Rewrite(ctx context.Context, name string, f func([]byte) (next 
 }
 
 // GetRange returns up to length bytes of an object, or store.ErrNotFound. Nothing vouches for them, so the caller needs a hash of its own.
-func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
-	var options minio.GetObjectOptions
+// version is "" for the latest.
+func (b *Bucket) GetRange(ctx context.Context, name, version string, offset, length int) ([]byte, error) {
+	options := minio.GetObjectOptions{VersionID: version}
 	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
 		return nil, err
 	}
@@ -285,7 +286,7 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 // Rivals mostly write the same bytes, so it first looks whether one of them has done the work.
 func (b *Bucket) writeAmongRivals(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	for pause := 100 * time.Millisecond; ; pause *= 2 {
-		err := b.write(ctx, name, data, options)
+		_, err := b.upload(ctx, name, data, options)
 		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotImplemented && options.Header().Get("If-Match") != "" {
 			return ErrExists // see Rewrite
 		} else if status != http.StatusConflict && status != http.StatusTooManyRequests {
@@ -302,18 +303,25 @@ func (b *Bucket) writeAmongRivals(ctx context.Context, name string, data []byte,
 	}
 }
 
-func (b *Bucket) write(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+func (b *Bucket) upload(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (minio.UploadInfo, error) {
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	sum := sha256.Sum256(data)
 	object := append(data[:len(data):len(data)], sum[:]...)
 	reply, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
 	// A proxy's page may have the status 200 and an ETag, but not the object's hash. Nor has an encrypted bucket's answer.
 	if tag := md5.Sum(object); err == nil && reply.ETag != hex.EncodeToString(tag[:]) {
-		if there, failure := b.read(ctx, name); failure != nil || !bytes.Equal(there, data) {
+		var there []byte
+		var failure error
+		if options.Mode == minio.Compliance {
+			there, _, failure = b.GetVersion(ctx, name, reply.VersionID)
+		} else {
+			there, failure = b.read(ctx, name)
+		}
+		if failure != nil || !bytes.Equal(there, data) {
 			err = fmt.Errorf("%s was said to be written, and can't be read back: %v", b.key(name), cmp.Or(failure, errors.New("it differs")))
 		}
 	}
-	return err
+	return reply, err
 }
 
 // Delete deletes an object, if there is one. A refusal says nothing of the bucket's health, since its keys may not allow this.
@@ -335,7 +343,7 @@ func (b *Bucket) explain(err error) error {
 	case err == nil:
 		b.Observe(nil)
 		return nil
-	case response.Code == minio.NoSuchKey:
+	case response.Code == minio.NoSuchKey, response.Code == minio.NoSuchVersion:
 		b.Observe(nil)
 		return store.ErrNotFound
 	case response.Code == minio.PreconditionFailed, err == ErrExists:

@@ -18,7 +18,14 @@ var roleClient = &http.Client{Timeout: silence}
 //
 // With "role" the nodes need no lasting keys. It is off by default because it calls the cloud's metadata address, which
 // elsewhere may hang or be a stranger's. Turn it on in EC2, ECS or EKS. See journal/managed-services.md.
-func findKeys(source string) (*credentials.Credentials, error) {
+//
+// A profile of AWS's file takes the place of all those, for a process that needs other keys for another bucket.
+func findKeys(source, profile string) (*credentials.Credentials, error) {
+	if profile != "" && source != "" {
+		return nil, errors.New("the bucket's URL may have credentials or profile, but not both")
+	} else if profile != "" {
+		return credentials.NewFileAWSCredentials("", profile), nil
+	}
 	given := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	switch source {
 	case "":

@@ -111,7 +111,8 @@ const scratch = "-probe"
 // same folder, since a policy may deny only that. Its failure leaves nothing stuck here.
 func (b *Bucket) Try(ctx context.Context, t Transfer) (err error) {
 	if t.Write {
-		err = b.explain(b.write(ctx, t.Name+scratch, make([]byte, t.Size), minio.PutObjectOptions{}))
+		_, err = b.upload(ctx, t.Name+scratch, make([]byte, t.Size), minio.PutObjectOptions{})
+		err = b.explain(err)
 	} else {
 		_, err = b.read(ctx, t.Name)
 	}

@@ -86,10 +86,12 @@ func isOwn(r *http.Request, response *http.Response, content *bufio.Reader) bool
 		return true
 	case status == http.StatusNotFound, status == http.StatusPreconditionFailed:
 		return rootElement(content) == "Error"
-	case status/100 == 2 && r.Method == http.MethodPut:
+	case status/100 == 2 && r.Method == http.MethodPut && !r.URL.Query().Has("retention"):
 		return response.Header.Get("ETag") != ""
 	case status/100 == 2 && r.URL.Query().Has("list-type"):
 		return rootElement(content) == "ListBucketResult"
+	case status/100 == 2 && r.URL.Query().Has("versions"):
+		return rootElement(content) == "ListVersionsResult"
 	}
 	return true
 }

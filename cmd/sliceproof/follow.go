@@ -1,0 +1,166 @@
+package main
+
+// This file is `backup` to a bucket.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/admin/access"
+	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
+)
+
+const defaultLock, defaultEvery = 35 * 24 * time.Hour, 30 * time.Second
+
+func (c *backupCmd) openWriter(ctx context.Context, con *console) (*locked.Writer, error) {
+	options := locked.Options{Lock: *cmp.Or(c.Lock, new(defaultLock)), Cache: c.Cache}
+	if err := cluster.CheckPeriod("--lock", options.Lock); err != nil {
+		return nil, usageError(err)
+	}
+	var err error
+	if options.Cache == "" {
+		if options.Cache, err = os.UserCacheDir(); err != nil {
+			return nil, usageError(fmt.Errorf("%w: name a folder with --cache", err))
+		}
+		options.Cache = filepath.Join(options.Cache, "sliceproof-backups", fmt.Sprintf("%.8x", sha256.Sum256([]byte(c.Out))))
+	}
+	if options.Key, err = deploy.BackupKey(c.Dir); err != nil {
+		return nil, err
+	}
+	w, err := locked.NewWriter(ctx, c.Out, options)
+	if err != nil {
+		return nil, err
+	}
+	warnOfMeddling(con, w.Backup)
+	return w, nil
+}
+
+func warnOfMeddling(con *console, b *locked.Backup) {
+	if !b.Meddled.IsZero() {
+		con.note("warning: somebody else has written among the backup's manifests, from %s on. If an intruder may also have had the cluster, "+
+			"restore with --as-of a time before that.", b.Meddled.UTC().Format(time.RFC3339))
+	}
+}
+
+// toBucket brings the backup up to date once.
+func (c *backupCmd) toBucket(ctx context.Context, con *console) error {
+	w, err := c.openWriter(ctx, con)
+	if err != nil {
+		return err
+	}
+	var last history.Update
+	err = c.updateBucket(ctx, con, w, func(u history.Update) bool {
+		last = u
+		return u.Unfinished || u.ChoresLeft
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := w.Sweep(ctx, last.Report); err != nil {
+		con.note("warning: the versions whose locks have ended can't be deleted: %v", err)
+	}
+	if last.Trouble != nil {
+		return fmt.Errorf("the backup is whole, but its index, its locks or its deletions are behind: %w", last.Trouble)
+	} else if last.Losses != nil {
+		return last.Losses
+	}
+	c.conclude(ctx, con, last.Manifest, last.LockedUntil)
+	return nil
+}
+
+// follow ends only if it is stopped, or if the cluster's history no longer extends the backup's.
+func (c *backupCmd) follow(ctx context.Context, con *console) error {
+	con.neverBlock()
+	w, err := c.openWriter(ctx, con)
+	if err != nil {
+		return err
+	}
+	every := min(*cmp.Or(c.Every, new(defaultEvery)), w.Lock/4)
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	latest := make(chan locked.Report, 1)
+	sweeping.Go(func() { sweepOften(ctx, con, w, latest) })
+
+	var whole history.Update
+	next := func(u history.Update) bool {
+		if err := errors.Join(u.Trouble, u.Losses); err != nil {
+			con.note("warning: %v", err)
+		}
+		if !u.Unfinished {
+			whole = u
+			con.note("The backup has %d segments, and all from before %s.", u.Head.Number, u.Manifest.Time.Format(time.RFC3339))
+			access.Remember(ctx, c.Dir) // or the next update does
+		}
+		select {
+		case <-latest:
+		default:
+		}
+		latest <- u.Report
+		return u.Unfinished || u.ChoresLeft || process.Sleep(ctx, time.Until(u.Manifest.Time.Add(every)))
+	}
+	for ctx.Err() == nil {
+		switch err := c.updateBucket(ctx, con, w, next); {
+		case errors.Is(err, history.ErrRefused), errors.Is(err, archive.ErrOtherHistory):
+			return err
+		case err != nil && ctx.Err() == nil:
+			con.note("warning: the backup is not up to date: %v", err)
+			process.Sleep(ctx, min(every, 5*time.Second))
+		}
+	}
+	if whole.Manifest == nil {
+		return errors.New("it was stopped before it had finished an update")
+	}
+	c.report(con, whole.Manifest, whole.LockedUntil)
+	return nil
+}
+
+func sweepOften(ctx context.Context, con *console, w *locked.Writer, latest <-chan locked.Report) {
+	for pause := time.Duration(0); process.Sleep(ctx, pause); pause = w.Lock / 4 {
+		select {
+		case <-ctx.Done():
+		case report := <-latest:
+			if _, err := w.Sweep(ctx, report); err != nil && ctx.Err() == nil {
+				con.note("warning: the versions whose locks have ended can't be deleted: %v", err)
+			}
+		}
+	}
+}
+
+// updateBucket goes on for as long as next says. It reads the folder once, so the caller that repeats it hears of new stores and keys.
+func (c *backupCmd) updateBucket(ctx context.Context, con *console, w *locked.Writer, next func(history.Update) bool) error {
+	operator, err := loadAdmin(c.Dir)
+	if err != nil {
+		return err
+	}
+	return withStorage(operator, func(storage history.Storage, credentials *rpc.Credentials) error {
+		for {
+			u, err := history.UpdateBucket(ctx, w, withFirstTokens{storage, c.Dir})
+			if err != nil {
+				return err
+			}
+			if u.Unfinished {
+				con.note("Copied %d of %d segments.", u.Head.Number, u.Manifest.Inventory.Head.Number)
+			} else if u.Losses == nil && u.Trouble == nil { // or else the alerts are to fire
+				c.note(ctx, con, operator, credentials, u.Manifest.Time)
+			}
+			if !next(u) {
+				return nil
+			}
+		}
+	})
+}

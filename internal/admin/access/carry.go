@@ -1,0 +1,72 @@
+package access
+
+// A cluster that takes another's backup takes none of its tokens, unless the operator asks. But it must know its tenants.
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/storage/grant"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+// FirstTokens returns those of store.Contents, for the cluster in a folder.
+func FirstTokens(dir string) (map[string]string, error) {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	known, err := ledger(l, &store.Tokens{})
+	if err != nil {
+		return nil, err
+	}
+	return known.Issued, nil
+}
+
+// Carry returns the entries of store.Tokens.Issued with which the new cluster in dir takes a backup. Each tenant that had a working token
+// there gets a new one in cluster.json, unless it has one. With keep, its old tokens work too. No other role's token is ever kept.
+// since has the revocations that came after the backup. Carry may be repeated, and then draws no other tokens.
+func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (issued map[string]string, _ error) {
+	first, err := FirstTokens(dir)
+	if err != nil {
+		return nil, err
+	}
+	old := store.Tokens{Issued: maps.Clone(backup.FirstTokens)}
+	old.Merge(backup.Tokens)
+	old.Merge(since)
+	issued = map[string]string{}
+	return issued, deploy.Edit(dir, func(l *deploy.Layout) error {
+		if from := folderOf(backup.Cluster, l); from != nil && from != l {
+			laidOut, _ := FirstTokens(from.Dir) // which a backup of an earlier release lacks
+			old.Merge(store.Tokens{Issued: laidOut})
+		}
+		for _, g := range grant.All(nil, &old) {
+			if g.Role != api.Tenant || g.IsRevoked(&old) || g.Ended(nil, backup.Taken) != "" || slices.Contains(backup.Keyring.Disposal.Erased, g.Tenant) {
+				continue
+			}
+			if l.Tenants[g.Tenant] == "" {
+				l.Tenants[g.Tenant] = rand.Text()
+			}
+			if hash := cluster.HashToken(l.Tenants[g.Tenant]); first[hash] == "" {
+				issued[hash] = g.Tenant
+			}
+			if keep {
+				maps.Copy(issued, grant.Issue(renamed(g.Token), g.Hash, "").Issued)
+			}
+		}
+		return nil
+	})
+}
+
+// renamed leaves a tenant's own name to its new token, so that the old one can be revoked alone.
+func renamed(t api.Token) api.Token {
+	kept := t
+	if kept.Name += ".kept"; t.Name != t.Tenant || grant.Check(kept) != nil {
+		return t
+	}
+	return kept
+}
