@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -48,6 +50,31 @@ func TestAGatewayThatIsBehindIsSentNoMore(t *testing.T) {
 		if err := <-errs; err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestTheTenantsOfOneClientHaveMoreThanOneWindow(t *testing.T) {
+	const tenants, each = 100, 4
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var held atomic.Int32
+	c := connect((&gateway{before: func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && held.Add(1) == tenants*each {
+			cancel()
+		}
+		<-ctx.Done()
+		return false
+	}}).start(t))
+	var calls sync.WaitGroup
+	for i := range tenants * each {
+		calls.Go(func() {
+			if _, err := c.As("alice", fmt.Sprint("token-", i%tenants)).TrySubmit(ctx, proved().requests[0]); errors.Is(err, client.ErrTryLater) {
+				cancel()
+			}
+		})
+	}
+	if calls.Wait(); held.Load() < tenants*each {
+		t.Errorf("only %d of %d submissions were sent", held.Load(), tenants*each)
 	}
 }
 
