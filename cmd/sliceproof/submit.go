@@ -35,10 +35,11 @@ type submitCmd struct {
 	Job jobName `placeholder:"NAME" help:"Send the file as the jobs NAME.0, NAME.1 and so on, which is far quicker for many claims."`
 	// Detach frees the caller while a job waits, which is a gain that has no figure. It is off because nothing is verified until fetch
 	// is run. Turn it on for a job that may take hours. See journal/job-clients.md.
-	Detach       bool      `help:"Return once the jobs are accepted. fetch collects their results."`
-	ServiceClass string    `enum:",live,standard,bulk" default:"" placeholder:"live|standard|bulk" help:"How soon the results are due. The default is live, and for a job standard. Only a job can be bulk."`
-	Deadline     time.Time `placeholder:"TIME" help:"When a bulk job is due, in RFC 3339. The default is in 24 hours."`
-	LeastLength  int       `placeholder:"N" help:"Prove each request as if it had at least this length, so that its receipt shows less of its own."`
+	Detach       bool          `help:"Return once the jobs are accepted. fetch collects their results."`
+	ServiceClass string        `enum:",live,standard,bulk" default:"" placeholder:"live|standard|bulk" help:"How soon the results are due. The default is live, and for a job standard. Only a job can be bulk."`
+	Deadline     time.Time     `placeholder:"TIME" help:"When a bulk job is due, in RFC 3339. The default is in 24 hours."`
+	LeastLength  int           `placeholder:"N" help:"Prove each request as if it had at least this length, so that its receipt shows less of its own."`
+	ReadFirst    time.Duration `default:"30s" help:"With --job: if the file takes longer than this to check, send its first jobs while the rest is checked. 0 checks it all first."`
 
 	resultFlags
 	noSaltFlag
@@ -126,8 +127,11 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		job.Input, job.Only = input, versions.alike
+		options := c.options()
+		options.InDoubt = new(bool)
+		job.InDoubt = func() bool { return *options.InDoubt }
 		job.Table = func(file io.Reader, yield func(int, *receipt.Request) error) error {
-			return csvinput.Read(file, versions.card, c.options(), yield)
+			return csvinput.Read(file, versions.card, options, yield)
 		}
 	}
 
@@ -182,7 +186,7 @@ func (c *submitCmd) job() (submit.Job, error) {
 	job, err := c.resultFlags.job(c.tenantFlags, c.Model, c.Name)
 	job.Name, job.Detach, job.ServiceClass, job.Deadline = string(c.Job), c.Detach, c.ServiceClass, c.Deadline
 	job.Config.Unsalted, job.BusyLimit, job.WaitLimit = c.NoSalt, c.BusyLimit, c.WaitLimit
-	job.Config.LeastLength = c.LeastLength
+	job.Config.LeastLength, job.ReadFirst = c.LeastLength, c.ReadFirst
 	names, bulk := slices.Collect(maps.Keys(job.Config.Pinned)), c.ServiceClass == "bulk"
 	if bulk {
 		job.WaitLimit = 0

@@ -2,7 +2,7 @@
 //
 // It promises that no claim is skipped, that no column is taken against its name, and that whatever could be read in
 // two ways is refused with its line. Some of that shows only at the end, so a caller must read the whole table before
-// it acts on any row. The package may import receipt.
+// it shows any row's result. It may send rows sooner, unless they are InDoubt. The package may import receipt.
 package csvinput
 
 import (
@@ -37,6 +37,8 @@ type Options struct {
 	Search bool
 	// Skipped, if not nil, is told why a search passes over a row.
 	Skipped func(reason error)
+	// InDoubt, if not nil, is set before each row is yielded. It says that a later row may yet show that some number so far was misread.
+	InDoubt *bool
 }
 
 // Read yields each row's request, with the line on which it begins, until yield or the table has an error.
@@ -58,7 +60,7 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, inDoubt: options.InDoubt, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -84,6 +86,7 @@ type table struct {
 	ports     []receipt.Port // the model's own
 	searching bool
 	skipped   func(error) // may be nil
+	inDoubt   *bool       // may be nil
 	reader    reader
 	numbers   numbers
 	sums      sums
@@ -108,6 +111,9 @@ func (t *table) pass(row record, request *receipt.Request, refusal error, yield 
 		return nil
 	case request == nil:
 		return nil
+	}
+	if t.inDoubt != nil {
+		*t.inDoubt = t.doubt != nil && !t.numbers.sure
 	}
 	err := yield(row.line, request)
 	if err == nil && t.searching && t.filledGap {

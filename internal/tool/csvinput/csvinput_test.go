@@ -275,3 +275,16 @@ func TestARowPastTheLimitsIsRefusedBeforeItsEnd(t *testing.T) {
 	spare := strings.Repeat(",", maxSpare)
 	try(t, Options{}, map[string]trial{"at the limit": {single, "x" + spare + "\n1" + spare + "\n2" + spare, "[1] [2]"}})
 }
+
+func TestRowsAreInDoubtUntilANumberShowsTheDecimalMark(t *testing.T) {
+	var inDoubt bool
+	var seen []bool
+	file := strings.NewReader("amount;age\n7;1\n1,250;2\n3;3\n2,5;4\n9,750;5\n")
+	err := Read(file, receipt.PortsCard(pair, nil), Options{InDoubt: &inDoubt}, func(int, *receipt.Request) error {
+		seen = append(seen, inDoubt)
+		return nil
+	})
+	if got := fmt.Sprint(seen); err != nil || got != "[false true true false false]" {
+		t.Errorf("got %s, and %v", got, err)
+	}
+}

@@ -60,7 +60,7 @@ func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, option
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, inDoubt: options.InDoubt, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
 		return err

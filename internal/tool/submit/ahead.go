@@ -55,7 +55,7 @@ func (r *run) sendAhead(ctx context.Context, in input) (err error) {
 	var sending errgroup.Group
 	sending.SetLimit(submitters)
 	defer sending.Wait()
-	return in.each(func(_ int, request *receipt.Request) error {
+	return in.each(ctx, func(_ int, request *receipt.Request) error {
 		if kept[receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID}] {
 			return nil
 		}

@@ -92,7 +92,9 @@ func (r *run) join(ctx context.Context, parts <-chan *part, results io.Writer) e
 		}
 		written += p.job.Lines
 	}
-	if written < r.summary.Requests {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if written < r.summary.Requests || r.input != nil && !r.input.checked.endsAt(written) {
 		return errCutShort
 	}
 	if r.summary.Verified == 0 {

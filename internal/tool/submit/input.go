@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/durable"
@@ -23,10 +24,13 @@ import (
 // input is a private copy of a job's requests, all of which are known to be well formed. The job reads them twice, which a
 // pipe would not allow, nor a file that is being changed. The copy has them parsed, since that is most of the work.
 type input struct {
-	job   Job
-	copy  *os.File // of rows, in package gob's encoding
+	job  Job
+	copy *os.File // of rows, in package gob's encoding
+	// count belongs to the goroutine that reads the input, until that has ended. Lone requests are never used before then.
 	count int
-	// needsKey says that some request gets its ID or its salt from the salt key.
+	// checked says how much of the copy may be used.
+	checked *checked
+	// needsKey says that some request gets its ID or its salt from the salt key. It does not change once any row may be used.
 	needsKey bool
 
 	// The rest is only for lone requests, so that a file of jobs takes no memory for each line.
@@ -45,17 +49,21 @@ type row struct {
 	Request *receipt.Request
 }
 
-// readInput checks every request, so that a bad one is found before any is sent.
+// readInput checks every request, so that a bad one is found before any is sent. Only after the job's ReadFirst may it return sooner.
 func readInput(ctx context.Context, job Job) (_ *input, err error) {
 	fit, err := newFitter(ctx, job)
 	if err != nil {
 		return nil, err
 	}
-	in := &input{job: job, ids: map[string]bool{}}
+	in := &input{job: job, ids: map[string]bool{}, checked: newChecked()}
 	if in.copy, err = scratchFile(""); err != nil {
 		return nil, err
 	}
-	if err := in.read(fit); err != nil {
+	go func() {
+		err := in.read(fit)
+		in.checked.end(in.count, err)
+	}()
+	if _, err := in.checked.await(ctx, 0); err != nil {
 		in.close()
 		return nil, err
 	}
@@ -65,6 +73,13 @@ func readInput(ctx context.Context, job Job) (_ *input, err error) {
 func (in *input) read(fit *fitter) (err error) {
 	buffer, hash, ids := bufio.NewWriterSize(in.copy, 1<<20), sha256.New(), idHashes{}
 	rows, lone := gob.NewEncoder(buffer), in.job.Name == ""
+	nextRelease := time.Now().Add(in.job.ReadFirst)
+	check := func(err error) error {
+		if err := cmp.Or(fit.flush(), err, buffer.Flush()); err != nil {
+			return err
+		}
+		return ids.checkRepeats(in)
+	}
 	add := func(line int, request *receipt.Request) error {
 		if lone && in.job.Table != nil { // a table's hash is that of its rows as request files, however it was saved
 			text, err := request.MarshalJSON()
@@ -76,7 +91,15 @@ func (in *input) read(fit *fitter) (err error) {
 			return fmt.Errorf("line %d %w", line, err)
 		}
 		ids = ids.with(request.ID)
-		return cmp.Or(fit.add(row{line, request}), rows.Encode(row{line, request}))
+		if err := cmp.Or(fit.add(row{line, request}), rows.Encode(row{line, request})); err != nil || !in.mayRelease() || time.Now().Before(nextRelease) {
+			return err
+		}
+		if err := check(nil); err != nil {
+			return err
+		}
+		in.checked.release(in.count)
+		nextRelease = time.Now().Add(max(in.job.ReadFirst/4, 100*time.Millisecond)) // since each check sorts all the IDs
+		return nil
 	}
 	switch {
 	case in.job.Table != nil:
@@ -86,13 +109,20 @@ func (in *input) read(fit *fitter) (err error) {
 	default:
 		err = jsonl.Read(in.job.Input, receipt.ParseRequest, add)
 	}
-	if err := cmp.Or(fit.flush(), err, buffer.Flush()); err != nil {
+	if err := check(err); err != nil {
 		return err
 	}
 	if in.hash = hash.Sum(nil); in.count == 0 {
 		return errors.New("the input holds no request")
 	}
-	return ids.checkRepeats(in)
+	return nil
+}
+
+// mayRelease reports whether no later row can change how the rows so far are sent. A lone request's ID may depend on the whole input,
+// and the folder is tied to a salt key, or to none, before the first job.
+func (in *input) mayRelease() bool {
+	job := &in.job
+	return job.Name != "" && job.ReadFirst > 0 && (in.needsKey || job.Config.Unsalted) && (job.InDoubt == nil || !job.InDoubt())
 }
 
 // admit counts a request, and gives it what the job says for all.
@@ -110,7 +140,9 @@ func (in *input) admit(request *receipt.Request) error {
 		return errors.New("lists commitments: pin them for the whole job instead")
 	}
 	saltless := len(request.Salt) == 0 && !job.Config.Unsalted
-	in.needsKey = in.needsKey || saltless || request.ID == "" && job.Name == ""
+	if !in.needsKey && (saltless || request.ID == "" && job.Name == "") {
+		in.needsKey = true
+	}
 	switch {
 	case job.Name != "":
 		request.ID = cmp.Or(request.ID, strconv.Itoa(in.count))
@@ -151,9 +183,10 @@ func series(job Job, key *client.SaltKey, inputHash []byte) string {
 }
 
 // each yields the requests as they are sent. After useKey, lone ones have their IDs and salts. The client derives the salts of a job's lines.
-func (in *input) each(yield func(index int, request *receipt.Request) error) error {
+func (in *input) each(ctx context.Context, yield func(index int, request *receipt.Request) error) error {
 	config := in.job.Config
-	return in.eachRow(func(index int, r row) error {
+	exists := func(index int) (bool, error) { return in.checked.await(ctx, index) }
+	return in.eachRow(exists, func(index int, r row) error {
 		if in.key != nil && r.Request.ID == "" {
 			r.Request.ID = in.derivedID(index)
 		}
@@ -164,9 +197,12 @@ func (in *input) each(yield func(index int, request *receipt.Request) error) err
 	})
 }
 
-func (in *input) eachRow(yield func(index int, r row) error) error {
-	rows := gob.NewDecoder(bufio.NewReaderSize(io.NewSectionReader(in.copy, 0, math.MaxInt64), 1<<20))
-	for index := range in.count {
+func (in *input) eachRow(exists func(index int) (bool, error), yield func(index int, r row) error) error {
+	rows := gob.NewDecoder(bufio.NewReaderSize(growing{io.NewSectionReader(in.copy, 0, math.MaxInt64)}, 1<<20))
+	for index := 0; ; index++ {
+		if ok, err := exists(index); !ok {
+			return err
+		}
 		var r row
 		if err := rows.Decode(&r); err != nil {
 			return err
@@ -175,7 +211,6 @@ func (in *input) eachRow(yield func(index int, r row) error) error {
 			return err
 		}
 	}
-	return nil
 }
 
 func (in *input) close() { discard(in.copy) }

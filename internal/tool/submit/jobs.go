@@ -76,7 +76,7 @@ func (r *run) sendJobs(ctx context.Context, in *input, accepted func(sentJob)) e
 		number, bytes, job.Requests = number+1, 0, nil
 		return nil
 	}
-	err := in.each(func(_ int, request *receipt.Request) error {
+	err := in.each(ctx, func(_ int, request *receipt.Request) error {
 		if len(job.Requests) == client.MaxJobLines || bytes > 0 && bytes+size(request) > maxJobSize {
 			if err := send(true); err != nil {
 				return err
@@ -85,6 +85,10 @@ func (r *run) sendJobs(ctx context.Context, in *input, accepted func(sentJob)) e
 		job.Requests, bytes = append(job.Requests, request), bytes+size(request)
 		return nil
 	})
+	if err != nil && err == in.checked.failure() && number > 0 {
+		return fmt.Errorf("%w\nThe jobs up to %s have been accepted, with the first %d requests. Keep those as they are, mend the rest, and submit it again",
+			err, jobID(r.Name, number-1), r.sent)
+	}
 	if err != nil {
 		return err
 	}
@@ -159,6 +163,9 @@ func (r *run) noteJob(s *client.JobSubmission) {
 	defer r.mu.Unlock()
 	r.summary.Jobs = append(r.summary.Jobs, s.ID)
 	maps.Copy(r.summary.Saturated, s.Saturated)
+	if r.input != nil {
+		r.summary.Requests = r.input.checked.rows()
+	}
 	if r.sent += s.Lines; r.Detach && r.Progress != nil {
 		r.Progress(r.sent, r.summary.Requests)
 	}

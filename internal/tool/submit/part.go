@@ -78,13 +78,16 @@ func (p *part) tie(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.input.each(func(index int, request *receipt.Request) error {
-		if index >= p.first && len(job.Requests) < p.job.Lines {
+	err = r.input.each(ctx, func(index int, request *receipt.Request) error {
+		if index >= p.first {
 			job.Requests = append(job.Requests, request)
+		}
+		if len(job.Requests) == p.job.Lines {
+			return io.EOF // The later rows may not have been read yet.
 		}
 		return ctx.Err()
 	})
-	if err == nil {
+	if err == nil || err == io.EOF {
 		p.tied, err = r.client.MatchJob(job, *p.job, card)
 	}
 	return err

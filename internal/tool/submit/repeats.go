@@ -45,7 +45,8 @@ func (h idHashes) checkRepeats(in *input) error {
 		return nil
 	}
 	lines := map[string]int{}
-	return in.eachRow(func(_ int, r row) error {
+	written := func(index int) (bool, error) { return index < in.count, nil }
+	return in.eachRow(written, func(_ int, r row) error {
 		id := r.Request.ID
 		if first, seen := lines[id]; seen {
 			return fmt.Errorf("line %d repeats the ID %s of line %d", r.Line, id, first)

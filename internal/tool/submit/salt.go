@@ -129,7 +129,7 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 	group.SetLimit(submitters)
 	same := errors.New("the key is the same")
 	var conflict atomic.Pointer[string]
-	unread := in.each(func(_ int, request *receipt.Request) error {
+	unread := in.each(ctx, func(_ int, request *receipt.Request) error {
 		if _, found := slices.BinarySearch(known, request.ID); !found {
 			return nil
 		}

@@ -54,6 +54,11 @@ type Job struct {
 	Input io.Reader
 	// Table, if not nil, reads an Input that is a table instead. It yields each row's request with its line.
 	Table func(file io.Reader, yield func(line int, request *receipt.Request) error) error
+	// InDoubt, if not nil, is called by Table's yield. It reports whether a later row may yet show that the rows so far were misread.
+	InDoubt func() bool
+	// ReadFirst, if not zero, is how long the input is read before its first job is sent. The rest is then read while the jobs are sent,
+	// so a bad line stops the run before the job that has that line, but after the earlier jobs.
+	ReadFirst time.Duration
 	// Name, if not empty, sends the input as the network's jobs NAME.0, NAME.1 and so on. If there is then no Input,
 	// their results are only collected, and versions may be pinned under the empty name. With Detach they are only sent.
 	Name   string
@@ -161,7 +166,7 @@ func (r *run) run(ctx context.Context) (err error) {
 			return err
 		}
 		defer input.close()
-		r.input, r.summary.Requests = input, input.count
+		r.input, r.summary.Requests = input, input.checked.rows()
 	}
 	if err := r.openFolder(ctx, input); err != nil {
 		return err
@@ -229,7 +234,7 @@ const fewClaims = 16
 func (r *run) clientConfig() client.Config {
 	config := r.Config
 	// Somebody is waiting for so few claims, and this process takes about 0.1 s to start and to end.
-	config.Sooner = config.Sooner || r.input != nil && r.input.count <= fewClaims
+	config.Sooner = config.Sooner || r.input != nil && r.summary.Requests <= fewClaims
 	if len(r.Only) > 0 {
 		config.Pinned = maps.Clone(config.Pinned)
 		config.Pinned[r.Model] = slices.DeleteFunc(slices.Clone(config.Pinned[r.Model]), func(version receipt.Digest) bool { return !slices.Contains(r.Only, version) })
@@ -241,7 +246,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	submitting := make(chan struct{}, submitters)
-	err := input.each(func(index int, request *receipt.Request) error {
+	err := input.each(ctx, func(index int, request *receipt.Request) error {
 		select {
 		case submitting <- struct{}{}:
 		case <-ctx.Done():
