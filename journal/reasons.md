@@ -37,3 +37,16 @@ These are the cost model's core-seconds for a logistic regression of 16 imputed 
 | **One product, with a column for each reason** | 224 | 0.43 | 0.50 | 5.19 |
 
 The wrong guess was that the number of terms matters most. The third row has the fewest, and on a cluster its nodes took 1.7 times the score's time, since real batches are smaller and each op has a fixed cost.
+
+## On a cluster
+
+Jobs of 16,000 made-up claims went alternately to the score alone and to the score with ten reasons, in one slice. The cluster's ten nodes had two threads of a very busy AMD EPYC. The figures are processor seconds of all nodes, for each job.
+
+| | The score alone | With ten reasons | Ratio of the sums | With the client's time |
+|---|---|---|---|---|
+| XGBoost, 300 trees | 18.0, 14.7, 11.5, 11.2 | 17.4, 17.9, 12.6, 15.8 | 1.15 | 1.17 |
+| The same, half an hour later | 16.2, 11.6, 19.0, 16.7, 11.6, 13.8 | 14.7, 19.7, 21.1, 17.7, 14.5, 15.6 | 1.16 | 1.18 |
+| XGBoost, 1,000 trees | 31.3, 25.9, 27.3, 25.2 | 27.6, 35.0, 29.2, 29.7 | 1.11 | 1.12 |
+| The logistic regression | 11.4, 11.4, 9.9, 8.7 | 13.2, 12.5, 11.7, 11.5 | 1.18 | 1.17 |
+
+Single pairs range from 0.88 to 1.69, so a quiet machine should repeat this. By the cost model, a lone request costs 1.06 times the score for 300 trees, and 1.3 times for 1,000, whose table of leaves is eleven times as wide.

@@ -42,3 +42,9 @@ PostgreSQL took ten cores in one sample, probably in the watch for a standby, wh
 
 These failed only in such starved runs, and were not traced further: `TestAFailingDiskDoesNotLetTwoStaleLogsStart`, whose go-on lost a race with a round of the stores; `TestCallsWithNoBodiesHoldUpNoDownload`;
 and `TestAGatewayThatIsCutOffDoesNotKeepItsCallersWaiting`, which hung under the race detector.
+
+## Threads that spin
+
+With the tests of fitted models, `make test` took 18 minutes, and one process of Python's tests used six processors. The libraries each start a thread for every core, and OpenMP's spin while they wait for one that has been preempted.
+The suspect was `test_category_columns`, whose name merely came first in that process's arguments: it takes 5 processor seconds either way. The cause was scikit-learn's `HistGradientBoosting`, which has no `n_jobs`.
+On a busy machine its two tests had used 367 processor seconds when they were stopped. With one thread they end in 7. `e2e.Main` now sets that for every test, and the package's tests give ONNX Runtime one thread too.
