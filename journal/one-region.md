@@ -46,7 +46,7 @@ At 30 ms the first row is 118 ms and 8.8 a second, the third 69 ms and 203, and 
 
 **PostgreSQL gains less.** A go-on takes a header in the bucket as evidence that its parent was committed, and allows only the last head to lack a marker. So a segment still holds up the next for one round trip to the bucket and one transaction, and only its reading goes ahead.
 With a bucket 24 ms away, `BenchmarkSegments` gives 25 a second before and after for a near database, and 2.7 and 4.2 for one that is 30 ms away. A transaction is several round trips, and waits for the process's last one.
-Several segments in one transaction would cure that, but the go-on's rules for rivals and lost markers would have to be made anew. **In-line calls on PostgreSQL need the scheduler beside the primary**, and nothing yet moves it there.
+Several segments in one transaction would cure that, but the go-on's rules for rivals and lost markers would have to be made anew. [Its round trips were cut instead](postgres-between-regions.md).
 
 ## One region
 

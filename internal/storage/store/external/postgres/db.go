@@ -99,6 +99,9 @@ const endIfAbandoned = `SELECT set_config(name, wanted, false) FROM pg_settings 
 	('idle_in_transaction_session_timeout', '30s'), ('tcp_keepalives_idle', '15'), ('tcp_keepalives_interval', '5'),
 	('tcp_keepalives_count', '3'), ('tcp_user_timeout', '30s')) AS w(name, wanted) USING (name)`
 
+// findTables is for the whole session, since a transaction's statements are prepared before its own settings have been sent.
+const findTables = `SELECT set_config('search_path', concat_ws(', ', 'sliceproof', nullif(current_setting('search_path'), '')), false)`
+
 // newPool begins each search for the primary at the host whose turn it is.
 func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
@@ -122,7 +125,7 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, LastPatience)
 		defer cancel()
-		results, err := conn.PgConn().Exec(ctx, `SELECT extract(epoch FROM pg_postmaster_start_time()); `+endIfAbandoned).ReadAll()
+		results, err := conn.PgConn().Exec(ctx, `SELECT extract(epoch FROM pg_postmaster_start_time()); `+findTables+`; `+endIfAbandoned).ReadAll()
 		if err == nil {
 			conn.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][0])
 		}
