@@ -26,7 +26,7 @@ import (
 
 const (
 	// workersReach is worth more than any number of gateways.
-	workersReach = 1000
+	workersReach = 2000
 	// A scheduler has no reach once a write of outcomes has been stuck for stuckLimit, which allows for a large one and its retry.
 	stuckLimit = 20 * time.Second
 )

@@ -33,11 +33,18 @@ type sighting struct {
 }
 
 // sight takes a position, or null for that of the session's last flush.
-const sight = `SELECT ` + sendersColumn + `, ` + settingsColumns
+const sight = `SELECT ` + askedPosition + `, ` + sendersColumn + `, ` + settingsColumns
 
 func (s *sighting) scan(row pgx.Row) error {
+	var asked *string
 	s.senders = nil
-	return row.Scan(append([]any{&s.senders}, s.settings.fields()...)...)
+	err := row.Scan(append([]any{&asked, &s.senders}, s.settings.fields()...)...)
+	if asked == nil || *asked != s.position { // as if a pooler had sent the statement to another session
+		for i := range s.senders {
+			s.senders[i].Reached = false
+		}
+	}
+	return err
 }
 
 // awaitStandbys returns nil once the standbys have the commit. It looks again if this sighting was too early.
@@ -66,9 +73,11 @@ type sender struct {
 	Reached bool   // whether its follower has flushed the position that was asked about
 }
 
+const askedPosition = `coalesce($1::text, current_setting('sliceproof.position', true))`
+
 // sendersColumn takes a position. Only a logical sender is connected to a database.
 const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Name', application_name, 'Logical', datid IS NOT NULL,
-		'State', sync_state, 'Reached', flush_lsn >= coalesce($1::text, current_setting('sliceproof.position', true))::pg_lsn)), '[]')
+		'State', sync_state, 'Reached', flush_lsn >= ` + askedPosition + `::pg_lsn)), '[]')
 	FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid))`
 
 // isStandby reports whether the operator has named a sender's follower as a standby.
