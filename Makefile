@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wasi jar java wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-java lint-python lint-vulnerabilities clean
+.PHONY: build wasm wasi jar java kafka wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-java lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -80,6 +80,7 @@ TSC := .cache/typescript/node_modules/.bin/tsc
 test:
 	$(MAKE) -j system-packages .venv/installed $(RUFF) $(WITNESS)/liteagent compiled
 	$(MAKE) -j npm $(TSC) jar
+	$(MAKE) kafka
 	$(MAKE) -j1 -k test-services test-others
 
 test-others:
@@ -94,7 +95,7 @@ compiled: build
 # Tests of nodes mostly wait, and a starved node times out. So tests that only compute get the cores that those leave.
 # Each stage names its longest packages first, since go test starts them in that order. See journal/test-time.md.
 COMPUTING := /(internal/(ml|proof|zk|role/scheduler/plan|storage/store/builtin/recovery)|receipt|test/(python|reference|vector))(/|$$)
-GO_TEST := SLICEPROOF_JAVA=java SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
+GO_TEST := SLICEPROOF_JAVA=java SLICEPROOF_KAFKA=$(CURDIR)/.cache/kafka SLICEPROOF_LITEWITNESS=$(CURDIR)/$(WITNESS) SLICEPROOF_TSC=$(CURDIR)/$(TSC) SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m
 test-services:
 	$(GO_TEST) -p 4 $(addprefix ./internal/,storage/store/external storage/store/builtin/server role/scheduler) $(addprefix ./test/,checker users routine jobs storage histories) \
 		$$(go list ./... | grep -Ev '$(COMPUTING)')
@@ -363,6 +364,10 @@ postgresql:
 
 java:
 	@command -v mvn >/dev/null && command -v javac >/dev/null || { $(call install,default-jdk-headless maven); }
+
+# The relay is tested on Apache's own broker.
+kafka: java
+	mvn --batch-mode --quiet --file test/relay/testdata org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies -DoutputDirectory=$(CURDIR)/.cache/kafka
 
 nodejs:
 	@command -v npm >/dev/null || { $(call install,nodejs npm); }

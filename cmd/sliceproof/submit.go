@@ -194,7 +194,7 @@ func (c *submitCmd) job() (submit.Job, error) {
 	switch {
 	case err != nil:
 	case slices.Contains(names, ""):
-		err = errors.New("--model: say which model each commitment belongs to, with --name or as NAME=COMMITMENT")
+		err = errUnnamedPin
 	case c.LeastLength < 0 || c.LeastLength > receipt.MaxLength:
 		err = fmt.Errorf("--least-length must be at most %d", receipt.MaxLength)
 	case c.Job == "" && (c.Detach || bulk):
@@ -235,6 +235,8 @@ func (f tenantFlags) clientConfig(logKey string) (client.Config, error) {
 	_, err = client.New(config) // a bad URL is wrong usage too
 	return config, err
 }
+
+var errUnnamedPin = errors.New("--model: say which model each commitment belongs to, with --name or as NAME=COMMITMENT")
 
 // parsePins reads commitments, each of which belongs to defaultName unless it follows "NAME=".
 func parsePins(texts []string, defaultName string) (client.Pins, error) {
