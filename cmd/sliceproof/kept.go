@@ -35,7 +35,7 @@ func openKept(m *model.Model, cuts []int) keptManifest {
 	}
 	c, err := cache.Open(dir)
 	key := sha256.New()
-	if err != nil || copyProgram(key) != nil || json.NewEncoder(key).Encode([]any{m.Digest(), m.Importer, m.Inputs, m.Outputs, m.Parameters, m.Salt, cuts}) != nil {
+	if err != nil || copyProgram(key) != nil || json.NewEncoder(key).Encode([]any{m.ProgramDigest(), m.Importer, m.Inputs, m.Outputs, m.Parameters, m.Salt, cuts}) != nil {
 		return keptManifest{}
 	}
 	return keptManifest{c, cache.ActionID(key.Sum(nil))}

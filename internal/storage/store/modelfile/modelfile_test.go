@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,9 +20,12 @@ type files struct {
 	store.Models
 	byName map[string][]byte
 	puts   int
+	mu     sync.Mutex // of the puts
 }
 
 func (p *files) PutFile(_ context.Context, _ store.Digest, name string, data []byte) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.puts == 0 {
 		return store.ErrUnavailable
 	}
