@@ -125,8 +125,8 @@ func (s *source) importGraph() (*model.Model, error) {
 
 func (s *source) importScaled() (*model.Model, error) {
 	im := s.newImporter(1)
-	for _, t := range s.graph.Initializers { // One at a time is loaded, and converted.
-		im.budget.loaded = max(im.budget.loaded, 2*bytesOf(t))
+	for _, t := range s.graph.Initializers { // They are read one at a time.
+		im.budget.loaded = max(im.budget.loaded, bytesOf(t))
 	}
 	err := im.afford(0)
 	var m *model.Model

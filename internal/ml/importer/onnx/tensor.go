@@ -1,9 +1,11 @@
 package onnx
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -115,6 +117,14 @@ func (t *Tensor) Loaded() (*Tensor, error) {
 	}
 	loaded := &Tensor{Name: t.Name, Type: t.Type, Dims: t.Dims}
 	return loaded, loaded.setData(data)
+}
+
+// Open returns a reader of what Data would be, for a type of whole bytes that is not Bool.
+func (t *Tensor) Open() io.Reader {
+	if t.apart == nil {
+		return bytes.NewReader(t.Data)
+	}
+	return io.NewSectionReader(t.apart, 0, t.apart.Size())
 }
 
 func readData(file File) ([]byte, error) {

@@ -32,27 +32,28 @@ func newConstant(t *onnx.Tensor, shelf *model.Shelf) (*constant, error) {
 	if !tensor.Shape(t.Dims).Valid() || t.Type != onnx.Int16 && t.Type != onnx.Int32 {
 		return nil, errors.New("it must be int16 or int32, and have from 1 to 8 axes")
 	}
-	t, err := t.Loaded()
-	if err != nil {
-		return nil, fmt.Errorf("it %w", err)
+	a, err := &tensor.Array{Shape: t.Dims, Rows: 1}, error(nil)
+	if t.Type == onnx.Int16 {
+		a.Shorts, err = read[int16](t)
+	} else {
+		a.Ints, err = read[int32](t)
 	}
-	kept, err := shelf.Keep(arrayOf(t))
+	if err != nil {
+		return nil, fmt.Errorf("it can't be read: %w", err)
+	}
+	kept, err := shelf.Keep(a)
 	return &constant{kept, map[[2]axes]measures{}}, err
 }
 
-func arrayOf(t *onnx.Tensor) *tensor.Array {
-	if t.Type == onnx.Int16 {
-		shorts := make([]int16, t.Len())
-		for i := range shorts {
-			shorts[i] = int16(binary.LittleEndian.Uint16(t.Data[2*i:]))
+// read takes a part at a time, so that a large tensor is not in memory twice.
+func read[T int16 | int32](t *onnx.Tensor) ([]T, error) {
+	values, data := make([]T, t.Len()), t.Open()
+	for part := range slices.Chunk(values, 1<<19) {
+		if err := binary.Read(data, binary.LittleEndian, part); err != nil {
+			return nil, err
 		}
-		return tensor.Shorts(t.Dims, shorts)
 	}
-	ints := make([]int32, t.Len())
-	for i := range ints {
-		ints[i] = int32(binary.LittleEndian.Uint32(t.Data[4*i:]))
-	}
-	return tensor.Ints(t.Dims, ints)
+	return values, nil
 }
 
 func (b *builder) addConstant(c *constant) *value {
