@@ -23,10 +23,10 @@ import (
 // A sharded is a cluster whose private model has shards and external data, and is more than its sealers hold in memory.
 type sharded struct{ varying }
 
-// The model's weights take 24 MB, and such a sealer holds 16 MiB.
+// The model's weights take 10 MB, and such a sealer holds 8 MiB.
 var (
-	shardedModel = synth.Decoder{Vocabulary: 45000, Width: 256, Hidden: 512, Layers: 1, Heads: 8, Groups: 2, Lengths: []int{2, 4}}
-	smallSealer  = []string{"GOMEMLIMIT=128MiB"}
+	shardedModel = synth.Decoder{Vocabulary: 18000, Width: 256, Hidden: 512, Layers: 1, Heads: 8, Groups: 2, Lengths: []int{2, 4}}
+	smallSealer  = []string{"GOMEMLIMIT=64MiB"}
 )
 
 func TestAModelInShardsOutlastsAllThatBefallsItsStorage(t *testing.T) {
@@ -76,12 +76,13 @@ func (s *sharded) restartSealers(t *testing.T, env ...string) {
 func (s *sharded) checkASealerNeedsItsDisk(t *testing.T) {
 	s.restartSealers(t, "TMPDIR="+filepath.Join(s.Dir, "missing"))
 	s.Refused(t, "free in the folder that TMPDIR names", "model publish m.onnx --name fraud --dir cluster")
-	s.restartSealers(t)
 }
 
 func (s *sharded) publish(t *testing.T) {
+	s.restartSealers(t)
 	var published struct{ Commitment string }
 	s.Run(t, 0, &published, "model publish m.onnx --name fraud --slices 2 --tenants insurer-01 --activate --dir cluster")
+	s.restart(t, cluster.Sealer) // with their usual heaps, in which seals are quicker
 	s.model, s.versions[published.Commitment] = published.Commitment, e2e.Must(importer.ImportFile(shardedModel.File(), importer.Options{}))
 }
 

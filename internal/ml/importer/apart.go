@@ -11,6 +11,9 @@ import (
 // A constant that a node computes is dropped after its last reader if it has so many bytes. A smaller one may be looked up later, as a shape or a scale.
 const leastDropped = 128 << 10
 
+// A tensor takes its bytes so many times while a node converts it.
+const inUse = 2
+
 type largeTensors struct {
 	*importer
 	apart      map[string]*onnx.Tensor // the initializers that are still in the file
@@ -43,7 +46,7 @@ func (l *largeTensors) load(n *onnx.Node) error {
 		if l.apart[name] == nil || l.values[name] != nil {
 			continue
 		}
-		if l.budget.loaded += bytesOf(l.apart[name]); l.afford(0) != nil && l.budget.short {
+		if l.budget.loaded += inUse * bytesOf(l.apart[name]); l.afford(0) != nil && l.budget.short {
 			return ErrNoRoom
 		}
 		t, err := l.apart[name].Loaded()
@@ -61,7 +64,7 @@ func (l *largeTensors) drop(n *onnx.Node) {
 	for _, name := range n.In {
 		if c, ok := l.values[name].(*constant); ok && l.lastReader[name] == n && len(c.Data) >= leastDropped {
 			if delete(l.values, name); l.apart[name] != nil {
-				l.budget.loaded -= len(c.Data)
+				l.budget.loaded -= inUse * len(c.Data)
 			}
 		}
 	}
