@@ -104,7 +104,7 @@ func (w *world) restrict() {
 		w.unlisted[tenant] = !w.unlisted[tenant]
 		w.note("unlisted: %v", w.unlisted)
 		listed := slices.DeleteFunc(slices.Clone(w.tenants), func(tenant string) bool { return w.unlisted[tenant] })
-		w.persist("model publish --slices 1 --name", secondModel, w.model, "--tenants", strings.Join(listed, ","), w.eitherWay())
+		w.persist(w.publishing(), "--name", secondModel, w.model, "--tenants", strings.Join(listed, ","), w.eitherWay())
 	}
 }
 

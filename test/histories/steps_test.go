@@ -56,8 +56,7 @@ func (w *world) migrate() {
 	}
 }
 
-// generateModel lets two versions in three take claims of any length, where the release can. The others have a layer that is
-// large enough for shards. The tenants send four values.
+// generateModel lets two versions in three take claims of any length, where the release can. The tenants send four values.
 func (w *world) generateModel() {
 	seed := len(w.compiled) + 1
 	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
@@ -66,7 +65,22 @@ func (w *world) generateModel() {
 		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(synth.Total(uint64(seed), 4, 2, 4, 9))), 0o600))
 		return
 	}
-	w.must("model generate --layers 3 --width 300 --inputs 4 --outputs 4 --seed", seed, w.model)
+	size := "--layers 1"
+	if w.hasShards() {
+		size = "--layers 3 --width 300"
+	}
+	w.must("model generate --inputs 4 --outputs 4", size, "--seed", seed, w.model)
+}
+
+// hasShards reports whether the history's networks have a layer that is large enough for shards.
+func (w *world) hasShards() bool { return w.seed/2%2 == 1 }
+
+// publishing gives a model the cuts that its migration would. Earlier releases cut several layers into two slices at least.
+func (w *world) publishing() string {
+	if w.hasShards() {
+		return "model publish --slices 2"
+	}
+	return "model publish --slices 1"
 }
 
 // publish makes the operator's model the active one under both names, as a cluster that has gone back may need.
@@ -79,7 +93,7 @@ func (w *world) activate() {
 	for _, name := range []string{"fraud", secondModel} {
 		_, active := w.as(w.tenants[0], "").call("GET", "/v2/models/"+name, "")
 		if version := w.compiled[w.model+w.release]; version == "" || !strings.Contains(active, version) {
-			w.compiled[w.model+w.release] = w.must("model publish --slices 1 --activate --name", name, w.model, w.dir()).Commitment
+			w.compiled[w.model+w.release] = w.must(w.publishing(), "--activate --name", name, w.model, w.dir()).Commitment
 		}
 	}
 }
