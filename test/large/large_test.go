@@ -28,6 +28,7 @@ import (
 var (
 	shape     = flag.String("shape", "", "135M, 1B or 7B")
 	file      = flag.String("file", "", "a prepared transformer, in place of a shape")
+	length    = flag.Int("tokens", 100, "in each request")
 	proverGiB = flag.Int("prover-gib", 4, "each prover's GOMEMLIMIT")
 	stores    = flag.Int("stores", 1, "how many stores. Each takes four bytes of disk for a weight")
 )
@@ -126,8 +127,8 @@ func (w *world) run(t *testing.T, result any, args ...any) {
 }
 
 func (w *world) send(t *testing.T, id string) *receipt.Request {
-	tokens := receipt.Tensor{Name: "input_ids", Datatype: "INT64", Shape: []int{1, 100}}
-	for range 100 {
+	tokens := receipt.Tensor{Name: "input_ids", Datatype: "INT64", Shape: []int{1, *length}}
+	for range *length {
 		tokens.Data = append(tokens.Data, float64(rand.IntN(1000)))
 	}
 	r := &receipt.Request{ID: id, Model: "notes", Salt: []byte("salt"), Inputs: []receipt.Tensor{tokens}}
