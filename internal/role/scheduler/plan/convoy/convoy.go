@@ -26,8 +26,8 @@ const (
 	// members. Each pays for a stack and a seal, so they would crowd the host further. So time has a price. A hundredth of the target is worth
 	// lateness hundredths of what a convoy costs that is on time, and no more. The later a convoy is, the less that counts, and the larger the convoy grows.
 	lateness = 3.0
-	// At that price a batch stays open for at least minOpen of the time that the rest of its way takes. So slower steps make fewer convoys.
-	minOpen = 1 / (lateness - 1)
+	// For the same reason a batch stays open for at least minOpen of the time that its quickest way takes, even if that makes it late. So slower steps make fewer convoys.
+	minOpen = 0.6
 	// The margin is so many of the steps' deviations.
 	deviations = 3.0
 )
@@ -170,7 +170,7 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 		path, left = max(path, lead+stack+deviations*math.Hypot(deviation, stackDeviation)+c.Answer), min(left, b.Wait-b.Age)
 	}
 	first := &batches[members[0].Batch]
-	plan.CloseIn = max(left-path, minOpen*path-first.Age, 0)
+	plan.CloseIn = max(left-path, minOpen*c.quickestWay(first)-first.Age, 0)
 	for i, m := range members {
 		members[i].Late = 0
 		if b := &batches[m.Batch]; b.Age+plan.CloseIn+path > b.Wait+c.Tick {
@@ -178,6 +178,15 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 		}
 	}
 	return plan, units <= c.Shared
+}
+
+// quickestWay is the least mean time from a batch's closing to its answers. It is the same in every plan, or a slower plan would
+// stay open for longer, and so seem cheaper. It has no margin, or one slow moment would keep the next batches open for long.
+func (c *Cluster) quickestWay(b *Batch) float64 {
+	class := slices.MinFunc(b.Classes, func(a, b Class) int { return cmp.Compare(a.Lead, b.Lead) })
+	lead, _ := b.Leads.Of(class.Lead)
+	stack, _ := c.Times.Of(c.stackFor(class.Units).Time)
+	return lead + stack + c.Answer
 }
 
 func (c *Cluster) stackFor(units int) Stack {

@@ -57,7 +57,7 @@ func TestWhoClosesTogether(t *testing.T) {
 		"a young batch that will not grow goes along":         {[]Batch{small(0.5, 100), small(0.01, 0)}, []int{0, 1}},
 		"a member is added that saves much and delays little": {[]Batch{small(0.65, 100), small(0.6, 100)}, []int{0, 1}},
 		"no member is added that makes the first very late":   {[]Batch{small(0.65, 100), slow(small(0.6, 100))}, []int{0}},
-		"a late batch makes no other late":                    {[]Batch{dear(0.6), small(0.3, 0)}, []int{0}},
+		"a late batch makes no other late":                    {[]Batch{dear(0.9), small(0.3, 0)}, []int{0}},
 		"a held batch does not lead, but may go along":        {[]Batch{held(small(0.4, 100)), small(0.3, 100)}, []int{1, 0}},
 		"a held batch that is dear does not delay another":    {[]Batch{held(dear(0.6)), small(0.3, 100)}, []int{1}},
 	} {
