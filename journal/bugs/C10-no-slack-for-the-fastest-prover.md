@@ -41,3 +41,5 @@ We think that messages hide its slowness on the short tasks that it gets. So a s
 
 `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` now passes. **World 31045 still fails**, and is the marked test. It loses half of its capacity, and half a minute later 85% of the rest.
 Its backlog of 33 s was allowed by the floor, which grows with the fixed costs of its thirty versions. Without that floor they are refused on a healthy fleet ([W1](fixed/W1-many-versions-counted-as-a-flood.md)).
+
+Since a restarted prover keeps its measured speed, that world draws other faults, and passes. The marked test now fills its queue and kills its two fast provers itself.

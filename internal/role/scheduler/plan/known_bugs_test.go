@@ -12,10 +12,7 @@ import (
 
 // markIfKnown marks the worlds of make check-worlds that show an open bug. Every other world must pass.
 func markIfKnown(t *testing.T) {
-	switch t.Name() {
-	case "TestWorlds/31045":
-		knownbug.Expect(t, "C10")
-	case "TestWorldsWithClasses/31603":
+	if t.Name() == "TestWorldsWithClasses/31603" {
 		knownbug.Expect(t, "K9")
 	}
 }
@@ -32,10 +29,14 @@ func TestEveryFloodUnderAShortDeadlineRefusesNoLightTenant(t *testing.T) {
 	floodUnderAShortDeadline(t, 6, 7, 14)
 }
 
-// The world loses two of its three provers in half a minute. Thirty versions' fixed costs are too much for the last.
+// The world has a full queue, and loses all but the slowest of its three provers. Thirty versions' fixed costs are too much for the last.
 func TestAWorldThatLosesNearlyAllItsCapacitySoonRecovers(t *testing.T) {
 	knownbug.Expect(t, "C10")
-	playWorld(t, 31045)
+	w := drawWorld(t, 31045)
+	w.publish()
+	w.offer(w.within(2, 1), w.config.Deadline)
+	w.kill(w.provers[1:]...)
+	w.calm()
 }
 
 // With no job, the same prover refuses none of 200 requests a second.
