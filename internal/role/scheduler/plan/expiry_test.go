@@ -217,7 +217,7 @@ func TestNoWorkFailsWhileNobodyCouldFinishIt(t *testing.T) {
 
 func TestABatchThatCannotBeProvedFailsWhileAnotherVersionHasNoProver(t *testing.T) {
 	t.Parallel()
-	s := newCluster(t, 1, brief, separate(2, 4))
+	s := newCluster(t, 1, brief, separate(3, 4))
 	s.mustPublish(smallModel(1), smallModel(2))
 	s.steadily(brief.Deadline, 1, 1)
 	s.drain()
