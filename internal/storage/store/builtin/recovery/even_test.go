@@ -65,7 +65,6 @@ func TestEveryScheduleOfSixStores(t *testing.T) {
 		{"a recovery is cut short", "0 crashes; a recovery without [4 5] starts 3", sound, budget{elections: 2, writes: 1, losses: 2, recoveries: 1}, true},
 
 		{"with no story, the best log is taken whole", "", ownLog, budget{elections: 1, writes: 1, losses: 2, recoveries: 2}, true},
-		{"with no story, votes are forgotten", "", nextTerm, budget{elections: 2, writes: 1, losses: 2, recoveries: 2}, true},
 		{"with no story, a disk goes back under its store", "1 is backed up", remembersAgain,
 			budget{elections: 1, writes: 1, losses: 2, rollbacks: 1, recoveries: 2}, true},
 	} {
@@ -75,6 +74,16 @@ func TestEveryScheduleOfSixStores(t *testing.T) {
 			c.check(t, w, coarseSteps(6))
 		})
 	}
+}
+
+// With two elections there are too many schedules, unless every loss is an empty disk and every recovery runs to its end.
+func TestASearchWithNoStoryFindsTheForgottenVotes(t *testing.T) {
+	w := newWorld(6, budget{}, sound)
+	w.symmetric = true
+	fewer := slices.DeleteFunc(coarseSteps(6), func(s step) bool {
+		return strings.Contains(s.name, "first disk") || strings.Contains(s.name, " starts ")
+	})
+	evenSchedule{flaw: nextTerm, budget: budget{elections: 2, writes: 1, losses: 2, recoveries: 2}, deep: true}.check(t, w, fewer)
 }
 
 func randomSchedules() int {
