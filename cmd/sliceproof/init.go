@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -25,7 +26,7 @@ func init() {
 
 type initCmd struct {
 	Dir            string         `required:"" type:"path" help:"The cluster's folder."`
-	Stores         *int           `placeholder:"3" help:"Number of stores: 3 to 6, or 1 for a trial with no redundancy."`
+	Stores         *int           `placeholder:"N" help:"Number of stores: 3 to 6, or 1 for a trial with no redundancy. Default: 3, or 6 in three zones unless they would share hosts."`
 	Gateways       int            `default:"2" help:"Number of gateways."`
 	Schedulers     int            `placeholder:"N" help:"Number of schedulers, of which one is elected. Default: as many as gateways."`
 	Sealers        int            `placeholder:"N" help:"Number of sealers. Default: as many as gateways."`
@@ -82,7 +83,7 @@ func (c *initCmd) Run(ctx context.Context, con *console) error {
 
 func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, error) {
 	plan := deploy.Plan{
-		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, MaxProverCores: c.MaxProverCores, Tenants: c.Tenants,
+		Stores: c.defaultStores(), Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, MaxProverCores: c.MaxProverCores, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts, Zones: c.Zones,
 		Schedulers: c.Schedulers, Sealers: c.Sealers, SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts,
@@ -139,6 +140,16 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 		return nil, usageError(err)
 	}
 	return deploy.Init(c.Dir, plan)
+}
+
+// defaultStores gives three zones two stores each, so that any store may restart while a zone is away. If two stores shared a host, they would
+// restart together, which six can't outlast then and three with a pact can.
+func (c *initCmd) defaultStores() int {
+	hosts := len(slices.Compact(slices.Sorted(slices.Values(c.StoreHosts))))
+	if len(c.Zones) == 3 && (hosts == 0 || hosts >= 6) {
+		return 6
+	}
+	return 3
 }
 
 func tryCold(ctx context.Context, config *cluster.Config) error {
