@@ -49,10 +49,25 @@ func (n *notice) update(change func(*proverapi.Office)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	before := n.office
-	if change(&n.office); n.office != before && n.changed != nil {
+	if change(&n.office); n.office != before {
+		n.answerHeld()
+	}
+}
+
+// answerHeld needs n.mu.
+func (n *notice) answerHeld() {
+	if n.changed != nil {
 		close(n.changed)
 		n.changed = nil
 	}
+}
+
+// rouse answers the waiting calls, so that every node which still runs calls again at once.
+func (c *Candidate) rouse() {
+	c.callers.noteRoused()
+	c.notice.mu.Lock()
+	defer c.notice.mu.Unlock()
+	c.notice.answerHeld()
 }
 
 // serve shows a term.
@@ -125,12 +140,16 @@ type holderWatch struct {
 
 // run asks the other standbys whenever this one finds the holder silent, until ctx ends. The campaign may be waiting for the stores meanwhile.
 func (w *holderWatch) run(ctx context.Context) {
-	for process.Sleep(ctx, pulse.Every/2) {
+	for silent := false; process.Sleep(ctx, pulse.Every/2); {
 		w.mu.Lock()
 		holder, answered := w.holder, w.answered
 		w.mu.Unlock()
-		if !answered || !w.pulseOf(holder).Silent() {
+		wasSilent := silent
+		if silent = answered && w.pulseOf(holder).Silent(); !silent {
 			continue
+		}
+		if !wasSilent {
+			w.rouse() // so that a term knows from its start which provers are left
 		}
 		for _, rival := range w.Credentials.Schedulers() {
 			if rival.Name != holder && rival.Name != w.Node.Name {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -110,6 +111,8 @@ type callers struct {
 	mu    sync.Mutex
 	since time.Time
 	heard map[pki.Identity]time.Time
+	// roused is when the callers were last made to call again at once.
+	roused time.Time
 }
 
 func (c *callers) hear(from pki.Identity) {
@@ -132,10 +135,30 @@ func (c *callers) count() (gateways, provers int) {
 	return counts[cluster.Gateway], counts[cluster.Prover]
 }
 
+func (c *callers) noteRoused() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.roused = time.Now()
+}
+
 // expectedProvers returns how many a new term should wait for, or 0 if they have not all had time to greet this scheduler.
-func (c *callers) expectedProvers() int {
-	if _, provers := c.count(); time.Since(c.since) > proverapi.GreetEvery*5/4 {
-		return provers
+//
+// Provers that were lost together with the last scheduler have greeted this one only a moment before, and no work begins while the term waits for them.
+// So if the provers have lately been roused, and have had time to call again, only those that have done so are expected.
+func (c *callers) expectedProvers() (provers int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.since) <= proverapi.GreetEvery*5/4 {
+		return 0
 	}
-	return 0
+	lasts := proverapi.GreetingLasts
+	if age := time.Since(c.roused); age >= pulse.MinLimit {
+		lasts = min(lasts, age)
+	}
+	for from, heard := range c.heard {
+		if from.Role == cluster.Prover && time.Since(heard) < lasts {
+			provers++
+		}
+	}
+	return provers
 }
