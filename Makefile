@@ -177,7 +177,7 @@ RUN_faults-apart = $(FAULTS) --rest 45s
 RUN_six-stores = $(FAULTS) --stores 6 --faults all,reboot-beside-silence,start-without-one,replace-unheard,fail-reads,fail-syncs,kill-commands
 
 # Loads and faults that need a run of their own shape: see journal/strict-checker.md.
-check-drills: $(addprefix run-,forty-models unequal-cores floods burst false-boundaries unequal-memory clients retired-versions erasures abandoned-switch canaries stores)
+check-drills: $(addprefix run-,forty-models unequal-cores floods burst false-boundaries unequal-memory clients retired-versions erasures abandoned-switch canaries stores notes)
 SMALL = --seed $(SEED) --stores 3 --provers 3 --prover-cores 1 --layers 2 --width 16 --rate 5 --deadline 40s
 ONE_VERSION = --versions 1 --switch-every 0
 RUN_forty-models = --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
@@ -191,6 +191,8 @@ RUN_retired-versions = $(SMALL) --faults retire-versions --versions 24 --switch-
 RUN_erasures = $(SMALL) --faults erase-tenant,wipe-store,roll-back-stores --rounds 3
 RUN_abandoned-switch = $(SMALL) --faults abandon-switch --rounds 2 --switch-every 0
 RUN_canaries = $(SMALL) --faults kill-gateways,pause-gateway --switch-every 2s --canaries 2 --job-every 2s
+RUN_notes = $(NOTES) --faults kill-scheduler,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars,mix-calls,wipe-store,restore-backup
+NOTES = $(SMALL) --prepared notes --slices 2 --rate 2 --deadline 90s --job-every 5s
 RUN_stores = $(SMALL) --faults crash-beside-slow-disk,fail-reads,fail-syncs,kill-commands,replace-unheard --rest 30s
 
 # Every fault again, with all but the newest results in a cold bucket.
@@ -227,12 +229,13 @@ check-promises: build .venv/installed checked servers
 		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }
 
 # The checker on three PostgreSQL servers under Patroni, and SeaweedFS. A round has nine faults of theirs.
-check-external: servers run-external run-slow-storage run-abandoned-switch-external run-canaries-external
+check-external: servers run-external run-slow-storage run-abandoned-switch-external run-canaries-external run-notes-external
 RUN_external = --seed $(SEED) --external --rounds $(EXTERNAL_ROUNDS) --wave 8s --revoke-every 20s --job-every 3s \
 	--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway,replace-keys,churn-replicas
 RUN_slow-storage = $(SMALL) $(ONE_VERSION) --external --faults slow-database,stall-bucket --rest 30s
 RUN_abandoned-switch-external = $(RUN_abandoned-switch) --external
 RUN_canaries-external = $(RUN_canaries) --external
+RUN_notes-external = $(NOTES) --external --faults kill-primary,lose-bucket,kill-gateways,wake-old-scheduler,roll-out-among-liars
 EXTERNAL_ROUNDS ?= 12
 
 # One tenant's floods against another's requests, and every flood at once against a gateway's 2 GiB.

@@ -57,12 +57,17 @@ func (w *world) migrate() {
 }
 
 // generateModel lets two versions in three take claims of any length, where the release can. The tenants send four values.
+// In every ninth world those versions are transformers, which compile more slowly.
 func (w *world) generateModel() {
 	seed := len(w.compiled) + 1
 	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
 	if w.release == "" && len(w.compiled)%3 != 1 {
 		w.hasLengths.Store(true)
-		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(synth.Total(uint64(seed), 4, 2, 4, 9))), 0o600))
+		file := synth.Total(uint64(seed), 4, 2, 4, 9)
+		if w.seed%9 == 0 {
+			file = synth.Encoder{Vocabulary: 256, Width: 8, Hidden: 16, Heads: 2, Layers: 1, Lengths: []int{4, 9}, Seed: uint64(seed), Floats: true}.Generate()
+		}
+		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(file)), 0o600))
 		return
 	}
 	size := "--layers 1"

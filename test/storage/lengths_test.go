@@ -42,16 +42,21 @@ func TestOneVersionTakesEveryLength(t *testing.T) {
 			v.checkTable(t)
 			v.checkOpenWorkOutlastsItsScheduler(t)
 			v.checkRollout(t)
+			v.checkTransformer(t)
 			v.checkErasureAndRestore(t)
 		})
 	}
 }
 
 func (v *varying) publishLines(t *testing.T, flags string, lengths ...int) string {
-	name, file := fmt.Sprint("v", len(v.versions), ".onnx"), e2e.Must(importer.Exact(synth.Lines(uint64(len(v.versions)), 2, lengths...)))
+	return v.publishFile(t, synth.Lines(uint64(len(v.versions)), 2, lengths...), "--name fraud --slices 2 "+flags)
+}
+
+func (v *varying) publishFile(t *testing.T, source []byte, flags string) string {
+	name, file := fmt.Sprint("v", len(v.versions), ".onnx"), e2e.Must(importer.Exact(source))
 	e2e.Check(t, os.WriteFile(v.Path(name), file, 0o600))
 	var published struct{ Commitment string }
-	v.Run(t, 0, &published, "model publish", name, "--name fraud --slices 2 --dir cluster", flags)
+	v.Run(t, 0, &published, "model publish", name, "--dir cluster", flags)
 	v.versions[published.Commitment] = e2e.Must(importer.Import(file))
 	return published.Commitment
 }
@@ -200,6 +205,23 @@ func (v *varying) checkRollout(t *testing.T) {
 	v.Run(t, 0, &loaded, "load v0.onnx v1.onnx --name fraud --dir cluster --rate 10 --duration 3s")
 	if v.Run(t, 0, nil, "model activate fraud", next, "--dir cluster"); loaded.Verified == 0 {
 		t.Errorf("load says %+v", loaded)
+	}
+}
+
+// A transformer's notes are accepted, and then the scheduler and a prover are lost. The restore that follows reads their results again.
+func (v *varying) checkTransformer(t *testing.T) {
+	file := synth.Encoder{Vocabulary: 50, Width: 8, Hidden: 16, Heads: 2, Layers: 2, Lengths: []int{3, 8}}.Generate()
+	v.publishFile(t, file, "--name notes --slices 2 --exact --activate")
+	for n := 1; n <= 8; n++ {
+		note := receipt.Tensor{Name: "input_ids", Datatype: "INT64", Shape: []int{1, n}, Data: v.draw(n).Inputs[0].Data}
+		v.send(t, fmt.Sprint("note-", n), &receipt.Request{Model: "notes", Salt: []byte("salt"), Inputs: []receipt.Tensor{note}}, 202, "")
+	}
+	for _, name := range []string{v.AwaitProvers(t, 3).Scheduler, "prover-1"} {
+		e2e.Check(t, v.Kill(name))
+		e2e.Check(t, v.Start(name))
+	}
+	for n := 1; n <= 8; n++ {
+		v.result(t, fmt.Sprint("note-", n))
 	}
 }
 

@@ -39,7 +39,9 @@ func (s story) inferRows(ctx context.Context, key history.Key) {
 		request.Inputs[i].Shape, request.Inputs[i].Data = append([]int{len(rows)}, input.Shape[1:]...), nil
 	}
 	for r := range rows {
-		sent.Claim = s.rng.IntN(claims)
+		for sent.Claim = s.rng.IntN(claims); !slices.Equal(s.setup.Claims[sent.Claim][0].Shape[1:], request.Inputs[0].Shape[1:]); {
+			sent.Claim = s.rng.IntN(claims) // since the rows of one call have one length
+		}
 		rows[r] = history.Call{Kind: history.Infer, Key: history.Key{Tenant: key.Tenant, ID: fmt.Sprint(key.ID, ".", r)}, Sent: sent}
 		for i, input := range s.setup.Claims[sent.Claim] {
 			request.Inputs[i].Data = append(request.Inputs[i].Data, input.Data...)

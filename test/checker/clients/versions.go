@@ -34,8 +34,8 @@ type Model struct {
 	Slices   int  `help:"Cut the model into exactly so many slices, and no coarser."`
 	// Prepared gives models that a generated one can't stand for: no false boundary breaks a generated model's ranges, and its rows
 	// are too cheap for a burst to fill the queue. That gain has no figure. It is off because it needs Python with python/src on its
-	// path. Turn it on for false-boundaries and burst-past-deaf-scheduler. See journal/strict-checker.md.
-	Prepared string `enum:",normalized,convolutional" default:"" help:"In place of a generated model, have sliceproof.prepare make one that is normalized or convolutional."`
+	// path. Turn it on for false-boundaries and burst-past-deaf-scheduler, and for notes of varying length. See journal/strict-checker.md.
+	Prepared string `enum:",normalized,convolutional,notes" default:"" help:"In place of a generated model, have sliceproof.prepare make one that is normalized or convolutional, or a transformer of notes."`
 }
 
 // shape is the flags of `model generate`.

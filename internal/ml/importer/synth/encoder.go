@@ -3,6 +3,7 @@ package synth
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ type Encoder struct {
 	Vocabulary, Width, Hidden, Heads, Layers int
 	Lengths                                  []int // the classes of length
 	Seed                                     uint64
+	// Floats makes it take a network's input instead, of any length. Each value is rounded down to name a word, and 0 names one in the middle.
+	Floats bool
 }
 
 // MiniLM has the shape of MiniLM-L6, with 22M parameters.
@@ -71,7 +74,7 @@ func (g *ScaledGraph) Write(name, x string, width, exponent int, then string) {
 func (e Encoder) Generate() []byte {
 	g := &encoderGraph{Encoder: e, ScaledGraph: ScaledGraph{onnx.Graph{Opset: 18, Lengths: e.Lengths}}, random: rand.New(rand.NewPCG(e.Seed, 3))}
 	longest := slices.Max(e.Lengths)
-	words := g.Node("Gather", nil, g.rows(2000*math.Sqrt(float64(e.Vocabulary)), 1, e.Width, e.Vocabulary), g.Read("input_ids", e.Vocabulary-1))
+	words := g.Node("Gather", nil, g.rows(2000*math.Sqrt(float64(e.Vocabulary)), 1, e.Width, e.Vocabulary), g.tokens())
 	x := g.normalize(g.Sum("oT+oT->oT", []int{1024, 512}, words, g.rows(2000*math.Sqrt(float64(longest)), 1, e.Width, longest)))
 	zero := g.Constant(onnx.Int16, func(int) float64 { return 0 }, 1)
 	hidden := g.Sum("z->KT", []int{0}, zero)
@@ -91,6 +94,16 @@ type encoderGraph struct {
 	Encoder
 	ScaledGraph
 	random *rand.Rand
+}
+
+func (g *encoderGraph) tokens() string {
+	if !g.Floats {
+		return g.Read("input_ids", g.Vocabulary-1)
+	}
+	g.Inputs = append(g.Inputs, varyingInput(InputName, onnx.Float))
+	// The codes have 16 bits, of which log are left.
+	log := bits.Len(uint(g.Vocabulary)) - 1
+	return g.divide(g.Node("Quantize", Attributes{"exponents": []int{log - 16}}, InputName), 16-log)
 }
 
 // rows adds a constant in which each row of the last n axes' values has about some norm. Uniform values can't stray far from it.
