@@ -141,9 +141,9 @@ func (g *encoderGraph) attend(x, all, hidden, token string) string {
 		return g.divide(g.sum(token, "hec,cT+he+->heT", []int{1, 1, 1 << (log - 1)}, g.rows(norm, 1, g.Heads, size, g.Width), x, g.rows(30000, 1, g.Heads, size)), log)
 	}
 	scores := g.sum(token, "heT,heK->hKT", []int{1}, project(x, token, 16000, 16), project(all, "T", 16000, 16))
-	powers := g.Constant(onnx.Int16, func(i int) float64 { return 32767 * portable.Exp(-float64(i)/1024) }, 11360)
-	weights := g.Node("Softmax", Attributes{"log": 10}, scores, hidden, powers)
-	m := g.Node("Fit", nil, g.sum(token, "hKT,heK->heT", []int{1}, weights, project(all, "T", 24000, 17)))
+	powers := g.Constant(onnx.Int16, func(i int) float64 { return 23000 * portable.Exp(-float64(i)/1024) }, 11000)
+	weights := g.Node("Softmax", Attributes{"log": 9}, scores, hidden, powers)
+	m := g.Node("Fit", nil, g.sum(token, "hKT,heK->heT", []int{1}, weights, project(all, "T", 24000, 16)))
 
 	q := g.divide(g.sum(token, "ohe,heT+->oT", []int{1, 1 << 14}, g.rows(24000, 2, g.Width, g.Heads, size), m), 15)
 	q = g.sum(token, "oT,o->oT", []int{1}, q, g.between(32, g.Width))
