@@ -49,13 +49,14 @@ HEADS = {
 }
 
 
-def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L", more: str = "") -> onnx.ModelProto:
+def encoder(head: str, output: str = "float[N, 3] y", shape: str = "N, L", more: str = "", block: str = BLOCK) -> onnx.ModelProto:
     constants: dict[str, Any] = {name: normal(WIDTH, WIDTH) / f32(WIDTH**0.5) for name in ("wq", "wk", "wv", "wo")}
     constants |= {"table": normal(WORDS, WIDTH), "place_table": normal(LONGEST, WIDTH), "gain": 1 + normal(WIDTH) / 4, "bias": normal(WIDTH) / 4}
     constants |= {"up": normal(WIDTH, 64) / 6, "down": normal(64, WIDTH) / 8, "out": normal(WIDTH, 3) / 6, "query": normal(WIDTH, 1) / 6}
     constants |= {"zero": [0], "one": [1], "two": [2], "middle": [1, 2], "first": 0, "last": -1, "heads": [0, 0, 2, -1], "flat": [0, 0, -1]}
     constants |= {"rows": [1, -1, WIDTH], "unit": 1.0, "low": -1e9, "quarter": 0.25, "tiny": 1e-9, "small": f32([0.03, -0.02, 0.01])}
-    return model(f"(int64[{shape}] ids, int64[{shape}] mask{more}) => ({output}) {{ {BLOCK} {head} }}", **constants)
+    constants |= {"slopes": f32([0.5, 0.02]).reshape(2, 1, 1)}
+    return model(f"(int64[{shape}] ids, int64[{shape}] mask{more}) => ({output}) {{ {block} {head} }}", **constants)
 
 
 def texts(count: int, length: int = 0) -> dict[str, Any]:
@@ -93,6 +94,15 @@ class Scaled(unittest.TestCase):
         for name, head in HEADS.items():
             with self.subTest(name):
                 self.prepare(encoder(head))
+                self.check(texts(20))
+
+    def test_scores_with_a_cap_or_a_slope_for_each_head(self) -> None:
+        for name, scores in {
+            "a cap": "s2 = Mul(s0, quarter) s3 = Mul(s2, quarter) s4 = Tanh(s3) s1 = Div(s4, quarter)",
+            "slopes": "at = CumSum(kept, one) s2 = Unsqueeze(at, middle) s3 = Mul(s2, slopes) s4 = Mul(s0, quarter) s1 = Add(s3, s4)",
+        }.items():
+            with self.subTest(name):
+                self.prepare(encoder(HEADS["the last token"], block=BLOCK.replace("s1 = Mul(s0, quarter)", scores)))
                 self.check(texts(20))
 
     def test_a_picked_token_pays_for_no_other_in_the_last_layer(self) -> None:

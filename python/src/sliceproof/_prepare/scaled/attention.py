@@ -7,9 +7,9 @@ import numpy as np
 
 from .. import graph as g
 from ..graph import Array, Shape, Unsupported
-from . import codes, sums
+from . import codes, curves, sums
 from .codes import Coded
-from .program import AIM, NORM, Node, Program
+from .program import AIM, NORM, Node, Program, Term
 from .reals import Dense, Integers, Part, Real, as_dense
 
 TOTAL = 23000  # of a query's weights. With more, real models would come within half of the norm at which their result overflows
@@ -20,14 +20,24 @@ _TURN = 32767
 
 
 @dataclass(frozen=True, eq=False)
+class Ramp:
+    """Each key's place times a slope for each head, as in ALiBi. The last axis is the keys'."""
+
+    places: Coded
+    slopes: Array
+
+
+@dataclass(frozen=True, eq=False)
 class Scores:
-    """Is gain·queries·keys + bias where it is not hidden. The last two axes are the queries' and the keys'. A mask alone has no product."""
+    """Is gain·queries·keys + bias + ramp where it is not hidden. The last two axes are the queries' and the keys'. A mask alone has no product."""
 
     shape: Shape
     product: tuple[Real, Real] | None = None
     gain: float = 1
     bias: Array = field(default_factory=lambda: np.zeros(()))
     hidden: tuple[Coded, ...] = ()  # whose axes are -2 for the queries, and -1 for the keys
+    ramp: Ramp | None = None
+    cap: float = 0  # unless it is 0, gain·queries·keys stands for cap·tanh of itself over cap
 
 
 @dataclass(frozen=True, eq=False)
@@ -166,7 +176,7 @@ def softmax(p: Program, x: Scores) -> Weights:
     if len(queries.of_head) != len(keys.of_head):  # One head of keys may be broadcast.
         keys.of_head = np.broadcast_to(keys.of_head, queries.of_head.shape)
     queries = _distinct(p, queries)
-    if pairs is None:  # A key's bias adds the same to all of a query's scores.
+    if pairs is None and not x.cap:  # A key's bias adds the same to all of a query's scores.
         keys.layer = replace(keys.layer, bias=np.zeros(len(keys.layer.bias)))
     _balance(queries, keys)
     query_reach, key_reach = queries.reach * x.gain, keys.reach
@@ -176,7 +186,9 @@ def softmax(p: Program, x: Scores) -> Weights:
     np.maximum.at(reach, keys.of_head, query_reach * key_reach[keys.of_head])
     bias = np.broadcast_to(x.bias, x.shape).reshape(-1, *x.shape[-2:]).transpose(0, 2, 1)
     top = float(np.abs(x.bias).max())
-    unit = max(reach.max(), _LEAST_REACH, 8 * top) / _HEAD**2
+    places = codes.whole(p, x.ramp.places) if x.ramp else None
+    rise = float(np.abs(x.ramp.slopes).max()) * places.size if x.ramp and places else 0
+    unit = max(reach.max(), _LEAST_REACH, 8 * (top + rise)) / _HEAD**2
     # The bias is a whole multiple of its own table, so that layers which have one bias share that.
     multiple = math.floor(top / 32767 / unit)
     unit = top / 32767 / multiple if multiple else unit
@@ -184,8 +196,14 @@ def softmax(p: Program, x: Scores) -> Weights:
     q, k = _project(p, queries, unit / key_units[keys.of_head] / x.gain), _project(p, keys, key_units)
 
     letters = "h" + "fe"[4 - len(q.shape) :]
-    terms = [(max(multiple, 1), (p.constant(bias / (top / 32767 if multiple else unit)), "hKT"))] if top else []
-    scores = p.sum("hKT", 1.2 * _HEAD**2, (1, (q, letters + "T"), (k, letters + "K")), *terms)
+    terms: list[Term] = [(max(multiple, 1), (p.constant(bias / (top / 32767 if multiple else unit)), "hKT"))] if top else []
+    if x.ramp and places:
+        terms.append((1, (p.constant(np.broadcast_to(x.ramp.slopes, (*x.shape[:-2], 1, 1)).ravel() / unit), "h"), (places, "K")))
+    product: Term = (1, (q, letters + "T"), (k, letters + "K"))
+    if x.cap:
+        capped = curves.of_integers(p, p.sum("hKT", 1.2 * _HEAD**2, product), unit, lambda s: x.cap * np.tanh(s / x.cap))
+        product = (1, (capped, "hKT"))
+    scores = p.sum("hKT", 1.2 * _HEAD**2, product, *terms)
     return weigh(p, scores, hidden_keys(p, x.hidden), unit, x.shape)
 
 

@@ -45,11 +45,14 @@ class _Tabulated:
 
     @staticmethod
     def of(p: Program, y: Function) -> "_Tabulated":
-        x, unit = sums.fixed(p, y.base)
+        return _Tabulated.at(*sums.fixed(p, y.base), y.f)
+
+    @staticmethod
+    def at(x: Node, unit: float, f: Callable[[Array], Array]) -> "_Tabulated":
         finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, _MAX_RUN_LOG))
         middles = _middles(finest)
         with np.errstate(all="ignore"):
-            values = np.asarray(y.f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
+            values = np.asarray(f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
         if not np.isfinite(values).all():
             raise Unsupported("a function of an activation can be infinite or NaN")
         return _Tabulated(x, finest, values)
@@ -67,6 +70,12 @@ def _curve(p: Program, y: Function, most: float) -> tuple[Node, float]:
     """Returns the function's values, as integers of at most some size, and their unit."""
     table = _Tabulated.of(p, y)
     return table.read(p, table.values / table.step(most)), table.step(most)
+
+
+def of_integers(p: Program, x: Node, unit: float, f: Callable[[Array], Array]) -> Node:
+    """Applies a function whose results have the unit of its arguments. It is held to the arguments' range."""
+    table = _Tabulated.at(x, unit, f)
+    return table.read(p, np.clip(table.values / unit, x.lo, x.hi))
 
 
 def _in_limbs(p: Program, y: Function, layer: Dense, unit: float, most: float) -> tuple[list[tuple[Node, Array]], float]:

@@ -10,7 +10,7 @@ from .. import graph as g
 from .. import patterns
 from ..graph import Array, Tensor, Unsupported
 from . import codes
-from .attention import Scores
+from .attention import Ramp, Scores
 from .codes import Coded
 from .program import Program
 
@@ -43,6 +43,8 @@ def _as_scores(p: Program, t: Tensor, x: Any) -> Scores:
     """Splits a mask or a constant into what it hides and what it adds."""
     if isinstance(x, Scores):
         return x
+    if isinstance(x, Ramp) and x.slopes.shape[-2:] == (1, 1):
+        return Scores(t.shape, ramp=x)
     if isinstance(x, np.ndarray):
         hidden = g.compact(hides(x))
         return Scores(t.shape, bias=g.compact(np.where(hidden, 0, x)), hidden=(_hidden(p, t, hidden),) if hidden.any() else ())
@@ -56,12 +58,14 @@ def apply(p: Program, t: Tensor, args: list[Any]) -> Scores:
     x, last = args[0], args[-1]
     if t.op == "Add":
         x, y = sorted((_as_scores(p, t, arg) for arg in args), key=lambda scores: scores.product is None)
-        if y.product is None:
-            return Scores(t.shape, x.product, x.gain, x.bias + y.bias, x.hidden + y.hidden)
+        if y.product is None and not (x.ramp and y.ramp):
+            return replace(x, shape=t.shape, bias=x.bias + y.bias, hidden=x.hidden + y.hidden, ramp=x.ramp or y.ramp)
+    elif t.op == "Tanh" and isinstance(x, Scores) and not (x.hidden or x.bias.any() or x.ramp or x.cap):
+        return replace(x, cap=1)
     elif t.op in ("Mul", "Div") and isinstance(x, Scores) and isinstance(last, np.ndarray) and last.size == 1:
         gain = last.item() if t.op == "Mul" else 1 / last.item()
         if gain > _LEAST_GAIN * bool(x.hidden):
-            return replace(x, gain=x.gain * gain, bias=x.bias * gain)
+            return replace(x, gain=x.gain * gain, bias=x.bias * gain, ramp=x.ramp and replace(x.ramp, slopes=x.ramp.slopes * gain), cap=x.cap * gain)
     elif t.op == "Max" and isinstance(x, Scores) and is_hiding(last):
         return x
     elif t.op == "Where" and (is_hiding(args[1]) or is_hiding(last)):
@@ -75,4 +79,23 @@ def moved(t: Tensor, x: Scores) -> Scores:
     """Regroups the axes of the heads."""
     if t.op not in ("Reshape", "Expand") or t.shape[-2:] != x.shape[-2:]:
         raise Unsupported("it rearranges attention's scores")
-    return replace(x, shape=t.shape, bias=g.compact(np.broadcast_to(x.bias, x.shape).reshape(t.shape)) if t.op == "Reshape" else x.bias)
+    if t.op == "Expand":
+        return replace(x, shape=t.shape)
+    return replace(x, shape=t.shape, bias=g.compact(np.broadcast_to(x.bias, x.shape).reshape(t.shape)), ramp=x.ramp and _regrouped(x.ramp, (*x.shape[:-2], 1, 1), (*t.shape[:-2], 1, 1)))
+
+
+def _regrouped(x: Ramp, before: g.Shape, after: g.Shape) -> Ramp:
+    return replace(x, slopes=np.broadcast_to(x.slopes, before).reshape(after))
+
+
+def as_ramp(t: Tensor, args: list[Any]) -> Ramp | None:
+    """Recognizes an integer of each token times a constant that differs along other axes."""
+    x, c = args[0], args[-1]
+    is_by_key = t.op == "Mul" and isinstance(x, Coded) and x.axes == (t.ndim - 1,) and x.is_whole
+    return Ramp(x, c) if is_by_key and isinstance(c, np.ndarray) and c.size > 1 and c.shape[-1] == 1 and t.shape[-1] not in c.shape else None
+
+
+def moved_ramp(t: Tensor, x: Ramp) -> Ramp:
+    if t.op not in ("Reshape", "Expand") or t.shape[-1] != t.source.shape[-1]:
+        raise Unsupported("it rearranges a product of places and slopes")
+    return x if t.op == "Expand" else _regrouped(x, (*t.source.shape[:-1], 1), (*t.shape[:-1], 1))

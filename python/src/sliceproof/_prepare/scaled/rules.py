@@ -12,14 +12,14 @@ from .. import algebra, functions, patterns
 from .. import graph as g
 from ..graph import Array, Tensor, Unsupported
 from . import attention, codes, curves, masks, pooling, sums
-from .attention import Scores, Weights
+from .attention import Ramp, Scores, Weights
 from .codes import Coded
 from .curves import Function
 from .pooling import Pooled, Weighted
 from .program import Program
 from .reals import Lookup, Part, Real, summed
 
-Value: TypeAlias = Array | Coded | Real | Function | Scores | Weights | Weighted | Pooled
+Value: TypeAlias = Array | Coded | Real | Function | Ramp | Scores | Weights | Weighted | Pooled
 
 _SAME = {"Single", "Widened"}  # They round to a type that has more digits than any integer here.
 _EVALUATED: dict[str, Callable[..., Any]] = functions.FUNCTIONS | {
@@ -134,6 +134,8 @@ class Lowering:
                 return x if x.size == 1 else np.asarray(g.redo(t, np.broadcast_to(x, t.source.shape)))
             case Coded():
                 return replace(x, axes=tuple(_token_after(t, axis) for axis in x.axes))
+            case Ramp():
+                return masks.moved_ramp(t, x)
             case Scores():
                 return masks.moved(t, x)
             case Weights() if x.is_of_tokens and t.op != "Take":
@@ -176,7 +178,9 @@ class Lowering:
             return args[0]
         if t.op == "IsNaN" and not isinstance(args[0], Coded):
             return np.zeros(())
-        if any(isinstance(x, Scores) for x in args) or masks.is_mask_and_bias(t, args):
+        if ramp := masks.as_ramp(t, args):
+            return ramp
+        if any(isinstance(x, (Scores, Ramp)) for x in args) or masks.is_mask_and_bias(t, args):
             return masks.apply(self.p, t, args)
         if len(exact := [x for x in args if isinstance(x, (Coded, np.ndarray))]) == len(args):
             return self._with_codes(t, exact)
