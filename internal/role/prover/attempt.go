@@ -208,6 +208,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	}
 	switch node.Kind {
 	case proof.Slice:
+		lie = lie || a.faults.happens(a.faults.Forge)
 		if witness != nil && !lie {
 			a.metrics.witnessed.Inc()
 			result.Data, err = a.prove(in.Task, func() ([]byte, error) { return witness.Prove(ctx, in.Task) })

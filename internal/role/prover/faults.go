@@ -23,6 +23,8 @@ type Faults struct {
 	// Lie does the task faithfully on slightly wrong activations. A join has none. A stack takes a wrong link for one
 	// member, which is then left out.
 	Lie float64
+	// Forge is Lie in slices alone. A prover that lies in every kind of task may be banned before it has lied in a slice.
+	Forge float64
 }
 
 // ParseFaults reads a list such as "stall=0.005,hold=120s,corrupt=0.01".
@@ -31,7 +33,7 @@ func ParseFaults(list string) (Faults, error) {
 		return Faults{}, nil
 	}
 	f := Faults{Hold: 2 * time.Minute}
-	chances := map[string]*float64{"stall": &f.Stall, "corrupt": &f.Corrupt, "replay": &f.Replay, "lie": &f.Lie}
+	chances := map[string]*float64{"stall": &f.Stall, "corrupt": &f.Corrupt, "replay": &f.Replay, "lie": &f.Lie, "forge": &f.Forge}
 	for item := range strings.SplitSeq(list, ",") {
 		name, value, _ := strings.Cut(strings.TrimSpace(item), "=")
 		var err error
@@ -45,7 +47,7 @@ func ParseFaults(list string) (Faults, error) {
 				return Faults{}, fmt.Errorf("%s must be a chance from 0 to 1, not %q", name, value)
 			}
 		default:
-			return Faults{}, fmt.Errorf("%q is not a fault: there are stall, hold, corrupt, replay and lie", name)
+			return Faults{}, fmt.Errorf("%q is not a fault: there are stall, hold, corrupt, replay, lie and forge", name)
 		}
 	}
 	return f, nil

@@ -178,14 +178,16 @@ func TestTheSchedulerConvictsALiarWhoseLinksAreInTheClear(t *testing.T) {
 	convictALiar(r)
 }
 
+// convictALiar starts the liar alone. Beside others it might get no slice, since a lone task goes to the prover that has been quickest.
 func convictALiar(r *rig) {
-	r.startProver("prover-1", "lie=0.3")
+	r.startProver("prover-1", "forge=1")
+	accepted := r.accept(3)
+	r.eventually("it is convicted", func() bool { return r.log.count("prover cheated", "other activations") >= 10 })
 	r.startProver("prover-2", "")
 	r.startProver("prover-3", "")
-	r.eventually("it is convicted", func() bool {
-		r.results(r.accept(3))
-		return r.log.count("prover cheated", "other activations") > 0
-	})
+	r.results(accepted)
+	// A dispute settles a batch's first false slice. So the next is found only beside an honest prover's proof of the first.
+	r.eventually("its other slice is found", func() bool { return r.log.count("prover cheated", "slice 1 of", "other activations") > 0 })
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
 		r.Error("an honest prover was blamed")
 	}
