@@ -113,7 +113,7 @@ func (l *Ledger) CheckRoom(addition store.Tokens) error {
 		}
 	}
 	if size > maxBytes {
-		return Conflict(fmt.Sprintf("the cluster has had %d MiB of tokens, and takes no more; a backup that is restored into a new cluster leaves them behind", maxBytes>>20))
+		return Conflict(fmt.Sprintf("the cluster has had %d MiB of tokens, and takes no more; a backup that is restored into a new cluster with --keep-tokens keeps only those that work", maxBytes>>20))
 	}
 	return nil
 }

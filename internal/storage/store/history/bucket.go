@@ -54,7 +54,9 @@ func UpdateBucket(ctx context.Context, w *locked.Writer, from Storage) (u Update
 		} else if err := c.Format.Check(); err != nil {
 			return u, err
 		}
-		leaveOutLost(c, w.Lost, nil)
+		if leaveOutLost(c, w.Lost, nil) {
+			losses = append(losses, "no store has some file of a model")
+		}
 		err = w.Copy(ctx, c, from)
 		// What the cluster deletes during the copy, a later ledger does not need.
 		if overtaken := errors.Is(err, archive.ErrNoPiece) || err == nil && w.Lacks() != "" && w.Lacks() != lacked; !overtaken || try == tries {

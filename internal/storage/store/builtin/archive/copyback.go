@@ -1,8 +1,8 @@
 package archive
 
 // A restore from a locked backup gives a store only the stubs and the index, so that it can serve at once. Those stubs lead to the
-// backup's packs. This file copies the segments back from there, newest first, while the store serves. It makes files of them, and Move
-// then treats those as any others.
+// backup's packs. This file copies the segments back from there, newest first, while the store serves. They become files, or packs
+// in the cluster's own cold bucket.
 //
 // A stub has the backup's whole address. So a peer that is given the stub can follow it, and recovery knows nothing of all this.
 
@@ -11,7 +11,11 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -94,44 +98,84 @@ func (a *Archive) copyHundredBack(ctx context.Context, number uint64, copies fun
 	if err != nil {
 		return err
 	}
-	var pack cold.Pack
-	var segments [][]byte
-	var unread error
-	var copied []kept
-	for _, s := range stubs {
-		if s.Backup == nil || a.dir.hasFile(s.Number) {
-			continue
+	stubs = slices.DeleteFunc(stubs, func(s Stub) bool { return s.Backup == nil || a.dir.hasFile(s.Number) })
+	for len(stubs) > 0 {
+		count := 1
+		for count < len(stubs) && stubs[count].leadsLike(&stubs[0]) {
+			count++
 		}
-		if s.Pack != pack {
-			pack = s.Pack
-			segments, unread = a.readWholePack(ctx, &s)
+		segments, err := a.readWholePack(ctx, &stubs[0])
+		if err == nil {
+			err = a.takePack(ctx, stubs[:count], segments)
+		} else {
+			err = a.takeFromPeers(ctx, stubs[:count], err, copies)
 		}
-		var data []byte
-		if unread == nil {
-			data = segments[s.Number-pack.First]
-			err = a.takeFullest(ctx, &s, [][]byte{data})
-		} else if err = a.takeFullest(ctx, &s, a.otherCopies(ctx, &s, copies)); err != nil {
-			err = unread
-		}
-		if errors.Is(err, store.ErrColdLost) && a.Keyring().GivenUp.Has(s.Number) {
-			err = a.replace(s.Head(), func() error { return a.dir.bury(&s) })
-		}
-		if failure = cmp.Or(failure, err); err != nil && !errors.Is(err, store.ErrColdLost) {
-			return err
-		} else if err == nil && data != nil && a.tier != nil {
-			copied = append(copied, kept{Heading: s.Heading, data: data})
-		}
-	}
-	if len(copied) > 0 {
-		span := cold.Pack{First: copied[0].Number, Last: store.Head{Number: copied[len(copied)-1].Number}}
-		a.aging.Lock()
-		err := refillOthers(ctx, a.tier, a.Keyring().Disposal, span, copied)
-		if a.aging.Unlock(); err != nil {
+		if err != nil && !errors.Is(err, store.ErrColdLost) {
 			return err
 		}
+		stubs, failure = stubs[count:], cmp.Or(failure, err)
 	}
 	defer a.beginFiling()()
 	return cmp.Or(a.dir.dropStubs(number, func(s Stub) bool { return s.Backup != nil && a.dir.hasFile(s.Number) }), failure)
+}
+
+// takePack takes some stubs of one pack, and all of that pack's segments. If those are due, they go straight to the cold bucket. Every
+// store was restored with the same packs, so the first writes each, and the others only read it back.
+func (a *Archive) takePack(ctx context.Context, stubs []Stub, segments [][]byte) error {
+	a.aging.Lock()
+	defer a.aging.Unlock()
+	d, pack := a.Keyring().Disposal, stubs[0].Pack
+	var own []kept
+	var expired []expiry
+	for i, s := range stubs {
+		data, _ := d.Thin(segments[s.Number-pack.First])
+		if own = append(own, kept{Heading: s.Heading, data: data}); !d.Expires(s.SegmentHeader) {
+			continue
+		}
+		e, err := kept{stub: &stubs[i]}.entries()
+		if err != nil {
+			return err
+		} else if !e.Expired {
+			expired = append(expired, expiry{s.Heading, e})
+		}
+	}
+	if err := a.forget(ctx, expired); err != nil { // first, since only the stubs say which entries are theirs
+		return err
+	}
+	last := own[len(own)-1]
+	if a.tier != nil {
+		if err := refillOthers(ctx, a.tier, d, cold.Pack{First: pack.First, Last: store.Head{Number: last.Number}}, own); err != nil {
+			return err
+		}
+		if len(own) == len(segments) && !a.tier.Due(last.Time).After(time.Now()) {
+			return a.move(ctx, own)
+		}
+	}
+	defer a.mayMove(pack.First)
+	return a.replace(last.Head(), func() error {
+		var writing errgroup.Group
+		writing.SetLimit(copyWindow)
+		for _, k := range own {
+			writing.Go(func() error { return a.dir.writeSegment(k.Head(), k.data) })
+		}
+		return writing.Wait()
+	})
+}
+
+// takeFromPeers is for the stubs of a pack that could not be read. It returns why not, unless each has another copy, or has been given up.
+func (a *Archive) takeFromPeers(ctx context.Context, stubs []Stub, unread error, copies func(Item) []Held) (failure error) {
+	for _, s := range stubs {
+		switch isLost := errors.Is(unread, store.ErrColdLost); {
+		case a.takeFullest(ctx, &s, a.otherCopies(ctx, &s, copies)) == nil:
+		case !isLost:
+			return unread
+		case a.Keyring().GivenUp.Has(s.Number):
+			failure = cmp.Or(failure, a.replace(s.Head(), func() error { return a.dir.bury(&s) }))
+		default:
+			failure = cmp.Or(failure, unread)
+		}
+	}
+	return failure
 }
 
 // readWholePack first makes a small call if the backup has been silent, since only that shows the readers that it is back.

@@ -79,7 +79,7 @@ func (a *Archive) scrubPacks(ctx context.Context, at *scrubCursor) (more bool) {
 		stubs, _ := a.dir.stubs((at.hundreds - 1) * cold.Hundred) // a damaged file is fetched again
 		if found, err := a.noteMissing(ctx, stubs); err != nil {
 			return false
-		} else if !found && a.tier != nil {
+		} else if !found && (a.tier != nil || len(stubs) > 0) { // with no tier, stubs that are no loss are a backup's
 			left--
 		}
 	}

@@ -44,7 +44,9 @@ func (s *Syncer) age(ctx context.Context) {
 					continue // since the disk may have no room for more than it must keep
 				}
 			}
-			more = s.archive.CopyBack(ctx, s.heardCopies) || more
+			if began := time.Now(); s.archive.CopyBack(ctx, s.heardCopies) { // for half of the time, since tenants are sending the lost work again
+				more = process.Sleep(ctx, time.Since(began))
+			}
 		}
 	}
 }

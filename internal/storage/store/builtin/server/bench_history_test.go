@@ -3,26 +3,21 @@
 package server_test
 
 import (
-	"context"
-	"crypto/sha256"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -31,93 +26,9 @@ var (
 	hotResults     = flag.Int("hot", 4_400_000, "how many of those are hot")
 )
 
-// A segment of the peak: a fifth are lone requests, and the rest are lines of a standard job and of a bulk one.
-const loneRows, segmentRows = 820, 4096
-
-var jobShapes = []struct{ rows, segments int }{{1228, 4}, {2048, 48}}
-
-// A synthetic is a history.Storage that makes up its segments. The hot ones have their real size. The cold ones lack
-// their seals, their tenants' sections and all but one line of each job, none of which a stub has,
-// so that the bucket and the backup fit on a small disk.
-type synthetic struct {
-	contents store.Contents
-	cold     uint64
-	roots    []store.Digest // by the segments' numbers
-	hashes   []store.Digest
-}
-
-func newSynthetic(cluster string) *synthetic {
-	count := *historyResults / segmentRows
-	h := &synthetic{cold: uint64(count - *hotResults/segmentRows), roots: make([]store.Digest, count+1), hashes: make([]store.Digest, count+1)}
-	h.contents = store.Contents{Cluster: cluster, Format: store.CurrentFormat, Incarnation: store.Incarnation{Counter: 1, ID: 1}, Time: time.Now().UTC()}
-	bodies := make([]store.Digest, count+1)
-	parallel.For(count, func(i int) {
-		s := h.segment(uint64(i + 1))
-		data, _ := s.Encode()
-		h.roots[i+1], bodies[i+1] = s.Leaves().Root(), must(store.ParseHeading(data)).Body
-	})
-	for i := range count {
-		_, h.contents.Head = h.bare(uint64(i + 1)).Header(bodies[i+1])
-		h.hashes[i+1] = h.contents.Head.Hash
-		for kind, shape := range jobShapes {
-			if i%shape.segments == 0 {
-				j := store.JobStatus{Job: store.Job{Key: jobKey(kind, i), ModelName: "fraud", Details: make([]byte, 150)}}
-				for n := i; n < min(i+shape.segments, count); n++ {
-					j.Runs = append(j.Runs, store.Run{Span: store.Span{First: j.Lines + 1, Count: shape.rows}, Segment: uint64(n + 1)})
-					j.Lines += shape.rows
-				}
-				j.Done = j.Lines
-				h.contents.Jobs = append(h.contents.Jobs, j)
-			}
-		}
-	}
-	return h
-}
-
-func jobKey(kind, segment int) store.Key {
-	job := segment / jobShapes[kind].segments
-	sum := sha256.Sum256(fmt.Append(nil, kind, job))
-	return store.Key{Tenant: fmt.Sprintf("insurer-%04d", job%2000), ID: string(sum[:12])}
-}
-
-func (h *synthetic) bare(number uint64) *store.Segment {
-	s := &store.Segment{Number: number, Parent: h.hashes[number-1], Root: h.roots[number], Time: h.contents.Time}
-	if number <= h.cold {
-		s.Time = s.Time.AddDate(-1, 0, 0).Add(time.Duration(number) * 400 * time.Millisecond)
-	}
-	return s
-}
-
-func (h *synthetic) segment(number uint64) *store.Segment {
-	s, random := h.bare(number), rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, number)))
-	tenants, id := rand.NewZipf(rand.New(random), 1.1, 1, 1999), make([]byte, 12)
-	for range loneRows {
-		random.Read(id)
-		s.Outcomes = append(s.Outcomes, store.Outcome{Header: store.Header{Key: store.Key{Tenant: fmt.Sprintf("insurer-%04d", tenants.Uint64()), ID: string(id)}}})
-	}
-	slices.SortFunc(s.Outcomes, func(a, b store.Outcome) int { return strings.Compare(a.Header.Key.Tenant, b.Header.Key.Tenant) })
-	for kind, shape := range jobShapes {
-		key := jobKey(kind, int(number-1))
-		for row := 0; row < shape.rows && (row == 0 || number > h.cold); row++ {
-			s.Outcomes = append(s.Outcomes, store.Outcome{Header: store.Header{Key: key}, Line: 1 + row + int(number-1)%shape.segments*shape.rows})
-		}
-	}
-	for i := range s.Outcomes {
-		s.Outcomes[i].Header.ModelName = "fraud"
-		random.Read(s.Outcomes[i].Leaf[:])
-	}
-	if number > h.cold {
-		s.Payload = make([]byte, 210*segmentRows)
-		random.Read(s.Payload)
-	}
-	return s
-}
-
-func (h *synthetic) Contents(context.Context) (*store.Contents, error) { return &h.contents, nil }
-
-func (h *synthetic) Get(_ context.Context, blob store.Blob) ([]byte, error) {
-	data, _ := h.segment(blob.Number).Encode()
-	return data, nil
+func newSynthetic(cluster string) *storetest.Synthetic {
+	ledger := store.Contents{Cluster: cluster, Format: store.CurrentFormat, Incarnation: store.Incarnation{Counter: 1, ID: 1}}
+	return storetest.NewSynthetic(ledger, *historyResults, *hotResults)
 }
 
 // BenchmarkHistory restores a long log to three stores with a cold tier, and prints the costs that should not grow with it.
@@ -168,13 +79,13 @@ func BenchmarkHistory(b *testing.B) {
 				time.Sleep(10 * time.Millisecond)
 			}
 		}
-		timed("a catch-up of the stubs", func() { d.start(1); awaitFile(h.cold + 1) })
-		timed("of the bodies", func() { awaitFile(h.contents.Head.Number - 20) })
+		timed("a catch-up of the stubs", func() { d.start(1); awaitFile(h.Cold + 1) })
+		timed("of the bodies", func() { awaitFile(h.Ledger.Head.Number - 20) })
 		timed("and of the index", func() { await(sound) })
 		describeStore()
 	}
 	d.stop(d.all()...)
-	for _, from := range []time.Time{h.contents.Time, {}} {
+	for _, from := range []time.Time{h.Ledger.Time, {}} {
 		timed("fsck from "+from.Format(time.DateOnly), func() {
 			f := must(admin.FsckAgainst(d.ctx, d.nodes[1].Data, archive.Scope{From: from}, func(bool) (none archive.Inventory, _ error) { return }))
 			if len(f.Problems) > 0 {

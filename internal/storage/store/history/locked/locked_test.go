@@ -19,8 +19,10 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
@@ -30,8 +32,10 @@ import (
 // A rig is a made-up cluster, and the folder of a bucket that has its backup. Each segment has one request of each of two tenants.
 type rig struct {
 	*testing.T
-	bucket   *servers.Locked
-	folder   string
+	bucket *servers.Locked
+	folder string
+	// tier is the cold tier of the archives that are restored, and may be nil.
+	tier     *cold.Tier
 	lock     time.Duration
 	key      byte
 	contents store.Contents
@@ -129,17 +133,34 @@ func (r *rig) expectFailure(err error, words string) {
 	}
 }
 
+func (r *rig) restore(b *locked.Backup) *archive.Archive {
+	dir := r.TempDir()
+	e2e.Check(r.T, (&archive.Copy{Dir: dir, From: b.Get, Log: b.FetchIndex}).Extend(r.Context(), archive.InventoryOf(e2e.Must(b.Contents(false)))))
+	a := e2e.Must(archive.Open(dir, r.tier, slog.New(slog.DiscardHandler)))
+	r.Cleanup(func() { a.Close() })
+	for e2e.Must(a.Advance()) {
+	}
+	return a
+}
+
+// copyBack makes one pass, with some other stores to ask.
+func (r *rig) copyBack(a *archive.Archive, peers ...*archive.Archive) {
+	copies := func(segment archive.Item) (held []archive.Held) {
+		for _, peer := range peers {
+			held = append(held, e2e.Must(peer.Get(segment)))
+		}
+		return held
+	}
+	for a.CopyBack(r.Context(), copies) {
+	}
+}
+
 // expectWhole restores the backup to an archive, and requires just what the cluster has: first from the bucket, and then once it is copied back.
 func (r *rig) expectWhole(asOf time.Time) *locked.Backup {
 	r.Helper()
 	b, err := locked.Open(r.Context(), r.url(), asOf)
 	e2e.Check(r.T, err)
-	c, dir := e2e.Must(b.Contents(false)), r.TempDir()
-	e2e.Check(r.T, (&archive.Copy{Dir: dir, From: b.Get, Log: b.FetchIndex}).Extend(r.Context(), archive.InventoryOf(c)))
-	a := e2e.Must(archive.Open(dir, nil, slog.New(slog.DiscardHandler)))
-	defer a.Close()
-	for e2e.Must(a.Advance()) {
-	}
+	c, a := e2e.Must(b.Contents(false)), r.restore(b)
 	if head, _ := a.Head(); head != r.contents.Head || len(c.Files) != len(r.contents.Files) {
 		r.Fatalf("the backup has %d segments and %d files, and the cluster %d and %d", head.Number, len(c.Files), r.contents.Head.Number, len(r.contents.Files))
 	}
@@ -157,8 +178,7 @@ func (r *rig) expectWhole(asOf time.Time) *locked.Backup {
 				}
 			}
 		}
-		for a.CopyBack(r.Context(), func(archive.Item) []archive.Held { return nil }) {
-		}
+		r.copyBack(a)
 	}
 	if left, trouble := a.InBackup(); left > 0 {
 		r.Fatalf("%d segments were not copied back: %v", left, trouble)
@@ -203,6 +223,9 @@ func TestALockedBackup(t *testing.T) {
 		"keeps its locks":                 keepsItsLocks,
 		"forgets in the end":              forgetsInTheEnd,
 		"mends itself":                    mendsItself,
+		"is thinned as it is copied back": isThinnedAsItIsCopiedBack,
+		"may be lost too soon":            isLostBeforeItIsCopiedBack,
+		"keeps up with jobs":              keepsUpWithJobs,
 	} {
 		run(name, func(r *rig) { r.Parallel(); test(r) })
 	}
@@ -358,7 +381,8 @@ func asksAgainForWhatItLacks(r *rig) {
 		r.decide(4)
 	}
 	delete(r.blobs, r.addFile("lost"))
-	r.try()
+	_, err := r.try()
+	r.expectFailure(err, "some file of a model")
 	r.contents.Files = nil
 	r.expectWhole(time.Time{})
 }
@@ -418,4 +442,95 @@ func mendsItself(r *rig) {
 	}
 	r.backUp()
 	r.expectWhole(time.Time{})
+}
+
+// Three stores have been restored, and one has copied all back, when the first hundred's pack is deleted.
+func isLostBeforeItIsCopiedBack(r *rig) {
+	r.decide(150)
+	awaitEnd := r.briefly()
+	b := e2e.Must(locked.Open(r.Context(), r.url(), time.Time{}))
+	done, helped, alone := r.restore(b), r.restore(b), r.restore(b)
+	r.copyBack(done)
+	awaitEnd()
+	e2e.Check(r.T, r.bucket.Wipe(r.Context(), r.folder+"/backup/packs/000000000001"))
+
+	r.copyBack(helped, done)
+	if got, err := helped.Segment(r.Context(), 1); !bytes.Equal(got, r.segments[0]) {
+		r.Errorf("a store with a peer has no segment 1: %v", err)
+	}
+	r.copyBack(alone)
+	if left, trouble := alone.InBackup(); left != 99 || !errors.Is(trouble, store.ErrColdLost) || alone.Sound() {
+		r.Errorf("a store with no peer has %d segments left, and says %v", left, trouble)
+	}
+	if lacking, err := alone.Lacking(r.Context(), 1, 99); len(lacking) != 99 {
+		r.Errorf("it would let %d segments be given up: %v", len(lacking), err)
+	}
+	e2e.Check(r.T, alone.SaveKeyring(store.Keyring{ID: 1, Serial: 2, GivenUp: store.GivenUp{Losses: []store.Loss{{First: 1, Last: 99}}}}))
+	r.copyBack(alone)
+	statuses, _, _ := alone.Lookup([]store.Key{keyOf("acme", 7)})
+	if left, trouble := alone.InBackup(); left > 0 || !alone.Sound() || statuses[0].Segment != 7 {
+		r.Errorf("after they are given up it has %d left, says %v, and has an ID in segment %d", left, trouble, statuses[0].Segment)
+	}
+}
+
+// A busy is a cluster whose job always has a hundred pieces. Each time that its ledger is read, the oldest is deleted at once, and another comes.
+type busy struct {
+	*rig
+	reads int
+}
+
+func (b *busy) Contents(ctx context.Context) (*store.Contents, error) {
+	c, err := b.rig.Contents(ctx)
+	job := store.JobStatus{Job: store.Job{Key: keyOf("acme", 0)}, Number: 1}
+	for i := b.reads; i < b.reads+100; i++ {
+		piece := fmt.Append(nil, "piece ", i)
+		job.Pieces = append(job.Pieces, store.Piece{Hash: sha256.Sum256(piece), Span: store.Span{First: i + 1, Count: 1}})
+		b.blobs[sha256.Sum256(piece)] = piece
+	}
+	delete(b.blobs, job.Pieces[0].Hash)
+	b.reads++
+	job.Lines = 1000
+	c.Jobs = append(c.Jobs, job)
+	return c, err
+}
+
+func keepsUpWithJobs(r *rig) {
+	cluster := &busy{rig: r}
+	if _, err := history.UpdateBucket(r.Context(), e2e.Must(r.writer()), cluster); err != nil || cluster.reads != 2 {
+		r.Fatalf("it read the ledger %d times: %v", cluster.reads, err)
+	}
+	b := e2e.Must(locked.Open(r.Context(), r.url(), time.Time{}))
+	if a := r.restore(b); len(a.ListPieces()) != 100 {
+		r.Errorf("it has %d pieces", len(a.ListPieces()))
+	}
+}
+
+// A tenant is erased, and some periods expire, after the restore. All the segments are due for any cold tier.
+func isThinnedAsItIsCopiedBack(r *rig) {
+	r.decide(130)
+	r.backUp()
+	b := e2e.Must(locked.Open(r.Context(), r.url(), time.Time{}))
+	r.dispose(store.Disposal{Erased: tenants[1:], Before: 110})
+	tier := e2e.Must(cold.Open(&cluster.Config{Cluster: "cold", Cold: &cluster.Cold{Bucket: r.url()}}))
+	for _, r.tier = range []*cold.Tier{nil, tier, tier} {
+		a := r.restore(b)
+		e2e.Check(r.T, a.SaveKeyring(r.contents.Keyring))
+		r.copyBack(a)
+		for i, whole := range r.segments {
+			number := uint64(i + 1)
+			want, _ := r.contents.Keyring.Disposal.Thin(whole)
+			got, err := a.Segment(r.Context(), number)
+			statuses, _, _ := a.Lookup([]store.Key{keyOf("acme", number)})
+			if !bytes.Equal(got, want) || (statuses[0].Segment == number) != (number >= 110) {
+				r.Fatalf("segment %d has another form (%v), or its ID is in segment %d", number, err, statuses[0].Segment)
+			}
+		}
+		left, _ := a.InBackup()
+		if moved, _ := a.Cold(); left > 0 || (moved == 130) != (r.tier != nil) {
+			r.Errorf("%d segments are in the backup, and %d are cold", left, moved)
+		}
+	}
+	if packs := e2e.Must(r.bucket.Versions(r.Context(), r.folder+"/cold/")); len(packs) != 2 {
+		r.Errorf("two stores have written %d packs for two hundreds", len(packs))
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -42,8 +41,6 @@ type Writer struct {
 	Lost []store.Digest
 
 	locker locker
-	// mu guards the blobs, the hundreds and changed, while they are being copied.
-	mu sync.Mutex
 	// changed has the pages that differ from the manifest's.
 	changed map[int]bool
 	// expired is when all that had expired was last deleted.
@@ -101,50 +98,47 @@ func (w *Writer) Copy(ctx context.Context, c *store.Contents, from store.Blobs) 
 	return w.copyLog(ctx, from)
 }
 
-// copyBlobs begins with the pieces, since a running cluster deletes a job's soon after its lines are decided.
+// copyBlobs begins with the pieces, since a running cluster deletes a job's soon after its lines are decided. It goes on past
+// a blob that is gone, so that the next ledger has only new ones to copy.
 func (w *Writer) copyBlobs(ctx context.Context, want archive.Inventory, from store.Blobs) error {
-	var lacking error
 	all := slices.Concat(want.Pieces, want.Blobs())
+	objects, gone := make([]ref, len(all)), make([]error, len(all))
 	err := inParallel(ctx, len(all), atOnce/2, func(ctx context.Context, i int) error {
-		w.mu.Lock()
-		object, had := w.blobs[all[i]]
-		w.mu.Unlock()
-		err := errGone
-		if had {
-			object, err = w.locker.keep(ctx, object)
+		object, err := w.copyBlob(ctx, all[i], from)
+		if err == nil {
+			objects[i] = object
+		} else if errors.Is(err, archive.ErrNoPiece) && (store.IsLoss(err) || !errors.Is(err, store.ErrUnavailable)) {
+			gone[i], err = err, nil
 		}
-		var unread error
-		if errors.Is(err, errGone) {
-			var data []byte
-			if data, unread = from.Get(ctx, store.Blob{Hash: all[i]}); unread == nil && sha256.Sum256(data) != all[i] {
-				unread = errors.New("it does not match its hash")
-			} else if unread == nil {
-				object, err = w.locker.put(ctx, data)
-			}
-		}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if unread != nil {
-			unread = fmt.Errorf("%w: blob %x: %w", archive.ErrNoPiece, all[i], unread)
-		}
-		switch {
-		case i >= len(want.Pieces) && errors.Is(unread, archive.ErrMissing):
-			w.Lost, lacking = append(w.Lost, all[i]), unread
-			return nil
-		case unread == nil && err == nil:
-			w.blobs[all[i]] = object
-		}
-		return cmp.Or(unread, err)
-	})
-	if err := cmp.Or(err, lacking); err != nil {
 		return err
+	})
+	if err = cmp.Or(err, cmp.Or(gone...)); err == nil {
+		clear(w.blobs)
 	}
-	kept := map[store.Digest]ref{}
-	for _, hash := range all {
-		kept[hash] = w.blobs[hash]
+	for i, hash := range all {
+		if objects[i].Version != "" {
+			w.blobs[hash] = objects[i]
+		} else if i >= len(want.Pieces) && errors.Is(gone[i], archive.ErrMissing) {
+			w.Lost = append(w.Lost, hash)
+		}
 	}
-	w.blobs = kept
-	return nil
+	return err
+}
+
+func (w *Writer) copyBlob(ctx context.Context, hash store.Digest, from store.Blobs) (ref, error) {
+	if had, has := w.blobs[hash]; has {
+		if kept, err := w.locker.keep(ctx, had); !errors.Is(err, errGone) {
+			return kept, err
+		}
+	}
+	data, err := from.Get(ctx, store.Blob{Hash: hash})
+	if err == nil && sha256.Sum256(data) != hash {
+		err = errors.New("it does not match its hash")
+	}
+	if err != nil {
+		return ref{}, fmt.Errorf("%w: blob %x: %w", archive.ErrNoPiece, hash, err)
+	}
+	return w.locker.put(ctx, data)
 }
 
 // A Report says how far a backup has come.

@@ -1,0 +1,45 @@
+package access
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/storage/grant"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+)
+
+func TestANewClusterTakesOnlyTenantsTokensThatWorkAndOnlyIfAsked(t *testing.T) {
+	dir := t.TempDir()
+	laidOut := must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, Tenants: 1, Deadline: time.Minute})).Tenants["insurer-01"]
+	backup := &store.Contents{Cluster: "old", Taken: time.Now(), FirstTokens: map[string]string{"first": "insurer-01", "later revoked": "gone"}}
+	for hash, token := range map[string]api.Token{
+		"named":   {Name: "etl", Role: api.Tenant, Tenant: "acme"},
+		"revoked": {Name: "leaked", Role: api.Tenant, Tenant: "acme"},
+		"expired": {Name: "trial", Role: api.Tenant, Tenant: "prospect", Expires: time.Now().Add(-time.Hour)},
+		"erased":  {Name: "rival", Role: api.Tenant, Tenant: "rival"},
+		"admin":   {Name: "boss", Role: api.Admin},
+	} {
+		backup.Tokens.Merge(grant.Issue(token, hash, "root"))
+	}
+	backup.Tokens.Merge(store.Tokens{Revoked: map[string]bool{"revoked": true, store.ErasedEntry("rival"): true}})
+	since := store.Tokens{Revoked: map[string]bool{"later revoked": true}}
+
+	issued := must(Carry(dir, backup, since, false))
+	tenants := must(deploy.Load(dir)).Tenants
+	acme := cluster.HashToken(tenants["acme"])
+	if len(tenants) != 2 || tenants["insurer-01"] != laidOut || !maps.Equal(issued, map[string]string{acme: "acme"}) {
+		t.Errorf("it has tokens for %v, and issues %v", slices.Collect(maps.Keys(tenants)), issued)
+	}
+	names := map[string]string{}
+	for _, g := range grant.All(nil, &store.Tokens{Issued: must(Carry(dir, backup, since, true))}) {
+		names[g.Hash] = g.Name
+	}
+	if !maps.Equal(names, map[string]string{acme: "acme", "first": "insurer-01.kept", "named": "etl"}) {
+		t.Errorf("it keeps %v", names)
+	}
+}
