@@ -61,7 +61,9 @@ func (r *round) consider(p pending, overdue bool) (*capacity.Forecast, Reason) {
 	if overdue || b.full {
 		b.proversAfford, b.storesAfford = true, true
 	}
-	if proversWantIt := r.isNeeded(b, f) || r.isLateBesideIdleProver(b, f); b.alone || b.storesAfford && proversWantIt {
+	// A flood's full batches can keep the pacer in debt while the sealers and the stores are idle.
+	isLate := r.isLateBesideIdleProver(b, f)
+	if b.alone || b.storesAfford && (isLate || r.isNeeded(b, f)) || isLate && !b.finishing {
 		return f, Filling
 	}
 	return nil, r.bottleneck(b, f)
