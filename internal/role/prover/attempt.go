@@ -194,6 +194,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		result, err = a.proveStack(ctx, in, lie)
 		return result
 	}
+	if a.Task.Run && len(in.Sources) > 0 {
+		result, err = a.runLeg(ctx, ordered, in, lie)
+		return result
+	}
 	if a.Task.Run {
 		if lie {
 			corruptOne(in.Claims[0])
@@ -211,7 +215,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		lie = lie || a.faults.happens(a.faults.Forge)
 		if witness != nil && !lie {
 			a.metrics.witnessed.Inc()
-			result.Data, err = a.prove(in.Task, func() ([]byte, error) { return witness.Prove(ctx, in.Task) })
+			if result.Data, err = prove(func() ([]byte, error) { return witness.Prove(ctx, in.Task) }); err != nil && ctx.Err() == nil {
+				err = cmp.Or(a.audit(ordered, in), err)
+			}
 			break
 		}
 		tensors, recomputed, gatherErr := a.gather(ordered, in)
@@ -221,7 +227,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if result.Recomputed = recomputed; lie {
 			corruptOne(tensors[node.Reads[0]].Codes)
 		}
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
+		result.Data, err = prove(func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
 		if err != nil && ctx.Err() == nil {
 			err = cmp.Or(a.audit(ordered, in), err)
 		}
@@ -229,9 +235,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if lie {
 			corruptOne(in.Rows[0].Claim.Codes)
 		}
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveEnds(ctx, in.Task, in.Rows) })
+		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, in.Rows)
 	default:
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveJoin(ctx, in.Task, in.Children) })
+		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
 	}
 	return result
 }

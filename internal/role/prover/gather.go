@@ -29,8 +29,8 @@ type dispute int
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }
 
 // forward runs a chunk, and holds its boundaries for whoever asks.
-func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[duty.Digest][]byte) {
-	tensors, outputs := a.version.prover.Run(cut, claims)
+func (a *attempt) forward(ctx context.Context, cut int, claims [][]byte) (*proverapi.Result, map[duty.Digest][]byte) {
+	tensors, outputs := a.version.prover.RunPausing(ctx, cut, claims)
 	result, hashes := a.hold(tensors, outputs)
 	byHash := map[duty.Digest][]byte{}
 	for id, hash := range hashes {
@@ -72,7 +72,7 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 				if own == nil {
 					codes = a.fetch(ctx, ref, size, source.Holders)
 				}
-				if own == nil && codes == nil {
+				if own == nil && codes == nil && !a.Task.Run { // A leg gives up, since the chunks are then run side by side.
 					if codes, own, err = a.recompute(ctx, in.Task.Slices, chunk, ref); err != nil {
 						return err
 					}
@@ -149,6 +149,6 @@ func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.B
 	if err != nil {
 		return nil, nil, err
 	}
-	_, all := a.forward(cut, *claims)
+	_, all := a.forward(ctx, cut, *claims)
 	return all[ref.Hash], all, nil
 }
