@@ -122,6 +122,6 @@ The noise is larger than the gain, so these want a quiet machine. **`Tanh` seems
   Six real runs had a median of 4.9 core-ms with it, and 4.6 without. It trades six products for nine more tensors, and in a profile the two forward passes took about as long as all products.
 
 Next to try, by estimate 1 to 5% each: the second step of `leading`, which exists for one odd digit; the sticky bit as a difference of products that `leading` already has; and a cheaper rounding for `Gelu`,
-whose results are subnormal only below −13 and for tiny arguments.
+whose results are subnormal only below −13 and for tiny arguments. None was built: [a cheaper sum-check](small-batches.md#a-further-row) took `Gelu` to 1.21 to 1.24.
 
 MO16 stays: the limit is of the receipt's codes.

@@ -9,7 +9,7 @@
 | Slices name only the inputs, and the ends bind the outputs | Changes what is proved, and needs the last design too |
 | **One prover runs the whole batch, keeps the witnesses, and proves the slices** | Taken. Its answers are the same bytes, so any other prover can take over by the usual path |
 
-Only the last was built. These are core-seconds of the forward pass and the slices of 4,096 rows of the 60M model, in 8 slices, in two runs on a crowded Zen 5:
+Only the last was built then, and the second [later](pipeline.md). These are core-seconds of the forward pass and the slices of 4,096 rows of the 60M model, in 8 slices, in two runs on a crowded Zen 5:
 
 | Keys | Twice | Once |
 |---|---|---|

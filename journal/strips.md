@@ -98,7 +98,7 @@ Strips stay though they gain AMD little, since one set of loops now serves integ
 
 ## One forward pass for every class
 
-A keeper already runs a standard or bulk batch once ([how](keeper.md)). **Live batches still run it twice.**
+A keeper already runs a standard or bulk batch once ([how](keeper.md)). **Live batches still ran it twice.**
 
 | Design | Saves | Why not |
 |---|---|---|
@@ -107,7 +107,7 @@ A keeper already runs a standard or bulk batch once ([how](keeper.md)). **Live b
 | Each slice's prover passes the rows to the next, and answers for all | A whole pass: 7% of the proofs at 512 rows, and 9% at 4,096 | An honest prover would be blamed for the next one's lie |
 | The same, with a task for each slice's pass | The same | Disputes, copies and recovery all go by chunks of rows, and would each need a second form. Not built |
 
-The last is the largest gain that is left.
+The last has [since been built](pipeline.md), with no second form.
 
 ## The predictions
 
