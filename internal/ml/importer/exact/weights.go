@@ -92,16 +92,21 @@ func findWeights(m *model.Model, source []*onnx.Tensor) map[model.TensorID]store
 		}
 	}
 	theirs, ours := make([]fingerprint, len(origins)), make([]fingerprint, len(constants))
+	firstRows := make([][sha256.Size]byte, len(constants))
+	inTurns(len(constants), func(i int) int { return m.Tensors[constants[i]].Shape.Len() }, func(i int) {
+		a := m.Tensors[constants[i]].Constant.Array()
+		read := func(row []int32, c int) { a.Read(row, c*len(row)) }
+		ours[i], firstRows[i] = fingerprintOf(a.Len(), a.Shape[0], read), fingerprintOf(a.Len()/a.Shape[0], 1, read).digest
+	})
 	inTurns(len(origins), func(i int) int { return origins[i].Len() }, func(i int) {
 		t, err := origins[i].Loaded()
 		if err != nil {
 			panic(unreadable{fmt.Errorf("tensor %.80q %w", origins[i].Name, err)})
 		}
-		theirs[i] = fingerprintOf(t.Len(), origins[i].channels(), origin{t, origins[i].axis}.read)
-	})
-	inTurns(len(constants), func(i int) int { return m.Tensors[constants[i]].Shape.Len() }, func(i int) {
-		a := m.Tensors[constants[i]].Constant.Array()
-		ours[i] = fingerprintOf(a.Len(), a.Shape[0], func(row []int32, c int) { a.Read(row, c*len(row)) })
+		// Reading along a later axis is slow, and one row shows that it is the wrong one.
+		if o := (origin{t, origins[i].axis}); slices.Contains(firstRows, fingerprintOf(t.Len()/o.channels(), 1, o.read).digest) {
+			theirs[i] = fingerprintOf(t.Len(), o.channels(), o.read)
+		}
 	})
 
 	places := map[[sha256.Size]byte]int{}
