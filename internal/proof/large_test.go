@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -122,3 +123,34 @@ func TestNoStepHoldsAWholeModel(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// BenchmarkDecoder imports one of Llama's shapes as a default sealer does, and proves one request of 128 tokens in 64 slices. It has no
+// cluster, so it needs only two bytes of disk for a weight. Run it once, with -model 1B or 7B, and with a prover's GOMEMLIMIT.
+func BenchmarkDecoder(b *testing.B) {
+	shape, ok := map[string]synth.Decoder{"1B": synth.Llama1B, "7B": synth.Llama7B}[*modelFile]
+	if !ok {
+		b.Skip("needs -model")
+	}
+	step := func(name string, f func()) {
+		before := coreSeconds()
+		peak := peakMemory(f)
+		fmt.Printf("%s: %.0f core-seconds, and %d MiB more\n", name, coreSeconds()-before, peak>>20)
+	}
+	var m *model.Model
+	var p *Prover
+	step("importing", func() {
+		m = must(importer.ImportFile(shape.File(), importer.Options{Room: 768 << 20, Shelf: model.NewShelf(256 << 20)}))
+	})
+	step("compiling", func() { p = newProverOf(must(compile(b.Context(), m, []int{64}, []int{1}, nil)), m) })
+	fmt.Printf("%d weights; the largest task is predicted to take %d MiB\n", m.Parameters, must(p.manifest.class(1, p.manifest.Cuts()[0])).largestTask()>>20)
+	batch, claims := fullNotes(p, 1)
+	step("proving", func() { must(0, p.ProveBatch(b.Context(), batch, claims, nil)) })
+	must(0, batch.Tree(p.manifest.card).Verify())
+}
+
+func (c class) largestTask() (most int64) {
+	for node := range c.Tree {
+		most = max(most, c.taskCost(node).Memory)
+	}
+	return most
+}
