@@ -77,8 +77,9 @@ func (w *world) generateModel() {
 	w.must("model generate --inputs 4 --outputs 4", size, "--seed", seed, w.model)
 }
 
-// hasShards reports whether the history's networks have a layer that is large enough for shards.
-func (w *world) hasShards() bool { return w.seed/2%2 == 1 }
+// hasShards reports whether the history's networks have a layer that is large enough for shards. Its period is prime to that of the
+// releases and the kinds of storage.
+func (w *world) hasShards() bool { return w.seed%5 > 1 }
 
 // publishing gives a model the cuts that its migration would. Earlier releases cut several layers into two slices at least.
 func (w *world) publishing() string {
