@@ -47,6 +47,8 @@ type Config struct {
 	CutOff func() bool
 	// NearDatabase reports whether PostgreSQL's primary is in the node's region. It is nil on the built-in stores.
 	NearDatabase func() bool
+	// Memory is the limit of the heap, as a multiple of the usual limit. Under 1 counts as 1.
+	Memory float64
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }

@@ -236,7 +236,7 @@ func (t *term) takeOver(change store.Change, elected time.Time) bool {
 	read := time.Now()
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration, Served: time.Duration(t.served.Load()), Stacks: stackSizes()}
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
-	config.StoringOverlap = t.storingOverlap()
+	config.StoringOverlap, config.Memory = t.storingOverlap(), t.Memory
 	config.Limits, config.Scaling = demand.Limits{Cores: t.Node.MaxProverCores, Replicas: t.Node.ReplicaLimit()}, t.measurements.scaling
 	t.planner = plan.New(time.Now(), config, record)
 	t.step(func(p *plan.Planner, now time.Time) {

@@ -7,7 +7,9 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math"
 
+	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/wallclock"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/lease"
@@ -20,8 +22,16 @@ import (
 )
 
 // HeapBytes is the default limit of a scheduler's heap. The open requests take at most about 600 MiB of it, the replicas'
-// calls 512, and the files on their way to provers 64.
+// calls 512, and the files on their way to provers 64. Under a higher GOMEMLIMIT the open requests and the loaded lines get more in proportion.
 const HeapBytes = 1600 << 20
+
+// memory is the heap's limit as a multiple of HeapBytes. No limit is no promise of more memory.
+func memory() float64 {
+	if limit := process.ReadMemory().Limit; limit != math.MaxInt64 {
+		return float64(limit) / HeapBytes
+	}
+	return 1
+}
 
 // Run runs a scheduler until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
@@ -40,6 +50,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		candidate := scheduler.NewCandidate(scheduler.Config{
 			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Database: databaseClock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
 			NearDatabase: nearDatabase,
+			Memory:       memory(),
 		})
 		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
 

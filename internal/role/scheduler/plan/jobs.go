@@ -47,6 +47,10 @@ func (p *Planner) Fed(now time.Time, job queue.Job) {
 	p.SetJob(now, job)
 }
 
+// A version has one batch of lines loaded ahead. A fleet that proves batches faster than the lines can be read would wait for
+// them, so it has up to mostAhead more. A read from another region may take readTime seconds.
+const mostAhead, readTime = 2, 0.5
+
 func (p *Planner) feed() {
 	if len(p.requests.Jobs()) == 0 {
 		return
@@ -54,7 +58,8 @@ func (p *Planner) feed() {
 	rows := map[*queue.Queue]int{}
 	for _, v := range p.catalog.Versions {
 		if v.Queue.Open() > 0 && !p.work.Halted(v) {
-			rows[v.Queue] = v.Menu.Short().Bulk.Rows
+			f := v.Menu.Short().Bulk
+			rows[v.Queue] = f.Rows * (1 + int(min(readTime/f.Busy, mostAhead)))
 		}
 	}
 	for _, feed := range p.requests.Feeds(p.clock.Now, rows) {

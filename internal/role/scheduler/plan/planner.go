@@ -52,6 +52,8 @@ type Config struct {
 	Provers int
 	// StoringOverlap is how many stacks the stores work on at once. Zero counts as 1.
 	StoringOverlap int
+	// Memory is how many times the usual memory the open requests and the loaded lines may have. Under 1 counts as 1.
+	Memory float64
 	// Limits bound what an autoscaler can buy.
 	Limits demand.Limits
 	// Scaling is what the last scheduler asked of an autoscaler, and may be empty.
@@ -98,6 +100,7 @@ func New(now time.Time, config Config, record capacity.Record) *Planner {
 		requests: queue.NewTable(), fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record, config.Stacks), known: record.Known, counted: now,
 		served: config.Served, expected: config.Provers,
 	}
+	p.requests.SetMemory(config.Memory)
 	p.meter.SetStoringOverlap(config.StoringOverlap)
 	p.resumeCounter(config.FirstStamp)
 	p.catalog = catalog.New(p.clock, p.out, p.requests, p.fleet, p.meter)

@@ -27,8 +27,9 @@ type simJob struct {
 }
 
 type feed struct {
-	job  *simJob
-	done time.Time
+	job   *simJob
+	lines int
+	done  time.Time
 }
 
 // submitJob returns nil if the answer is busy.
@@ -65,7 +66,7 @@ func (s *sim) startFeeding(c command.Feed) {
 	if j.unreadable {
 		took = time.Second + j.hangs
 	}
-	s.feeds = append(s.feeds, feed{j, s.now.Add(took)})
+	s.feeds = append(s.feeds, feed{j, pieceLines * min(1+(c.Lines-1)/pieceLines, max(1, s.piecesAtOnce)), s.now.Add(took)})
 }
 
 func (s *sim) feed() {
@@ -74,7 +75,7 @@ func (s *sim) feed() {
 			return false
 		}
 		j := f.job
-		for n := min(pieceLines, j.Unloaded); n > 0 && !j.unreadable; n-- {
+		for n := min(f.lines, j.Unloaded); n > 0 && !j.unreadable; n-- {
 			r := &simRequest{Request: queue.Request{
 				Key: queue.Key{Tenant: j.Key.Tenant, ID: j.Key.ID + "/" + strconv.Itoa(j.Unloaded)}, Job: j.Key.ID,
 				Model: j.Model, Class: j.Class, Accepted: j.Accepted, Due: j.Due, Expires: j.Expires,

@@ -59,9 +59,9 @@ type sim struct {
 	sealers  []time.Time
 	sealing  []commit
 	noSealer bool
-	// Stacks are committed one at a time. Each takes commitTime, and more for its rows.
-	commitTime time.Duration
-	committing []commit
+	// A stack takes commitTime to store, and rowTime for each row. The commitTimes of Config.StoringOverlap stacks overlap.
+	commitTime, rowTime time.Duration
+	committing          []commit
 	// The scheduler arbitrates one batch at a time too.
 	arbitrating []command.Arbitrate
 	verdictAt   time.Time
@@ -76,6 +76,8 @@ type sim struct {
 	jobs     []*simJob
 	// feeds are the pieces of jobs that are being read.
 	feeds []feed
+	// piecesAtOnce is the most that one read takes. Zero counts as 1.
+	piecesAtOnce int
 
 	tally
 }
@@ -121,7 +123,7 @@ func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
 // newCluster starts a cluster with no models.
 func newCluster(tb testing.TB, seed uint64, config Config, provers []*simProver) *sim {
 	s := &sim{
-		TB: tb, rand: rand.New(rand.NewPCG(seed, 2)), now: epoch, config: config, bias: 1, commitTime: 100 * time.Millisecond, sealers: make([]time.Time, 1),
+		TB: tb, rand: rand.New(rand.NewPCG(seed, 2)), now: epoch, config: config, bias: 1, commitTime: 100 * time.Millisecond, rowTime: 20 * time.Microsecond, sealers: make([]time.Time, 1),
 		byName: map[string]*simProver{}, wanted: map[shape.Digest]bool{}, forged: map[*byte]bool{},
 		open: map[queue.Key]*simRequest{}, recorded: map[string]*command.Batch{},
 	}
@@ -415,14 +417,16 @@ func (s *sim) takeSeals() {
 	for ; !s.noSealer && len(s.sealing) > 0 && !s.now.Before(s.sealing[0].done); s.sealing = s.sealing[1:] {
 		c := s.sealing[0].Stack
 		s.planner.Sealed(s.now, c, s.sealingTime(c))
-		done := s.now
+		done := s.now.Add(s.commitTime)
 		if n := len(s.committing); n > 0 {
-			done = s.committing[n-1].done
+			if next := s.committing[n-1].done.Add(s.commitTime / time.Duration(max(1, s.config.StoringOverlap))); next.After(done) || s.config.StoringOverlap == 0 {
+				done = next
+			}
 		}
 		for _, b := range c.Batches {
-			done = done.Add(time.Duration(b.Batch.Rows) * 20 * time.Microsecond)
+			done = done.Add(time.Duration(b.Batch.Rows) * s.rowTime)
 		}
-		s.committing = append(s.committing, commit{c, done.Add(s.commitTime)})
+		s.committing = append(s.committing, commit{c, done})
 	}
 }
 

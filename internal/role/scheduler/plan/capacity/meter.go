@@ -109,6 +109,8 @@ type Record struct {
 	Stacks Costs `json:"stacks"`
 	// Storing is the usual seconds for which a stack with no rows holds up the next in the stores.
 	Storing float64 `json:"storing"`
+	// StoringRow is the seconds that each row adds to that, or zero if they have not been measured.
+	StoringRow float64 `json:"storing_row,omitempty"`
 	// Sealing is the usual seconds that a sealer takes for each predicted core-second of a seal.
 	Sealing float64 `json:"sealing"`
 }

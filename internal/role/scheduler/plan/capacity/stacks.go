@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 // A stack is proved, sealed and stored as one, whichever versions share it. So those three are measured for the whole
 // cluster, and a batch is charged its units' share.
 
-// storingPerRow is the seconds that each row adds to storing a stack.
-const storingPerRow = 30e-6
+// The seconds that each row adds to storing a stack are measured, on stacks of at least manyRows. They start at the most, and any
+// time beyond that counts as the stack's own.
+const (
+	leastPerRow, mostPerRow = 1e-6, 30e-6
+	manyRows                = 2048
+)
 
 // Stacks of urgent members leave as often as keeps their fixed costs to headwayShare of the provers' work. On a large
 // cluster they would otherwise all be of the largest size, which takes four times as long as a small one.
@@ -116,18 +121,24 @@ func (m *Meter) SetStoringOverlap(stacks int) { m.overlap = max(stacks, 1) }
 // StoringOverlap is what SetStoringOverlap last said.
 func (m *Meter) StoringOverlap() int { return m.overlap }
 
+func (m *Meter) perRow() float64 { return cmp.Or(m.record.StoringRow, mostPerRow) }
+
 // Storing is the seconds that storing a stack with so many rows takes.
-func (m *Meter) Storing(rows int) float64 { return m.record.Storing + storingPerRow*float64(rows) }
+func (m *Meter) Storing(rows int) float64 { return m.record.Storing + m.perRow()*float64(rows) }
 
 // StoreEvery is the seconds for which storing such a stack holds up the next. Only the round trips overlap, and not the work on the rows.
 func (m *Meter) StoreEvery(rows int) float64 {
-	return m.record.Storing/float64(m.overlap) + storingPerRow*float64(rows)
+	return m.record.Storing/float64(m.overlap) + m.perRow()*float64(rows)
 }
 
 // Stored learns how long a stack took, and for how long it held up the next. The first is too long if the stack had to queue, and
 // the second is a whole stack's time if none overlapped. One outage of the stores must not seem to be their speed.
 func (m *Meter) Stored(rows int, took, heldUp float64) {
-	forRows := storingPerRow * float64(rows)
+	if rows >= manyRows {
+		each := min(took-m.record.Storing, heldUp-m.record.Storing/float64(m.overlap)) / float64(rows)
+		m.record.StoringRow = m.perRow() + (min(max(leastPerRow, each), mostPerRow)-m.perRow())/8
+	}
+	forRows := m.perRow() * float64(rows)
 	seconds := min(took-forRows, (heldUp-forRows)*float64(m.overlap))
 	m.record.Storing += (min(max(0, seconds), 2*m.record.Storing+1) - m.record.Storing) / 4
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
@@ -16,9 +17,16 @@ import (
 // RefreshEvery is how often the forecasts are made again if nothing has happened to the fleet.
 const RefreshEvery = 250 * time.Millisecond
 
-// shortStall is the fraction of the target latency that a stalled task of standard or bulk work may take. At the default
-// target that allows tasks of 2 s.
-const shortStall = 0.7
+// shortStall is the seconds that a stalled task of standard or bulk work may take, so that a live task can wait for its memory.
+// At the default target that allows tasks of 2 s. Under a target that is in line, live tasks can't wait for any task. They pause the
+// others, so shorter tasks would only make bulk batches small.
+func (c *Catalog) shortStall() float64 {
+	const share, defaultTarget = 0.7, 5 * time.Second
+	if c.clock.Target <= service.InLineWait {
+		return share * defaultTarget.Seconds()
+	}
+	return share * c.clock.Target.Seconds()
+}
 
 // MaxProofs bounds the nodes of the batches that are proved at once, and so the proofs held in memory.
 // A batch spends much of its time on a few joins, so many provers need many batches.
@@ -49,7 +57,8 @@ func (c *Catalog) Refresh() {
 		limits := make([]int64, len(v.Eligible))
 		var known []int64
 		for i, prover := range v.Eligible {
-			if limits[i] = min(prover.Memory, max(min(prover.SharedMemory(), cmp.Or(prover.BatchMemory, prover.Memory)), alone)); prover.Known {
+			shared := min(prover.SharedMemory(), cmp.Or(prover.BatchMemory, prover.Memory))
+			if limits[i] = min(prover.Memory, max(shared/int64(duty.Width(prover.AllottedSlots())), alone)); prover.Known {
 				known = append(known, limits[i])
 			}
 		}
@@ -68,7 +77,7 @@ func (c *Catalog) Refresh() {
 			}
 		}
 		v.Menu = capacity.NewMenu(v.Forecasts, capacity.Limits{
-			Aim: c.clock.Mark(clock.SteadyMark), Latency: c.clock.Mark(clock.LateMark), Stall: c.clock.Mark(1 - clock.LateMark), ShortStall: shortStall * c.clock.Target.Seconds(),
+			Aim: c.clock.Mark(clock.SteadyMark), Latency: c.clock.Mark(clock.LateMark), Stall: c.clock.Mark(1 - clock.LateMark), ShortStall: c.shortStall(),
 		})
 		if v.Team = nil; v.Menu != nil {
 			v.Team = c.team(pools.members[slices.Index(pools.made, v.Menu.Steady.Pool)])

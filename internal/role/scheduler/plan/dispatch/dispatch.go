@@ -81,6 +81,8 @@ type round struct {
 	// draining are the hosts that are being left to make room for a large task,
 	// which smaller ones would otherwise overtake for ever.
 	draining map[string]bool
+	// owing are the keepers for which some slice has been left waiting.
+	owing map[*fleet.Prover]bool
 }
 
 type candidate struct {
@@ -90,7 +92,7 @@ type candidate struct {
 
 // Dispatch starts every task that is ready and has somewhere to run.
 func (d *Dispatcher) Dispatch() {
-	r := round{Dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}}
+	r := round{Dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}, owing: map[*fleet.Prover]bool{}}
 	d.BackedUp = false
 	r.patient = d.sparePatient()
 	r.least = inLine
@@ -113,6 +115,8 @@ func (d *Dispatcher) Dispatch() {
 			switch i := slices.IndexFunc(t.ResumeOn, r.isEligible); {
 			case i >= 0:
 				d.work.Assign(d.work.Alone(t), t.ResumeOn[i])
+			case r.keeper(t) != nil:
+				r.startKept(t)
 			case t.Kind == shape.Slice && len(t.Attempts) == 0:
 				fresh = append(fresh, t)
 			default:
@@ -209,7 +213,8 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 		return false
 	}
 	preferred := r.preferred(t.Task)
-	if onlyPreferred && !slices.ContainsFunc(preferred, func(p *fleet.Prover) bool { return p.Alive() && p.HasSlot(extra) }) {
+	hasRoom := func(p *fleet.Prover) bool { return p.Alive() && p.HasSlot(extra) && p.HasMemory(t.Memory) }
+	if onlyPreferred && !slices.ContainsFunc(preferred, hasRoom) {
 		return false
 	}
 	best, shortOfMemory := r.choose(t, extra, preferred)
@@ -301,6 +306,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		wait = r.byDistance(t.Task, c.Prover, wait)
 		switch {
 		case best != nil && wait >= bestWait:
+		case r.owing[c.Prover] && t.Kind == shape.Run && t.Batch.Whole:
 		case t.NextIsRepeat() && !r.hasRoomForRepeat(t.Task, c.Prover):
 		case !suits(c) && (anySuits || t.Answer() != nil):
 		case extra == 0 && r.wouldDelayOthers(t.Task, c.Prover):

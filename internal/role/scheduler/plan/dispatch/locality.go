@@ -51,6 +51,14 @@ func (r *round) keeper(t *workload.Task) *fleet.Prover {
 	return nil
 }
 
+// startKept starts a slice on its keeper. If the keeper has no room, the slice waits, and so do the keeper's later slices. The keeper then
+// gets no new batch to keep. Otherwise the provers that look best would collect batches, while the others ran out of work.
+func (r *round) startKept(t *workload.Task) {
+	if keeper := r.keeper(t); !r.owing[keeper] {
+		r.owing[keeper] = !r.hasPlaceOn(keeper, t) || !r.start(r.work.Alone(t), false)
+	}
+}
+
 // startSlices starts slices, given in order, which are all equally urgent. A prover that has finished the slices
 // dealt to it starts in the middle of the longest run of slices that is left, where it can do most neighbours in a
 // row.
@@ -77,9 +85,14 @@ func (r *round) startSlices(waiting []*workload.Task) {
 // hasPlaceFor reports whether any prover could start a slice's first attempt now, memory and speed aside. The answer is the
 // same for all of a batch's slices, so a backlog of thousands of slices costs one look at the provers for each batch.
 func (r *round) hasPlaceFor(t *workload.Task) bool {
-	return t.Batch.Convoy != nil || slices.ContainsFunc(r.free, func(c candidate) bool {
-		return c.HasSlot(r.extraSlots(t, c.Prover)) && !r.wouldDelayOthers(t, c.Prover)
-	})
+	if r.hasTime(t.Batch) && r.patient <= 0 {
+		return false
+	}
+	return t.Batch.Convoy != nil || slices.ContainsFunc(r.free, func(c candidate) bool { return r.hasPlaceOn(c.Prover, t) })
+}
+
+func (r *round) hasPlaceOn(prover *fleet.Prover, t *workload.Task) bool {
+	return !r.draining[prover.Host] && prover.HasSlot(r.extraSlots(t, prover)) && !r.wouldDelayOthers(t, prover)
 }
 
 func middleOfLongestRun(tasks []*workload.Task) (middle int) {

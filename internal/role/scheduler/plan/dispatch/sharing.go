@@ -77,8 +77,11 @@ const mostExtraSlots = int(inLine)
 
 // extraSlots lets a task take the slots of the jobs that would pause for it: one if it is live, and two if it is in line.
 func (r *round) extraSlots(t *workload.Task, prover *fleet.Prover) (extra int) {
+	if !r.outranksSome(t.Batch) {
+		return 0
+	}
 	for _, job := range prover.Jobs() {
-		if r.outranksSome(t.Batch) && r.outranks(t.Batch, job) {
+		if r.outranks(t.Batch, job) {
 			extra++
 		}
 	}
@@ -89,12 +92,13 @@ func (r *round) extraSlots(t *workload.Task, prover *fleet.Prover) (extra int) {
 // second task uses the cores that the first leaves idle, but that gain matters only once work is backed up. A long
 // task leaves few cores idle, and slowing it would also delay noticing a stall.
 func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
-	others := 0
+	others, own := 0, r.urgency(t.Batch)
 	for _, job := range prover.Jobs() {
-		switch a := r.work.Attempts[job.ID]; {
-		case job.Late || job.Repeat || r.outranks(t.Batch, job):
+		a := r.work.Attempts[job.ID]
+		switch theirs := r.urgency(a.Batch); {
+		case job.Late || job.Repeat || own > theirs:
 		case a.Batch.Convoy != nil && t.Batch.Convoy == nil: // the task is paused until that short one is done
-		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
+		case theirs > own || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
 		case t.Batch.Whole && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
 			others++
@@ -105,13 +109,16 @@ func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
 
 // SetLiveLoad takes the fraction of the cluster's time that live work has lately taken. A live task needs a slot, and memory,
 // which a paused one keeps. So while there is any, standard and bulk tasks that have time don't share cores with each other.
+// A distant prover may have one more, which computes while the messages of another are on their way.
 func (d *Dispatcher) SetLiveLoad(load float64) {
 	if d.maxPatient = math.MaxInt; load < capacity.NoticeableLoad {
 		return
 	}
 	tasks := 0.0
 	for _, prover := range d.fleet.Live() {
-		tasks += 1 / prover.Crowding()
+		if tasks += 1 / prover.Crowding(); prover.Distance > 0 {
+			tasks++
+		}
 	}
 	d.maxPatient = int(math.Round(tasks))
 }

@@ -20,9 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
-// However fast the provers are, the open lone requests must fit in the scheduler's memory and in the stores. Jobs' lines wait in blobs.
-const maxOpenBytes = 480 << 20
-
 // A Headroom reads the backlog and the forecasts. It keeps no state of its own.
 type Headroom struct {
 	clock    *clock.Clock
@@ -78,7 +75,9 @@ type usage struct {
 }
 
 // secondsPerByte makes the bound on the open requests' bytes one on seconds, so that there is one resource to share.
-func (h *Headroom) secondsPerByte() float64 { return h.clock.Mark(clock.DueMark) / maxOpenBytes }
+func (h *Headroom) secondsPerByte() float64 {
+	return h.clock.Mark(clock.DueMark) / h.requests.MaxLoneBytes()
+}
 
 // openBytes is the open requests' bytes, as seconds.
 func (h *Headroom) openBytes() (seconds float64) {

@@ -97,10 +97,9 @@ func (h *Headroom) survivable(v *catalog.Version, mark float64, used usage) floa
 	if steady.Pool.Spare == 1 || h.clock.Target.Seconds() > h.clock.Mark(clock.StandardMark) {
 		return math.Inf(1)
 	}
-	spare := steady.Pool.Spare
-	if spare < 1.0/capacity.VerySlow {
-		spare /= 2 // such provers are timed mostly on short tasks, whose messages hide much of their slowness
-	}
+	// Very slow provers are timed mostly on short tasks, whose messages hide much of their slowness. So they count for half. That
+	// fades only gradually, since the same error can make them seem just too fast to be very slow.
+	spare := steady.Pool.Spare * min(max(steady.Pool.Spare*capacity.VerySlow/2, 0.5), 1)
 	spare -= h.batcher.InLineLoad() * (1 - spare) // since in-line work would take a larger part of the provers that are left
 	return max(spare*h.clock.Mark(mark)-steady.Tail, leastLoad(v, used)*mark/clock.AdmitMark)
 }

@@ -27,9 +27,27 @@ const (
 // A budget is memory for lines, loaded or on their way, and reads that may be in flight.
 type budget struct{ bytes, reads int }
 
+// budgets are those of a scheduler with the usual memory.
 var budgets = [purposes]budget{
 	forStandard: {160 << 20, 128}, forBulk: {160 << 20, 64}, forUrgent: {96 << 20, 16}, forFailing: {64 << 20, 64}, forRetry: {32 << 20, 64},
 }
+
+// SetMemory gives the requests so many times the usual memory, and no less than that. A batch's lines stay loaded until the batch is
+// stored, so the memory for lines bounds how many provers can be kept at work.
+func (t *Table) SetMemory(times float64) { t.moreMemory = max(0, times-1) }
+
+// budgets are this scheduler's. Lines that fail, and reads that are tried again, need no more on a large cluster.
+func (t *Table) budgets() [purposes]budget {
+	all := budgets
+	for _, p := range []purpose{forStandard, forBulk} {
+		all[p].bytes += int(t.moreMemory * float64(all[p].bytes))
+	}
+	return all
+}
+
+// MaxLoneBytes bounds the open lone requests, however fast the provers are. They must fit in the scheduler's memory, and in the
+// 1 GiB that the stores have for them. Jobs' lines wait in blobs.
+func (t *Table) MaxLoneBytes() float64 { return min(1+t.moreMemory, 2) * (480 << 20) }
 
 func (b budget) left() bool { return b.bytes > 0 && b.reads > 0 }
 
@@ -139,7 +157,7 @@ func (s *supply) countLoaded(j *OpenJob) {
 	}
 }
 
-// countRead charges a job's read. Its version's batches have so many rows.
+// countRead charges a job's read. Its version should have so many rows ahead.
 func (s *supply) countRead(now time.Time, j *OpenJob, rows int) {
 	p, reads := j.read.purpose, s.reads[j.Key.Tenant]
 	reads[p]++
@@ -171,10 +189,10 @@ func (s *supply) purposeOf(j *OpenJob) (p purpose, ok bool) {
 	return p, s.left[p].left() && s.reads[j.Key.Tenant][p] < maxReads
 }
 
-// Feeds returns the lines that should be loaded now. rows are those of each version's batches, unless it can't use any lines.
+// Feeds returns the lines that should be loaded now. rows are how many each version should have ahead, unless it can't use any lines.
 // Fed must answer each.
 func (t *Table) Feeds(now time.Time, rows map[*Queue]int) (feeds []Feed) {
-	s := supply{left: budgets, loading: map[*Waiting]int{}, reads: map[string][purposes]int{}, slow: map[string]bool{}}
+	s := supply{left: t.budgets(), loading: map[*Waiting]int{}, reads: map[string][purposes]int{}, slow: map[string]bool{}}
 	for _, j := range t.jobs.list {
 		if s.countLoaded(j); j.read != nil {
 			s.countRead(now, j, rows[j.queue])
@@ -244,7 +262,7 @@ func (t *Table) Loading(lane *Waiting) bool { return t.jobs.supply.loading[lane]
 
 // Roomy reports whether a third of the memory for a lane's lines is free, as of the last call of Feeds.
 func (t *Table) Roomy(lane Lane) bool {
-	return len(t.jobs.list) == 0 || t.jobs.supply.left[lane.purpose()].bytes > budgets[lane.purpose()].bytes/3
+	return len(t.jobs.list) == 0 || t.jobs.supply.left[lane.purpose()].bytes > t.budgets()[lane.purpose()].bytes/3
 }
 
 // Starved reports whether a job's lines were not loaded for lack of memory, at the last call of Feeds.

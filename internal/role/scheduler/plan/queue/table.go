@@ -55,6 +55,8 @@ type Table struct {
 	jobs     jobs
 	// No request expires before nextExpiry.
 	nextExpiry time.Duration
+	// moreMemory is what SetMemory has added, as a multiple of the usual memory.
+	moreMemory float64
 }
 
 // NewTable returns an empty table. Call Share before adding to it.
