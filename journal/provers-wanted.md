@@ -77,3 +77,33 @@ A night is dear: nearly all of it is fixed costs, the spare, and rounding to who
 That ran on two crowded cores, so it shows the behaviour, and nothing of the waits. The chart's autoscaler was rendered and not run.
 
 The first 100 seeds of `make check-worlds`, with and without classes, were run once, and passed.
+
+## In line it asked for over twice too many
+
+The fit above had targets of 3 s and more. On [a day's load](a-paid-day.md) with six versions at 1 s, the figure was 14 provers of 4 cores where 5 kept the waits, and still 14 if they had 8 cores. There were three causes.
+
+- A prover's speed was that of one task. A prover of 8 cores runs two at once.
+- A convoy's tasks are narrow, and run two at a time. Its pacer also allows 0.65 of the time, and not half.
+- The spare was sized to keep the target after a zone's loss. The aim for that loss is only to be normal again, which is 1.5 times the earlier p99.
+
+Convoys are now priced as their pacer prices them. Simulated, with one task in 200 stalling:
+
+| Cores a prover; a second in line, live at 2 s, and standard | Least fleet, of those tried | Needed, by the formula | Wanted in three zones | Wanted before |
+|---|---|---|---|---|
+| 4; 24, 0, 0 | 3 | 2.3 | 3 | 8 |
+| 4; 160, 0, 0 | 4 | 3.6 | 5 | 11 |
+| 4; 2,400, 0, 0 | 5 | 4.4 | 8 | 14 |
+| 4; 24, 6, 30 | 4 | 3.5 | 5 | 9 |
+| 4; 160, 40, 200 | 5 | 5.2 | 6 | 14 |
+| 8; 160, 40, 200 | 3 | 2.5 | 3 | 14 |
+| 4; 800, 200, 1,000 | 6 | 6.5 | 9 | 15 |
+| 8; 2,400, 600, 3,000 | **13** | 6.4 | 11 | 24 |
+
+In the last row the in-line calls need 5. The 60M model's p99 is 2.1 s on 10 provers, so the figure is a little short for it. The fill of 0.4 was chosen on these same loads. A first try with half was short by one prover on the in-line loads.
+With a zone lost and no prover to be had, the in-line p99 goes from 0.93 to 1.2 s.
+
+## A prover that is taken back
+
+A prover drained as soon as it had notice, so a reclaim halved the fleet until the new provers were useful. On real processes the in-line p99 went from 1.6 to 2.9 s, and 1,233 other requests were refused.
+A prover now offers to stay until 8 s before the end of its notice. The scheduler keeps it if cores are declared, and fewer provers than are wanted have been loaded for 10 s. So a prover that the autoscaler itself stops leaves at once.
+In simulation, with new provers after 6 s, the in-line p99 over three reclaims was 1.05 s if they left and 0.90 if they stayed, against 0.93 before. Each stay is paid for. No stay covers a machine that takes a minute to boot.

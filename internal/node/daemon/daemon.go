@@ -34,12 +34,13 @@ const (
 	StopTime = 35 * time.Second
 )
 
-func drainTime(config *cluster.Config) time.Duration {
+// DrainTime is how long a node's Life lasts once the node has been told to stop.
+func (n *Node) DrainTime() time.Duration {
 	notice := MostNotice
-	if config.Role == cluster.Prover {
+	if n.Config.Role == cluster.Prover {
 		notice = proverNotice
 	}
-	return cmp.Or(config.Notice, notice) - LeastNotice
+	return cmp.Or(n.Config.Notice, notice) - LeastNotice
 }
 
 // A Node is a running process of any role.
@@ -81,7 +82,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger, role fun
 
 	n.Life, n.end = context.WithCancel(context.WithoutCancel(ctx))
 	n.stopping, n.fail = context.WithCancelCause(ctx)
-	defer context.AfterFunc(n.stopping, func() { process.Sleep(n.Life, drainTime(config)); n.end() })()
+	defer context.AfterFunc(n.stopping, func() { process.Sleep(n.Life, n.DrainTime()); n.end() })()
 	n.Go(credentials.FollowRetirements)
 	if !config.Role.UsesStores() {
 		n.Go(credentials.FollowRoster)

@@ -69,7 +69,7 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 			return
 		case last != nil && orders.Term != last.Term:
 			last = nil // the same scheduler in a new term, which must hear what was kept
-		case poll.Offer.Draining && len(orders.Tasks) == 0:
+		case poll.Offer.Draining && len(orders.Tasks) == 0 && !orders.Stay:
 			return
 		default:
 			last = orders
@@ -82,7 +82,7 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 // offer needs the node's lock.
 func (n *node) offer() duty.Offer {
 	offer := n.machine
-	offer.Draining = n.draining
+	offer.Draining, offer.MayStay = n.draining, n.mayStay
 	offer.BatchMemory, offer.Broken = n.batchMemory, map[duty.Digest]string{}
 	for _, v := range n.versions {
 		if v.prover != nil {

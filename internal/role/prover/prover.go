@@ -68,7 +68,8 @@ type node struct {
 	computations map[duty.TaskID]*computation
 	versions     []*version // the most recently wanted first
 	batchMemory  int64      // as in an Offer
-	draining     bool       // likewise
+	// draining and mayStay are as in an Offer.
+	draining, mayStay bool
 	// stalled are the attempts that each poll reports as stalled, until they are no longer ordered.
 	stalled []uint64
 	// repoll cuts the current poll short, so that the next can bring the scheduler news.
@@ -76,7 +77,7 @@ type node struct {
 	lastProof []byte // for Faults.Replay
 }
 
-// Run proves until ctx ends. It then finishes the tasks that it has, and tells the scheduler that it is leaving.
+// Run proves until ctx ends. It then finishes the tasks that it has, and any more for which the scheduler keeps it, and tells the scheduler that it is leaving.
 func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.Logger) error {
 	return daemon.Run(ctx, config, log, func(ctx context.Context, d *daemon.Node) error { return run(ctx, d, faults, log) })
 }
@@ -118,7 +119,7 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	d.Serve(limitCallers(mux))
-	defer context.AfterFunc(ctx, n.drain)()
+	defer context.AfterFunc(ctx, func() { n.drain(d.DrainTime() - lastTaskTime) })()
 	for ctx.Err() == nil {
 		search, cancel := context.WithTimeout(ctx, searchLimit)
 		scheduler, elected, err := finder.Find(search)
@@ -135,13 +136,21 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	return nil
 }
 
-// drain asks the scheduler for no more tasks.
-func (n *node) drain() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.log.Info("draining", "tasks", len(n.attempts))
-	if n.draining = true; n.repoll != nil {
-		n.repoll()
+// lastTaskTime is how long before the end of its drain a prover takes its last task.
+const lastTaskTime = 3 * time.Second
+
+// drain tells the scheduler that the prover is leaving, and may be kept at work for so long.
+func (n *node) drain(stay time.Duration) {
+	announce := func(mayStay bool) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.log.Info("draining", "tasks", len(n.attempts), "may_stay", mayStay)
+		if n.draining, n.mayStay = true, mayStay; n.repoll != nil {
+			n.repoll()
+		}
+	}
+	if announce(stay > 0); stay > 0 && process.Sleep(n.ctx, stay) {
+		announce(false)
 	}
 }
 

@@ -91,6 +91,8 @@ type Orders struct {
 	Batches   []string
 	Finishing []string `cbor:",omitempty"`
 	Tasks     []Order
+	// Stay asks a draining prover not to exit yet, even if it has no task.
+	Stay bool `cbor:",omitempty"`
 	// Suspects are the provers that have stopped polling.
 	Suspects []string `cbor:",omitempty"`
 }

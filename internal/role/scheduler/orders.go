@@ -59,7 +59,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	if !heard {
 		return nil, proverapi.ErrNameTaken
 	}
-	drained := offer.Draining && len(orders.Attempts) == 0
+	drained := offer.Draining && len(orders.Attempts) == 0 && !orders.Stay
 	if !poll.Leaving && !drained && poll.Term == t.number && poll.Revision == orders.Revision {
 		timer := time.NewTimer(proverapi.PollTime)
 		defer timer.Stop()
@@ -76,6 +76,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	}
 	reply := &proverapi.Orders{
 		Term: t.number, Revision: orders.Revision, Load: orders.Load, Placed: orders.Placed, Batches: orders.Batches, Finishing: orders.Finishing, Suspects: suspects,
+		Stay: orders.Stay,
 	}
 	for _, a := range orders.Attempts {
 		var members []string

@@ -24,8 +24,10 @@ type Offer struct {
 	Addr string
 	// Zone names the provers that may be lost together, and may be empty. Release is that of its binary.
 	Zone, Release string
-	// Draining says that it is about to stop: it finishes its tasks, and must get no more.
+	// Draining says that it is about to stop: it finishes its tasks, and must get no more unless it is asked to stay.
 	Draining bool
+	// MayStay says that a draining prover's notice still leaves it the time for more tasks.
+	MayStay bool `cbor:",omitempty"`
 	// Cores is how many it uses. It turns the cores that an operator has declared into provers, and says whether short tasks can pair up.
 	Cores int
 	// Slots and Memory bound the tasks that it runs side by side.

@@ -131,7 +131,7 @@ func (p *Planner) Orders(name string) command.Orders {
 		}
 	}
 	if prover := p.fleet.Prover(name); prover != nil {
-		o.Load, o.Placed = p.catalog.Loads(prover), p.catalog.Placed(prover)
+		o.Load, o.Placed, o.Stay = p.catalog.Loads(prover), p.catalog.Placed(prover), prover.Stays()
 		for _, a := range p.work.Ordered(prover) {
 			o.Attempts, o.Yielding[a.Order.ID] = append(o.Attempts, a.Order), a.Job.Yields
 		}

@@ -26,6 +26,7 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...du
 	if prover := p.fleet.Prover(name); prover == nil || !prover.Alive() || len(prover.Loaded) != len(offer.Loaded) {
 		p.catalog.Invalidate()
 	}
+	offer.MayStay = offer.MayStay && p.demand.AwaitsReplacement(name)
 	prover, joined := p.fleet.Hear(now, name, offer)
 	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
 	// only serve to hold them up.

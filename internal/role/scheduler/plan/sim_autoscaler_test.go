@@ -21,11 +21,14 @@ const (
 
 type autoscaled struct {
 	*sim
-	rule  func(*Planner) int
-	cores float64
-	zones []string // in which provers can be bought
+	rule func(*Planner) int
+	// cores and taskCores are those of each prover.
+	cores, taskCores float64
+	zones            []string // in which provers can be bought
 	// soldOut says that no more can be.
 	soldOut bool
+	// boot is from a prover's order to its first heartbeat. stay is how long a prover that has been given notice offers to go on working.
+	boot, stay time.Duration
 
 	// bought are the provers that have been ordered and not told to stop, the oldest first.
 	bought             []*simProver
@@ -59,9 +62,14 @@ func newAutoscaled(tb testing.TB, rule func(*Planner) int, small, provers int, c
 	s := newExchange(tb, small, provers, cores)
 	s.config.Target, s.config.Limits.Cores = target, declared
 	s.handOver()
+	return scaling(s, rule, cores)
+}
+
+// scaling gives a cluster in three zones an autoscaler.
+func scaling(s *sim, rule func(*Planner) int, cores float64) *autoscaled {
 	return &autoscaled{
 		sim: s, rule: rule, cores: cores, zones: []string{"0", "1", "2"}, bought: slices.Clone(s.provers),
-		starting: map[*simProver]time.Time{}, stopping: map[*simProver]time.Time{},
+		boot: startTime, stay: 7 * time.Second, starting: map[*simProver]time.Time{}, stopping: map[*simProver]time.Time{},
 	}
 }
 
@@ -89,7 +97,7 @@ func (a *autoscaled) play(d time.Duration, second func(done float64)) {
 			}
 		}
 		for _, p := range a.provers {
-			if by, ok := a.stopping[p]; ok && (len(p.jobs) == 0 || !a.now.Before(by)) {
+			if by, ok := a.stopping[p]; ok && (len(p.jobs) == 0 && !a.isAskedToStay(p) || !a.now.Before(by)) {
 				delete(a.stopping, p)
 				if a.kill(p); a.planner != nil {
 					a.planner.Leave(a.now, p.name, p.session)
@@ -118,18 +126,43 @@ func (a *autoscaled) scale(wanted int) {
 	for len(a.bought) < wanted && !a.soldOut {
 		p := with(faults{stall: 0.005}, separate(1, a.cores))[0]
 		p.name = fmt.Sprintf("bought-%v-%d", a.now.Sub(epoch), len(a.bought))
+		if a.taskCores > 0 {
+			p.taskCores, p.faults.reports = a.taskCores, true
+		}
 		p.host.name, p.zone = p.name, slices.MinFunc(a.zones, thinner)
-		a.bought, a.starting[p] = append(a.bought, p), a.now.Add(startTime)
+		a.bought, a.starting[p] = append(a.bought, p), a.now.Add(a.boot)
 	}
 	for len(a.bought) > wanted {
 		p := a.bought[len(a.bought)-1]
 		if _, starting := a.starting[p]; !starting {
 			fullest := a.inZone(slices.MaxFunc(a.zones, thinner))
 			p = fullest[len(fullest)-1]
-			p.forge, a.stopping[p] = func(o *fleet.Offer) { o.Draining = true }, a.now.Add(noticeTime)
+			a.giveNotice(p)
 		}
 		a.forget(p)
 	}
+}
+
+func (a *autoscaled) giveNotice(p *simProver) {
+	until := a.now.Add(a.stay)
+	p.forge, a.stopping[p] = func(o *fleet.Offer) { o.Draining, o.MayStay = true, a.now.Before(until) }, a.now.Add(max(noticeTime, a.stay+3*time.Second))
+	if a.planner != nil {
+		a.heartbeat(p)
+	}
+}
+
+func (a *autoscaled) isAskedToStay(p *simProver) bool {
+	return a.planner != nil && a.planner.Orders(p.name).Stay
+}
+
+// reclaim gives notice to the older half of the provers, and orders others at once.
+func (a *autoscaled) reclaim() {
+	wanted := len(a.bought)
+	for _, p := range slices.Clone(a.bought[:(wanted+1)/2]) {
+		a.giveNotice(p)
+		a.forget(p)
+	}
+	a.scale(wanted)
 }
 
 func (a *autoscaled) inZone(zone string) []*simProver {

@@ -12,10 +12,6 @@ import (
 // come out of what an overloaded cluster delivers.
 const passingShare = 0.15
 
-// convoyShare is the fraction of the provers' time that the fixed costs of convoys may take. It must not depend on other work, or
-// that work would lengthen the callers' wait. With the light versions' rows it leaves a fifth of the time to all other work.
-const convoyShare = 0.65
-
 // frugalShare is half of what a bulk job with no slack leaves to other work.
 const frugalShare = (1 - clock.LateMark) / 2
 
@@ -59,7 +55,7 @@ func (c *Batcher) fixedShare(p pending) float64 {
 	case p.inLine && (c.pressed || !askedToBeInLine):
 		return passingShare
 	case c.joinsConvoy(p):
-		return convoyShare * nearness(p.version)
+		return capacity.ConvoyShare * p.version.Nearness()
 	}
 	return capacity.MaxFixedShare
 }

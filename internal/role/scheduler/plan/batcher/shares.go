@@ -59,18 +59,3 @@ func (c *Batcher) divideShare(v *catalog.Version, overhead, share float64) (aver
 	}
 	return own.overhead, max(share*min(own.overhead, most)/total, left)
 }
-
-// nearness is the part of a version's provers that its convoys can count on. A convoy's tasks stay in the scheduler's region unless that
-// is full. Closing more often would then only make them queue, so a prover in another region counts as a half.
-func nearness(v *catalog.Version) float64 {
-	far := 0
-	for _, prover := range v.Eligible {
-		if prover.Distance > 0 {
-			far++
-		}
-	}
-	if far == len(v.Eligible) {
-		return 1
-	}
-	return 1 - float64(far)/2/float64(len(v.Eligible))
-}

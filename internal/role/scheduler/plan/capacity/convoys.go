@@ -6,6 +6,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
 )
 
+// ConvoyShare is the fraction of the provers' time that the fixed costs of convoys may take. It must not depend on other work, or
+// that work would lengthen the callers' wait. With the light versions' rows it leaves a fifth of the time to all other work.
+const ConvoyShare = 0.65
+
 // AffordsConvoys reports whether convoys may have stacks of their own. If the sealers or the stores can't take a stack in
 // every headway, a second stream of stacks would only wait for the first.
 func (m *Meter) AffordsConvoys() bool {

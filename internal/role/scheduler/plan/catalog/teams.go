@@ -52,3 +52,18 @@ func (t *Team) Overlap(other *Team) float64 {
 	}
 	return t.overlap[other]
 }
+
+// Nearness is the part of a version's provers that its convoys can count on. A convoy's tasks stay in the scheduler's region unless that
+// is full. Closing more often would then only make them queue, so a prover in another region counts as a half.
+func (v *Version) Nearness() float64 {
+	far := 0
+	for _, prover := range v.Eligible {
+		if prover.Distance > 0 {
+			far++
+		}
+	}
+	if far == len(v.Eligible) {
+		return 1
+	}
+	return 1 - float64(far)/2/float64(len(v.Eligible))
+}

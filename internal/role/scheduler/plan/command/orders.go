@@ -54,6 +54,8 @@ type Orders struct {
 	Revision uint64
 	Load     []shape.Digest
 	Placed   bool // whether Load has been decided
+	// Stay asks a draining prover not to exit yet.
+	Stay bool
 	// Batches are those that have closed and are not proved.
 	Batches []string
 	// Finishing are the batches that are being sealed or stored. A new scheduler would need their proofs again.

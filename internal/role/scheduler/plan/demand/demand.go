@@ -65,6 +65,8 @@ type Demand struct {
 	revised       time.Time
 	// urgent is the load of the live and standard work, as of the last revision.
 	urgent load
+	// urgentAfterLoss is that work in the larger batches that may follow the loss of a zone.
+	urgentAfterLoss load
 	// ordered is the figure as it stood at orderedAt, when the fleet last had all that had been asked for.
 	ordered   int
 	orderedAt time.Time
@@ -105,7 +107,7 @@ func (d *Demand) Revise() {
 	d.revised = now
 	d.describeProvers()
 	d.forget(now)
-	d.urgent = d.urgentLoad()
+	d.urgent, d.urgentAfterLoss = d.urgentLoad(convoyFill), d.urgentLoad(convoyFillAfterLoss)
 	bulk, refused, memory := d.bulkPace(), d.refusedPace(), d.memoryLoad()
 	d.recent.add(d.enough(slack, bulk, refused, memory), now.Add(holdFor))
 	held := min(d.record.Wanted, d.recent.at(now))
@@ -117,11 +119,11 @@ func (d *Demand) Revise() {
 func (d *Demand) enough(times, bulk, refused, memory float64) int {
 	// A flood may be of any size, and clients repeat what is refused. So refusals add no more than the accepted work needs.
 	refused = min(refused, max(d.urgent.needs, leastForRefusals))
-	afterLoss := max(times*(d.urgent.needs+refused), memory)
+	afterLoss := max(times*(d.urgentAfterLoss.needs+refused), memory)
 	if d.limits.Cores == 0 {
 		afterLoss = max(afterLoss, times*bulk) // its jobs were admitted on the provers that outlast a zone
 	}
-	return max(d.withSpare(afterLoss), roundUp(times*(d.urgent.takes+refused+bulk)))
+	return max(d.withSpare(afterLoss), roundUp(times*(d.urgent.needs+refused)), roundUp(times*(d.urgent.takes+refused+bulk)))
 }
 
 // leastForRefusals is the provers that refused work may ask for even if none has been accepted.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 )
 
@@ -41,13 +42,29 @@ func (d *Demand) price(v *catalog.Version) price {
 	return p
 }
 
+// The batches of a convoy fill for convoyFill of their wait, since their stack, seal and commit take the rest. On fewer provers they fill
+// for longer. From the loss of a zone until its provers are replaced they may for convoyFillAfterLoss, and their callers then wait
+// about a third longer. A spare that kept the target even then would add a third to a day's provers.
+const convoyFill, convoyFillAfterLoss = 0.4, 0.7
+
 // A load is in provers. The work takes so many, and needs so many to be on time.
 type load struct{ takes, needs float64 }
 
+// unpaired is the part of a batch's price that is left once its narrow tasks run two at a time, as they do in a convoy.
+func unpaired(v *catalog.Version, requests float64) float64 {
+	if v.Menu == nil {
+		return 1
+	}
+	f := v.Menu.Cover(int(requests))
+	return 1 - f.Shared()*f.Pool.Capacity/f.Work
+}
+
 // urgentLoad prices the live and standard work in the batches that its waits allow.
-func (d *Demand) urgentLoad() load {
+func (d *Demand) urgentLoad(convoysFill float64) load {
 	// alone is the provers that the dearest live batch needs to be on time, however rarely one comes.
 	var live, standard, alone float64
+	// The batches of convoys take so many provers, and need so many.
+	var convoys load
 	// A gateway takes a job back if its tenant is over a limit, and such a job must buy nothing.
 	reserved := map[[32]byte]int{}
 	for _, j := range d.requests.Jobs() {
@@ -67,18 +84,30 @@ func (d *Demand) urgentLoad() load {
 				wait = d.catalog.Wait(v, wait)
 			}
 			rate := s.total() / max(window, s.wait).Seconds()
-			// A batch fills for half of its first request's wait, and is proved in the other half.
-			half := wait.Seconds() / 2
-			requests := 1 + rate*half
+			// Any other batch fills for half of its first request's wait, and is proved in the other half.
+			half, fill := wait.Seconds()/2, wait.Seconds()/2
+			inConvoy := s.class == service.Live && wait <= service.InLineWait
+			if inConvoy {
+				fill = convoysFill * wait.Seconds()
+			}
+			requests := 1 + rate*fill
 			provers := p.of(requests) * rate / requests
 			if arriving += provers; s.class == service.Live {
-				live, alone = live+provers, max(alone, min(p.of(requests)/half/liveShare, p.slices))
-			} else {
+				alone = max(alone, min(p.of(requests)/half/liveShare, p.slices))
+			}
+			switch {
+			case inConvoy:
+				provers *= unpaired(v, requests)
+				convoys.takes, convoys.needs = convoys.takes+provers, convoys.needs+provers/(capacity.ConvoyShare*v.Nearness())
+			case s.class == service.Live:
+				live += provers
+			default:
 				standard += provers
 			}
 		}
 		// Work that is still open counts even if it came long ago, as when every prover was lost.
 		standard += max(0, p.row*open/d.standardWait().Seconds()-arriving, leastLoad)
 	}
-	return load{live + standard, max(live/liveShare, (live+standard)/standardShare, alone)}
+	takes := convoys.takes + live + standard
+	return load{takes, max(convoys.needs+live/liveShare, takes/standardShare, alone)}
 }

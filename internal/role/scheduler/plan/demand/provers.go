@@ -21,7 +21,7 @@ func (d *Demand) describeProvers() {
 	zones := map[string]bool{}
 	for _, p := range d.fleet.Live() {
 		if speed := d.meter.Sustained(p.Name); speed > 0 {
-			speeds = append(speeds, speed)
+			speeds = append(speeds, speed/min(1, p.Crowding())) // A large prover runs several tasks side by side.
 		}
 		cores, memory, zones[p.Zone] = append(cores, p.Cores), append(memory, p.RoomForVersions()), true
 	}
@@ -47,6 +47,22 @@ func (d *Demand) present() (n int) {
 		}
 	}
 	return n
+}
+
+// settleTime is how long a new prover takes, once it has loaded the versions, to hash their keys and be timed.
+const settleTime = 10 * time.Second
+
+// AwaitsReplacement reports whether a prover that has been given notice should go on working. Suppose that a cloud takes half of the
+// fleet back. If those provers left at once, the rest would have twice the work until new ones were useful. A prover that the autoscaler
+// itself stops is not wanted, and without declared cores no new one may be coming, so in those cases the prover leaves at once.
+func (d *Demand) AwaitsReplacement(name string) bool {
+	settled := 0
+	for _, p := range d.fleet.Live() {
+		if p.Name != name && !p.Draining && len(p.Loaded) > 0 && d.clock.Since(p.LoadedAt) >= settleTime {
+			settled++
+		}
+	}
+	return d.limits.Cores > 0 && settled < d.Wanted()
 }
 
 // most is the provers that the limits allow.

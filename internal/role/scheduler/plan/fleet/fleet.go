@@ -52,8 +52,13 @@ type Prover struct {
 // Alive reports whether the prover has joined and not left.
 func (p *Prover) Alive() bool { return p.host != nil }
 
-// Responsive reports whether the prover would take a new task: its heartbeats are on time, it is no suspect, and it is not draining.
-func (p *Prover) Responsive(now time.Time) bool { return p.beating(now) && !p.suspected && !p.Draining }
+// Responsive reports whether the prover would take a new task: its heartbeats are on time, it is no suspect, and it is not about to exit.
+func (p *Prover) Responsive(now time.Time) bool {
+	return p.beating(now) && !p.suspected && (!p.Draining || p.Stays())
+}
+
+// Stays reports whether a draining prover is to go on working. The planner clears MayStay in the offer of a prover that is not needed.
+func (p *Prover) Stays() bool { return p.Draining && p.MayStay }
 
 // Suspect says that the prover has probably stopped, so that its jobs are late. The suspicion lasts until the next heartbeat.
 func (p *Prover) Suspect() {
