@@ -47,7 +47,7 @@ scheduler:
   # What it requests, if less than the cores that it may use.
   cpuRequest: ""
   memory: 2Gi
-  # GOMEMLIMIT, if not the default of 1600MiB.
+  # GOMEMLIMIT, if not the default of 1600MiB. Each 1600MiB allows about 16,000 bulk lines a second. Keep it a fifth below the memory above.
   heapLimit: ""
   nodeSelector: {}
   tolerations: []
@@ -55,6 +55,12 @@ scheduler:
 sealer:
   # The folder must have this many, from `sliceproof init --sealers` and `sliceproof sealer add`.
   count: 2
+  autoscaling:
+    # This runs from min to count sealers, and needs an adapter that serves sliceproof_nodes_wanted as an external metric.
+    # A load at a target of 1 s needs about ten times the sealers' time that one at 5 s does. It is off because few clusters have
+    # that adapter. Turn it on if yours has, and the load varies. See journal/small-roles.md.
+    enabled: false
+    min: 2
   # A sealer makes one seal at a time for every two cores, and at most four.
   cores: 4
   # What it requests, if less than the cores that it may use.

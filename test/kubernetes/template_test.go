@@ -73,6 +73,15 @@ func TestTheSmallProfileLowersOnlyTheRequestsForCores(t *testing.T) {
 	}
 }
 
+func TestSealersScaleUpToThoseThatHaveCertificates(t *testing.T) {
+	out := render(t, "--show-only templates/trusted.yaml --set sealer.count=6,sealer.autoscaling.enabled=true")
+	for want, times := range map[string]int{"kind: HorizontalPodAutoscaler": 1, "maxReplicas: 6": 1, " replicas: 2\n": 2, "{role: sealer}": 1} {
+		if strings.Count(out, want) != times {
+			t.Errorf("the chart should have %q %d times", want, times)
+		}
+	}
+}
+
 // group and resources are parts of an API server's answers to discovery.
 func group(name, version string) string {
 	return fmt.Sprintf(`{"name": %[1]q, "versions": [{"groupVersion": "%[1]s/%[2]s", "version": %[2]q}]}`, name, version)

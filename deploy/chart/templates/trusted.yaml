@@ -2,6 +2,7 @@
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $values := get $.Values $role }}
 {{- $storage := eq $role "scheduler" }}
+{{- $scaling := $values.autoscaling | default dict }}
 ---
 # Each scheduler and each sealer has a name and a certificate of its own, as a gateway has. Only the schedulers reach the storage.
 apiVersion: apps/v1
@@ -11,7 +12,12 @@ metadata:
   labels: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
 spec:
   serviceName: {{ $name }}
+  {{- if $scaling.enabled }}
+  # This repeats the present number, so that an upgrade stops no sealer.
+  replicas: {{ lookup "apps/v1" "StatefulSet" $.Release.Namespace $name | dig "spec" "replicas" 0 | default $scaling.min }}
+  {{- else }}
   replicas: {{ $values.count }}
+  {{- end }}
   ordinals: {start: 1}
   podManagementPolicy: Parallel
   # The other nodes may remember a replaced pod's old address for this long.
@@ -89,4 +95,23 @@ spec:
   unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "sliceproof.selector" (list $ $role) | nindent 6 }}
+{{- if $scaling.enabled }}
+{{- if gt (int $scaling.min) (int $values.count) }}{{ fail "sealer.autoscaling.min is more than sealer.count" }}{{ end }}
+---
+# Each sealer reports its part of the number of sealers that are wanted. Only count of them have certificates.
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: {{ $name }}
+  labels: {{- include "sliceproof.selector" (list $ $role) | nindent 4 }}
+spec:
+  scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: {{ $name }}}
+  minReplicas: {{ $scaling.min }}
+  maxReplicas: {{ $values.count }}
+  metrics:
+    - type: External
+      external:
+        metric: {name: sliceproof_nodes_wanted, selector: {matchLabels: {role: {{ $role }}}}}
+        target: {type: AverageValue, averageValue: 1}
+{{- end }}
 {{- end }}
