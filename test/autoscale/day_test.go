@@ -44,6 +44,10 @@ func TestADayIsPaidFromEachProversOrderToItsExit(t *testing.T) {
 	if quiet, reclaimed := r.Phases[0].PaidCores.Provers, r.Phases[1].PaidCores.Provers+r.Phases[2].PaidCores.Provers; math.Abs(quiet-4) > 0.2 || reclaimed <= 2*quiet {
 		t.Errorf("two provers of two cores were paid as %v", &r.Report)
 	}
+	// When all the provers are taken back, they stay until their replacements have settled.
+	if overlapping := r.Phases[4].PaidCores.Provers; overlapping < 7 {
+		t.Errorf("2 to 4 s after a reclaim, only %.1f cores were paid", overlapping)
+	}
 	if r.Paid.PerResultOfDay <= 0 || r.Paid.CoreSeconds.Others <= 0 {
 		t.Errorf("%+v", r.Paid)
 	}
