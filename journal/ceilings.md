@@ -52,3 +52,4 @@ Rows are held back while a later row could change how they are read or sent: whi
 
 Measuring the cost of a row made `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` fail, at ten moments of the loss out of ten. The measurement was not the cause. Admission halved the spare capacity if that was under an eighth, since very slow provers seem faster than they are.
 In that test the true spare is 0.06, and it was measured as 0.11 to 0.12. A small change in the run took it to 0.13, and twice as much work was admitted. The halving now fades between an eighth and a quarter, and the slowest request takes 63 to 77 s of its 90.
+The same cliff was a part of KN36. Its hostile prover made work late with 8 seeds of 16, and now does with 2 or 3. Its test's one seed was not among those, so the test now tries all 16.
