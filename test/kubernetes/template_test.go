@@ -66,7 +66,7 @@ func TestAShortNoticeLeavesTimeForAGatewaysPause(t *testing.T) {
 
 func TestTheSmallProfileLowersOnlyTheRequestsForCores(t *testing.T) {
 	out := render(t, "--values ../../deploy/chart/values-small.yaml")
-	for _, want := range []string{`"requests":{"cpu":1,"memory":"3Gi"}`, "requests: {cpu: 500m, memory: 2Gi}", "requests: {cpu: 1, memory: 4Gi}"} {
+	for _, want := range []string{`"requests":{"cpu":"250m","memory":"3Gi"}`, "requests: {cpu: 250m, memory: 2Gi}", "requests: {cpu: 500m, memory: 4Gi}"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("no pod has %s", want)
 		}
