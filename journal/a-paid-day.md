@@ -14,3 +14,36 @@ A prover is paid from its order to its exit, and the other roles at twice their 
 | The backlog has a fixed fleet | Bulk work is paced to its deadline, so in a run of minutes the figure would buy nothing for it |
 
 Left out: the time that a cloud takes to boot a machine, and the exchange's quiet versions.
+
+## Measured
+
+These ran on 32 threads of a Zen 3 with no AVX-512, on which a row of the 60M model costs about 2.5 times what it does on a core of a Zen 5. Each is one run, with phases of 25 or 30 s. Every result verified, and none was late.
+Both commits are from before [the figure was fitted to convoys, and before a prover stayed on notice](provers-wanted.md).
+
+| | 87d05cca, on a noisy host | 391d1c75 | 391d1c75, with a day of 250 a second and no surge |
+|---|---|---|---|
+| Most cores for provers | 24 | 24 | 28 |
+| The night: paid cores of provers and other roles | 24 + 8.0 | 23.7 + 7.6 | 24 + 5.3 |
+| The day | 24 + 12.6 | 24 + 13.5 | 28 + 9.9 |
+| **Paid a result over the day** | **0.073** | **0.074** | 0.20 |
+| In-line p99: night; day; the two reclaims, s | 1.00; 1.60; 2.9, 3.0 | 1.06; 2.13; 1.7, 1.4 | 0.97; 0.95; 0.96, 0.97 |
+| The 60M model's, s | 2.5; 4.9; 8.0, 8.3 | 2.1; 4.2; 4.6, 4.8 | 2.2; 2.0; 2.3, 3.0 |
+| Refused | 1.7% | 2.5% | none |
+| A new prover is useful: median; slowest, s | 5.3; 85 | 5.7; 8.7 | 3.6; 5.2 |
+
+**This machine can't serve the day.** The figure stood at its maximum, the waits were missed, and standard work was refused. So 0.074 is the price of too few provers, and not of the day. The one start of 85 s did not come again, and was not traced.
+
+| The backlog, on 24 cores of provers | Lines | Paid a result | The provers' processor time | The other roles' |
+|---|---|---|---|---|
+| 87d05cca | 137,000 in 113 s | 0.0246 | 0.0152 | 0.0027 |
+| 391d1c75 | 71,000 in 61 s | 0.0255 | 0.0149 | 0.0028 |
+
+Nothing was refused, and the in-line p99 beside it was 1.14 and 1.04 s. The provers were 74 to 78% busy from the first request to the last answer.
+
+## Where the payment goes
+
+- **The night's provers.** 100 requests a second paid for 24 cores. That led to the new fit, which in simulation asks for 20 cores at night and 24 by day, where it asked for 36 and 56.
+- **The other roles are a third.** The sealers take 42 to 45% of their time, and the stores and the gateways a fifth each. That follows the stacks a second, and not the requests.
+- **In a backlog the rows are nearly all.** The simulator's row of 0.006 is already the whole aim. With provers that are 81% busy, and the other roles, a line pays about 0.009 on a Zen 5. So **0.006 needs rows of about 0.004.**
+
+By arithmetic a Zen 5's day has 23 cores of provers, 2 for the surge and 6 or 7 for the other roles, which is 0.055 a result. That has not been run.
