@@ -82,7 +82,7 @@ func TestAProverStaysOnlyIfItIsBeingReplaced(t *testing.T) {
 		a.day(s, 45*time.Second)
 		a.scale(len(a.bought) + 3)
 		a.rule = func(*Planner) int { return len(a.bought) } // so that the fleet keeps too many
-		a.day(s, 20*time.Second) // for the new provers to come and settle
+		a.day(s, 20*time.Second)                             // for the new provers to come and settle
 		spare, needed := a.bought[0], a.bought[1]
 		a.giveNotice(spare)
 		for _, p := range a.bought[1:] {
