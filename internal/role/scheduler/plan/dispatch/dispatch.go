@@ -115,7 +115,7 @@ func (d *Dispatcher) Dispatch() {
 			switch i := slices.IndexFunc(t.ResumeOn, r.isEligible); {
 			case i >= 0:
 				d.work.Assign(d.work.Alone(t), t.ResumeOn[i])
-			case r.keeper(t) != nil:
+			case b.Whole && r.keeper(t) != nil:
 				r.startKept(t)
 			case t.Kind == shape.Slice && len(t.Attempts) == 0:
 				fresh = append(fresh, t)

@@ -51,7 +51,7 @@ func (r *round) keeper(t *workload.Task) *fleet.Prover {
 	return nil
 }
 
-// startKept starts a slice on its keeper. If the keeper has no room, the slice waits, and so do the keeper's later slices. The keeper then
+// startKept starts a slice of a whole batch on its keeper. If the keeper has no room, the slice waits, and so do the keeper's later slices. The keeper then
 // gets no new batch to keep. Otherwise the provers that look best would collect batches, while the others ran out of work.
 func (r *round) startKept(t *workload.Task) {
 	if keeper := r.keeper(t); !r.owing[keeper] {
