@@ -251,16 +251,17 @@ func (c *restoreCmd) fitKeys(ctx context.Context, con *console, m *history.Manif
 }
 
 // carryTokens returns the tokens that a new cluster gets with another's backup. Stores that are not restored together must all
-// get the same, so cluster.json carries them to their hosts.
+// get the same, so cluster.json carries them to their hosts. A host refuses if those are of another backup, or another choice of tokens.
 func (c *restoreCmd) carryTokens(held *store.Contents, revoked store.Tokens, together bool) (map[string]string, error) {
-	name := fmt.Sprint(held.Cluster, " ", held.Taken.UnixNano())
+	name := fmt.Sprint(held.Cluster, " ", held.Taken.UnixNano(), " keep-tokens=", c.KeepTokens)
 	if !together && !c.ForHosts {
-		if layout, err := deploy.Load(c.Dir); err == nil && layout.Carried[name] != nil {
-			return layout.Carried[name], nil
-		} else if c.KeepTokens {
-			return nil, usageError(errors.New("in the operator's folder, first run `restore --for-hosts --keep-tokens`, and copy its cluster.json here"))
+		layout, _ := deploy.Load(c.Dir) // a store's host need not have it
+		carried := cmp.Or(layout, new(deploy.Layout)).Carried
+		if carried[name] == nil && (c.KeepTokens || len(carried) > 0) {
+			return nil, usageError(errors.New("in the operator's folder, first run `restore --for-hosts` with the same backup, --as-of and --keep-tokens " +
+				"as here, and copy its cluster.json here"))
 		}
-		return nil, nil
+		return carried[name], nil
 	}
 	issued, err := access.Carry(c.Dir, held, revoked, c.KeepTokens)
 	if err != nil || together {
