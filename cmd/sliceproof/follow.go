@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
@@ -84,11 +85,18 @@ func (c *backupCmd) toBucket(ctx context.Context, con *console) error {
 // follow ends only if it is stopped, or if the cluster's history no longer extends the backup's.
 func (c *backupCmd) follow(ctx context.Context, con *console) error {
 	con.neverBlock()
+	every := min(*cmp.Or(c.Every, new(defaultEvery)), *cmp.Or(c.Lock, new(defaultLock))/4)
+	awaitRetry := func(err error) bool {
+		con.note("warning: the backup is not up to date: %v", err)
+		return process.Sleep(ctx, min(every, 5*time.Second))
+	}
 	w, err := c.openWriter(ctx, con)
+	for errors.Is(err, store.ErrUnavailable) && awaitRetry(err) {
+		w, err = c.openWriter(ctx, con)
+	}
 	if err != nil {
 		return err
 	}
-	every := min(*cmp.Or(c.Every, new(defaultEvery)), w.Lock/4)
 	var sweeping sync.WaitGroup
 	defer sweeping.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -97,6 +105,7 @@ func (c *backupCmd) follow(ctx context.Context, con *console) error {
 	sweeping.Go(func() { sweepOften(ctx, con, w, latest) })
 
 	var whole history.Update
+	began := time.Now() // the latest update. Its manifest's time may be by another clock
 	next := func(u history.Update) bool {
 		if err := errors.Join(u.Trouble, u.Losses); err != nil {
 			con.note("warning: %v", err)
@@ -111,15 +120,16 @@ func (c *backupCmd) follow(ctx context.Context, con *console) error {
 		default:
 		}
 		latest <- u.Report
-		return u.Unfinished || u.ChoresLeft || process.Sleep(ctx, time.Until(u.Manifest.Time.Add(every)))
+		goesOn := u.Unfinished || u.ChoresLeft || process.Sleep(ctx, every-time.Since(began))
+		began = time.Now()
+		return goesOn
 	}
 	for ctx.Err() == nil {
 		switch err := c.updateBucket(ctx, con, w, next); {
 		case errors.Is(err, history.ErrRefused), errors.Is(err, archive.ErrOtherHistory):
 			return err
 		case err != nil && ctx.Err() == nil:
-			con.note("warning: the backup is not up to date: %v", err)
-			process.Sleep(ctx, min(every, 5*time.Second))
+			awaitRetry(err)
 		}
 	}
 	if whole.Manifest == nil {

@@ -111,9 +111,18 @@ func Open(rawURL, folder string, tries Tries) (*Bucket, error) {
 func (b *Bucket) Check(ctx context.Context) error {
 	exists, err := b.client.BucketExists(ctx, b.name)
 	if err == nil && !exists {
-		err = errors.New("it does not exist")
+		err = errNoBucket
 	}
 	return b.explain(err)
+}
+
+var errNoBucket = errors.New("it does not exist")
+
+// IsOutage reports whether a call has failed in a way that may pass, and not by a refusal of its keys or its bucket's name.
+func IsOutage(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	isRefusal := response.StatusCode/100 == 4 && response.StatusCode != http.StatusTooManyRequests
+	return errors.Is(err, ErrNoAnswer) && !isRefusal && !errors.Is(err, errNoBucket)
 }
 
 // Time returns the bucket's wall clock, to within half a second.

@@ -54,7 +54,7 @@ func open(ctx context.Context, url string) (*Backup, *listing, error) {
 		return nil, nil, err
 	}
 	if err := objects.Check(ctx); err != nil {
-		return nil, nil, err
+		return nil, nil, unavailableIfOutage(err)
 	}
 	b := &Backup{reader: reader{url, objects}, blobs: map[store.Digest]ref{}}
 	b.segments = archive.StubSource(func(ctx context.Context, number uint64) ([]archive.Stub, error) {

@@ -81,7 +81,7 @@ func (l *listing) find(
 		case errors.Is(err, errNoManifest):
 			l.noteMeddling(c.Written)
 		case err != nil:
-			return nil, c, err
+			return nil, c, fmt.Errorf("the manifest of %s can't be read: %w", c.Written.UTC().Format(time.RFC3339), err)
 		case fits(m):
 			return m, c, nil
 		}
@@ -91,15 +91,16 @@ func (l *listing) find(
 
 func always[T any](T) bool { return true }
 
-// choose returns the newest finished manifest. Unless asOf is zero, it passes over all that was written later.
+// choose returns the newest finished manifest. Unless asOf is zero, it reads nothing that was written later, since an intruder can write
+// an object that the bucket will give to nobody else.
 func (l *listing) choose(ctx context.Context, asOf time.Time) (*manifest, error) {
 	inTime := func(t time.Time) bool { return asOf.IsZero() || !t.After(asOf) }
-	newest, _, err := l.find(ctx, slices.Backward(l.candidates),
-		func(c candidate) bool { return inTime(c.Written) },
+	writtenInTime := func(c candidate) bool { return inTime(c.Written) }
+	newest, _, err := l.find(ctx, slices.Backward(l.candidates), writtenInTime,
 		func(m *manifest) bool { return !m.Unfinished && inTime(m.Taken) }) // the bucket's dates may have only whole seconds
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, fmt.Errorf("%w. If that lasts, name an earlier time with --as-of", err)
 	case newest == nil && !asOf.IsZero() && len(l.candidates) > 0:
 		return nil, fmt.Errorf("the bucket has no finished backup from before %s. Its oldest manifest is of %s",
 			asOf.UTC().Format(time.RFC3339), l.candidates[0].Written.UTC().Format(time.RFC3339))
@@ -108,7 +109,7 @@ func (l *listing) choose(ctx context.Context, asOf time.Time) (*manifest, error)
 	}
 	// Whichever of two signers is the true one, all was well until the later one first wrote.
 	_, first, unread := l.find(ctx, slices.All(l.candidates), always, always)
-	other, second, err := l.find(ctx, slices.All(l.candidates), func(c candidate) bool { return c.by != first.by }, always)
+	other, second, err := l.find(ctx, slices.All(l.candidates), func(c candidate) bool { return c.by != first.by && writtenInTime(c) }, always)
 	if err := cmp.Or(unread, err); err != nil || other == nil {
 		return newest, err
 	}

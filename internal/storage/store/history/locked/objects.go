@@ -67,6 +67,14 @@ func verdict(name string, err error) error {
 	return nil
 }
 
+// unavailableIfOutage is for the first calls, which may show that the operator has named the wrong bucket or keys.
+func unavailableIfOutage(err error) error {
+	if bucket.IsOutage(err) {
+		return store.Unavailable(err)
+	}
+	return err
+}
+
 // A reader is safe for concurrent use.
 type reader struct {
 	url     string

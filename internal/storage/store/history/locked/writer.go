@@ -51,7 +51,7 @@ type Writer struct {
 func NewWriter(ctx context.Context, url string, options Options) (*Writer, error) {
 	b, l, err := open(ctx, url)
 	if err == nil {
-		err = cmp.Or(b.objects.CheckLocks(ctx), durable.MakeDir(options.Cache))
+		err = cmp.Or(unavailableIfOutage(b.objects.CheckLocks(ctx)), durable.MakeDir(options.Cache))
 	}
 	if err != nil {
 		return nil, err
@@ -86,10 +86,14 @@ func NewWriter(ctx context.Context, url string, options Options) (*Writer, error
 var turn = time.Minute
 
 // Copy fails with archive.ErrNoPiece if a blob can't be copied. It may leave the end of a long log for the next call.
+// It moves the ledger's Taken back if this machine's clock is ahead of the bucket's.
 func (w *Writer) Copy(ctx context.Context, c *store.Contents, from store.Blobs) error {
 	now, err := w.objects.Time(ctx) // since a wrong clock here could lock the backup for years, or not at all
 	if err != nil {
 		return store.Unavailable(err)
+	}
+	if ahead := time.Since(now); ahead > 2*time.Second { // a late Taken would hide from the tenants some of what a restore loses
+		c.Taken = c.Taken.Add(-ahead - time.Second)
 	}
 	w.locker, w.Held = w.reader.locker(now, w.Lock), c
 	if err := w.copyBlobs(ctx, archive.InventoryOf(c), from); err != nil {
