@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -41,6 +42,8 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	operator, err := loadAdmin(c.Dir)
 	switch isBucket := history.IsBucket(c.Out); {
 	case err != nil:
+	case !isBucket && isURL(c.Out):
+		err = usageError(fmt.Errorf("%s is neither a folder nor like 's3://BUCKET?endpoint=…'", c.Out))
 	case !isBucket && (c.Follow || c.Lock != nil || c.Cache != ""):
 		err = usageError(errors.New("--follow, --lock and --cache need a bucket: --out 's3://BUCKET?endpoint=…'"))
 	case c.Every != nil && (!c.Follow || *c.Every <= 0):
@@ -58,6 +61,9 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	}
 	return err
 }
+
+// isURL is for a path that would otherwise become a folder on this machine, while the operator believes that it is far away.
+func isURL(path string) bool { return strings.Contains(path, "://") }
 
 func (c *backupCmd) toFolder(ctx context.Context, con *console, operator *cluster.Config) error {
 	var m *history.Manifest

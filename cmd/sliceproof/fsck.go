@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
@@ -30,7 +32,7 @@ func init() {
 }
 
 type fsckCmd struct {
-	Data   []string `arg:"" optional:"" type:"path" help:"Stores' data folders, or backups of them."`
+	Data   []string `arg:"" optional:"" help:"Stores' data folders, or backups of them."`
 	Dir    string   `type:"path" help:"A cluster's folder: check its storage, against what the cluster has committed if it is running."`
 	Stores []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 	From   moment   `placeholder:"WHEN" help:"Check only the outcomes from then on: a day in UTC, or a time as in RFC 3339."`
@@ -39,6 +41,12 @@ type fsckCmd struct {
 }
 
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
+	for i, data := range c.Data {
+		if isURL(data) {
+			return usageError(errors.New("fsck reads only folders. To check a locked backup, restore it into a new cluster, and run `fsck --dir` there with --all-packs"))
+		}
+		c.Data[i] = kong.ExpandPath(data)
+	}
 	var want archive.Inventory
 	var operator *cluster.Config
 	answered, scope := false, archive.Scope{From: c.From.start, AllPacks: c.AllPacks}
