@@ -218,6 +218,7 @@ check-promises: build .venv/installed checked servers
 	@for run in 'losses.py --seed $(SEED)' 'losses.py --seed $(SEED) --external' 'together.py --seed $(SEED) --jobs 1' \
 		'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
 		'recorder.py --seed $(SEED)6 --stores 6 --power' 'overlap.py --seed $(SEED)6 --stores 6 --jobs 0.5' 'together.py --seed $(SEED)6 --stores 6' \
+		'zones.py --seed $(SEED) --clocks bin/checked/sliceproof' 'disasters.py --seed $(SEED)' 'disasters.py --seed $(SEED) --retention 70' \
 		'overlap.py --seed $(SEED) --jobs 0.5' 'overlap.py --seed $(SEED) --jobs 0.5 --external' \
 		'together.py --seed $(SEED)' 'together.py --seed $(SEED) --retention 0' 'together.py --seed $(SEED) --external' \
 		$(COMMANDS:%='commands.py %') $(COMMANDS:%='commands.py % external') 'commands.py undo' \
