@@ -95,6 +95,7 @@ class Guest:
 uses: dict[str, Use] = {}  # by path, the latest
 guests: list[Guest] = []
 dead_tokens: list[str] = []
+old_disks: dict[str, list[str]] = {}  # by node. They outlast a restore in place
 checkpoints: list[tuple[float, bytes, str]] = []  # with their times and the log's keys
 
 
@@ -248,8 +249,9 @@ def moment(text: str) -> float:
 def lay_out(layout: str, number: int) -> None:
     """Nothing is left of the old cluster, or of the operator's machine."""
     stores, _, cold = layout.partition("+")
-    for folder in cluster.dir, scratch / "config", scratch / "cache":
+    for folder in cluster.dir, scratch / "config", scratch / "cache", *(disk for disks in old_disks.values() for disk in disks):
         shutil.rmtree(folder, ignore_errors=True)
+    old_disks.clear()
     count = 0 if stores == "external" else int(stores)
     cluster.place = {name: place for name, place in all_places.items() if not name.startswith("store") or int(name[6:]) <= count}
     flags = [word for role in ("store", "gateway", "prover") if cluster.named(role) for word in (f"--{role}-hosts", ",".join(map(cluster.address.get, cluster.named(role))))]
@@ -365,7 +367,9 @@ async def live(folder: str) -> float:
     over.clear()
     follower = Follower(folder)
     pauses = {add_guest: 4, end_guest: 5, replace_key: 25, take_checkpoint: 3, refuse: 8, follower.restart: 12}
-    lanes = asyncio.gather(Lanes(clients, rng.getrandbits(32), over, 0.3).play(), *(repeat(*each) for each in pauses.items()))
+    faults = Lanes(clients, rng.getrandbits(32), over, 0.3)
+    faults.copies = old_disks
+    lanes = asyncio.gather(faults.play(), *(repeat(*each) for each in pauses.items()))
     load = asyncio.gather(clients.offer(args.rate, 3600, new_work), clients.offer(args.rate, 3600, revisit))
     await asyncio.sleep(args.seconds)
     over.set()
