@@ -14,7 +14,7 @@ const cue = `os.Getenv("` + LiarsCue + `")`
 // Liar is no bug, but a hostile prover. It fills the boundaries of its forward passes with 0xff, and then leaves the slices to others.
 var Liar = Bug{Name: "liar", Edits: []Edit{
 	{"internal/role/prover/gather.go", "\nimport (\n", "\nimport (\n\"os\"\n"},
-	{"internal/role/prover/gather.go", "a.version.prover.Run(cut, claims)\n", `a.version.prover.Run(cut, claims)
+	{"internal/role/prover/gather.go", "a.version.prover.RunPausing(ctx, cut, claims)\n", `a.version.prover.RunPausing(ctx, cut, claims)
 	if _, err := os.Stat(` + cue + `); err == nil && a.Task.Run {
 		os.WriteFile(` + cue + `, []byte("it has lied"), 0)
 		for id, x := range tensors {
