@@ -24,4 +24,7 @@ The run on the built-in stores had not loaded the tokens after 150 s. In a run w
 Refusing all tenants' calls at each change is worse than refusing a new token, so neither change was kept. Each step from the stores to a gateway's table still handles the whole set. A fix must pass only the changes, which on PostgreSQL needs a row for each token, and so a migration that 0.2.0 can't run beside.
 To drop the record of a revoked token, and keep only its hash, would shrink the set. But a store of 0.2.0 would keep it, and that release's gateways would send it back at each lease.
 
+**In 0.3.0** the cure was to be one numbered log of the admin's changes. It was not built. No smaller cure was found either: the stall comes from handling each entry, so shorter records would only move the bound, and a revoked token's record still says which tenant it was for.
+The way out has become cheaper. A [restore that serves first](../locked-backup.md) into a new cluster, with `--keep-tokens`, takes only the tokens that work. The tenants keep those, but need the new `ca.pem` and log key.
+
 `TestTwoThousandTenantsMayReplaceTheirTokensEachQuarterForTenYears` is expected to fail.
