@@ -47,12 +47,51 @@ The model runs the real code of recoveries. Six stores have too many schedules t
 | Stores | Budget | Planted bug | States without it |
 |---|---|---|---|
 | 4 | A go-on at any time, a recovery, an election and a write | D | 1,660,850 |
+| 4 | A go-on that overtakes a recovery, and another recovery | D | 3,736,725 |
 | 4 | A crash, a loss, a join, a recovery, an election and a write | | 12,115,725 |
 | 6 | Two losses, two recoveries, an election and a write | No copy of the best log | 2,982,504 |
-| 6 | After a commit and a loss: a disk goes back under its store, two recoveries and an election | B | 2,364,913 |
+| 6 | The same, and a disk that goes back under its store | B | 33,830,858 |
+| 6 | Two elections, two empty disks, two whole recoveries and a write | A | 3,754,368 |
+| 6 | After a recovery that was cut short: two elections, two losses, a recovery and a write | | 1,695,951 |
+
+Every planted bug lost an entry, with no story given. With A's budget and every kind of loss the search had not ended after 23 core-minutes and 2 GB, and had not found the bug either. So that is not searched.
+The coarse searches have no joins. 1.2 million random schedules went call by call, with joins and go-ons, and lost nothing. In the 600,000 without a go-on every cluster also recovered, with any stores that were enough.
 
 **Wrong guesses.** Three planted bugs lost nothing.
 
 - Four stores don't need the best log's tail within one loss: 12.2 million states. Two majorities of four outlast one forgetful voter by themselves.
 - An intent may replace an earlier one, because every recovery calls the stores in one order. We still keep the greater, so that nothing rests on that.
 - The epoch need not be in the intent, in 1.6 million states, because a recovery starts only as many forgetful stores as make a majority. We keep it, since the argument is then five lines.
+
+## Real stores
+
+With a zone cut off, another store was killed at the same instant and came back after 40 s. Work went on 3.4 s after its start with its own disk, 4.3 s with an old one and 6.1 s with an empty one.
+Under load that took 5.0 to 7.6 s, on four busy cores. A survey waits 2 s for a silent store, and so does the search for lost files. The archives were small, and an empty disk holds work up until it has copied them.
+
+| Check, on six stores | Seed | Faults | Accepted | Verdict |
+|---|---|---|---|---|
+| The checker: every fault and six drills, with loss of power, and not timed | 61 | 66 | 6,584 | Held |
+| Its planted bugs `any-majority-recovers` and `six-wait-for-all` | | | | Caught |
+| `recorder.py --power` | 616 | 54 | 12,019 | Held |
+| `overlap.py --jobs 0.5` | 626 | 110 | 2,849 | Held |
+| `together.py`, with a cold tier | 636 | 89 | 1,973, and 51 jobs | Held |
+| `edges.py reboot` | | 3 | 103 | Held |
+| `test/histories`, of 10 steps | 601 to 604 | | | Held |
+
+Two second readings found no loss. **So three zones now get six stores**, unless two would share a host: that host's reboot is two restarts at once.
+
+## The price
+
+These are lone in-line calls, three a second, with 50 ms between all regions. Runs alternated, with every node on the same four cores of a crowded host.
+
+| Data on | Stores | p99 in three runs, s | Record, ms | Store, ms |
+|---|---|---|---|---|
+| One disk | 3 | 0.87, 0.90, 0.93 | 72 to 74 | 127 to 135 |
+| | 6 | 1.06, 1.09, 1.32 | 79 to 86 | 138 to 168 |
+| Memory | 3 | 0.90, 0.86, 0.92 | 67 to 71 | 129 to 131 |
+| | 6 | 0.85, 0.79, 1.08 | 74 to 87 | 129 to 137 |
+
+Six make no more round trips, since a majority is the leader's region and the nearest other. On one shared disk they are slower, and without it about 10 ms are left, in recording. Stores with hosts of their own were not measured.
+The stores took 0.65 cores in place of 0.38, and twice the bytes crossed between regions.
+
+Six are worse than three in one case. With a zone away, a second zone's power cut restarts two stores, and the cluster waits. Three with a pact go on, if that store is back within 25 s.

@@ -79,6 +79,30 @@ The last two show no gain here. Short tasks get their copies about as soon by be
 - At round trips of 200 ms, beside bursts of noise, a frozen machine caused one election of each kind, and there was no other. The stores had a leader 0.5 s after the first follower's suspicion. That run was overloaded, so its waits say nothing: the worst was 21 s, and 12% were refused.
 - `make check-noise` ran for 16 minutes of its hour, on five cores: half at 100 requests a second and half at 5, with up to 29 spinning processes and 4 writers. No leader or prover was suspected, and there was no election. It has not run on PostgreSQL.
 
+## Where a takeover's seconds go
+
+At full size a lost region cost 1.4 s until an election and 2.0 s more until the takeover. The stores had a leader after 0.55 s. The rest is mostly Syncs in a row, by a reading of the code: from a follower in another region each is two round trips, or 0.14 s.
+Listing 22,000 requests takes only 0.4 core-seconds (`BenchmarkTakeOver`). A term now logs its time for listing, reading and planning.
+
+| Change | Should save |
+|---|---|
+| A ballot that would win by the store's own state is proposed at once | One Sync |
+| A listing's later pages go out on the first page's Sync | One Sync, if there are several pages |
+| A version's costs are read beside its manifest | One Sync |
+| Jobs' lines get a quarter of an in-line target, and not half | Up to 0.25 s, at a peak |
+| A standby that finds the scheduler silent has all provers call again, and expects only those | 0.27 s, when provers were lost too. In the logs the last of the others joined after 0.13 s, where the term had waited 0.4 |
+
+None touches a limit of the failure detector. They were not measured at full size, and **in the small drill they show no gain**. That ran on four cores of a crowded host, where p99 before the fault was 0.9 to 3.0 s.
+
+| Frozen, with delays: p99.9 in three alternating runs, s | Before | After |
+|---|---|---|
+| A machine with both leaders | 5.3, 4.9, 3.9 | 3.0, 5.1, 5.9 |
+| The scheduler | 3.5, 4.5, 3.5 | 5.0, 4.8, 5.9 |
+
+A second set of the same drills, with later changes to convoys, gave 4.1 to 5.5 s. So the limit of 5 s is still missed there. The takeover itself ends 0.13 to 0.36 s after the election. The slow runs then make 8 to 12 stacks in 2 s, where four are usual:
+new calls close small convoys beside the backlog, all nodes compete for the same cores, and a seal that overflows to another region takes a second or more.
+Holding the new calls until the backlog was proved (2df9e01b) gained at most 0.07 s in 16 simulated takeovers, whose provers have cores of their own, and gave 4.2 to 8.2 s on the real cluster.
+
 ## Wrong guesses
 
 - **That provers could go on serving a scheduler in doubt.** After 6 s without a lease the scheduler can't know who has been revoked, so it must turn all provers away. Hence the excuse.

@@ -52,7 +52,7 @@ type Config struct {
 // A Member is safe for concurrent use.
 type Member struct {
 	Config
-	process uint64     // as in a Report
+	process uint64     // random, to tell this process from another with the same keys
 	fatal   chan error // holds the reason for the store to stop
 	pact    lockedPact
 
@@ -65,13 +65,13 @@ type Member struct {
 
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[voter.Voter]
-	needsRecovery    atomic.Pointer[voter.Voter] // one that can't settle on what its recovery has told it
+	needsRecovery    atomic.Pointer[voter.Voter] // a voter that can't settle on what its recovery has told it
 	hasLog, copying  atomic.Bool
 	intact           atomic.Pointer[recovery.LogReport] // what it had when a pact's recovery turned it off; see resume.go
-	unused           atomic.Bool                        // as in a LogReport
+	unused           atomic.Bool                        // the log is as a new cluster's is founded, and has had no leader
 	established      atomic.Bool                        // the state has applied the first command of the store's incarnation
-	operatorCalled   atomic.Pointer[time.Time]          // when a go-on last did
-	started          atomic.Pointer[time.Time]          // when the voter last was
+	operatorCalled   atomic.Pointer[time.Time]          // when a go-on last called this store
+	started          atomic.Pointer[time.Time]          // when the voter last started
 	coordinating     atomic.Bool
 	detail           atomic.Value          // a string: why the store is not answering
 	noLog            atomic.Value          // a string: why readLog last found no log

@@ -23,7 +23,7 @@ import (
 // A floor is how far the archives reached when a recovery chose this store.
 type floor struct {
 	committed store.Head
-	beyond    store.Head // as in a RecoveryRequest
+	beyond    store.Head // the last committed segment that some archive had beyond a gap
 }
 
 // attend settles a voter that has just started, and then looks after it until it stops.
