@@ -54,8 +54,8 @@ The model runs the real code of recoveries. Six stores have too many schedules t
 | 6 | Two elections, two empty disks, two whole recoveries and a write | A | 3,754,368 |
 | 6 | After a recovery that was cut short: two elections, two losses, a recovery and a write | | 1,695,951 |
 
-Every planted bug lost an entry, with no story given. With A's budget and every kind of loss the search had not ended after 23 core-minutes and 2 GB, and had not found the bug either. So that is not searched.
-The coarse searches have no joins. 1.2 million random schedules went call by call, with joins and go-ons, and lost nothing. In the 600,000 without a go-on every cluster also recovered, with any stores that were enough.
+Every planted bug lost an entry, from a healthy cluster or from two given steps. With A's budget and every kind of loss the search had not ended after 23 core-minutes and 2 GB, and had not found the bug either. So that is not searched.
+The coarse searches have no joins. 1.2 million random schedules went call by call, with joins and go-ons, and lost nothing. In the 600,000 without a go-on every cluster also recovered, and so did a random part of it, if that was enough.
 
 **Wrong guesses.** Three planted bugs lost nothing.
 
