@@ -3,7 +3,7 @@ package prover
 // The first proof under a key hashes that key, which makes a live batch of a large model several times slower. So a prover that has
 // loaded a version hashes its keys ahead of their use, or borrows their memos. It does so between the tasks that can't wait.
 //
-// It offers a large version only when its large keys are done, or after warmTime. A version is tried, and so can be activated, once any one prover
+// It offers a large version only when the large keys of its coarsest cut are done, or after warmTime. A version is tried, and so can be activated, once any one prover
 // offers it. So no slow prover holds up an activation, and a fleet that is all cold starts work after warmTime.
 
 import (
@@ -64,20 +64,17 @@ func keysToWarm(manifest *proof.Manifest, memory int64) []proof.Task {
 	return append(manifest.SliceKeys(duty.WarmRows, memory, manifest.Resident() >= largeFrom), manifest.CircuitKeys(duty.WarmUnits)...)
 }
 
-// warm calls offer once it has done the large keys.
+// warm calls offer once it has done the coarsest cut's large keys.
 func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, memory int64, offer func()) (err error) {
 	defer failOnPanic(&err)
 	prover.CompileSteps(func() bool { return n.inLull(ctx, 0, func() {}) })
-	var small []proof.Task
-	for _, task := range keysToWarm(manifest, memory) {
-		if isSlice := manifest.Tree(task.Slices)[task.Node].Kind == proof.Slice; !isSlice || manifest.Cost(task).Memory < largeKeyFrom {
-			small = append(small, task)
-		} else {
+	for _, task := range manifest.SliceKeys(duty.WarmRows, memory, false) {
+		if manifest.Cost(task).Memory >= largeKeyFrom {
 			n.warmKey(ctx, manifest, prover, task)
 		}
 	}
 	offer()
-	for _, task := range small {
+	for _, task := range keysToWarm(manifest, memory) {
 		n.warmKey(ctx, manifest, prover, task)
 	}
 	return ctx.Err()

@@ -57,7 +57,9 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 			return alone * max(pairDelay, crowding)
 		}
 	}
-	if t.Kind != shape.Stack && !r.outranksSome(t.Batch) {
+	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
+	largeMember := t.Batch.Convoy != nil && !t.Batch.InLine
+	if t.Kind != shape.Stack && !largeMember && !r.outranksSome(t.Batch) {
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone

@@ -61,13 +61,13 @@ func (j *Job) SetLate() { j.Late = true }
 // SetStalled says that a job has stopped making progress, and so is late.
 func (j *Job) SetStalled() { j.Stalled, j.Late = true, true }
 
-// Suppose that a host is crowded, so that its provers report slow tasks as stalled. The copies would crowd it further. So each report that proves
-// false lengthens the prover's patience by half, and each other answer shortens it a little. About one task in a hundred is then reported falsely.
+// Suppose that a host is crowded, so that slow tasks are taken for stalled. The copies would crowd it further. So each late job that still answers
+// before its copy lengthens the patience with its prover by half, and each other answer shortens that a little. About one task in a hundred is then copied in vain.
 const falseAlarm, quietAnswer, mostPatience = 0.4, 0.004, 8
 
 // Answered says that a job's answer has come.
 func (p *Prover) Answered(j *Job) {
-	if p.falseAlarms = max(p.falseAlarms-quietAnswer, 0); j.Stalled {
+	if p.falseAlarms = max(p.falseAlarms-quietAnswer, 0); j.Late {
 		p.falseAlarms = min(p.falseAlarms+falseAlarm, math.Log(mostPatience))
 	}
 }

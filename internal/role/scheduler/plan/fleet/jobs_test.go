@@ -5,7 +5,7 @@ import "testing"
 func TestFalseReportsOfStallsMakeAProverPatientForAWhile(t *testing.T) {
 	var p Prover
 	for range 100 {
-		p.Answered(&Job{Stalled: true})
+		p.Answered(&Job{Late: true})
 	}
 	if patience := p.Patience(); patience < 4 || patience > mostPatience*1.001 {
 		t.Errorf("after many false reports its patience is %.1f", patience)

@@ -256,6 +256,9 @@ func (w *Workload) LateAfter(a *Attempt) float64 {
 	t := a.Task
 	expected := w.Expected(a) * w.meter.Uncertainty(t.Batch.Version.Costs, t.Kind)
 	first := capacity.LateFactor*expected + capacity.LateSlack
+	if t.Batch.Convoy != nil { // a hostile prover can earn patience, so this rule has less of it than the prover's own reports
+		first *= min(a.Prover.Patience(), 2)
+	}
 	// Service runs slower than the clock on a prover that has several attempts, and RetryMark is by the clock.
 	retry := w.clock.Mark(RetryMark) / float64(min(max(len(a.Prover.Jobs()), 1), a.Prover.AllottedSlots()+1))
 	return min(math.Ldexp(first, max(0, t.Copies-1)), max(first, retry))
