@@ -3,6 +3,8 @@
 **The problem.** Under a name's target of 1 s the median request took 2.0 s ([the baseline](in-line.md)). It waited three times: 133 ms to be recorded, 255 in its open batch, and 305 for a stack.
 That stack left by the cluster's headway of 650 ms, had gathered every version's batches, and took 850 ms.
 
+Its later changes, and the current figures, are in [the price of time](price-of-time.md).
+
 ## The least wait and cost
 
 Let V versions each close a batch every T seconds, and let m batches share a stack. A batch's first request waits for T, and then for the **path**: the batch's own tasks (its **lead**), the stack, the seal, the commit and the answer.

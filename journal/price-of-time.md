@@ -51,7 +51,10 @@ The second row also has the warm wirings and the classes of 256 rows, so those w
 **A brief member of a convoy goes first**, whether or not its version is light. Every live task has a watchdog, even if it begins paused.
 
 **False reports of stalls.** On four overloaded cores 11 of 51 stacks were reported as stalled, and copied. Each report whose task then answers makes its prover wait half as long again, up to eight times, and that fades over a hundred answers.
-On the quiet machine there were no false reports to remove: 3 to 10 in 18 s, where 7 tasks stalled. The eight a second of the real machines were not seen again, so we don't know that this cures those.
+The rule by time gets up to twice the patience too, for convoys: beside dear work on a crowded host it had made 14 copies in 18 s.
+On the quiet machine there were no false reports to remove: 2 to 10 in 18 s, where about 7 tasks stalled. The eight a second of the real machines were not seen again, so we don't know that this cures those.
+
+**A large member's slices spread.** Provers were compared by their numbers of tasks, so one with a small member's task of 40 ms looked as busy as one with the batch's other slice. The 60M model's slowest batches had both slices on one prover. A convoy's large tasks now go by the time that is left of each other task.
 
 **A wait for many requests catches up.** An answer of `POST /v1/receipts` held one segment, and the Go client has one such call open for a tenant. With 35 segments a second, a tenant with results in all of them falls behind once a call takes 29 ms.
 We found this by reading, and it fits the 702 ms, but those machines were not run again. With `Sliceproof-Segments: all` an answer holds every segment that the log has. It is a header because release 0.2.1 refuses an unknown parameter, and it must be asked for because 0.2.1 promised one segment.
@@ -63,3 +66,11 @@ We found this by reading, and it fits the 702 ms, but those machines were not ru
 | Six cores to a loop, in the sealer or in every role (dc2f0143) | A seal took 150 ms against 151, and p99 was 0.93 s against 0.94. With `GOMAXPROCS=6` on a crowded host it had taken 175 against 223, which misled us |
 | Spare threads in a prover, so that messages never wait for Go's scheduler (c2f3da4c) | A small forward pass beside the 60M model took 8 ms against 7 |
 | A margin of four deviations | 1.14 s beside the 60M model, against 1.09 |
+| Standard and bulk work on half of the provers, beside convoys (1e1faef4) | 0.93 s against 0.95, in one pair. Beside the live 60M model too, on a crowded host, 1.35 s |
+
+## What stands in the way
+
+**Dear work on the same machine slows every step.** Beside the scene `notes`, 25 of the 32 threads were busy, and in-line calls had a p99 of 1.76 s, with 81 withheld. A seal took 239 ms and not 132, and about 570 core-ms and not 350, though no dear task runs in a sealer.
+A stack slowed by as much, and a small slice by twice. So we put most of it down to shared cores and memory, which no order of tasks can change. Sealers on other machines should not feel it, which was not measured.
+
+**The 60M model's own way takes 1.45 s**: 0.1 for its forward pass, 0.55 for its slices, 0.37 for its join and 0.4 for the rest. To meet 2 s it would have to close every 0.4 s, at about half as much cost again.

@@ -47,3 +47,18 @@ In the first three rows the provers needed all of their 6 s, and 1 s to load, so
 A rollout on a busy fleet, which is what changed most, was not timed.
 
 **What is left.** The batch that makes a cut's keys whole takes 2 core-seconds more, once on each prover and again after 10 quiet seconds. A key that is being hashed can't pause, so an urgent task may share the cores with it for up to 0.4 s.
+
+## A second look
+
+These are from 32 threads of a Zen 3, where every node of the scene `in-line` starts on the folders of an earlier run. Each figure is one run.
+
+| Cause | Cure | Before | After |
+|---|---|---|---|
+| Each prover hashed the wiring of each class's last join in its first stack with that class. With six provers and six versions that was 14% of the stacks' time in the first minute | A prover hashes them ahead, with the ends' keys, for the classes of one slice and up to two units | p99 in the first 6 s, at 300 a second: 1.39 s, on 16 threads | 1.00 and 1.03 s, on 32 |
+| A restarted prover's speed was forgotten. So the cluster proved trials of 1,024 rows before and beside the first requests, and the pacer took it for smaller than it was | A prover with as many cores keeps its speed, as a guess that its next tasks correct | On 8 threads: 7.3 s | 2.9 s, with the [other changes](price-of-time.md) |
+| The 60M model was offered only once the large keys of all four cuts were hashed, and was refused until then | It is offered after those of its coarsest cut | 215 refused at 75 a second | 11 |
+
+**A restart of one prover does not show.** With two restarted in 20 s, in-line calls had a p99 of 0.95 s and the 60M model 2.25 s, and none was refused.
+
+**A start of the whole cluster still shows.** In its first 8 s the 60M model's p99 is 6.6 s, and that of in-line calls beside it 1.25 s. Its slowest requests spent 1.5 s being sent and 1.5 s being recorded. We guess that the gateways and the scheduler were reading the version, and did not trace it.
+At 2,400 a second the first 6 s have a p99 of 1.4 to 2.0 s.
