@@ -60,5 +60,5 @@ These are from 32 threads of a Zen 3, where every node of the scene `in-line` st
 
 **A restart of one prover does not show.** With two restarted in 20 s, in-line calls had a p99 of 0.95 s and the 60M model 2.25 s, and none was refused.
 
-**A start of the whole cluster still shows.** In its first 8 s the 60M model's p99 is 6.6 s, and that of in-line calls beside it 1.25 s. Its slowest requests spent 1.5 s being sent and 1.5 s being recorded. We guess that the gateways and the scheduler were reading the version, and did not trace it.
+**A start of the whole cluster still shows.** In its first 8 s the 60M model's p99 is 6.6 s, and that of in-line calls beside it 1.25 s. Its slowest requests spent 1.5 s being sent and 1.5 s being recorded. That was not traced.
 At 2,400 a second the first 6 s have a p99 of 1.4 to 2.0 s.
