@@ -76,7 +76,8 @@ Under load that took 5.0 to 7.6 s, on four busy cores. A survey waits 2 s for a 
 | `overlap.py --jobs 0.5` | 626 | 110 | 2,849 | Held |
 | `together.py`, with a cold tier | 636 | 89 | 1,973, and 51 jobs | Held |
 | `edges.py reboot` | | 3 | 103 | Held |
-| `test/histories`, of 10 steps | 601 to 604 | | | Held |
+| `test/histories`, of 10 steps | 9, and 601 to 604 | | | Held |
+| The same, on four stores | 401, 402 | | | Held |
 
 Two second readings found no loss. **So three zones now get six stores**, unless two would share a host: that host's reboot is two restarts at once.
 

@@ -92,14 +92,15 @@ Listing 22,000 requests takes only 0.4 core-seconds (`BenchmarkTakeOver`). A ter
 | Jobs' lines get a quarter of an in-line target, and not half | Up to 0.25 s, at a peak |
 | A standby that finds the scheduler silent has all provers call again, and expects only those | 0.27 s, when provers were lost too. In the logs the last of the others joined after 0.13 s, where the term had waited 0.4 |
 
-None touches a limit of the failure detector. They were not measured at full size, and **in the small drill they show no gain**. That ran on four cores of a crowded host, where p99 before the fault was 0.9 to 3.0 s.
+None touches a limit of the failure detector. They were not measured at full size, and **the small drill is too noisy to show a gain**. That ran on four cores of a crowded host, where p99 before the fault was 0.9 to 3.9 s.
 
-| Frozen, with delays: p99.9 in three alternating runs, s | Before | After |
+| Frozen, with delays: p99.9 in alternating runs, s | Before | After |
 |---|---|---|
 | A machine with both leaders | 5.3, 4.9, 3.9 | 3.0, 5.1, 5.9 |
 | The scheduler | 3.5, 4.5, 3.5 | 5.0, 4.8, 5.9 |
+| The scheduler, half an hour later, with later changes to convoys in both builds | 4.4, 5.2, 5.8, 4.5 | 3.8, 3.7, 3.5, 3.3 |
 
-A second set of the same drills, with later changes to convoys, gave 4.1 to 5.5 s. So the limit of 5 s is still missed there. The takeover itself ends 0.13 to 0.36 s after the election. The slow runs then make 8 to 12 stacks in 2 s, where four are usual:
+Six more runs of the new build, of both faults, gave 4.1 to 5.5 s. So the limit of 5 s is still missed there at times. The takeover itself ends 0.13 to 0.36 s after the election. The slow runs then make 8 to 12 stacks in 2 s, where four are usual:
 new calls close small convoys beside the backlog, all nodes compete for the same cores, and a seal that overflows to another region takes a second or more.
 Holding the new calls until the backlog was proved (2df9e01b) gained at most 0.07 s in 16 simulated takeovers, whose provers have cores of their own, and gave 4.2 to 8.2 s on the real cluster.
 
