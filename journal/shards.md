@@ -28,7 +28,7 @@ A constant of over 65,536 values is stored after the program, in shards of 524,2
 
 | The card's `graph` is | Verdict |
 |---|---|
-| The hash of that program | Built first. It needs no second pass over the weights. But every model in floats has large tables, so its migrated card would have named another graph than its old card. A frozen test forbids that, since the equal digests show that a migration kept the model |
+| The hash of that program | Built first (ecfe43f2, on `lost/pieces-graph-of-the-program`). It needs no second pass over the weights. But every model in floats has large tables, so its migrated card would have named another graph than its old card. A frozen test forbids that, since the equal digests show that a migration kept the model |
 | **The hash of the program with all its constants, as before** | Chosen. It is computed one constant at a time. The manifest has the hash of the program that is stored, so the commitment still leads to each shard |
 
 The stores did not change. They already kept a file in pieces of 4 MiB, so recovery, `fsck`, backups, retiring and encryption see nothing new. A gateway now stores four pieces at once.
@@ -56,7 +56,8 @@ Both receipts verified, and equalled `model run`. The weights are random. The se
 | The scheduler, gateway and store | 697, 412 and 173 | 726, 430 and 164 |
 | `model run` | 1,177 | 1,570 |
 
-A prover loaded that version in 27 s, of which 6 were its warming. `prepare` took 284 core-seconds, and ONNX Runtime's run of its two files equalled `sliceproof.run` in every bit. **That test peaked at 26 GiB**, since `prepare` still holds several copies of the float weights.
+A second run of the first model, once batches could have a pipeline, took 18 s and 25 s, and no peak was higher by more than 5%.
+A prover loaded such a version in 27 s, of which 6 were its warming. `prepare` took 284 core-seconds, and ONNX Runtime's run of its two files equalled `sliceproof.run` in every bit. **That test peaked at 26 GiB**, since `prepare` still holds several copies of the float weights.
 
 Loading is no slower for small models. These are medians of seven loads from memory, in each of three runs in turn with the code before.
 
