@@ -30,6 +30,18 @@ The first version (2b5438bb, on `lost/rows-relay-small-batches`) pipelined batch
 
 In the simulator, with a run that is a tenth of a row, 8 provers and a target of 5 s, a result costs 5 to 8% less. The median waits 0.3 to 0.45 s longer, and the p99 0.15 to 0.25 s.
 
+These are three runs in turn on 32 threads of a Zen 3, of `bench --model large --slices 8 --provers 8 --rate 400 --burst 1 --warm-up 8s --duration 25s`. Every result verified. The host was busy during the first pair, and most in the run before the change.
+
+| | Before, 1bdf24aa | After, 2682bfa6 |
+|---|---|---|
+| Core-ms a result, over all roles | 34.8, 27.2, 26.8 | 26.1, 25.3, 22.2 |
+| Of those, provers | 29.0, 22.7, 22.2 | 21.3, 20.6, 18.0 |
+| The median forward pass, ms | 241, 228, 209 | 455, 432, 381 |
+| The median slices, ms | 953, 775, 720 | 648, 618, 734 |
+| Median and p99, seconds | 2.8 and 3.8; 2.6 and 3.5; 2.6 and 3.4 | 2.8 and 3.6; 2.7 and 3.5; 2.7 and 3.5 |
+
+**So a result costs about 7% less, and waits 0.1 s longer.** That includes the verifying and the new predictions. The last run's further gain may be from a coarser cut, since its provers also sent less. No cluster was timed with faults.
+
 ## What it found
 
 The simulator's worlds are chaotic, so any change to the planner flips some test. We moved every task's time by under 0.4% on the code before, to tell our faults from old ones.
