@@ -258,3 +258,9 @@ func (c *Batcher) PassingLoad() float64 {
 
 // InLineLoad is the fraction of the provers' time that in-line batches have lately taken.
 func (c *Batcher) InLineLoad() float64 { return min(c.inLineLoad.At(c.clock.Now), maxLoad) }
+
+// ComingInLineLoad is the fraction of the provers' time that calls which ask to be in line are expected to take. It follows a rise
+// within seconds, since standard work that was admitted in those seconds would otherwise fall behind, and then hold up live work.
+func (c *Batcher) ComingInLineLoad() float64 { return min(c.askedInLine.At(c.clock.Now), maxLoad) }
+
+const askedPeriod = 8 * time.Second

@@ -74,6 +74,7 @@ type Batcher struct {
 	inLineLoad         queue.Rate              // seconds of the provers' time
 	loads              [queue.Lanes]queue.Rate // seconds of the cluster's time
 	liveRows           queue.Rate              // the part of the live lane's that is no overhead
+	askedInLine        queue.Rate              // the part of inLineLoad whose callers asked for it, over a shorter period
 	peakLive           float64
 	peaked             time.Time
 	// peakProvers is how many provers peakLive was a fraction of.
@@ -91,7 +92,7 @@ func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versi
 	return &Batcher{
 		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher,
 		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
-		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{},
+		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{}, askedInLine: queue.Rate{Period: askedPeriod},
 	}
 }
 
@@ -323,6 +324,9 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team)-c.shared(p, f), f.Storing))
 	if p.inLine {
 		c.inLineLoad.Add(c.clock.Now, busy+c.shared(p, f)) // admission does not count on narrow tasks finding their pairs
+	}
+	if p.inLine && c.wait(p) < c.clock.Target {
+		c.askedInLine.Add(c.clock.Now, busy+c.shared(p, f))
 	}
 	if p.lane == queue.Live {
 		c.liveRows.Add(c.clock.Now, busy-c.overhead(p, f).provers)

@@ -49,6 +49,9 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 	}
 	used := usage{bytes: h.openBytes(), overhead: overhead, doubt: h.batcher.Doubt(), bulk: h.bulkSlack(forJob)}
 	used.heaviest, used.contested = heaviest(held)
+	if forJob {
+		used.inLine = h.batcher.ComingInLineLoad()
+	}
 	for _, v := range h.catalog.Versions {
 		if v.Menu != nil && len(v.Queue.Held()) > 0 {
 			used.dearest = max(used.dearest, v.Menu.Cover(1).Busy)
@@ -72,6 +75,9 @@ type usage struct {
 	bytes, overhead, doubt, heaviest, dearest float64
 	bulk                                      bulkSlack
 	contested                                 bool
+	// inLine is the fraction of the time that a job must leave to in-line calls. Lone requests come a few at a time, so with
+	// as low a limit they would leave the provers idle.
+	inLine float64
 }
 
 // secondsPerByte makes the bound on the open requests' bytes one on seconds, so that there is one resource to share.

@@ -55,7 +55,8 @@ func (h *Headroom) limits(v *catalog.Version, t admission.Terms, used usage) (he
 
 // standardLimits lowers the limits of live work to those of standard work, which leaves it half of the reserve.
 func (h *Headroom) standardLimits(v *catalog.Version, heavy, light float64, used usage, forJob bool) (_, _ float64) {
-	safe := min(h.beforeDue(v, h.batcher.Load(queue.Overflow), used), h.passed(v, h.survivable(v, clock.DueMark, used)))
+	live := max(h.batcher.Load(queue.Overflow), used.inLine)
+	safe := min(h.beforeDue(v, live, used), h.passed(v, h.survivable(v, clock.DueMark, used)))
 	needed := h.batcher.Backlog(v).Ahead + h.lightLoad(v, used)
 	light = (min(heavy, light) + light) / 2
 	heavy = min(heavy, max(needed, min(h.passed(v, heavy), safe*clock.AdmitMark/clock.DueMark)))
@@ -106,7 +107,7 @@ func (h *Headroom) survivable(v *catalog.Version, mark float64, used usage) floa
 
 // lightLoad is the backlog that a light load needs: a batch of each version being proved while the next fills.
 func (h *Headroom) lightLoad(v *catalog.Version, used usage) float64 {
-	return max(2*(h.clock.Target.Seconds()+used.overhead), leastLoad(v, used))
+	return max(2*(h.clock.Target.Seconds()+used.overhead), leastLoad(v, used)) * (1 - used.inLine)
 }
 
 // leastLoad is the same if the batches don't wait to fill.
