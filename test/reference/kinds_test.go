@@ -30,8 +30,8 @@ func (s *stacker) receipt(t *testing.T, classes ...int) []byte {
 	for _, rows := range classes {
 		i := slices.IndexFunc(s.members, func(m proof.Member) bool { return m.Rows == rows })
 		if i < 0 {
-			b := receipt.Batch{Rows: rows, Slices: s.card.Classes[0].Slices, Entries: []receipt.Entry{{Tenant: tenant, ID: s.id}}}
-			member := must(s.prover.ProveMember(t.Context(), &b, []receipt.Claim{s.claim}, nil))
+			b := receipt.Batch{Rows: rows, Slices: s.card.Classes[0].Cut(), Entries: []receipt.Entry{{Tenant: tenant, ID: s.id}}}
+			member := must(s.prover.Of(b.Slices).ProveMember(t.Context(), &b, []receipt.Claim{s.claim}, nil))
 			i, s.members, s.batches = len(s.members), append(s.members, member), append(s.batches, b)
 		}
 		stack, copies = append(stack, s.members[i]), append(copies, new(s.batches[i]))
