@@ -109,7 +109,7 @@ On 16 threads of a quiet Zen 3 the first row costs **11.7** (11.3 to 11.9, three
 
 ## Not built
 
-- **The last layer for one token.** A classifier of the first or last token needs one query there. By count that saves 12% of six layers, and 6% of twelve.
-- **One rounding for a function and its fit.** They are a third of an encoder's values. A table for each exponent would have 2^20 rows, which every slice would pay for.
+[Later work](cheaper-tokens.md) computes the last layer for one token, drops the fit after a function, and cures RoBERTa. It also takes Gemma 2 and BLOOM. Qwen3 needs a `Normalize` for each head, whose bound the importer can't prove of any composition.
+
 - **Skipping the hidden half of causal scores** saved the prototype 9% of its lookups at 512 tokens, and no clear time.
 - **A last bias from the samples.** The weights' rounding is much the same in every request, so that would remove a part of the error. But the samples would then choose something.

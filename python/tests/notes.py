@@ -1,7 +1,7 @@
 """Prepares transformers from Hugging Face for notes of any length, and holds them to the float ones: notes.py FOLDER [NAME...].
 
 It prints the first table of docs/guides/pretrained.md. ROWS is the number of texts of each sort, of which every twentieth is a
-long one. They are run in sliceproof's own arithmetic, which is what would be proved. RoBERTa misses 1% on the unlike texts.
+long one. They are run in sliceproof's own arithmetic, which is what would be proved.
 """
 
 import copy
