@@ -62,7 +62,6 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 				return none, err
 			}
 			behind = 0
-			s.synced.at.Store(&arrived) // so that the next pages of a listing need no Sync
 		}
 		var meta state.Meta
 		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {
@@ -72,7 +71,9 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		if err != nil {
 			return none, err
 		}
-		page.Behind = behind
+		if page.Behind = behind; behind == 0 && page.Next.Listing {
+			s.synced.at.Store(&arrived) // so that the listing's next pages need no Sync
+		}
 		next := &page.Next
 		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
 			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
