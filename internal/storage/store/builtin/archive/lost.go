@@ -76,10 +76,15 @@ func (a *Archive) scrubPacks(ctx context.Context, at *scrubCursor) (more bool) {
 		at.hundreds = moved/cold.Hundred + 1
 	}
 	for left := scrubHundreds; at.hundreds > 0 && left > 0 && ctx.Err() == nil; at.hundreds-- {
+		// With no tier each turn makes a whole lap, which must not read years of a backup's stubs. A later lap follows CopyBack.
+		if inBackup, _ := a.InBackup(); a.tier == nil && at.hundreds <= inBackup/cold.Hundred {
+			at.hundreds = 0
+			break
+		}
 		stubs, _ := a.dir.stubs((at.hundreds - 1) * cold.Hundred) // a damaged file is fetched again
 		if found, err := a.noteMissing(ctx, stubs); err != nil {
 			return false
-		} else if !found && (a.tier != nil || len(stubs) > 0) { // with no tier, stubs that are no loss are a backup's
+		} else if !found && a.tier != nil {
 			left--
 		}
 	}
