@@ -109,7 +109,9 @@ func (w *world) replaceModel() {
 	old := w.compiled[w.model+w.release]
 	w.generateModel()
 	w.publish()
-	w.learnWeights(old)
+	if w.release == "" { // since this release's client can't read an earlier one's stores
+		w.learnWeights(old)
+	}
 	w.retire(old)
 }
 
