@@ -90,3 +90,24 @@ The stream's fits are its greatest source. The index of a fit has one more bit t
 
 With `tolerance=0.02`, a cluster of default settings ran on three crowded cores of a Zen 5. Compiling took 155 s there. Its eight provers took 20 GB for the trial, so only two were left running.
 Five lone requests then took 29.8, 39.8, 39.7, 35.6 and 31.8 core-seconds over all roles, against an aim of 30, and 12 to 15 s each. The idle nodes take 6 or 7 of those core-seconds. `BenchmarkTokens` proves the same request in 13.8, and the difference was not traced.
+
+## Measured
+
+These are from 32 threads of a Zen 3, with AVX2. Every receipt verified. The later build also has other changes of the same hours: the pipelined forward pass, provers that don't verify their own proofs, and the convoys' prices.
+
+| `bench --model notes --bulk 1 --count 200 --job-lines 200 --provers 6`, three times in turn | Core-ms a token, over all roles | Positions for each token |
+|---|---|---|
+| bed8b344 | 33.7, 37.9 and 37.7 | 1.21 to 1.24 |
+| Now | 20.3, 28.3 and 27.5 | 1.21 to 1.25 |
+
+The first run of each had just proved its trial. The others began with restarted provers, whose cold start is a likely part of so short a job. The provers took 95% in all.
+No Zen 5 of that size was at hand. A token there has cost about half as much, which would be 10 to 14. **So the aim of 7 is still missed.** The model of `bench` reads its first token, and one that takes a mean gains less.
+
+| `--scene notes` | Live notes: median and p99 | Refused: live, and in files | In line: p99 |
+|---|---|---|---|
+| [Before](lengths.md#measured), twice for 50 s | 19 to 23 s, and 43 to 45 | 29 to 36, and 90 | 1.8 to 2.3 s |
+| With cheaper tokens and an earlier form of the rule for files, three times for 45 s | 13 to 21 s, and 30 to 35 | 7 to 11, and 80 | 1.6 to 2.1 s |
+| Now, once for 30 s | 7.3 s, and 12.6 | None | 1.04 s |
+
+The last row is one short run, so it doesn't show that the cluster keeps up for long. In the second row the provers used only 16 of their 30 threads. An in-line task needs about two, and pauses a note's task on all five of its prover's.
+Live notes were proved as 1.6 times their tokens, since a short note rides in a longer one's batch.
