@@ -37,7 +37,8 @@ type Options struct {
 	Search bool
 	// Skipped, if not nil, is told why a search passes over a row.
 	Skipped func(reason error)
-	// InDoubt, if not nil, is set before each row is yielded. It says that a later row may yet show that some number so far was misread.
+	// InDoubt, if not nil, is set before each row is yielded. It says that a later row may yet show that some number so far was misread,
+	// or that the first row was no claim.
 	InDoubt *bool
 }
 
@@ -113,7 +114,7 @@ func (t *table) pass(row record, request *receipt.Request, refusal error, yield 
 		return nil
 	}
 	if t.inDoubt != nil {
-		*t.inDoubt = t.doubt != nil && !t.numbers.sure
+		*t.inDoubt = t.markInDoubt() != nil || t.sums.firstMayBeTotal()
 	}
 	err := yield(row.line, request)
 	if err == nil && t.searching && t.filledGap {
@@ -205,7 +206,15 @@ func (t *table) finish() error {
 	if err := t.checkEnds(); err != nil {
 		return err
 	}
-	if t.numbers.sure || t.numbers.mark == '.' && t.reader.Comma == ',' && !t.grouping.seen {
+	if t.numbers.mark == '.' && t.reader.Comma == ',' && !t.grouping.seen {
+		return nil
+	}
+	return t.markInDoubt()
+}
+
+// markInDoubt returns an error if some number so far may be in thousands, and none has shown the decimal mark.
+func (t *table) markInDoubt() error {
+	if t.numbers.sure {
 		return nil
 	}
 	return t.doubt

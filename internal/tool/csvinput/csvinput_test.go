@@ -279,12 +279,31 @@ func TestARowPastTheLimitsIsRefusedBeforeItsEnd(t *testing.T) {
 func TestRowsAreInDoubtUntilANumberShowsTheDecimalMark(t *testing.T) {
 	var inDoubt bool
 	var seen []bool
-	file := strings.NewReader("amount;age\n7;1\n1,250;2\n3;3\n2,5;4\n9,750;5\n")
+	file := strings.NewReader("id;amount;age\na;7;1\nb;1,250;2\nc;3;3\nd;2,5;4\ne;9,750;5\n")
 	err := Read(file, receipt.PortsCard(pair, nil), Options{InDoubt: &inDoubt}, func(int, *receipt.Request) error {
 		seen = append(seen, inDoubt)
 		return nil
 	})
 	if got := fmt.Sprint(seen); err != nil || got != "[false true true false false]" {
 		t.Errorf("got %s, and %v", got, err)
+	}
+}
+
+// Removing a first row of totals gives every claim another number, so none may have been sent by then.
+func TestRowsAreInDoubtWhileTheFirstMayBeTheirTotal(t *testing.T) {
+	const claims = "2;30\n-3;41\n5;20\n7;50\n"
+	for first, want := range map[string]string{
+		"11;141": "[true true true true true] line 2 has the sums of the rows below it",
+		"4;35":   "[true true true false false] <nil>",
+	} {
+		var inDoubt bool
+		var seen []bool
+		err := Read(strings.NewReader("amount;age\n"+first+"\n"+claims), receipt.PortsCard(pair, nil), Options{InDoubt: &inDoubt}, func(int, *receipt.Request) error {
+			seen = append(seen, inDoubt)
+			return nil
+		})
+		if got := fmt.Sprint(seen, " ", err); !strings.HasPrefix(got, want) {
+			t.Errorf("after %s: got %s", first, got)
+		}
 	}
 }

@@ -114,9 +114,9 @@ func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, option
 		return errRows
 	}
 	if count > 0 && t.id < 0 {
-		return cmp.Or(t.checkEnds(), t.doubt)
+		return cmp.Or(t.checkEnds(), t.markInDoubt())
 	}
-	return t.doubt
+	return t.markInDoubt()
 }
 
 // checkCategories refuses a categorical column where the model takes a number, unless the card shows that its values are meant.

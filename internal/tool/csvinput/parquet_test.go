@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -121,5 +123,20 @@ func TestDuckDBsDeltasOfUnsignedIntegersAreRead(t *testing.T) {
 	}
 	if got, err := readFile(t, "testdata/unsigned-duckdb.parquet", one("amount", "FP64")); got != want.String() || err != nil {
 		t.Errorf("got %.100s, %v", got, err)
+	}
+}
+
+func TestALaterStringShowsAParquetFilesDecimalMark(t *testing.T) {
+	type row struct {
+		Amount string `parquet:"amount"`
+	}
+	for last, want := range map[string]string{"0.5": "\n[1.25]\n[0.5]<nil>", "7": "may be in thousands"} {
+		path := filepath.Join(t.TempDir(), "claims.parquet")
+		if err := parquet.WriteFile(path, []row{{"1.250"}, {last}}); err != nil {
+			t.Fatal(err)
+		}
+		if rows, err := readFile(t, path, one("amount", "FP64")); !strings.Contains(fmt.Sprint(rows, err), want) {
+			t.Errorf("before %s: got %q, and %v", last, rows, err)
+		}
 	}
 }

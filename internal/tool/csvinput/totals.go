@@ -128,6 +128,16 @@ func (s *sums) add(line int, request *receipt.Request, inputs []receipt.Port) {
 
 func (s *sums) firstIsTotal() bool { return compare(s.first, s.rest).telling >= tellingTerms }
 
+// firstMayBeTotal reports whether later rows could yet make firstIsTotal true. A telling sum is larger than each of its terms.
+func (s *sums) firstMayBeTotal() bool {
+	for i, v := range s.first {
+		if math.Abs(v) > s.rest[i].largest {
+			return true
+		}
+	}
+	return false
+}
+
 func addTo(columns []sum, values []float64) {
 	for i, v := range values {
 		if c := &columns[i]; v == 0 {
