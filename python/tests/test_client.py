@@ -126,6 +126,11 @@ class TestClient(unittest.TestCase):
             client.score({"claim": x[:1]})
         self.assertEqual(caught.exception.acceptances, "signed\n")
 
+    def test_a_job_is_checked_whole_however_long_that_takes(self):
+        with mock.patch("sliceproof._client.run", return_value={"error": "a bad row"}) as run, self.assertRaises(sliceproof.Refused):
+            client.submit({"claim": x[:1]}, job="whole")
+        self.assertIn("--read-first=0", run.call_args.args[0])
+
     def test_a_killed_call_leaves_no_claim_or_salt_behind(self):
         salts, ids = [b"a secret salt"] * len(x), [f"killed-{row}" for row in range(len(x))]
         with tempfile.TemporaryDirectory() as folder:

@@ -116,6 +116,7 @@ class Client:
     ) -> "Job":
         """Sends the rows as a job, and returns once it is accepted. For many rows that is far quicker than ``score``.
 
+        A bad row stops the call before anything is sent.
         After an interruption, make the same call again. ``service_class`` is "standard", which is the
         default, or "bulk". A bulk job is due by its ``deadline``, by default in 24 hours.
         """
@@ -123,7 +124,7 @@ class Client:
 
         def attempt(flags: list[str], requests: IO[str]) -> Job:
             with open_folder(receipts, accept_new_log) as folder:
-                answer = self._call(["submit", "-", "--format=arrays", f"--job={job}", "--detach", *due, *flags, *folder.flags], progress, requests)
+                answer = self._call(["submit", "-", "--format=arrays", f"--job={job}", "--detach", "--read-first=0", *due, *flags, *folder.flags], progress, requests)
                 marked = answer.get("saturated", {}).values()
                 warn_if_saturated(f"{len(marked)} of {answer['requests']} claims have", marked, 6, ": see the saturated of this job's scores")
                 return Job(self, job, receipts, folder.jobs.read_text(encoding="utf-8"), answer.get("saturated", {}))
