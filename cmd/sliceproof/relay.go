@@ -28,7 +28,8 @@ type relayCmd struct {
 	To          string `xor:"results" required:"" placeholder:"TOPIC" help:"Where the results go."`
 	Webhook     string `xor:"results" required:"" placeholder:"URL" help:"Post them here instead, signed with $$SLICEPROOF_WEBHOOK_SECRET."`
 	DeadLetters string `required:"" placeholder:"TOPIC" help:"Where a record that can have no result goes, with its cause."`
-	Group       string `placeholder:"NAME" help:"The consumer group, whose relays share the claims. The default is sliceproof-TENANT-TOPIC."`
+	// Group has no default. Two unlike relays that shared one would each miss the other's claims, and one that changed would read its topic again.
+	Group string `required:"" placeholder:"NAME" help:"The consumer group, whose relays share the claims. Another model or destination needs another group."`
 	// Receipts lets a reader verify each result again. It is off because a receipt takes about 250 KB, where a result takes under one.
 	// Turn it on for a low rate whose evidence must be kept. See journal/relay.md.
 	Receipts bool `help:"Add each result's receipt, in base64, and its inclusion file."`
@@ -69,8 +70,8 @@ func (c *relayCmd) relay() (_ *relay.Relay, err error) {
 	r := &relay.Relay{
 		Group: c.Group, Claims: c.From, Results: c.To, DeadLetters: c.DeadLetters, Model: c.Name, ServiceClass: c.ServiceClass, WithReceipts: c.Receipts,
 	}
-	if r.Group == "" {
-		r.Group = fmt.Sprint("sliceproof-", c.Tenant, "-", c.From)
+	if c.Group == "" {
+		return nil, errors.New("--group is empty")
 	}
 	if c.From == "" || c.DeadLetters == "" || c.To == "" && c.Webhook == "" || c.From == c.To || c.From == c.DeadLetters || c.To == c.DeadLetters {
 		return nil, errors.New("--from, --to and --dead-letters must name different topics")

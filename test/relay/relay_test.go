@@ -58,7 +58,7 @@ func open(t *testing.T, b *broker, storage string, claims int) *shop {
 
 // flags are those of a relay whose topics begin with a name.
 func (s *shop) flags(name string) string {
-	return fmt.Sprintf("relay --from %s --dead-letters %[1]s-dead --name fraud --tenant insurer-01 --dir cluster --salt-key salt.key", name)
+	return fmt.Sprintf("relay --from %s --group %[1]s --dead-letters %[1]s-dead --name fraud --tenant insurer-01 --dir cluster --salt-key salt.key", name)
 }
 
 func (s *shop) relay(t *testing.T, flags ...any) *exec.Cmd {
@@ -101,6 +101,7 @@ func TestOnTheBuiltInStores(t *testing.T) {
 	t.Run("KillsLoseNothingAndRepeatNothing", s.kills)
 	t.Run("BadRecords", s.badRecords)
 	t.Run("Refusals", s.refusals)
+	t.Run("TwoModelsScoreOneTopic", s.twoModels)
 }
 
 func TestOnPostgreSQL(t *testing.T) {
@@ -211,6 +212,27 @@ func (s *shop) refusals(t *testing.T) {
 	if stop(t, relay); s.reader(t, "wait-dead").count(t) != 0 {
 		t.Error("there are dead letters")
 	}
+}
+
+// twoModels needs two groups. In one, each model would get only some partitions, and nobody would be told.
+func (s *shop) twoModels(t *testing.T) {
+	const claims = 4
+	s.create(t, "both", "both-dead", "both-fraud", "both-pricing")
+	s.Run(t, 0, nil, "model publish m.onnx --name pricing --activate --dir cluster")
+	for _, claim := range s.claims[:claims] {
+		value := e2e.Must(json.Marshal(map[string]any{"inputs": claim.Inputs}))
+		e2e.Check(t, s.kafka.ProduceSync(t.Context(), &kgo.Record{Topic: "both", Value: value}).FirstErr())
+	}
+	const flags = "relay --from both --dead-letters both-dead --tenant insurer-01 --dir cluster --salt-key salt.key"
+	dead := s.reader(t, "both-dead")
+	for _, name := range []string{"fraud", "pricing"} {
+		relay, out := s.relay(t, flags, "--name", name, "--group", name, "--to both-"+name), s.reader(t, "both-"+name)
+		e2e.Eventually(t, func() bool { return out.count(t)+dead.count(t) >= claims })
+		if stop(t, relay); len(dead.records) > 0 {
+			t.Fatalf("%s: %s", name, header(dead.records[0], "sliceproof-error"))
+		}
+	}
+	s.Refused(t, "--group", flags, "--name fraud --to misspelt --brokers", s.addr, "--model", s.model)
 }
 
 // webhook has a receiver that first has the wrong secret, then is down, refuses one result, and kills the relay before it answers another.

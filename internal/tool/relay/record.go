@@ -62,10 +62,10 @@ func (r *Relay) requestIn(claim *kgo.Record) (*receipt.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	if request.ID == "" {
-		request.ID = r.Network.SaltKey.ID("relay", r.Network.Tenant, placeOf(claim), string(claim.Value))
-	}
 	request.Model, request.ServiceClass = cmp.Or(request.Model, r.Model), cmp.Or(request.ServiceClass, r.ServiceClass)
+	if request.ID == "" {
+		request.ID = r.Network.SaltKey.ID("relay", r.Network.Tenant, request.Model, placeOf(claim), string(claim.Value))
+	}
 	switch {
 	case len(request.Commitments) > 0:
 		return nil, errors.New("commitments: leave them out of the record, and pin them with --model")

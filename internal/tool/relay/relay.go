@@ -2,7 +2,7 @@
 //
 // It promises that a relay which is killed at any moment loses no claim, and has none scored twice:
 //
-//  1. A record's request ID depends only on the record. So a record that is read again gets the outcome that it already has.
+//  1. A record's request ID depends only on the record and its model's name. So a record that is read again gets the outcome that it already has.
 //  2. One transaction writes a batch's results and dead letters, and moves the group's offsets past the batch.
 //  3. A webhook has taken each result of a batch before that transaction begins. It may get a result again, under the same message ID.
 //  4. A record becomes a dead letter only for a fault of its own. Any other fault is waited out, or stops the relay before the transaction.
