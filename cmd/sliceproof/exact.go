@@ -41,6 +41,9 @@ func (c *exactCmd) Run(_ context.Context, con *console) error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	graph, data, err := onnx.Separate(exact, filepath.Base(c.Out)+".data")
+	if err == nil {
+		err = c.checkKeepsWeights(file, data != nil)
+	}
 	if err == nil && data != nil {
 		err = writeOver(file, c.Out+".data", data)
 	}
@@ -51,6 +54,24 @@ func (c *exactCmd) Run(_ context.Context, con *console) error {
 		return err
 	}
 	con.result(map[string]any{"bytes": exact.Size()}, "%s is the exact form of %s", c.Out, c.File)
+	return nil
+}
+
+// checkKeepsWeights refuses to write over the data of a model that is not itself replaced. A model that was renamed from Out still has its data in Out.data.
+func (c *exactCmd) checkKeepsWeights(source *onnx.Opened, withData bool) error {
+	own, _ := os.Stat(c.File)
+	if out, _ := os.Stat(c.Out); os.SameFile(own, out) {
+		return nil
+	}
+	written := []string{c.Out}
+	if withData {
+		written = append(written, c.Out+".data")
+	}
+	for _, path := range written {
+		if old, err := os.Stat(path); err == nil && source.Reads(old) {
+			return usageError(fmt.Errorf("%s holds weights of %s: give --out another name", path, c.File))
+		}
+	}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import onnx
 import sliceproof
 from cases import model, normal, random, reseed
 from sliceproof._prepare import large
+from sliceproof._prepare.graph import Unsupported
 from sliceproof._prepare.writer import session
 from test_scaled import HEADS, WORDS, encoder
 
@@ -57,3 +58,17 @@ class TestLarge(unittest.TestCase):
         large.save(model("(float[N, 8] x) => (float[N, 32] y) { y = MatMul(x, w) }", w=normal(8, 32)), draft := self.folder / "draft" / "m.onnx")
         large.move(draft, self.folder / "m.onnx")
         session(self.folder / "m.onnx")
+
+    def test_a_renamed_model_keeps_its_data(self) -> None:
+        def saved(path: Path) -> Path:
+            large.save(model("(float[N, 8] x) => (float[N, 32] y) { y = MatMul(x, w) }", w=normal(8, 32)), path)
+            return path
+
+        (self.folder / "draft").mkdir()
+        out, draft = saved(self.folder / "m.onnx"), self.folder / "draft" / "m.onnx"
+        large.move(saved(draft), out)  # whose own data may be replaced
+        before = onnx.load(original := out.rename(self.folder / "float.onnx"))
+        with self.assertRaisesRegex(Unsupported, "another model's"):
+            large.move(saved(draft), out)
+        self.assertEqual(onnx.load(original), before)
+        self.assertFalse(out.exists())

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -65,6 +66,8 @@ func (s *sharded) writeModel(t *testing.T) {
 		}
 	}
 	e2e.Check(t, os.WriteFile(s.Path("m.onnx"), e2e.Must(proto.Marshal(&m)), 0o600))
+	external := m.Graph.Initializer[slices.IndexFunc(m.Graph.Initializer, func(tensor *pb.TensorProto) bool { return tensor.ExternalData != nil })]
+	s.Refused(t, "holds weights of m.onnx", "model exact m.onnx --out", external.ExternalData[0].GetValue())
 }
 
 func (s *sharded) restartSealers(t *testing.T, env ...string) {

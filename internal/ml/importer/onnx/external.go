@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -136,6 +137,8 @@ func (o *Opened) external(t *pb.TensorProto, hasDataApart bool, folder *os.Root)
 	}
 	info, err := folder.Lstat(name)
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("is stored in %.80q, which is missing: copy that file beside the model", name)
 	case err != nil || !info.Mode().IsRegular():
 		return nil, fmt.Errorf("is stored in %.80q, which must be a plain file beside the model, and not a link", name)
 	case offset > info.Size()-size:

@@ -35,7 +35,7 @@ func TestLoadReadsOnlyPlainFilesBesideTheModel(t *testing.T) {
 		"length=8":                                   "not in the model's folder",
 		"location=link":                              "must be a plain file",
 		"location=inner":                             "must be a plain file",
-		"location=absent":                            "must be a plain file",
+		"location=absent":                            "is missing",
 		"location=padded location=w":                 "unknown or repeated key",
 		"location=w basepath=..":                     "unknown or repeated key",
 		"location=padded offset=5":                   "beyond the end",

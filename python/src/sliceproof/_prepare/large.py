@@ -12,6 +12,8 @@ from typing import Any
 import onnx
 from onnx import TensorProto, helper, inliner
 
+from .graph import Unsupported
+
 _MOST_BYTES = 2**31 - 2**26  # of the initializers of one file, which leaves room for its nodes
 _LEAST_APART = 128 << 10
 _PAGE = 4096  # aligns the tensors, so that a runtime can map them
@@ -78,10 +80,22 @@ def save(model: onnx.ModelProto, path: Path) -> None:
     path.write_bytes(model.SerializeToString())
 
 
+def _has_data(path: Path) -> bool:
+    """Tells whether there is a model that keeps weights in the file of data which is named for it."""
+    data = _data_of(path)
+    if not (path.exists() and data.exists()):
+        return False
+    tensors = onnx.load(path, load_external_data=False).graph.initializer
+    return any(entry.key == "location" and entry.value == data.name for t in tensors for entry in t.external_data)
+
+
 def move(draft: Path, out: Path) -> None:
     """Moves a saved model to another folder, under the same name. An exact form that fits in one file has taken its data back in."""
-    if (data := _data_of(draft)).exists() and any(t.external_data for t in onnx.load(draft, load_external_data=False).graph.initializer):
-        os.replace(data, _data_of(out))
+    if _has_data(draft):
+        data = _data_of(out)
+        if data.exists() and not _has_data(out):  # A model that is renamed keeps the name of its data.
+            raise Unsupported(f"its weights would go in {data}, which may hold another model's: remove that, or give out another name")
+        os.replace(_data_of(draft), data)
     os.replace(draft, out)
 
 
