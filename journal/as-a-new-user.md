@@ -46,3 +46,28 @@ The empty string is now an unseen category. The text `nan` stands for a gap in i
 
 Six of the eight refusals were for missing 1e-5: least squares on a column of years and on one of timestamps, naive Bayes, polynomial features before a forest, a logarithm before XGBoost, and isotonic calibration. The others were splines, and a stack that tells doubles apart. That was at b6023d87.
 Least squares now passes, since far columns are centred. The logarithm's refusal came from a misreading, which is mended: the logarithm of 0 was taken for a gap, and not for minus infinity. Only the rows that `prepare` makes at the splits had caught it.
+
+## Long files, the relay, the jar and large inputs
+
+| Fault | Cure |
+|---|---|
+| A table with no IDs whose first row is the total is refused only at its end. With `--read-first` its first jobs had gone by then, with the total as claim 0, and removing that row changes every job | No row is sent until each column has had a value as large as the first row's. A file that is sorted downward therefore waits for its end, as before |
+| A Parquet column of strings that began with `1.250` was refused at its end, though `0.5` had since shown the mark | Texts and Parquet share one rule |
+| Python's `submit` could leave a part of a bad job accepted, and had no switch for that | It checks all first |
+| Two models on one topic shared the relay's default group, and then its derived IDs | [The group is named, and the ID has the model's name](relay.md) |
+| `model exact` wrote over its source's weights if `--out` named their file. Over 2 GiB, it and `prepare` would do so for a source that had been renamed from the output's name | Refused |
+| A missing file of external data was said to be no plain file | It is said to be missing |
+
+**The relay** got 36 kinds of record. Three compressions, UTF-16, a repeated claim and a committed transaction were scored, and aborted ones were never seen. A tombstone, Confluent's framing, Kafka Connect's envelope and `"id": null` became dead letters with their causes.
+It waited out a cluster that was stopped for 75 s. An unpinned rollout, a revoked token, an erased tenant and a restore each made it exit with no dead letter. After all but the erasure, the next relay gave each claim one result.
+A relay with other pins and another class of service got the old outcomes. By its code, a claim that is sent again after its version has been unpinned stops the relay until that is pinned again.
+
+**The jar** agreed with the command on dated files, two witnesses, times with an offset, CRLF, and wrong or empty files. Three threads shared a verifier, with a quarter of their receipts damaged, and got the right verdicts. An interrupted thread gets an unchecked exception, and the verifier works again afterwards.
+Of 40 spellings of a request file, the 27 that it refused had another value or were no valid request.
+
+**External data** from `onnx`, `onnx_ir` and ONNX Runtime gave the commitment of the one file. Short files, links, pipes and paths out of the folder were refused. So is a subfolder, which ONNX allows.
+Another model's data was refused only because a scale came out as NaN. Exporters write no checksum, so data that is long enough can't be told from the right data.
+
+**Requests of 2^20 floats** were proved alone and in a job, through a backup and a restore, and through a full stop on PostgreSQL. With all their digits they take 20 MB of JSON, and are refused for the limit of 8 MiB on a body.
+
+**XGBoost 3.2** takes an unseen category for a neighbour, and a prepared file takes it for a gap. Scores differed by up to 0.63, and each such result was marked.
