@@ -60,7 +60,7 @@ Least squares now passes, since far columns are centred. The logarithm's refusal
 
 **The relay** got 36 kinds of record. Three compressions, UTF-16, a repeated claim and a committed transaction were scored, and aborted ones were never seen. A tombstone, Confluent's framing, Kafka Connect's envelope and `"id": null` became dead letters with their causes.
 It waited out a cluster that was stopped for 75 s. An unpinned rollout, a revoked token, an erased tenant and a restore each made it exit with no dead letter. After all but the erasure, the next relay gave each claim one result.
-A relay with other pins and another class of service got the old outcomes. By its code, a claim that is sent again after its version has been unpinned stops the relay until that is pinned again.
+One that was paused past the retention exited too, and the next had those claims scored again. A relay with other pins and another class of service got the old outcomes. By its code, a claim that is sent again after its version has been unpinned stops the relay until that is pinned again.
 
 **The jar** agreed with the command on dated files, two witnesses, times with an offset, CRLF, and wrong or empty files. Three threads shared a verifier, with a quarter of their receipts damaged, and got the right verdicts. An interrupted thread gets an unchecked exception, and the verifier works again afterwards.
 Of 40 spellings of a request file, the 27 that it refused had another value or were no valid request.
