@@ -1,10 +1,10 @@
 package upgrade
 
-// This file makes testdata/0.2.1.tar.zst with that release, and migrates it:
+// This file has a release record an archive in testdata, and migrates those of 0.2.1 and 0.3.0. A released archive never changes.
 //
-//	go test ./test/upgrade -run RecordFeatures -record
+//	go test ./test/upgrade -run RecordFeatures -record 0.3.0
 //
-// The archive has a stopped cluster on each kind of storage, and its backup. Each has a master key, a canary, a target, a private model,
+// An archive has a stopped cluster on each kind of storage, and its backup. Each has a master key, a canary, a target, a private model,
 // a retired version, an erased tenant, a finished job, and an open request and job. The built-in stores have cold packs.
 // All keys and tokens in it were made for the test.
 
@@ -25,29 +25,34 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
-var recordFeatures = flag.Bool("record", false, "record the test data of release 0.2.1 again")
+var recordFeatures = flag.String("record", "", "the release whose archive to record")
 
 const featuresArchive = "testdata/0.2.1.tar.zst"
 
 func TestRecordFeatures(t *testing.T) {
-	if !*recordFeatures {
+	if *recordFeatures == "" {
 		t.Skip("it only writes the test data, and needs -record")
 	}
 	root, cold, external := t.TempDir(), e2e.StartBucket(t), e2e.StartStorage(t)
-	recordWithFeatures(t, filepath.Join(root, "builtin"), "--stores 3 --hot 1s --cold "+cold.URL(), cold)
-	recordWithFeatures(t, filepath.Join(root, "external"), external.Flags(t, "claims"), external.Bucket)
+	program, stores := e2e.Binary(), "--stores 4"
+	if *recordFeatures != release.Current {
+		program, stores = e2e.Release(t, *recordFeatures), "--stores 3"
+	}
+	recordWithFeatures(t, program, filepath.Join(root, "builtin"), stores+" --hot 1s --cold "+cold.URL(), cold)
+	recordWithFeatures(t, program, filepath.Join(root, "external"), external.Flags(t, "claims"), external.Bucket)
 	e2e.Check(t, external.Primary.Dump("claims", filepath.Join(root, "external/open/database.sql")))
-	pack(t, root, featuresArchive)
+	pack(t, root, "testdata/"+*recordFeatures+".tar.zst")
 }
 
-func recordWithFeatures(t *testing.T, out, flags string, bucket servers.Bucket) {
+func recordWithFeatures(t *testing.T, program, out, flags string, bucket servers.Bucket) {
 	n := newNetwork(t, t.TempDir())
-	n.Program = e2e.Release(t, "0.2.1")
+	n.Program = program
 	write(t, n.Path("master.key"), bytes.Repeat([]byte("5a"), 32))
 	n.Run(t, 0, nil, "init --dir cluster --gateways 1 --provers 2 --tenants 3 --deadline 10m --master-key master.key --base-port", e2e.Must(deploy.FreeBlock()), flags)
 	n.start(t)
@@ -147,6 +152,23 @@ func TestEveryFeatureOutlastsARestoreOfAnOldBackup(t *testing.T) {
 			newProtocol := receipt.Protocol > e2e.LastReleasedProtocol
 			n.checkFeatures(t, newProtocol, newProtocol)
 		})
+	}
+}
+
+// Its open work is finished too, for as long as the protocol stays that of 0.3.0.
+func TestWhatRelease030StoredOpens(t *testing.T) {
+	t.Parallel()
+	for kind := range exits {
+		for _, from := range []string{"disks", "backup"} {
+			t.Run(kind+" from "+from, func(t *testing.T) {
+				t.Parallel()
+				n := unpackFrom(t, "testdata/0.3.0.tar.zst", kind, "open")
+				if n.restored = from == "backup"; n.restored {
+					n.Run(t, 0, nil, "restore old/backup --dir cluster --accept-loss")
+				}
+				n.checkFeatures(t, false, false)
+			})
+		}
 	}
 }
 
