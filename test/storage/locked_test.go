@@ -63,6 +63,23 @@ func TestComingBackFromLosingEverything(t *testing.T) {
 	}
 }
 
+func TestAFollowerWaitsForABucketThatIsDownAsItStarts(t *testing.T) {
+	t.Parallel()
+	server := e2e.StartBucket(t)
+	d := &disaster{encrypted: startEmpty(t, "builtin"), locked: e2e.Must(server.CreateLocked(t.Context()))}
+	front := e2e.Must(server.StartFront("127.0.0.1"))
+	defer front.Close()
+	front.Set(servers.Refusing)
+	d.locked.URL = strings.Replace(front.URL, "claims", servers.LockedName, 1)
+	defer d.follow(t)()
+	e2e.Eventually(t, func() bool { return strings.Contains(string(d.Read("follower.log")), "503") })
+	if said := string(d.Read("follower.log")); !strings.Contains(said, "not up to date") {
+		t.Fatal(said)
+	}
+	front.Set(servers.Faithful)
+	e2e.Eventually(t, func() bool { return strings.Contains(string(d.Read("follower.log")), "The backup has") })
+}
+
 func (d *disaster) play(t *testing.T, masterKey string, newStorage func() string) {
 	d.fill(t)
 	d.Refused(t, "no Object Lock", "backup --dir cluster --out", d.server.URL())
