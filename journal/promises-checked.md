@@ -510,3 +510,39 @@ A header does not say whether its segment files, so they also say that of a lost
 | New commitments, `verify.py`'s length, the keys' audit, 410 in the histories | As strict |
 
 **Not checked:** any promise of time; requests that vary in length, under faults; a loss beside retention or a cold tier, or one that frees IDs, under load; a lost piece under load.
+
+## After six stores, the locked backup and PostgreSQL's looks
+
+An independent tester read the three, used the locked backup from its guide, and ran these on two or three crowded cores. So none judged time.
+**None found a lost result, a second outcome, or an erased tenant or a revoked token that came back. Six faults of the backup's commands were found and mended.** The new promises are 127 to 134.
+
+| Run | Seed | Faults | Calls | Accepted | Verdict |
+|---|---|---|---|---|---|
+| `recorder.py --stores 6 --power --clocks` | 301 | 48 | 19,127 | 2,884, and 4,080 by our clients | Held |
+| `zones.py --clocks`, which is new | 1 | 55 | 47,310 | 3,694, and 88 jobs | Held |
+| `recorder.py --external --power --keys`, regions | 302 | 60 | 40,294 | 4,749, and 1,380 by our clients | Held |
+| `recovery.py old-database`, regions | 303 | 2 losses | 6,647 | 1,048 | Held |
+| `disasters.py`, which is new | 1 | | | | **Failed** 130: the follower exited |
+| The same, after that was mended | 1 | 80, and 5 restores | 25,017 | 1,160 IDs and jobs | Held |
+| `disasters.py --retention 70` | 2 | | | | A mistake of the script: it gave a store an earlier cluster's disk, which the store refused |
+| The same, with a quarter less load, beside another run | 2 | 114, and 6 restores | 27,994 | 1,691 IDs and jobs, with 858 second uses | Held |
+| `overlap.py --stores 4 --jobs 0.3`, regions | 304 | 111 | 33,761 | 1,283, and 49 jobs | Held |
+| `overlap.py --stores 6 --jobs 0.3 --liar`, regions | 305 | 115 | 27,900 | 1,375, and 36 jobs | Held |
+| `disasters.py --lock 30`, at last to one store | 3 | 3 restores | | 1,267 IDs and jobs | Held that far. It was then stopped, since the script waits for a redundancy that one store never has |
+
+| What went wrong | Found by | Now |
+|---|---|---|
+| `backup --follow` exited if the bucket answered 503 as it started | `disasters.py` | It waits. Wrong keys or a wrong name still end it |
+| One object named like a manifest, which the bucket would not give, stopped every restore, even of an earlier time. Whoever has the keys can write such an object, and lock it | Reading, and then a proxy that answers 400 | `--as-of` reads nothing later. Without it the error names the time |
+| A follower whose clock was ahead dated the backup by that. So `restore` named too short a lost period, and the alert came late | Reading, and then a proxy with another date | The earlier of its own and the bucket's clock counts |
+| After `restore --for-hosts --keep-tokens`, a host that was restored without the flag kept the old tokens, and said that it took none | Reading, and then a test | A host refuses another backup or another choice of tokens |
+| `backup --out https://…` wrote a folder named `https:` on the same machine, and exited 0 | Hand | A usage error |
+| `fsck s3://…` reported damage | Hand | A usage error, which says how to check such a backup |
+
+**Six stores.** The reading tried delayed acknowledgements beside a restart, two recoveries in one epoch, an intent that a join drops, two old disks beside the stores that a go-on left out, staged segments and leases. It found no loss.
+With a zone silent, work was accepted 7 s after a store's start at the median, and 25 s at most. One such recovery took 14 s from its coordinator's start to its last store's. We suspect its searches, since each waits 2 s for the silent zone.
+
+**Left as it is.** `restore` reads no pack, so it exits 0 for a backup whose packs were deleted after their locks had ended. `status` and `fsck` then name the loss, and `store give-up` records it.
+A follower whose folder is from before a new authority said nothing for its first 25 s.
+
+**Not checked:** a real S3, and so its own refusals; a pooler before PostgreSQL; a model in shards, or a go-on, under `disasters.py`; an erasure leaving the bucket, but for the package's own test.

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Loses the whole cluster again and again, and comes back from a locked backup as its guide says. It exits 1 if a promise was broken.
 
-Usage, in the checkout's root after `make build servers`, as root:   disasters.py [--seed 1] [--seconds 60] [--retention 0] [--layouts 6,3+cold,same,external,4]
+Usage, in the checkout's root after `make build servers`, as root:   disasters.py [--seed 1] [--seconds 60] [--retention 0] [--lock 3600] [--layouts 6,3+cold,same,external,4]
 
-Each layout is a number of stores, with or without a cold tier, or `external`. `same` restores the cluster before it in place, to an earlier time.
+Each layout is three to six stores, with or without a cold tier, or `external`. `same` restores the cluster before it in place, to an earlier time.
 Each cluster takes requests and jobs under the faults of overlap.py, while tenants are erased, tokens are revoked and keys are replaced. `backup --follow`
 runs from a copy of the folder, and is killed now and then, as is each restore. The bucket often answers 503. A restored cluster can copy
-nothing back for most of its life, so all of that meets results which are only in the backup.
+nothing back for most of its life, so all of that meets results which are only in the backup. A --lock of 30 s has the follower renew and delete versions too.
 """
 import argparse
 import asyncio
@@ -33,7 +33,7 @@ from machines import Bucket, Storage
 from rig import BINARY, PYTHON, Clients, Cluster, cli, cores, enter, now, say, tensor
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-for flag, default in {"seed": 1, "seconds": 60, "retention": 0, "rate": 4}.items():
+for flag, default in {"seed": 1, "seconds": 60, "retention": 0, "rate": 4, "lock": 3600}.items():
     parser.add_argument("--" + flag, type=int, default=default)
 parser.add_argument("--layouts", default="6,3+cold,same,external,4", help="those that follow the first cluster, which has six stores")
 args, scratch, thread = parser.parse_args(), enter(), asyncio.to_thread
@@ -218,7 +218,7 @@ class Follower:
     def start(self) -> None:
         shutil.copytree(cluster.dir, self.copy, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "*.tmp*"))
         with open(scratch / "follower.log", "ab") as log:
-            argv = [BINARY, "backup", "--dir", self.copy, "--out", writing.url(self.folder), "--follow", "--every", "2s", "--lock", "1h"]
+            argv = [BINARY, "backup", "--dir", self.copy, "--out", writing.url(self.folder), "--follow", "--every", "2s", "--lock", f"{args.lock}s"]
             self.process = subprocess.Popen(argv, stdout=log, stderr=log)
 
     def kill(self) -> None:
