@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [convoys](convoys.md), 300 requests a second had a p99 of 0.93 s, but 2,400 had 1.5 s, and a crowded host 2.3 to 2.9 s. On real machines the slowest 1% [waited 702 ms for their answers](where-time-goes.md).
+With [convoys](convoys.md), 300 requests a second had a p99 of 0.93 s, but 2,400 had 1.5 s in one run, and a crowded host 2.3 to 2.9 s. On real machines the slowest 1% [waited 702 ms for their answers](where-time-goes.md).
 
 We joined the scheduler's log of batches with the provers' logs of tasks, and read each role's time in the kernel's run queue from `schedstat`. All runs are on a virtual machine with 32 threads of a Zen 3, with one task in 200 stalling:
 
@@ -58,6 +58,32 @@ On the quiet machine there were no false reports to remove: 2 to 10 in 18 s, whe
 
 **A wait for many requests catches up.** An answer of `POST /v1/receipts` held one segment, and the Go client has one such call open for a tenant. With 35 segments a second, a tenant with results in all of them falls behind once a call takes 29 ms.
 We found this by reading, and it fits the 702 ms, but those machines were not run again. With `Sliceproof-Segments: all` an answer holds every segment that the log has. It is a header because release 0.2.1 refuses an unknown parameter, and it must be asked for because 0.2.1 promised one segment.
+
+## Measured
+
+The commit before this work, befe67e4, ran in turn with 45190989, three times each, with under 2 withheld. The later commit also has other work on slices and on the planner. Every request verified, and none was refused.
+
+| | Before: p99, s | After | Before: core-ms a result | After |
+|---|---|---|---|---|
+| 2,400 a second | 1.00, 1.03, 1.05 | **0.95, 0.95, 0.94** | 6.4, 6.3, 6.8 | 5.7, 6.0, 5.7 |
+| Its first 6 s | 1.58, 1.18, 1.16 | 0.95, 0.92, 0.95 | | |
+| 300 a second on 8 threads, for 12 s | 1.57, 1.76, 3.01 | 1.34, 1.15, 1.11 | 19, 23, 22 | 23, 23, 23 |
+| Its first 6 s, after a restart | 2.87, 5.14, 10.42 | 2.98, 3.20, 2.72 | | |
+
+**So on a quiet host the old rule had only just missed.** Its 1.5 s did not come again there, and most of that miss was probably the host's. The two rules were not run in turn on a crowded host, since we can't choose when there is one.
+
+Each of these is one run, of the commits on the way:
+
+| Flags | Withheld | p99, s |
+|---|---|---|
+| None: 300 a second, at 22.6 core-ms a result | 0 | 0.94 |
+| `--rate 5 --duration 30s` | 0 | 0.96 |
+| `--sudden 200`: the burst | 1 | 0.77 |
+| `--round-trips 30ms,50ms,70ms` | 5 | 0.93 |
+| `--beside files=200,bulk=500` | 9 | 0.95 |
+| That, with `--rollouts 1` | 39 | **1.10** |
+| `--beside live=75`, at 45190989: in line; the 60M model | 1 | 0.99; **2.19** |
+| `--beside live=75,files=200,bulk=500`: the same two | 20; 197 | **1.09; 4.16**, and **1.36; 5.47** |
 
 ## What lost
 
