@@ -76,8 +76,8 @@ func vectorWindows(totals *[group][window]int32, powers *paddedPowers, steps []i
 }
 
 func windowsAVX2(totals *[group][window]int32, powers *paddedPowers, steps []int32, tops, at *[group]int32, last int32) (i int) {
+	var places [group]uint32 // first, since it is cleared by legacy instructions
 	levels, most := archsimd.LoadInt32x8(tops[:]).Add(archsimd.LoadInt32x8(at[:])), archsimd.BroadcastUint32x8(uint32(last))
-	var places [group]uint32
 	var t0, t1, t2, t3, t4, t5, t6, t7 archsimd.Int32x8
 	for ; i < len(steps); i += queryBlock {
 		levels.Sub(archsimd.LoadInt32x8(steps[i : i+group])).AsUint32x8().Min(most).Store(places[:])

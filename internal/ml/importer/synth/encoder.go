@@ -159,9 +159,9 @@ func (g *encoderGraph) feedForward(x, token string) string {
 	runs, few := int(last)+1, max(1, g.Hidden/64)
 	var products []string
 	for _, rows := range []int{g.Hidden - few, few} {
-		gain := (0.5 + g.random.Float64()/2) * base * base / 2 / float64(runs)
+		gain := (0.5 + float64(g.random.Float64()/2)) * base * base / 2 / float64(runs)
 		limbs := g.Constant(onnx.Int16, func(i int) float64 {
-			y := gain * float64(max(i%(2*runs)-runs, 0))
+			y := float64(gain * float64(max(i%(2*runs)-runs, 0)))
 			high := math.Round(y / base)
 			return []float64{high, y - float64(high*base)}[i/(2*runs)]
 		}, 2, 2*runs)
