@@ -45,6 +45,8 @@ type Config struct {
 	Database wallclock.Source
 	// CutOff reports whether the node has lost a majority of the stores. It may be nil.
 	CutOff func() bool
+	// NearDatabase reports whether PostgreSQL's primary is in the node's region. It is nil on the built-in stores.
+	NearDatabase func() bool
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }

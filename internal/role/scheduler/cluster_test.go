@@ -91,6 +91,7 @@ type rig struct {
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 	cutOff       atomic.Value             // the name of a candidate that has lost its lease
+	nearDatabase atomic.Value             // the name of the scheduler that is
 	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
 }
 
@@ -227,6 +228,7 @@ func (r *rig) startCandidate(name string) {
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: vault.New(stallable{stores, &r.following}, vault.NoMaster), Metrics: registry,
 		Clock: wallclock.New(config, credentials, log), Log: log, CutOff: func() bool { return r.cutOff.Load() == name },
+		NearDatabase: func() bool { return r.nearDatabase.Load() == name },
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))

@@ -299,14 +299,12 @@ func TestASchedulerWhoseLinkIsFullGivesWay(t *testing.T) {
 	})
 }
 
-// In an upgrade the rival may be of 0.2.0, whose reach is 1,001 and its gateways if it has a prover and a sealer.
-func TestASchedulersReachIsOnTheScaleOfTheLastRelease(t *testing.T) {
+func TestASchedulerBesideTheDatabaseTakesOver(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
+	r.startCandidate("scheduler-2")
 	r.startProver("prover-1", "")
+	r.nearDatabase.Store("scheduler-2")
+	r.eventually("the near one has taken over", func() bool { return r.leader().Holder == "scheduler-2" })
 	r.results(r.accept(1))
-	twoGateways := store.ElectRequest{Holder: "scheduler-2", Token: "old", Stale: store.NeverStale, Challenge: true, Standing: store.Standing{Reach: 1003}}
-	if leader := must(r.store.Elect(t.Context(), twoGateways)); leader.Token != "old" {
-		t.Errorf("with one gateway its reach is %d", leader.Reach)
-	}
 }

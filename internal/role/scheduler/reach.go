@@ -21,6 +21,8 @@ import (
 //
 // While the elected one is starved, it counts one gateway fewer. So it does while a rival hears more provers, but only if it
 // can get no work done: anyone with the enrolment token can pass for many, and greet the standby alone.
+//
+// The built-in stores move their lead to the scheduler, but a database's primary stays where it is. So a scheduler beside the primary counts half a gateway more.
 
 const (
 	// workersReach is worth more than any number of gateways.
@@ -45,10 +47,14 @@ func (c *Candidate) reach() int {
 	if t != nil && (c.starvation.starved(time.Now()) || working && t.halted.Load() && c.outdone.Load()) {
 		gateways--
 	}
+	reach := 2 * (1 + gateways)
 	if working {
-		return 1 + gateways + workersReach
+		reach += workersReach
 	}
-	return 1 + gateways
+	if c.NearDatabase != nil && c.NearDatabase() {
+		reach++
+	}
+	return reach
 }
 
 // proversCall asks a rival how many provers it hears.

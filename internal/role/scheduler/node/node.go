@@ -27,8 +27,9 @@ const HeapBytes = 1600 << 20
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	return connect.EachIncarnation(ctx, config, log, func(ctx context.Context, n connect.Node) error {
 		var databaseClock wallclock.Source
+		var nearDatabase func() bool
 		if database, ok := n.Stores.(*external.Store); ok {
-			databaseClock = database
+			databaseClock, nearDatabase = database, database.Near
 			n.Go(database.Maintain)
 			database.KeepLeaves(translog.Leaves(nil)) // a new segment's needs no card
 		}
@@ -38,6 +39,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		stores.Leased = held.Tokens.All
 		candidate := scheduler.NewCandidate(scheduler.Config{
 			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Database: databaseClock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
+			NearDatabase: nearDatabase,
 		})
 		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
 

@@ -24,29 +24,44 @@ func BenchmarkSegments(b *testing.B) {
 }
 
 // distant returns a configuration whose database's answers come so much later.
-func distant(b *testing.B, config *cluster.Config, delay time.Duration) *cluster.Config {
+func distant(b testing.TB, config *cluster.Config, delay time.Duration) *cluster.Config {
 	database, relay := must(url.Parse(config.External.Database)), must(net.Listen("tcp", "127.0.0.1:0"))
 	b.Cleanup(func() { relay.Close() })
 	go func(addr string) {
 		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
 			far := must(net.Dial("tcp", addr))
 			go func() { defer far.Close(); io.Copy(far, near) }()
-			go func() {
-				defer near.Close()
-				for buffer := make([]byte, 1<<20); ; {
-					size, err := far.Read(buffer)
-					if time.Sleep(delay); err != nil {
-						return
-					}
-					near.Write(buffer[:size])
-				}
-			}()
+			go relayLate(near, far, delay)
 		}
 	}(database.Host)
 	behind := *config
 	database.Host, behind.External = relay.Addr().String(), new(*config.External)
 	behind.External.Database = database.String()
 	return &behind
+}
+
+// relayLate copies each read after a delay, which holds up no later read.
+func relayLate(to, from net.Conn, delay time.Duration) {
+	type packet struct {
+		due  time.Time
+		data []byte
+	}
+	packets := make(chan packet, 1024)
+	go func() {
+		defer to.Close()
+		for p := range packets {
+			time.Sleep(time.Until(p.due))
+			to.Write(p.data)
+		}
+	}()
+	defer close(packets)
+	for buffer := make([]byte, 1<<16); ; {
+		size, err := from.Read(buffer)
+		if err != nil {
+			return
+		}
+		packets <- packet{time.Now().Add(delay), slices.Clone(buffer[:size])}
+	}
 }
 
 func finishSegments(b *testing.B, roundTrip time.Duration) {

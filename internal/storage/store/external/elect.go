@@ -9,7 +9,11 @@ import (
 
 // Elect casts one ballot, in one transaction.
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
+	run := s.look
+	if isRenewal := request.Stale == store.NeverStale; isRenewal {
+		run = s.transact
+	}
 	return s.candidate.Elect(request, func(change func(*election.Office)) error {
-		return s.transact(ctx, func(t *txn) { change(&t.Office) })
+		return run(ctx, func(t *txn) { change(&t.Office) })
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/election"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
 )
 
 // A Store is one process's client of the database and the bucket. Each of its parts has one job, and owns that job's state.
@@ -24,6 +25,7 @@ type Store struct {
 	*models
 	*health
 	candidate *election.Candidate
+	distance  postgres.Distance
 }
 
 var _ store.Store = (*Store)(nil)
@@ -42,11 +44,15 @@ func Open(config *cluster.Config) (*Store, error) {
 	}, nil
 }
 
+// Near reports whether the database's primary is in this process's region. It needs Maintain.
+func (s *Store) Near() bool { return s.distance.Near() }
+
 // Maintain does what each built-in store does for itself, until ctx ends: it deletes the pieces that no job needs, retired weights and the bytes that have no key, and counts
 // the segments that the tallies lack. Any number of processes may run it at once.
 func (s *Store) Maintain(ctx context.Context) {
 	var counting sync.WaitGroup
 	defer counting.Wait()
+	counting.Go(func() { s.distance.Measure(ctx, s.db) })
 	counting.Go(func() { s.countOld(ctx) })
 	counting.Go(func() { s.copyOldHeaders(ctx) })
 	counting.Go(func() { s.keepThin(ctx) })

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
 )
 
 var (
@@ -121,11 +122,15 @@ func (w *witness) committed(t *txn) error {
 	return nil
 }
 
-// attempt is commit, on a database that is not known to be old.
-func (s *ledger) attempt(ctx context.Context, f func(*txn) error, reads ...read) error {
+// attempt is commit, on a database that is not known to be old. writes says whether f is likely to write.
+func (s *ledger) attempt(ctx context.Context, writes bool, f func(*txn) error, reads ...read) error {
 	known := s.seen.knowledge()
+	var seen postgres.Seen
+	if !writes && known.counter > 0 {
+		seen = postgres.Seen{Started: time.UnixMicro(known.server), Counter: known.counter}
+	}
 	var last *txn
-	err := s.commit(ctx, func(t *txn) error {
+	err := s.commit(ctx, seen, func(t *txn) error {
 		last = t
 		known := known.about(t.Incarnation)
 		// A deposed primary looks old too, but what is recorded there is never replicated.
@@ -145,7 +150,7 @@ func (s *ledger) attempt(ctx context.Context, f func(*txn) error, reads ...read)
 		if err := s.vet(ctx, last); err != nil {
 			return fmt.Errorf("%w: %v", errStarted, err)
 		}
-		return s.attempt(ctx, f, reads...)
+		return s.attempt(ctx, writes, f, reads...)
 	case err != nil:
 		return err
 	case last.Old != "":

@@ -90,7 +90,7 @@ func (s *ledger) rewriteKeyring(ctx context.Context) {
 	defer cancel()
 	var saved []store.Keyring
 	var record []byte
-	s.attempt(ctx, func(t *txn) error {
+	s.attempt(ctx, true, func(t *txn) error {
 		t.Queue(`LOCK keyring NOWAIT`)
 		t.Queue(`TRUNCATE keyring`)
 		t.Queue(`INSERT INTO keyring (record) VALUES ($1)`, record)

@@ -87,9 +87,10 @@ func (s *ledger) BucketClock() *bucket.Bucket { return s.bucket.Bucket }
 
 // commit makes the reads and runs f in one transaction, and saves what f made of the state. It returns nil only
 // if that is durable. After an error the transaction may still have taken effect.
-func (s *ledger) commit(ctx context.Context, f func(*txn) error, reads ...read) error {
+// With a transaction that this process has seen, it is a postgres.DB.Look.
+func (s *ledger) commit(ctx context.Context, seen postgres.Seen, f func(*txn) error, reads ...read) error {
 	found := false
-	err := s.db.Commit(ctx, all(reads), func(inner *postgres.Txn) error {
+	err := s.db.Look(ctx, seen, all(reads), func(inner *postgres.Txn) error {
 		t := &txn{Txn: inner}
 		if err := json.Unmarshal(t.Record, &t.state); err != nil {
 			return err
@@ -114,7 +115,7 @@ func (s *ledger) commit(ctx context.Context, f func(*txn) error, reads ...read) 
 		if updated, err := s.updateTables(ctx); err != nil {
 			return err
 		} else if updated {
-			return s.commit(ctx, f, reads...)
+			return s.commit(ctx, seen, f, reads...)
 		}
 	}
 	if !found && isEmpty(err) {

@@ -83,7 +83,7 @@ func (r *repair) hastily(ctx context.Context, steps ...func(context.Context) err
 
 // commitAsOperator is commit for a caller that makes one attempt, and so must outlast a slow login.
 func (s *ledger) commitAsOperator(ctx context.Context, f func(*txn) error, reads ...read) error {
-	return postgres.Explain(postgres.OutlastLogins(ctx, func() error { return s.commit(ctx, f, reads...) }))
+	return postgres.Explain(postgres.OutlastLogins(ctx, func() error { return s.commit(ctx, postgres.Seen{}, f, reads...) }))
 }
 
 // patiently bounds a call that would otherwise keep trying.

@@ -31,7 +31,7 @@ type job struct {
 	ctx    context.Context
 	reads  []read
 	f      func(*txn)
-	writes bool   // whether f may change anything
+	writes bool   // whether f is likely to change anything. Otherwise its change must not follow from a read
 	tenant string // whose upload or job it changes, if anyone's
 
 	patience time.Duration
@@ -153,7 +153,7 @@ func (s *ledger) transactFor(tenant string) runner {
 	}
 }
 
-// look is transact for a call that changes nothing.
+// look is transact for a call that seldom changes anything. It takes one round trip, and not two.
 func (s *ledger) look(ctx context.Context, f func(*txn), reads ...read) error {
 	j := newJob(ctx, f, reads, false)
 	return retry(ctx, func() error { return s.try(j) })
@@ -206,7 +206,7 @@ func (s *ledger) share(jobs []*job) {
 	}
 	began, host := time.Now(), s.db.Host()
 	var made *txn
-	failure := s.attempt(ctx, func(t *txn) error {
+	failure := s.attempt(ctx, slices.ContainsFunc(jobs, func(j *job) bool { return j.writes }), func(t *txn) error {
 		made = t
 		for _, j := range jobs {
 			j.unlessLeft(func() { j.f(t) })

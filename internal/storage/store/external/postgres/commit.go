@@ -44,15 +44,20 @@ var (
 const flush = `SELECT set_config('synchronous_commit', 'on', true),
 	set_config('client_min_messages', 'warning', true), set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1)`
 
-// withPosition adds to flush a position in the write-ahead log that is past the first transaction. Aurora refuses to give one.
-const withPosition = `, pg_current_wal_insert_lsn()::text`
+// withPosition adds to flush a position in the write-ahead log that is past the first transaction. The session keeps that for the next
+// statement, which is sent before the answer has come. Aurora refuses to give one.
+const withPosition = `, set_config('sliceproof.position', pg_current_wal_insert_lsn()::text, false)`
 
-// begin forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
+// setLocal forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
 // A statement's timeout would come before the lock's, and so nobody would be evicted.
-const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = off;
-	SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof;
-	SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = '5s';
-	SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
+const setLocal = `SELECT set_config(name, wanted, true) FROM (VALUES ('synchronous_commit', 'off'), ('lock_timeout', '2s'),
+	('search_path', 'sliceproof'), ('statement_timeout', '0'), ('idle_in_transaction_session_timeout', '5s'),
+	('enable_seqscan', 'off'), ('jit', 'off')) AS w(name, wanted)`
+
+// takeRow gives no row unless the server started at $1, if that is given, and has made $2 transactions.
+const takeRow = `UPDATE state SET counter = counter + 1
+	WHERE one AND pg_postmaster_start_time() = coalesce($1, pg_postmaster_start_time()) AND counter >= $2
+	RETURNING counter, record, pg_postmaster_start_time(), ` + settingsColumns
 
 // evictIdle ends the sessions of gateways that were paused or cut off in the midst of a transaction, and so
 // hold the state's row. PostgreSQL's own timeouts miss one that stopped halfway through a message. Only the login's
@@ -125,12 +130,41 @@ func (t *Txn) Queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
 // reads are sent with the statement that takes the row, and the writes with the commit. PostgreSQL runs a batch's
 // statements in order, each with a new snapshot, so the reads see every earlier transaction.
 func (db *DB) Commit(ctx context.Context, reads func(*pgx.Batch), f func(*Txn) error) error {
+	return db.Look(ctx, Seen{}, reads, f)
+}
+
+// Seen is a durable transaction that the caller has made. The zero value is none.
+type Seen struct {
+	Started time.Time
+	Counter int64
+}
+
+// Look is Commit for an f that seldom writes. It sends the commit together with the reads, and runs f afterwards. So it takes one round trip,
+// and a process in a distant region holds the state's row for no longer than a near one. If f queues a write after all, that is dropped, and
+// Look does as Commit does. So f may run twice.
+//
+// The counter also exposes a database that came back old. Suppose that looks raised it before any f could refuse: such a database would
+// catch up with what the gateways had seen. So a look counts at once only on the server of a transaction that f has approved, and after that one.
+func (db *DB) Look(ctx context.Context, after Seen, reads func(*pgx.Batch), f func(*Txn) error) error {
+	return db.onPrimary(ctx, func(ctx context.Context, conn *pgxpool.Conn) error {
+		if after != (Seen{}) {
+			if done, err := db.lookOn(ctx, conn, after, reads, f); done || err != nil {
+				return err
+			}
+		}
+		return db.commitOn(ctx, conn, reads, f)
+	})
+}
+
+// onPrimary gives up a transaction whose server has been deposed.
+func (db *DB) onPrimary(ctx context.Context, transact func(context.Context, *pgxpool.Conn) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	reign := db.reign.context()
 	defer context.AfterFunc(reign, func() { cancel(errDeposed) })()
 	err := db.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		err := db.commitOn(ctx, conn, f, reads)
+		defer rollBack(ctx, conn)
+		err := transact(ctx, conn)
 		if err == nil {
 			db.reign.confirmed(reign, conn.Conn().PgConn().CustomData()[serverKey])
 		}
@@ -142,64 +176,111 @@ func (db *DB) Commit(ctx context.Context, reads func(*pgx.Batch), f func(*Txn) e
 	return err
 }
 
-func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*Txn) error, reads func(*pgx.Batch)) error {
-	if _, err := conn.Exec(ctx, begin); err != nil {
-		return err
-	}
-	defer rollBack(ctx, conn)
-
+func (db *DB) commitOn(ctx context.Context, conn *pgxpool.Conn, reads func(*pgx.Batch), f func(*Txn) error) error {
 	t := new(Txn)
-	var first pgx.Batch
-	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record,
-		pg_postmaster_start_time(), ` + settingsColumns).
-		QueryRow(func(row pgx.Row) error {
-			return row.Scan(append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...)...)
-		})
-	reads(&first)
-	err := conn.SendBatch(ctx, &first).Close()
-	refusal, _ := errors.AsType[*pgconn.PgError](err)
-	switch {
-	case refusal != nil && refusal.Code == lockNotAvailable:
-		rollBack(ctx, conn)
-		conn.Exec(ctx, evictIdle)
-		return ErrBlocked
+	first := begin(t, Seen{}, reads)
+	switch err := send(ctx, conn, first); {
+	case t.Counter == 0 && err == nil:
+		return pgx.ErrNoRows
 	case err != nil:
 		return err
-	case !db.trust.Trial && db.Check(t.Settings) != nil:
-		return db.Check(t.Settings)
 	}
-
+	if err := db.checkUnlessTrial(t.Settings); err != nil {
+		return err
+	}
 	if err := f(t); err != nil {
 		return err
 	}
 	t.Queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
-	switch {
-	case t.Tentative:
+	if t.Tentative {
 		return conn.SendBatch(ctx, &t.writes).Close()
-	case db.trust.needsStandby():
-		return db.replicate(ctx, conn, t)
 	}
-	queueFlush(&t.writes, flush)
-	return sendFlush(ctx, conn, &t.writes)
-}
-
-// queueFlush adds the second transaction to a batch. It scans any further columns of its statement.
-func queueFlush(b *pgx.Batch, statement string, further ...any) {
-	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
-	b.Queue(statement).QueryRow(func(row pgx.Row) error { return row.Scan(append([]any{nil, nil, nil, nil}, further...)...) })
-	b.Queue(`COMMIT`)
-}
-
-func sendFlush(ctx context.Context, conn *pgxpool.Conn, b *pgx.Batch) error {
-	notices := conn.Conn().PgConn().CustomData()
-	delete(notices, warningKey)
-	if err := conn.SendBatch(ctx, b).Close(); err != nil {
+	confirm := db.queueFlush(&t.writes, conn)
+	if err := conn.SendBatch(ctx, &t.writes).Close(); err != nil {
 		return fmt.Errorf("a commit was not confirmed: %w", err)
 	}
-	if warning, warned := notices[warningKey]; warned {
-		return fmt.Errorf("a commit may not have been replicated: %s", warning)
+	return confirm(ctx, t.Settings)
+}
+
+// lookOn reports whether the look is done. If not, it has changed nothing but the counter.
+func (db *DB) lookOn(ctx context.Context, conn *pgxpool.Conn, after Seen, reads func(*pgx.Batch), f func(*Txn) error) (done bool, _ error) {
+	t := new(Txn)
+	whole := begin(t, after, reads)
+	whole.Queue(`COMMIT`)
+	confirm := db.queueFlush(whole, conn)
+	if err := send(ctx, conn, whole); err != nil || t.Counter == 0 {
+		return false, err
 	}
-	return nil
+	if err := db.checkUnlessTrial(t.Settings); err != nil {
+		return false, err
+	}
+	if err := confirm(ctx, t.Settings); err != nil {
+		return false, err
+	}
+	err := f(t)
+	return t.writes.Len() == 0, err
+}
+
+func (db *DB) checkUnlessTrial(s Settings) error {
+	if db.trust.Trial {
+		return nil
+	}
+	return db.Check(s)
+}
+
+// begin returns the batch that takes the state's row, and makes the reads. The Txn's Counter stays zero if there was no such row.
+func begin(t *Txn, after Seen, reads func(*pgx.Batch)) *pgx.Batch {
+	var b pgx.Batch
+	var started *time.Time
+	if after != (Seen{}) {
+		started = &after.Started
+	}
+	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	b.Queue(setLocal)
+	b.Queue(takeRow, started, after.Counter).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, append([]any{&t.Counter, &t.Record, &t.Started}, t.Settings.fields()...), func() error { return nil })
+		return err
+	})
+	reads(&b)
+	return &b
+}
+
+// send is for a batch that takes the state's row.
+func send(ctx context.Context, conn *pgxpool.Conn, b *pgx.Batch) error {
+	err := conn.SendBatch(ctx, b).Close()
+	if refusal, _ := errors.AsType[*pgconn.PgError](err); refusal != nil && refusal.Code == lockNotAvailable {
+		rollBack(ctx, conn)
+		conn.Exec(ctx, evictIdle)
+		return ErrBlocked
+	}
+	return err
+}
+
+// queueFlush adds the second transaction to a batch. Once the batch has succeeded, confirm returns nil if the first is durable.
+// before is from within the first.
+func (db *DB) queueFlush(b *pgx.Batch, conn *pgxpool.Conn) (confirm func(ctx context.Context, before Settings) error) {
+	notices := conn.Conn().PgConn().CustomData()
+	delete(notices, warningKey)
+	var seen sighting
+	statement, into := flush, []any{nil, nil, nil, nil}
+	if db.trust.needsStandby() {
+		statement, into = flush+withPosition, append(into, &seen.position)
+	}
+	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	b.Queue(statement).QueryRow(func(row pgx.Row) error { return row.Scan(into...) })
+	b.Queue(`COMMIT`)
+	if db.trust.needsStandby() {
+		b.Queue(sight, nil).QueryRow(seen.scan)
+	}
+	return func(ctx context.Context, before Settings) error {
+		if warning, warned := notices[warningKey]; warned {
+			return fmt.Errorf("a commit may not have been replicated: %s", warning)
+		}
+		if db.trust.needsStandby() {
+			return seen.awaitStandbys(ctx, conn, before)
+		}
+		return nil
+	}
 }
 
 // Snapshot makes the reads from one snapshot, which holds up no transaction, and may not be durable.

@@ -122,7 +122,8 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, LastPatience)
 		defer cancel()
-		results, err := conn.PgConn().Exec(ctx, `SELECT extract(epoch FROM pg_postmaster_start_time()); `+endIfAbandoned).ReadAll()
+		// A transaction's statements are prepared before its own settings have been sent.
+		results, err := conn.PgConn().Exec(ctx, `SELECT extract(epoch FROM pg_postmaster_start_time()); SET search_path = sliceproof; `+endIfAbandoned).ReadAll()
 		if err == nil {
 			conn.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][0])
 		}

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
@@ -24,28 +25,35 @@ import (
 
 var errAlone = errors.New("no standby that synchronous_standby_names names is connected to the database")
 
-// replicate sends a transaction's writes, and returns nil once the standbys have them.
-func (db *DB) replicate(ctx context.Context, conn *pgxpool.Conn, t *Txn) error {
-	var position string
-	queueFlush(&t.writes, flush+withPosition, &position)
-	if err := sendFlush(ctx, conn, &t.writes); err != nil {
-		return err
-	}
+// A sighting is what the primary knows of its standbys after a commit, and its settings by then.
+type sighting struct {
+	position string // in the write-ahead log, past the commit
+	senders  []sender
+	settings Settings
+}
+
+// sight takes a position, or null for that of the session's last flush.
+const sight = `SELECT ` + sendersColumn + `, ` + settingsColumns
+
+func (s *sighting) scan(row pgx.Row) error {
+	s.senders = nil
+	return row.Scan(append([]any{&s.senders}, s.settings.fields()...)...)
+}
+
+// awaitStandbys returns nil once the standbys have the commit. It looks again if this sighting was too early.
+func (s *sighting) awaitStandbys(ctx context.Context, conn *pgxpool.Conn, before Settings) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
-		var senders []sender
-		var after Settings
-		err := conn.QueryRow(ctx, `SELECT `+sendersColumn+`, `+settingsColumns, position).Scan(append([]any{&senders}, after.fields()...)...)
-		if err != nil {
-			return err
-		}
-		if !after.loaded.Equal(t.Settings.loaded) {
+		if !s.settings.loaded.Equal(before.loaded) {
 			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
 		}
-		if err := after.checkSenders(senders); err != nil || after.isReplicated(senders) {
+		if err := s.settings.checkSenders(s.senders); err != nil || s.settings.isReplicated(s.senders) {
 			return err
 		}
 		if !process.Sleep(ctx, pause) {
 			return ctx.Err()
+		}
+		if err := s.scan(conn.QueryRow(ctx, sight, s.position)); err != nil {
+			return err
 		}
 	}
 }
@@ -60,7 +68,7 @@ type sender struct {
 
 // sendersColumn takes a position. Only a logical sender is connected to a database.
 const sendersColumn = `(SELECT coalesce(json_agg(json_build_object('Name', application_name, 'Logical', datid IS NOT NULL,
-		'State', sync_state, 'Reached', flush_lsn >= $1::text::pg_lsn)), '[]')
+		'State', sync_state, 'Reached', flush_lsn >= coalesce($1::text, current_setting('sliceproof.position', true))::pg_lsn)), '[]')
 	FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid))`
 
 // isStandby reports whether the operator has named a sender's follower as a standby.
