@@ -31,6 +31,7 @@ type ledger struct {
 	seen     witness
 	noted    notedMark
 	queue    queue
+	looks    queue
 	pace     pace
 	hurry    store.Hurry
 	tokens   *cache.Cache[string, store.Tokens] // by their version, if they are many

@@ -164,8 +164,12 @@ func (s *ledger) try(j *job) error {
 	if j.ctx.Err() != nil {
 		return postgres.ErrLate
 	}
-	if s.queue.add(j) {
-		go s.takeTurns()
+	q := &s.queue
+	if !j.writes {
+		q = &s.looks
+	}
+	if q.add(j) {
+		go s.takeTurns(q)
 	}
 	select {
 	case err := <-j.done:
@@ -176,8 +180,8 @@ func (s *ledger) try(j *job) error {
 	}
 }
 
-func (s *ledger) takeTurns() {
-	for jobs := s.queue.take(); len(jobs) > 0; jobs = s.queue.take() {
+func (s *ledger) takeTurns(q *queue) {
+	for jobs := q.take(); len(jobs) > 0; jobs = q.take() {
 		ended := make(chan struct{})
 		go func(jobs []*job) { defer close(ended); s.share(jobs) }(jobs)
 		select {
