@@ -30,9 +30,11 @@ type pending struct {
 	first, length int       // first is negative if they are not loaded
 	accepted, due time.Time // of its first request
 	inLine        bool
+	// turn is the due time, unless the batch is standard work that gives way for longer.
+	turn time.Time
 }
 
-func (p pending) place() time.Time { return queue.Place(p.due, p.inLine) }
+func (p pending) place() time.Time { return queue.Place(p.turn, p.inLine) }
 
 func (p pending) waiting() *queue.Waiting { return p.version.Queue.Lane(p.lane) }
 
@@ -58,7 +60,12 @@ func (c *Batcher) pendingBatches() (list []pending) {
 	}
 	for _, j := range c.requests.Jobs() {
 		if unloaded, _ := j.Left(); j.Lane != queue.Bulk && unloaded > 0 && c.catalog.Version(j.Model).Menu != nil {
-			list = append(list, pending{c.catalog.Version(j.Model), j.Lane, -1, unloaded, j.Accepted, j.Place, false})
+			list = append(list, pending{c.catalog.Version(j.Model), j.Lane, -1, unloaded, j.Accepted, j.Place, false, j.Place})
+		}
+	}
+	for i, p := range list {
+		if list[i].turn = p.due; c.hasGrace && p.lane == queue.Standard && c.clock.Grace(p.accepted).After(p.due) {
+			list[i].turn = c.clock.Grace(p.accepted)
 		}
 	}
 	slices.SortStableFunc(list, func(a, b pending) int { return a.place().Compare(b.place()) })
@@ -79,6 +86,8 @@ func (c *Batcher) Measure() { c.measure() }
 
 // measure goes through all the batches, closed or pending, by due time, and forecasts when each will be done.
 func (c *Batcher) measure() line {
+	c.hasGrace, c.slack = c.slack > 2*c.clock.Mark(clock.GraceMark) && c.clock.Target <= c.clock.Deadline/10, math.Inf(1)
+	c.work.SetGrace(c.hasGrace)
 	l := line{list: c.pendingBatches()}
 	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.lane == queue.Overflow }); i >= 0 {
 		l.flood = l.list[i].accepted
@@ -98,7 +107,7 @@ func (c *Batcher) measure() line {
 			if b := closed[0]; b.Trial() {
 				c.add(b.Version, b.Due, false, b.Left, 0, math.Inf(1))
 			} else {
-				c.add(b.Version, b.Due, b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
+				c.add(b.Version, b.Turn(), b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
 			}
 		}
 	}
@@ -115,7 +124,7 @@ func (c *Batcher) measure() line {
 		if next.first < 0 {
 			share, own, padding = lines.add(next), 0, 0
 		}
-		done := f.Tail + c.add(next.version, next.due, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
+		done := f.Tail + c.add(next.version, next.turn, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
 		c.behind = c.behind || next.lane == queue.Standard && done > (next.due.Sub(c.clock.Now)+c.clock.Target).Seconds()
 		grown, mostPadding = grown+own, max(mostPadding, padding)
 		c.work.Expect(next.accepted, next.due, done)
@@ -167,8 +176,8 @@ func (c *Batcher) add(v *catalog.Version, due time.Time, inLine bool, seconds, s
 		return 0
 	}
 	done, passed := own.Total+seconds, due.Sub(c.clock.Now) > c.clock.Target
-	if !inLine && done > timeLeft {
-		c.pressed = true
+	if !inLine {
+		c.pressed, c.slack = c.pressed || done > timeLeft, min(c.slack, timeLeft-done)
 	}
 	for team, b := range c.backlogs {
 		overlap := max(team.Overlap(v.Team), storing)

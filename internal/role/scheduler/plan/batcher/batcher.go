@@ -66,6 +66,10 @@ type Batcher struct {
 	pressed bool
 	// behind says that some standard work is so far past its due time that new live requests would miss the target behind it.
 	behind bool
+	// slack is the seconds by which all work that is not in line could be held up, and still be done by LateMark.
+	slack float64
+	// hasGrace says that standard work has the slack to give way past its due time.
+	hasGrace bool
 
 	pacer, inLinePacer pacer
 	convoyPacers       map[*catalog.Version]*convoyPacer
@@ -124,7 +128,7 @@ func (c *Batcher) CloseBatches() {
 			}
 			// A padded batch may have taken this one's requests too.
 			if w := next.waiting(); w.Len() > 0 && next.first >= 0 && !c.hasJustPassed(l, next) && !c.awaitsLines(next) {
-				next.accepted, next.due = w.Accepted(0), w.Due(0)
+				next.accepted, next.due, next.turn = w.Accepted(0), w.Due(0), w.Due(0)
 				c.closeBatch(next, next.menu().Now(c.describe(next)))
 			}
 		}

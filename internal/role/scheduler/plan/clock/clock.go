@@ -17,6 +17,8 @@ const (
 	DueMark    = 0.76
 	// Standard work gives way to live work until StandardMark, so that it is still on time if a zone is then lost.
 	StandardMark = 0.5
+	// After that it still lets live work pass that is due within GraceMark, for as long as it has twice that much slack.
+	GraceMark = 0.125
 	// Open batches close once they have grown by MinGrowthMark, if they would delay a request past CloseMark.
 	CloseMark     = 0.8
 	MinGrowthMark = 0.15
@@ -60,6 +62,11 @@ func (c *Clock) EndWarmup() { c.warm = true }
 
 // Mark converts a fraction of the deadline to seconds.
 func (c *Clock) Mark(fraction float64) float64 { return fraction * c.Deadline.Seconds() }
+
+// Grace is the earliest place in line of standard work that has slack. Older work keeps its place before younger.
+func (c *Clock) Grace(accepted time.Time) time.Time {
+	return c.Now.Add(Duration(c.Mark(GraceMark)) + (c.Deadline-c.Since(accepted))/1000)
+}
 
 // Since is the time that has passed since t.
 func (c *Clock) Since(t time.Time) time.Duration { return c.Now.Sub(t) }

@@ -30,7 +30,7 @@ func (d *Dispatcher) urgency(b *workload.Batch) urgency {
 	switch {
 	case b.InLine:
 		return inLine
-	case !b.Trial() && b.Due.Sub(d.clock.Now) <= d.clock.Target:
+	case !b.Trial() && b.Turn().Sub(d.clock.Now) <= d.clock.Target:
 		return live
 	}
 	return unhurried
@@ -117,7 +117,7 @@ func (d *Dispatcher) SetLiveLoad(load float64) {
 }
 
 func (d *Dispatcher) hasTime(b *workload.Batch) bool {
-	return b.Patient() && b.Due.Sub(d.clock.Now) > d.clock.Target
+	return b.Patient() && b.Turn().Sub(d.clock.Now) > d.clock.Target
 }
 
 // TakesPatient reports whether one more task that has time may start.

@@ -57,6 +57,8 @@ type Batch struct {
 	lead float64
 	// narrow says that it is in a convoy, and that its class's forecast was Narrow.
 	narrow bool
+	// grace is zero unless the batch is standard work that has the slack to give way past its due time.
+	grace time.Time
 	// keepUntil is zero unless it is Whole.
 	keepUntil time.Time
 	// stuckSince is zero unless it is stuck. Its repeats have had so many setbacks since a task was done, and wait until retry.
@@ -79,7 +81,15 @@ func (b *Batch) Task(t shape.Task) *Task {
 }
 
 // Place is where the batch stands in the order of proving.
-func (b *Batch) Place() time.Time { return queue.Place(b.Due, b.InLine) }
+func (b *Batch) Place() time.Time { return queue.Place(b.Turn(), b.InLine) }
+
+// Turn is the batch's due time, unless the batch is standard work that gives way for longer.
+func (b *Batch) Turn() time.Time {
+	if b.grace.After(b.Due) {
+		return b.grace
+	}
+	return b.Due
+}
 
 // LastJoin is the task that is done in a stack.
 func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
@@ -197,7 +207,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	w.revise(b)
 	b.Work, _ = w.workLeft(b)
 	w.Batches = append(w.Batches, b)
-	w.sort()
+	w.SetGrace(w.hasGrace)
 	return b
 }
 
@@ -205,6 +215,17 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 func (w *Workload) FindInLine() {
 	for _, b := range w.Batches {
 		b.InLine = b.members != nil && b.members.InLine()
+	}
+	w.sort()
+}
+
+// SetGrace says whether standard work has the slack to give way past its due time, and brings the batches' order up to date.
+func (w *Workload) SetGrace(hasGrace bool) {
+	w.hasGrace = hasGrace
+	for _, b := range w.Batches {
+		if b.grace = (time.Time{}); hasGrace && b.Service == service.Standard && !b.Trial() {
+			b.grace = w.clock.Grace(b.Oldest)
+		}
 	}
 	w.sort()
 }

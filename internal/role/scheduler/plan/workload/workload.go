@@ -20,6 +20,9 @@ import (
 
 // A Workload is one term's closed batches.
 type Workload struct {
+	// hasGrace is what SetGrace last said.
+	hasGrace bool
+
 	// Batches are those that are not yet proved, the most urgent first.
 	Batches []*Batch
 	// Sealing are the stacks that have verified and have no seal yet, and Storing those between that and their commits.

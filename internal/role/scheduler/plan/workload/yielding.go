@@ -15,7 +15,7 @@ import (
 func (w *Workload) yields(a Assignment, besideInLine bool) bool {
 	return !slices.ContainsFunc(a.Tasks, func(t *Task) bool {
 		b := t.Batch
-		live, nearDeadline := b.Due.Sub(w.clock.Now) <= w.clock.Target, w.clock.Since(b.Oldest).Seconds() > w.clock.Mark(clock.DueMark)
+		live, nearDeadline := b.Turn().Sub(w.clock.Now) <= w.clock.Target, w.clock.Since(b.Oldest).Seconds() > w.clock.Mark(clock.DueMark)
 		return b.Trial() || b.InLine || live && (!besideInLine || nearDeadline)
 	})
 }
