@@ -2,6 +2,7 @@ package model
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
@@ -22,6 +23,14 @@ func (g Grid) Run(x int32) (run, log int32) {
 	return ((log-g.Finest)<<((g.Digits-1)&31) + size>>(log&31)) ^ x>>31, log
 }
 
+// Runs writes each x's run less first, and the logarithm of that run's length. logs may be xs.
+func (g Grid) Runs(runs, logs, xs []int32, first int32) {
+	for i := g.vectorRuns(runs, logs, xs, first); i < len(xs); i++ { // which is the reference kernel
+		run, log := g.Run(xs[i])
+		runs[i], logs[i] = run-first, log
+	}
+}
+
 // Span returns a run's least integer, and the logarithm of its length.
 func (g Grid) Span(run int32) (start int64, log int32) {
 	k := run ^ run>>31
@@ -34,9 +43,9 @@ func (g Grid) Span(run int32) (start int64, log int32) {
 }
 
 // A Curve is a function that has one value for each run of a Grid (protocol.md, Lemma 10). Unlike a step function's, its
-// inputs may fill nearly the whole field.
+// inputs may fill nearly the whole field. Like a Gather, it may give several values for each input: out[d…, i…] = Values[d…, run of In[i…]].
 type Curve struct {
-	In, Values TensorID // the latter is a constant with one axis
+	In, Values TensorID // the latter is a constant whose last axis is the runs
 	Grid
 	First int32 // the run that has the first value
 }
@@ -44,11 +53,11 @@ type Curve struct {
 // Curve adds a Curve, whose values are those of the runs from first on. They must hold all of x's range.
 func (b *Builder) Curve(x TensorID, g Grid, first int32, values TensorID) TensorID {
 	x = b.activation(x)
-	shape, r, runs := b.Shape(x), b.Range(x), b.Shape(values)[0]
+	table := b.Shape(values)
+	shape, r, runs := slices.Concat(table[:len(table)-1], b.Shape(x)), b.Range(x), table[len(table)-1]
 	wellFormed := 0 <= g.Finest && g.Finest <= MaxRunLog && 1 <= g.Digits && g.Digits <= 16
-	isList := b.Tensor(values).Constant != nil && len(b.Shape(values)) == 1
-	if !wellFormed || !isList || runs > MaxTableRows || max(first, ^first) > MaxTableRows {
-		return b.fail(shape, "a curve has a bad grid, or its values are no short list of constants")
+	if !wellFormed || b.Tensor(values).Constant == nil || !shape.Valid() || runs > MaxTableRows || max(first, ^first) > MaxTableRows {
+		return b.fail(shape, "a curve has a bad grid, or its values are no short lists of constants")
 	}
 	from, _ := g.Span(first)
 	end, _ := g.Span(first + int32(runs))
@@ -61,13 +70,19 @@ func (b *Builder) Curve(x TensorID, g Grid, first int32, values TensorID) Tensor
 func (f *Curve) inputs() []*TensorID { return []*TensorID{&f.In, &f.Values} }
 
 func (f *Curve) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
-	values := array(f.Values)
-	tensor.Map(out, 1, []*tensor.Array{array(f.In)}, func(_ int, y []int32, in [][]int32) {
-		for i, x := range in[0] {
-			run, _ := f.Run(x)
-			y[i] = run - f.First
+	values, in := array(f.Values), array(f.In)
+	n := values.Shape[len(values.Shape)-1]
+	tensor.Lines(in.Len(), 1, func() func(tensor.Line) {
+		runs, y := make([]int32, tensor.LineLen), make([]int32, tensor.LineLen)
+		return func(l tensor.Line) {
+			runs, y := runs[:l.Len], y[:l.Len]
+			f.Runs(runs, y, in.Line(y, l.Offset), f.First)
+			for list := range values.Len() / n {
+				copy(y, runs)
+				values.Select(y, list*n, n)
+				out.Write(y, list*in.Len()+l.Offset)
+			}
 		}
-		values.Select(y, 0, values.Len())
 	})
 }
 
@@ -80,5 +95,6 @@ func (f *Curve) code(c *coder) {
 }
 
 func (f *Curve) cost(m *Model, out *Tensor) Cost {
-	return Cost{PerRequest: costInRun * int64(out.Shape.Len()), PerBatch: 3 * costConstant * int64(m.Tensors[f.Values].Shape.Len())}
+	inputs, table := int64(m.Tensors[f.In].Shape.Len()), m.Tensors[f.Values].Shape
+	return Cost{PerRequest: (costInRun-costRead)*inputs + costRead*int64(out.Shape.Len()), PerBatch: costConstant * int64(2*table[len(table)-1]+table.Len())}
 }

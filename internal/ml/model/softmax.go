@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
@@ -79,66 +78,6 @@ func (l SoftmaxLayout) fits(scores tensor.Range, log int32) bool {
 	return distances.Hi < modulus && l.End-distances.Lo <= modulus && max(-scores.Lo, scores.Hi) <= MaxWide
 }
 
-// Levels writes the level of each head and query. One that sees no key gets the level none.
-func (f *Softmax) Levels(levels, scores, hidden *tensor.Array, none int32) {
-	keys, queries := hidden.Shape[0], hidden.Len()/hidden.Shape[0] // the latter over all requests
-	halving := float64(slices.IndexFunc(f.Powers, func(p int32) bool { return 2*p <= f.Powers[0] }))
-	const block = 16 // queries, which fill a cache line
-	blocks := (queries + block - 1) / block
-	parallel.Ranges(levels.Len()/queries*blocks, max(1, 1<<10/keys), func(lo, hi int) {
-		var buffers [2][block]int32
-		steps, found := make([]int32, block*keys), make([]int32, block)
-		for task := lo; task < hi; task++ {
-			head, first := task/blocks, task%blocks*block
-			width := min(block, queries-first)
-			var seen [block]int32
-			for key := range keys {
-				isHidden := hidden.Line(buffers[0][:width], key*queries+first)
-				for i, s := range scores.Line(buffers[1][:width], (head*keys+key)*queries+first) {
-					steps[i*keys+int(seen[i])] = -(-s >> (f.Log & 31))
-					seen[i] += 1 - isHidden[i]
-				}
-			}
-			for i := range width {
-				if found[i] = none; seen[i] > 0 {
-					found[i] = f.level(steps[i*keys:][:seen[i]], halving)
-				}
-			}
-			levels.Write(found[:width], head*queries+first)
-		}
-	})
-}
-
-// level finds one query's, given each ⌈s / 2^Log⌉, which it overwrites. Floats only choose where to look next: exact sums decide.
-func (f *Softmax) level(steps []int32, halving float64) int32 {
-	top, last, near := slices.Max(steps), int32(len(f.Powers)-1), 0
-	for _, step := range steps { // keeps those that can weigh anything
-		steps[near] = top - step
-		near += int(uint32(top-step-last) >> 31)
-	}
-	lo, hi, at := int32(0), last, int32(0) // the level is from top + lo to top + hi
-	for try := 0; lo < hi; try++ {
-		var total, next int32 // at top + at, and at the level above
-		for _, below := range steps[:near] {
-			pair := f.Powers[min(below+at, last-1):][:2]
-			total, next = total+pair[0]&((below+at-last)>>31), next+pair[1]
-		}
-		switch {
-		case total <= f.Powers[0]:
-			hi = at
-		case next <= f.Powers[0]:
-			return top + at + 1
-		default:
-			lo = at + 2
-		}
-		if at += int32(math.Floor(halving * math.Log2(float64(total+1)/float64(f.Powers[0]+1)))); try > 3 {
-			at = (lo + hi) / 2
-		}
-		at = min(max(at, lo), hi-1)
-	}
-	return top + lo
-}
-
 func (f *Softmax) inputs() []*TensorID { return []*TensorID{&f.In, &f.Hidden} }
 
 func (f *Softmax) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
@@ -167,8 +106,9 @@ func (f *Softmax) Weigh(out, scores, hidden, levels *tensor.Array) {
 		return func(l tensor.Line) {
 			isHidden, level := SoftmaxLine(l, hidden, levels, buffers[tensor.LineLen:])
 			y := buffers[:l.Len]
-			for i, s := range scores.Line(y, l.Offset) {
-				y[i] = int32(min(uint32((level[i]+(-s>>(f.Log&31)))|-isHidden[i]), last))
+			line := scores.Line(y, l.Offset)
+			for i := vectorPlaces(y, line, isHidden, level, f.Log, last); i < len(y); i++ { // which is the reference kernel
+				y[i] = int32(min(uint32((level[i]+(-line[i]>>(f.Log&31)))|-isHidden[i]), last))
 			}
 			for i, place := range y {
 				y[i] = f.Powers[place]

@@ -64,9 +64,10 @@ func (b *builder) readList(index ID, name any, n int, entry func(i int32) int32)
 	return b.read(b.constant(list), index, false, 0)
 }
 
-// curve commits to the number of a run, whose start, length and value are Reads. An index that names no run reads the length 0.
+// curve commits to the number of a run, whose start, length and values are Reads. An index that names no run reads the length 0.
 func (b *builder) curve(op *model.Op, f *model.Curve) ID {
-	index, n := b.committed(b.model.Tensors[op.Out].Shape), b.model.Tensors[f.Values].Shape[0]
+	table := b.model.Tensors[f.Values].Shape
+	index, n := b.committed(b.model.Tensors[f.In].Shape), table[len(table)-1]
 	start := b.readList(index, fmt.Sprint("starts ", f.Grid, f.First, n), n, func(i int32) int32 {
 		start, _ := f.Span(f.First + i)
 		return int32(start)
@@ -78,10 +79,12 @@ func (b *builder) curve(op *model.Op, f *model.Curve) ID {
 	_, firstLog := f.Span(f.First)
 	_, lastLog := f.Span(f.First + int32(n) - 1)
 	b.remainder(f.In, []tensor.Term{b.whole(-1, start)}, index, length, max(firstLog, lastLog), 1, func(w *witness) divider {
+		logs := make([]int32, tensor.LineLen)
 		return func(l tensor.Line, indices, rows []int32) {
-			for i, x := range w.model[f.In].Line(rows, l.Offset) {
-				run, log := f.Run(x)
-				indices[i], rows[i] = run-f.First, rowOf(x, log)
+			xs := w.model[f.In].Line(rows, l.Offset)
+			f.Runs(indices, logs, xs, f.First)
+			for i, x := range xs {
+				rows[i] = rowOf(x, logs[i])
 			}
 		}
 	})

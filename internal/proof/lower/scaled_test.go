@@ -44,16 +44,19 @@ func addScaled(add func(string, int, func(*programs.Maker, model.TensorID) model
 			return m
 		})
 	}
-	add("curve", 1, func(b *programs.Maker, x model.TensorID) model.TensorID {
-		grid := model.Grid{Finest: 1, Digits: 2}
-		first, _ := grid.Run(-100)
-		last, _ := grid.Run(155)
-		values := make([]int32, last-first+1)
-		for i := range values {
-			values[i] = int32(i) + 1
-		}
-		return b.Curve(b.Linear(x, 1, -100), grid, first, b.Constant(tensor.Ints(tensor.Shape{len(values)}, values)))
-	})
+	for name, lists := range map[string]tensor.Shape{"curve": {}, "two curves": {2}} {
+		add(name, 1, func(b *programs.Maker, x model.TensorID) model.TensorID {
+			grid := model.Grid{Finest: 1, Digits: 2}
+			first, _ := grid.Run(-100)
+			last, _ := grid.Run(155)
+			shape := append(lists, int(last-first+1))
+			values := make([]int32, shape.Len())
+			for i := range values {
+				values[i] = int32(i) + 1
+			}
+			return b.Curve(b.Linear(x, 1, -100), grid, first, b.Constant(tensor.Ints(shape, values)))
+		})
+	}
 	add("softmax", 1, func(b *programs.Maker, x model.TensorID) model.TensorID {
 		shape := tensor.Shape{2, 1}
 		scores := cases(b, x, shape, func(request, key int) int32 { return int32(request>>(3*key)&7)*int32(1+key) - 3 })
@@ -91,7 +94,7 @@ func extremes(width int) *model.Model {
 	m, e, _ := b.Fit(y, 32000)
 	grid := model.Grid{Finest: 8, Digits: 10}
 	last, _ := grid.Run(model.MaxWide)
-	values := make([]int32, 2*last+2)
+	values := make([]int32, 2*(2*last+2))
 	for i := range values {
 		values[i] = b.Int32N(1000)
 	}
@@ -99,7 +102,7 @@ func extremes(width int) *model.Model {
 	allHidden := b.Linear(hidden, 0, 1)
 	p := b.Softmax(wide(3<<26+1<<27-1<<23, 2, 5, 3), hidden, 10, powers(10, 0x1p-20))
 	none := b.Softmax(wide(1000, 5, 3), allHidden, 0, powers(0, 0.01))
-	return b.Finish([]model.TensorID{x}, m, e, b.Curve(y, grid, ^last, b.Constant(tensor.Ints(tensor.Shape{len(values)}, values))), b.Divide(y, 1<<15), b.Divide(y, 10000), p, none)
+	return b.Finish([]model.TensorID{x}, m, e, b.Curve(y, grid, ^last, b.Constant(tensor.Ints(tensor.Shape{2, len(values) / 2}, values))), b.Divide(y, 1<<15), b.Divide(y, 10000), p, none)
 }
 
 // everyByte is the 256 requests of one byte.

@@ -68,7 +68,7 @@ func (p *program) op(f model.Func, shape tensor.Shape) value {
 	case *model.Shift:
 		return p.shift(f, shape)
 	case *model.Curve:
-		return p.curve(f)
+		return p.curve(f, shape)
 	case *model.Softmax:
 		return p.softmax(f, shape)
 	case *model.Max:

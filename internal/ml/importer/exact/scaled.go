@@ -58,7 +58,7 @@ func (p *program) shift(f *model.Shift, shape tensor.Shape) value {
 	return p.reshape(p.do("Mul", y, p.cast(p.do("LessOrEqual", e, p.integer(int64(f.MaxShift()))), onnx.Int64)), shape...)
 }
 
-func (p *program) curve(f *model.Curve) value {
+func (p *program) curve(f *model.Curve, shape tensor.Shape) value {
 	starts, lengths := []int32{0}, []int32{1 << f.Finest} // of the sizes whose runs have one length
 	for log := f.Finest + 1; log <= model.MaxRunLog && log+f.Digits-1 < 31; log++ {
 		starts, lengths = append(starts, 1<<(log+f.Digits-1)), append(lengths, 1<<log)
@@ -68,8 +68,13 @@ func (p *program) curve(f *model.Curve) value {
 	doublings := p.search(p.table(starts), p.integer(0), len(starts), size)
 	run := p.do("Add", p.do("Mul", doublings, p.integer(1<<(f.Digits-1))), p.do("Div", size, p.lookUp(p.table(lengths), doublings)))
 	run = p.do("Where", p.do("Less", x, p.integer(0)), p.do("Sub", p.integer(-1), run), run)
-	values := p.cast(p.do("Reshape", p.value(f.Values), p.list(-1)), onnx.Int64)
-	return p.lookUp(values, p.do("Sub", run, p.integer(int64(f.First))))
+	table := p.shape(f.Values)
+	rows := p.reshape(p.do("Sub", run, p.integer(int64(f.First))), 1, p.shape(f.In).Len())
+	runs := table[len(table)-1]
+	if lists := table.Len() / runs; lists > 1 {
+		rows = p.do("Add", rows, p.reshape(p.count(lists, runs), lists, 1))
+	}
+	return p.reshape(p.lookUp(p.cast(p.do("Reshape", p.value(f.Values), p.list(-1)), onnx.Int64), rows), shape...)
 }
 
 func (p *program) softmax(f *model.Softmax, shape tensor.Shape) value {

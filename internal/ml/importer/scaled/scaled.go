@@ -167,7 +167,8 @@ func (b *builder) compute(n *onnx.Node, in []*value) ([]*value, error) {
 	case "Gather":
 		return one(b.gather(in[0], x), nil)
 	case "Curve":
-		return one(&value{id: b.Curve(x.id, model.Grid{Finest: integer("finest"), Digits: integer("digits")}, integer("first"), in[1].id), varies: x.varies}, nil)
+		grid := model.Grid{Finest: integer("finest"), Digits: integer("digits")}
+		return one(&value{id: b.Curve(x.id, grid, integer("first"), in[1].id), varies: x.varies << (b.rank(in[1]) - 1)}, nil)
 	case "Max":
 		return one(b.max(x))
 	case "Fit":

@@ -117,7 +117,12 @@ func (a *author) node() made {
 	case 6:
 		finest, digits := 10+a.IntN(7), 1+a.IntN(4)
 		last, _ := model.Grid{Finest: int32(finest), Digits: int32(digits)}.Run(1 << (16 + a.IntN(14)))
-		return made{a.Node("Curve", synth.Attributes{"finest": finest, "digits": digits, "first": int(^last)}, x.name, a.constant(2*int(last)+2)), x.letters}
+		lists := []string{"", "a"}[a.IntN(2)]
+		if strings.Contains(x.letters, "a") {
+			lists = ""
+		}
+		values := a.constant(append(dimsOf(lists), 2*int(last)+2)...)
+		return made{a.Node("Curve", synth.Attributes{"finest": finest, "digits": digits, "first": int(^last)}, x.name, values), lists + x.letters}
 	case 7:
 		ones := a.Node("Gather", nil, a.Constant(onnx.Int16, func(i int) float64 { return float64(i / 3) }, 4), x.name)
 		return made{a.Node("Mark", nil, a.made[0].name, ones), "T"}
