@@ -236,6 +236,21 @@ func TestNoRunHasTheLengthZero(t *testing.T) {
 	}
 }
 
+// The forger would take a function's high limb from the true run, and its low limb from the next.
+func TestACurvesListsAreReadAtOneIndex(t *testing.T) {
+	for low, want := range map[int64]error{21: nil, 22: slice.ErrRead} {
+		a := oneOp(t, []byte{100}, func(b *programs.Maker, x model.TensorID) model.TensorID {
+			return b.Curve(x, model.Grid{Finest: 6, Digits: 8}, 0, b.Constant(tensor.Ints(tensor.Shape{2, 4}, []int32{10, 11, 12, 13, 20, 21, 22, 23})))
+		})
+		for id, x := range a.Tensors { // the Read, and the link that copies it
+			if x.Kind != slice.Constant && x.Kind != slice.Sum && slices.Equal(x.Shape, tensor.Shape{2, 1}) {
+				a.choose(ID(id), 11, low)
+			}
+		}
+		a.expect(want)
+	}
+}
+
 func TestOneVisibleKeyIsNoExcuse(t *testing.T) {
 	b := programs.NewMaker(1)
 	x, shape := b.Input(1), tensor.Shape{2, 1}

@@ -301,10 +301,13 @@ func TestWhatCouldOverflowOrDependOnTheClassIsRefused(t *testing.T) {
 		"has not passed a Fit": func(a *author) string {
 			return a.Node("Normalize", synth.Attributes{"centered": 0}, tokens(a), a.made[1].name)
 		},
-		"only the last axis":     func(a *author) string { return a.Node("Fit", nil, a.Sum("K->KT", []int{1}, a.made[0].name)) },
-		"is a capital":           func(a *author) string { return a.Sum("t->z", []int{1}, a.made[0].name) },
-		"can be negative":        func(a *author) string { return a.Node("Max", nil, fitted(a)) },
-		"don't vary in number":   tokens,
+		"only the last axis":   func(a *author) string { return a.Node("Fit", nil, a.Sum("K->KT", []int{1}, a.made[0].name)) },
+		"is a capital":         func(a *author) string { return a.Sum("t->z", []int{1}, a.made[0].name) },
+		"can be negative":      func(a *author) string { return a.Node("Max", nil, fitted(a)) },
+		"don't vary in number": tokens,
+		"from 1 to 8 axes": func(a *author) string {
+			return a.Node("Curve", synth.Attributes{"finest": 0, "digits": 1, "first": 0}, a.made[1].name, all(a, 1))
+		},
 		"computes on a constant": func(a *author) string { return a.Node("Fit", nil, all(a, 1, 4, 8)) },
 	} {
 		a := newAuthor(1)

@@ -19,7 +19,7 @@ from .. import graph as g
 from ..convert import Plain, convert
 from ..graph import Array, Tensor, Unsupported
 from ..report import Report
-from . import codes, outputs, rules
+from . import codes, outputs, picks, rules
 from .program import Node, Program
 from .reals import Integers, Real
 from .texts import NoTransformer, Texts
@@ -80,7 +80,7 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
     for name, t in tensors.items():
         dims = [batch, "length" if texts.varies and name in texts.tokens else t.size]
         inputs.append(helper.make_tensor_value_info(name, helper.np_dtype_to_tensor_dtype(texts.types[name]), dims))
-    scaled = p.model(inputs, declared)
+    scaled = p.model(picks.moved_back(p, p.needed()), inputs, declared)
     if texts.varies:
         helper.set_model_props(scaled, {"sliceproof.lengths": json.dumps([n for n in lines.classes(p.tokens) if n >= min(_LEAST_CLASS, p.tokens)])})
     return scaled
@@ -92,7 +92,7 @@ def _read(p: Program, x: Tensor, texts: Texts, tensors: Sequence[Tensor]) -> cod
     samples = [request[name] for request in texts.requests]
     if name in texts.tokens or x.integer and x.size == 1:
         greatest = _greatest(x, tensors, samples)
-        return codes.of_node(Node(p.emit("Read", [name], max=greatest)[0], (x.size,), 0, greatest), (1,) if name in texts.tokens else ())
+        return codes.of_node(p.node("Read", [Node(name, (x.size,), 0, greatest)], (x.size,), 0, greatest, max=greatest), (1,) if name in texts.tokens else ())
     if not np.isfinite(samples).all():
         raise Unsupported(f"its input {name!r} has missing values")
     exponents = np.ceil(np.log2(np.maximum(np.abs(samples).max(0), 2.0**-20) * _HEADROOM / 2**15))

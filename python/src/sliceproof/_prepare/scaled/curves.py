@@ -1,19 +1,21 @@
 """Functions of one value, and products of two."""
 
+import functools
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from ..graph import Array, Unsupported
-from . import sums
+from . import limbs, sums
 from .program import AIM, WIDE, Node, Program
-from .reals import Integers, Real
+from .reals import Dense, Integers, Real
 
 _DIGITS = 13  # of an argument
 _FINEST = 2.0**-12  # the step between small arguments
 _MAX_RUN_LOG = 16
+_FEW = 64  # One row in so many may get a curve of its own.
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,25 +35,58 @@ def _middles(finest: int) -> Array:
     return np.asarray((starts + (lengths - 1) / 2)[starts <= WIDE])
 
 
+@dataclass(frozen=True)
+class _Tabulated:
+    """A function's arguments, and its value for each run of them."""
+
+    x: Node
+    finest: int
+    values: Array
+
+    @staticmethod
+    def of(p: Program, y: Function) -> "_Tabulated":
+        x, unit = sums.fixed(p, y.base)
+        finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, _MAX_RUN_LOG))
+        middles = _middles(finest)
+        with np.errstate(all="ignore"):
+            values = np.asarray(y.f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
+        if not np.isfinite(values).all():
+            raise Unsupported("a function of an activation can be infinite or NaN")
+        return _Tabulated(x, finest, values)
+
+    def step(self, most: float) -> float:
+        """Is the unit in which no value passes some size."""
+        return max(float(np.abs(self.values).max()), 1e-30) / most
+
+    def read(self, p: Program, integers: Array) -> Node:
+        table, first = p.constant(integers), -len(self.values) // 2
+        return p.node("Curve", [self.x, table], table.shape[:-1] + self.x.shape, table.lo, table.hi, finest=self.finest, digits=_DIGITS, first=first)
+
+
 def _curve(p: Program, y: Function, most: float) -> tuple[Node, float]:
     """Returns the function's values, as integers of at most some size, and their unit."""
-    x, unit = sums.fixed(p, y.base)
-    finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, _MAX_RUN_LOG))
-    middles = _middles(finest)
-    with np.errstate(all="ignore"):
-        values = np.asarray(y.f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
-    if not np.isfinite(values).all():
-        raise Unsupported("a function of an activation can be infinite or NaN")
-    step = max(float(np.abs(values).max()), 1e-30) / most
-    table = p.constant(values / step)
-    return p.node("Curve", [x, table], x.shape, table.lo, table.hi, finest=finest, digits=_DIGITS, first=-len(middles)), step
+    table = _Tabulated.of(p, y)
+    return table.read(p, table.values / table.step(most)), table.step(most)
+
+
+def _in_limbs(p: Program, y: Function, layer: Dense, unit: float, most: float) -> tuple[list[tuple[Node, Array]], float]:
+    """All rows of one curve have one unit. So a layer's few greatest get a curve of their own, and the others keep their bits."""
+    reach = sums.reach(layer)
+    order, few = np.argsort(reach, kind="stable"), len(reach) // _FEW
+    groups = [np.sort(order[:-few]), np.sort(order[-few:])] if few and reach.max() > 1.5 * reach[order[-few - 1]] else [np.arange(len(reach))]
+    layers = [replace(layer, weights=layer.weights[rows], bias=layer.bias[rows]) for rows in groups]
+    tables = [_Tabulated.of(p, Function(Real.of(each, (len(each.bias), p.tokens), 1), y.f)) for each in layers]
+    step = tables[0].step(most)
+    return [(table.read(p, limbs.split(table.values / step)), rows) for table, rows in zip(tables, groups, strict=True)], step / unit
 
 
 def computed(p: Program, y: Function) -> Real:
     """Its integers are small enough that no token overflows its fit."""
     root = math.sqrt(len(y.base.columns(y.base.bias)))
     node, step = _curve(p, y, 0.9 * AIM / root)
-    return Real.of(Integers(node, node.size * root), y.base.shape, y.base.token, step)
+    layer = sums.single_layer(p, y.base) if y.base.token is not None else None
+    source = Integers(node, node.size * root, in_limbs=functools.partial(_in_limbs, p, y, layer, step) if layer else None)
+    return Real.of(source, y.base.shape, y.base.token, step)
 
 
 def _factor(p: Program, x: Real | Function, bits: int) -> tuple[Node, Array]:

@@ -1,10 +1,11 @@
 """From a request's tokens to one vector: a pick, a sum, a mean or a maximum."""
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from ..graph import Shape, Unsupported
+from ..graph import Array, Shape, Unsupported
 from . import codes, sums
 from .attention import TOTAL, Weights
 from .codes import Coded
@@ -27,6 +28,7 @@ class Pooled:
 
     x: Real  # as if there were one token, with the sum of the integers in place of its own
     count: Coded
+    tokens: Weighted
 
 
 def _tokens(p: Program, x: Real) -> Real:
@@ -62,6 +64,7 @@ def picked(p: Program, x: Real, place: Coded | int) -> Real:
     hidden = p.sum("Kz", (0, 1), (1,), (-1, (codes.whole(p, one_hot), "K")))
     weights = p.node("Softmax", [hidden, hidden, p.constant([1, 0])], hidden.shape, 0, 1, log=0)
     node, _ = _weighted_sum(p, x, weights, "Kz", 1)
+    p.picks[node.name] = weights.name
     if not isinstance(place, int) or place not in (0, -1):
         node = codes.marked(p, node, codes.total(p, one_hot, 0).map(lambda count: count == 0))
     source = x.parts[0].source
@@ -78,7 +81,7 @@ def total(p: Program, y: Weighted) -> Pooled | Real:
     if weights.lo < 0 or NORM * 1.1 * weights.hi * p.tokens > WIDE:
         raise Unsupported("it weighs the tokens by integers that may be negative, or too great")
     node, size = _weighted_sum(p, x, weights, "K", weights.hi * p.tokens)
-    return Pooled(_without_tokens(x, Integers(node, size * weights.hi * p.tokens)), codes.total(p, y.weights, y.weights.axes[0]))
+    return Pooled(_without_tokens(x, Integers(node, size * weights.hi * p.tokens)), codes.total(p, y.weights, y.weights.axes[0]), y)
 
 
 def as_sum(p: Program, y: Pooled) -> Real:
@@ -96,13 +99,24 @@ def mean(p: Program, y: Pooled, divisor: Coded) -> Real:
         raise Unsupported("it divides a sum of tokens by something else than their number")
     size, m = source.size / counts.max(), fitted(p, source)
     assert m.exponent
-    # A mean is no longer than the longest token. So the multiplier of a fitted sum, which has over a fifth of NORM, never reaches its limit.
-    exponent, count = codes.joined(p, m.exponent, y.count)
-    unit = size * 5 / NORM / 2**15
-    by = replace(count, values=np.rint(np.minimum(2.0**exponent.values / np.maximum(count.values, 1) / unit, 2**15)))
+    # The count's power of two goes into the exponent, and the rest of it into a multiplier from 2^14 to 2^15.
+    log = y.count.map(lambda n: np.floor(np.log2(np.maximum(n, 1))))
+    by = replace(log, values=np.rint(2.0 ** (15 + log.values) / np.maximum(counts, 1)))
+    exponent = codes.add(p, m.exponent, log.map(lambda k: -15 - k))
+    # A mean is no longer than the longest token, and a sum that was scaled down has over a fifth of NORM. So no request has a greater exponent.
+    exponent = exponent.map(lambda e: np.minimum(e, max(m.exponent.values.min(), math.floor(math.log2(size * 5 / NORM))) - 14))
     node = p.sum(m.node.letters, NORM << 15, (1, (m.node, m.node.letters), (codes.whole(p, by), "z")))
     node = codes.marked(p, node, y.count.map(lambda n: n == 0))
-    return replace(y.x, parts=[replace(y.x.parts[0], source=Integers(node, size / unit * 1.01), gain=y.x.parts[0].gain * unit)])
+    return replace(y.x, parts=[replace(y.x.parts[0], source=Integers(node, size * 1.01, False, exponent))])
+
+
+def mean_of_layer(p: Program, tokens: Weighted, matrix: Array, shape: Shape) -> Real:
+    """Is a mean @ matrix. A mean is mostly the same in all requests, so its rounding would be great beside what tells them apart.
+
+    The layer is therefore taken of each token, whose roundings the mean then averages."""
+    pooled = total(p, replace(tokens, x=sums.times_matrix(p, tokens.x, matrix)))
+    assert isinstance(pooled, Pooled)
+    return mean(p, pooled, pooled.count).each(lambda a: a.reshape(shape), shape, None)
 
 
 def greatest(p: Program, x: Real, seen: Coded | None) -> Real:

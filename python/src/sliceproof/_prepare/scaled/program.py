@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -42,16 +42,28 @@ class Node:
         return "abcd"[: len(self.shape) - 1] + self.token
 
 
+@dataclass(frozen=True)
+class Step:
+    """What becomes one node of the file."""
+
+    op: str
+    inputs: list[str]
+    outputs: list[str]
+    attributes: dict[str, Any]
+
+
 Factor: TypeAlias = tuple[Node, str]
 Term: TypeAlias = tuple[Any, ...]  # a coefficient, and up to two factors
 
 
 class Program:
-    """The nodes and constants so far. The letters T and K name axes of tokens."""
+    """The steps and constants so far. The letters T and K name axes of tokens."""
 
     def __init__(self, tokens: int, varies: bool) -> None:
         self.tokens, self.varies = tokens, varies
-        self.nodes: list[onnx.NodeProto] = []
+        self.steps: list[Step] = []
+        self.axes: dict[str, str] = {}  # the letters of each step's results
+        self.picks: dict[str, str] = {}  # by each Sum that picks a token: its weights, which are 1 at that token
         self.constants: dict[str, Array] = {}
         self._made: dict[str, list[str]] = {}  # so that nothing is computed twice
 
@@ -68,12 +80,15 @@ class Program:
     def emit(self, op: str, inputs: Sequence[str], outputs: int = 1, **attributes: Any) -> list[str]:
         key = repr((op, inputs, attributes))
         if key not in self._made:
-            self._made[key] = names = [f"scaled/{op}_{len(self.nodes)}" + "_exponent" * i for i in range(outputs)]
-            self.nodes.append(helper.make_node(op, inputs, names, domain=DOMAIN, **attributes))
+            self._made[key] = names = [f"scaled/{op}_{len(self.steps)}" + "_exponent" * i for i in range(outputs)]
+            self.steps.append(Step(op, list(inputs), names, attributes))
         return self._made[key]
 
     def node(self, op: str, inputs: Sequence[Node], shape: Shape, lo: int, hi: int, **attributes: Any) -> Node:
-        return Node(self.emit(op, [x.name for x in inputs], **attributes)[0], shape, lo, hi)
+        y = Node(self.emit(op, [x.name for x in inputs], **attributes)[0], shape, lo, hi)
+        has_keys = len(shape) > 1 and op != "Max" and any(self.axes.get(x.name, "")[-2:-1] == "K" for x in inputs)
+        self.axes[y.name] = attributes["equation"].split("->")[1] if op == "Sum" else y.letters[:-2] + "K" + y.token if has_keys else y.letters
+        return y
 
     def sum(self, result: str, bounds: float | tuple[int, int], *terms: Term) -> Node:
         """bounds is a range, or the size of the greatest value."""
@@ -86,7 +101,7 @@ class Program:
         equation = "+".join(",".join(letters for _, letters in term[1:]) for term in terms) + "->" + result
         lo, hi = bounds if isinstance(bounds, tuple) else (-int(bounds) - 1, int(bounds) + 1)
         shape, coefficients = tuple(lengths.get(letter, 1) for letter in result), [int(term[0]) for term in terms]
-        return self.node("Sum", [x for x, _ in factors], shape, lo, hi, equation=equation if self.varies else equation.lower(), coefficients=coefficients)
+        return self.node("Sum", [x for x, _ in factors], shape, lo, hi, equation=equation, coefficients=coefficients)
 
     def rounded(self, result: str, by: int, size: float, *terms: Term) -> Node:
         """Divides a sum of at most some size, to the nearest integer."""
@@ -102,24 +117,32 @@ class Program:
     def fit(self, x: Node) -> tuple[Node, Node]:
         """Returns m and e, where x is about m·2^(e + 1)."""
         m, e = self.emit("Fit", [x.name], 2)
+        self.axes |= {m: x.letters, e: x.token}
         return Node(m, x.shape, -NORM, NORM), Node(e, x.shape[-1:], 0, MAX_SHIFT + 1)
 
     def marked(self, x: Node, ones: Node) -> Node:
         """Returns x, whose use now marks the result if ones has a 1."""
-        return replace(x, name=self.emit("Mark", [x.name, ones.name])[0])
+        return self.node("Mark", [x, ones], x.shape, x.lo, x.hi)
 
     def write(self, name: str, x: Node, exponent: int, then: str) -> None:
-        self.nodes.append(helper.make_node("Write", [x.name], [name], domain=DOMAIN, exponent=exponent, then=then))
+        self.steps.append(Step("Write", [x.name], [name], {"exponent": exponent, "then": then}))
 
-    def model(self, inputs: Sequence[onnx.ValueInfoProto], outputs: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
-        needed, nodes = {value.name for value in outputs}, []
-        for node in reversed(self.nodes):
-            if needed.intersection(node.output):
-                needed.update(node.input)
-                nodes.append(node)
+    def needed(self) -> list[Step]:
+        names, steps = set[str](), []
+        for step in reversed(self.steps):
+            if step.op == "Write" or names.intersection(step.outputs):
+                names.update(step.inputs)
+                steps.append(step)
+        return steps[::-1]
+
+    def model(self, steps: Sequence[Step], inputs: Sequence[onnx.ValueInfoProto], outputs: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
+        needed, nodes = {name for step in steps for name in step.inputs}, []
+        for step in steps:
+            lowered = {"equation": step.attributes["equation"].lower()} if step.op == "Sum" and not self.varies else {}  # No axis varies.
+            nodes.append(helper.make_node(step.op, step.inputs, step.outputs, domain=DOMAIN, **step.attributes | lowered))
         constants = {name: values for name, values in self.constants.items() if name in needed}
         if (size := sum(values.nbytes for values in constants.values())) > 2**31 - 2**26:
             raise Unsupported(f"its weights would take {size / 2**30:.1f} GiB, and one file holds 2")
-        graph = helper.make_graph(nodes[::-1], "scaled", inputs, outputs, [numpy_helper.from_array(values, name) for name, values in constants.items()])
+        graph = helper.make_graph(nodes, "scaled", inputs, outputs, [numpy_helper.from_array(values, name) for name, values in constants.items()])
         opsets = [helper.make_opsetid("", 18), helper.make_opsetid(DOMAIN, 1)]
         return helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")

@@ -23,7 +23,9 @@ class Integers:
     is_fitted: bool = False  # whether the importer knows that its tokens have a norm of at most NORM
     exponent: Coded | None = None
     is_centered: bool = False  # whether each token would add up to 0, but for roundings
-
+    # If it is a function's result: that result in two limbs, given the most that the least group's values may be. It returns
+    # each group's limbs and rows, and the unit of the low limbs.
+    in_limbs: Callable[[float], tuple[list[tuple[Node, Array]], float]] | None = None
     @property
     def rows(self) -> int:
         return math.prod(self.node.shape[:-1])
@@ -136,7 +138,7 @@ def fitted(p: Program, x: Integers, most_up: int = 30) -> Integers:
     exponent = codes.add(p, codes.of_tokens(e), x.exponent).map(lambda e: e + 1) if x.exponent else exponent
     # A token that had to be scaled down keeps over a fifth of NORM, so no request has a greater exponent than this.
     most = max(least, math.floor(math.log2(x.size * 5 / NORM)))
-    return Integers(m, x.size, True, exponent.map(lambda e: np.minimum(e, most)))
+    return Integers(m, x.size, True, exponent.map(lambda e: np.minimum(e, most)), in_limbs=x.in_limbs)
 
 
 def as_dense(p: Program, source: Source, rows: Array, gain: Array, matrix: Array | None = None) -> Dense:

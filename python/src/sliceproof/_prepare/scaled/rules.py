@@ -57,6 +57,7 @@ class Lowering:
         self._values: dict[Tensor, Value] = dict(inputs)
         self._functions: dict[Tensor, Function] = {}  # the activations that are functions of an earlier one
         self._reals: dict[Tensor, Real] = {}
+        self._means: dict[Tensor, Weighted] = {}  # the tokens of each mean
 
     def value(self, result: Tensor) -> Value:
         pending = [(result, result)]
@@ -244,16 +245,20 @@ class Lowering:
 
     def _mean(self, t: Tensor, x: Pooled, divisor: Value) -> Real | None:
         if isinstance(divisor, Coded):
+            self._means[t] = x.tokens
             return pooling.mean(self.p, x, divisor)
         # The graph was traced at the greatest length, which a mean over the tokens has for their number.
         is_length = isinstance(divisor, np.ndarray) and divisor.size == 1 and divisor == self.p.tokens and (self._counting is None or t.origin in self._counting)
-        return pooling.mean(self.p, x, x.count) if is_length and x.count.code == codes.length(self.p).code else None
+        return self._mean(t, x, x.count) if is_length and x.count.code == codes.length(self.p).code else None
 
     def _product(self, t: Tensor, x: Value, y: Value) -> Value:
         last = t.ndim - 1
         if isinstance(y, np.ndarray):
             if isinstance(x, Coded) and x.axes == (last,) and y.shape == (self.p.tokens,) * 2:
                 return codes.times_matrix(self.p, x, y)
+            tokens = self._means.get(t.source.source if t.source.op == "Reshape" else t.source)
+            if tokens and y.ndim == 2 and y.shape[1] <= len(y) == tokens.x.shape[-1] == t.source.size:
+                return pooling.mean_of_layer(self.p, tokens, y, t.shape)
             return sums.times_matrix(self.p, self.real(t.source), y)
         right = self.real(t.tensors[1])
         if isinstance(x, Weights) and not x.is_of_tokens:

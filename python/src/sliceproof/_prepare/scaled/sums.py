@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from ..graph import Array, Shape, Unsupported
-from . import codes
+from . import codes, limbs
 from .codes import Coded
 from .program import AIM, NORM, NORMALIZED, WIDE, Factor, Node, Program, Term
 from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
@@ -169,6 +169,10 @@ def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, f
     is_plain = not others and not x.bias.any() and part.gain.min() == part.gain.max() > 0
     if is_plain and isinstance(part.source, Integers) and np.array_equal(x.vector(part.rows), np.arange(part.source.rows)):
         return fitted(p, part.source), float(part.gain.min())
+    if not is_embedding and (in_limbs := limbs.residual(p, x)):
+        source, gain = fitted(p, in_limbs[0], 0), in_limbs[1]
+        x.parts, x.bias = Real.of(source, x.shape, x.token, gain).parts, np.zeros(())
+        return source, gain
     pieces = _pieces(p, x, False)
     y, unit = _add_up(p, x, pieces, False)
     size, gain = sum(piece.size for piece in pieces) * 1.01, 1.0
