@@ -15,7 +15,6 @@ from .reals import Dense, Integers, Real
 _DIGITS = 13  # of an argument
 _FINEST = 2.0**-12  # the step between small arguments
 _MAX_RUN_LOG = 16
-_FEW = 64  # One row in so many may get a curve of its own.
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,9 +70,8 @@ def _curve(p: Program, y: Function, most: float) -> tuple[Node, float]:
 
 def _in_limbs(p: Program, y: Function, layer: Dense, unit: float, most: float) -> tuple[list[tuple[Node, Array]], float]:
     """All rows of one curve have one unit. So a layer's few greatest get a curve of their own, and the others keep their bits."""
-    reach = sums.reach(layer)
-    order, few = np.argsort(reach, kind="stable"), len(reach) // _FEW
-    groups = [np.sort(order[:-few]), np.sort(order[-few:])] if few and reach.max() > 1.5 * reach[order[-few - 1]] else [np.arange(len(reach))]
+    is_great = limbs.outliers(sums.reach(layer))
+    groups = [np.flatnonzero(rows) for rows in (~is_great, is_great) if rows.any()]
     layers = [replace(layer, weights=layer.weights[rows], bias=layer.bias[rows]) for rows in groups]
     tables = [_Tabulated.of(p, Function(Real.of(each, (len(each.bias), p.tokens), 1), y.f)) for each in layers]
     step = tables[0].step(most)

@@ -104,10 +104,10 @@ def mean(p: Program, y: Pooled, divisor: Coded) -> Real:
     by = replace(log, values=np.rint(2.0 ** (15 + log.values) / np.maximum(counts, 1)))
     exponent = codes.add(p, m.exponent, log.map(lambda k: -15 - k))
     # A mean is no longer than the longest token, and a sum that was scaled down has over a fifth of NORM. So no request has a greater exponent.
-    exponent = exponent.map(lambda e: np.minimum(e, max(m.exponent.values.min(), math.floor(math.log2(size * 5 / NORM))) - 14))
+    most = max(m.exponent.values.min(), math.floor(math.log2(size * 5 / NORM))) - 14
     node = p.sum(m.node.letters, NORM << 15, (1, (m.node, m.node.letters), (codes.whole(p, by), "z")))
     node = codes.marked(p, node, y.count.map(lambda n: n == 0))
-    return replace(y.x, parts=[replace(y.x.parts[0], source=Integers(node, size * 1.01, False, exponent))])
+    return replace(y.x, parts=[replace(y.x.parts[0], source=Integers(node, size * 1.01, False, exponent.map(lambda e: np.minimum(e, most))))])
 
 
 def mean_of_layer(p: Program, tokens: Weighted, matrix: Array, shape: Shape) -> Real:
