@@ -290,8 +290,9 @@ models: .cache/models/made
 bench-models: models
 	go test -timeout 2h ./internal/proof -run '^$$' -bench Costs -benchtime 1x -cpu 4 -model '$(CURDIR)/.cache/models/*.onnx'
 
-# VGG-16, two ResNets and MobileNetV2 against ONNX Runtime.
+# A model of 1.1B weights on a cluster of small nodes, which needs 13 GB in TMPDIR. Then VGG-16, two ResNets and MobileNetV2 against ONNX Runtime.
 check-large: .venv/torch build
+	go test -count 1 -timeout 1h ./test/large -v -shape 1B
 	mkdir -p .cache/large
 	.venv/bin/python -B internal/ml/importer/testdata/large.py .cache/large
 	go test ./internal/ml/importer -run Large -large $(CURDIR)/.cache/large

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"runtime/debug"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
@@ -34,6 +36,7 @@ type modelFile struct {
 	columnsFlag
 
 	mayBePublished bool // by an earlier release, so that an auditor needs it even if it is unfit
+	earlier        bool // whether the file is to be read as release 0.2.0 did
 }
 
 func (f modelFile) cuts() []int {
@@ -43,26 +46,40 @@ func (f modelFile) cuts() []int {
 	return proof.Cuts(f.Slices)
 }
 
-// load returns the file, with any external data inside it, and the model in it.
-func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
-	file, err := f.read()
+// load imports the model.
+func (f modelFile) load(con *console) (*model.Model, error) {
+	file, err := f.open()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	m, err := importer.Import(file)
-	return file, m, f.check(con, m, err)
+	defer file.Close()
+	m, err := importFile(file.File, f.earlier)
+	return m, f.check(con, m, err)
 }
 
-func (f modelFile) read() ([]byte, error) {
+// largeModelMemory is the default GOMEMLIMIT of a command whose model is too large to hold. It also bounds the keys or proofs that are made at once.
+const largeModelMemory = 4 << 30
+
+func importFile(file onnx.File, earlier bool) (*model.Model, error) {
+	shelf := model.NewShelf(model.HeldBytes)
+	m, err := importer.ImportFile(file, importer.Options{Shelf: shelf, Earlier: earlier})
+	if shelf.OnDisk() > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(largeModelMemory)
+		debug.SetGCPercent(25) // Most of the heap is then weights, which cost a collection nothing.
+	}
+	return m, err
+}
+
+func (f modelFile) open() (*onnx.Opened, error) {
 	if f.Slices < 1 {
 		return nil, usageError(errors.New("--slices must be at least 1"))
 	}
-	return loadONNX(f.File)
+	return openONNX(f.File)
 }
 
-// loadONNX is onnx.Load, with errors that name the file.
-func loadONNX(path string) ([]byte, error) {
-	file, err := onnx.Load(path)
+// openONNX is onnx.Open, with errors that name the file.
+func openONNX(path string) (*onnx.Opened, error) {
+	file, err := onnx.Open(path)
 	if _, named := errors.AsType[*fs.PathError](err); err != nil && !named {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -130,12 +147,8 @@ type commitCmd struct {
 }
 
 func (c *commitCmd) Run(ctx context.Context, con *console) error {
-	c.mayBePublished = true
-	file, m, err := c.load(con)
-	if c.Uncorrected && file != nil {
-		m, err = importer.ImportEarlier(file, importer.MostKept(len(file)))
-		err = c.check(con, m, err)
-	}
+	c.mayBePublished, c.earlier = true, c.Uncorrected
+	m, err := c.load(con)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -125,7 +126,7 @@ func (s *shelf) rollOut(ctx context.Context, e edition) (err error) {
 	if s.program != nil {
 		err = s.program.publish(ctx, s.modelFile, e.name, e.onnx)
 	} else {
-		err = upload(ctx, s.admin, e.name, e.onnx, e.manifest)
+		err = upload(ctx, s.admin, e.name, onnx.FileOf(e.onnx), e.manifest)
 	}
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ type inspectedLayer struct {
 }
 
 func (c *inspectCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := c.load(con)
+	m, err := c.load(con)
 	if unsupported, ok := errors.AsType[*importer.UnsupportedError](err); ok && !con.json {
 		for _, n := range unsupported.Nodes {
 			con.result(nil, "%v", n)

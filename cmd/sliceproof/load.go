@@ -164,7 +164,7 @@ func (c *loadCmd) versions(ctx context.Context, con *console, admin *client.Clie
 	}
 	versions := map[receipt.Digest]*model.Model{}
 	for _, file := range c.Files {
-		_, m, err := modelFile{File: file, Slices: 1}.load(con)
+		m, err := modelFile{File: file, Slices: 1}.load(con)
 		if err != nil {
 			return nil, err
 		}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 )
 
@@ -100,10 +101,15 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 		return con.fail(usageError(fmt.Errorf("%w (try --help)", err)))
 	}
 	con.json = cli.JSON
-	if err := runLogged(command); err != nil {
+	if err := runCommand(command); err != nil {
 		return con.fail(err)
 	}
 	return con.succeed()
+}
+
+func runCommand(command *kong.Context) (err error) {
+	defer model.CatchDisk(&err)
+	return runLogged(command)
 }
 
 // decodeDuration lets every flag that takes a duration take days.

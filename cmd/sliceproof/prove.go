@@ -43,7 +43,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if c.Batch < 0 {
 		return usageError(errors.New("--batch must be at least 1"))
 	}
-	_, m, err := c.load(con)
+	m, err := c.load(con)
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"runtime/debug"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -49,18 +52,21 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	onnx, err := c.read()
+	file, err := c.open()
 	if err != nil {
 		return err
 	}
-	manifests, err := c.versions(ctx, con, admin, onnx)
+	defer file.Close()
+	manifests, err := c.versions(ctx, con, admin, file.File)
 	if err != nil {
 		return err
 	}
+	arena.Trim(0)
+	debug.FreeOSMemory() // The model is no longer needed, and collecting it frees its disk too.
 	if c.warning != "" {
 		con.note("warning: %s", c.warning)
 	}
-	noteExactForm(con, c.File, onnx)
+	noteExactForm(con, c.File, file.File)
 	con.note("uploading, and proving a trial batch")
 	var options []client.PublishOption
 	if c.Tenants != nil {
@@ -69,7 +75,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 		options = append(options, client.OpenToAll())
 	}
 	for _, manifest := range manifests {
-		if err := upload(ctx, admin, c.Name, onnx, manifest, options...); err != nil {
+		if err := upload(ctx, admin, c.Name, file.File, manifest, options...); err != nil {
 			return clientError(err)
 		}
 	}
@@ -93,8 +99,8 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-func upload(ctx context.Context, admin *client.Client, name string, onnx []byte, manifest *proof.Manifest, options ...client.PublishOption) error {
-	published, err := admin.Publish(ctx, name, manifest.Bytes(), onnx, options...)
+func upload(ctx context.Context, admin *client.Client, name string, onnx *io.SectionReader, manifest *proof.Manifest, options ...client.PublishOption) error {
+	published, err := admin.PublishFrom(ctx, name, manifest.Bytes(), onnx, options...)
 	if want := manifest.Card().Commitment(); err == nil && published != want {
 		return fmt.Errorf("the cluster published %v in place of %v", published, want)
 	}

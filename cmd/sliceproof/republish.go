@@ -10,14 +10,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 )
 
 // versions returns the one to publish, and then any other of the same file that is only to be mended.
 // They are compiled here, so that the publisher need not trust a gateway for a commitment.
-func (c *publishCmd) versions(ctx context.Context, con *console, admin *client.Client, file []byte) ([]*proof.Manifest, error) {
-	m, unfit := importer.Import(file)
+func (c *publishCmd) versions(ctx context.Context, con *console, admin *client.Client, file onnx.File) ([]*proof.Manifest, error) {
+	m, unfit := importFile(file, false)
 	refusal := unfit
 	if refusal == nil {
 		refusal = c.nameColumns(m.Inputs)
@@ -43,7 +44,7 @@ func (c *publishCmd) versions(ctx context.Context, con *console, admin *client.C
 	if err := c.check(con, m, unfit); err != nil {
 		return nil, err
 	}
-	latest, err := c.latest(ctx, con, admin, m, len(file))
+	latest, err := c.latest(ctx, con, admin, m, int(file.Size()))
 	if err != nil || earlier == nil {
 		return []*proof.Manifest{latest}, err
 	}
@@ -71,8 +72,8 @@ func (c *publishCmd) latest(ctx context.Context, con *console, admin *client.Cli
 }
 
 // earlier returns nil unless the name has had the version that release 0.2.0 made of the file.
-func (c *publishCmd) earlier(ctx context.Context, con *console, file []byte, listed client.Model) (*proof.Manifest, error) {
-	m, err := importer.ImportEarlier(file, importer.MostKept(len(file)))
+func (c *publishCmd) earlier(ctx context.Context, con *console, file onnx.File, listed client.Model) (*proof.Manifest, error) {
+	m, err := importFile(file, true)
 	if err != nil || c.deal(m.Inputs, true) != nil {
 		return nil, nil
 	}

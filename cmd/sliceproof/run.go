@@ -34,7 +34,7 @@ type unprovedResult struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag, mayBePublished: c.Published}.load(con)
+	m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag, mayBePublished: c.Published}.load(con)
 	if err != nil {
 		return err
 	}

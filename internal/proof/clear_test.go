@@ -42,7 +42,7 @@ func clearForger(t *testing.T) *forger { return newForger(t, uncut(), uncut().mo
 func (f *forger) sliceFor(s spanValues, w *slice.Witness) {
 	program, _ := f.runSlice(0)
 	n, key := f.Tree[0], f.sliceKey(0)
-	constants := key.CommitConstants(f.memory, key.KeyOpening, program.Constants, nil)
+	constants := key.CommitConstants(f.memory, key.KeyOpening, program.Constants(), nil)
 	f.proofs[0] = s.encode(n, must(key.Prove(f.Context(), s.statement(n, f.Rows), w, constants, nil)))
 }
 

@@ -178,7 +178,7 @@ func TestOnlyTheCompiledModelThatTheCardNamesIsLoaded(t *testing.T) {
 	p := published()
 	var compiled bytes.Buffer
 	p.model.Encode(&compiled)
-	loaded := must(LoadProver(p.manifest, compiled.Bytes()))
+	loaded := must(loadProver(p.manifest, compiled.Bytes()))
 	// The loaded model compiles to the same keys, so the file has all that a proof depends on.
 	loaded.model.Parameters = p.model.Parameters
 	if card := p.manifest.card; !bytes.Equal(must(compile(t.Context(), loaded.model, p.manifest.Cuts(), p.manifest.Classes(card.Slices), nil)).Bytes(), p.manifest.Bytes()) {
@@ -187,7 +187,7 @@ func TestOnlyTheCompiledModelThatTheCardNamesIsLoaded(t *testing.T) {
 	for at := range compiled.Len() {
 		file := slices.Clone(compiled.Bytes())
 		file[at] ^= 2
-		if _, err := LoadProver(p.manifest, file); err != errOtherModel {
+		if _, err := loadProver(p.manifest, file); err != model.ErrOtherModel {
 			t.Fatalf("with byte %d changed: %v", at, err)
 		}
 	}

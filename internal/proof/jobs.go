@@ -3,14 +3,17 @@ package proof
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 )
 
-// localMemory is how much the jobs of one process may need at once.
-const localMemory = 8 << 30
+// localMemory is how much the jobs of one process may need at once. They leave half of a GOMEMLIMIT to the model and the collector.
+func localMemory() int64 { return min(8<<30, debug.SetMemoryLimit(-1)/2) }
 
 // A job is a step of compiling a model, or of proving a batch, on one machine.
 type job struct {
@@ -22,8 +25,8 @@ type job struct {
 // runJobs runs jobs side by side, as far as cores and memory go.
 func runJobs(ctx context.Context, jobs []job, progress func(done, total int)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	room := semaphore.NewWeighted(localMemory)
-	share := int64(localMemory / runtime.GOMAXPROCS(0))
+	all := localMemory()
+	room, share := semaphore.NewWeighted(all), all/int64(runtime.GOMAXPROCS(0))
 	finished := make([]chan struct{}, len(jobs))
 	for i := range jobs {
 		finished[i] = make(chan struct{})
@@ -31,7 +34,8 @@ func runJobs(ctx context.Context, jobs []job, progress func(done, total int)) er
 	var mu sync.Mutex
 	done := 0
 	for i, j := range jobs {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer model.CatchDisk(&err)
 			for _, other := range j.after {
 				select {
 				case <-finished[other]:
@@ -39,7 +43,7 @@ func runJobs(ctx context.Context, jobs []job, progress func(done, total int)) er
 					return ctx.Err()
 				}
 			}
-			weight := min(max(j.memory, share), localMemory)
+			weight := min(max(j.memory, share), all)
 			if err := room.Acquire(ctx, weight); err != nil {
 				return err
 			}

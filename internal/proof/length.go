@@ -95,20 +95,14 @@ func (r *keyRoots) root(program *lower.Program, opening whir.Params) receipt.Dig
 	commit := func() receipt.Digest {
 		var memory arena.Arena
 		defer memory.Release()
-		return hash.Bytes(program.CommitConstants(&memory, opening, program.Constants, nil).Root())
+		return hash.Bytes(program.CommitConstants(&memory, opening, program.Constants(), nil).Root())
 	}
 	if r == nil {
 		return commit()
 	}
 	name := sha256.New()
-	described := json.NewEncoder(name) // a hash never fails to write
-	described.Encode([]any{opening, program.KeyLayouts(opening.LogRows)})
-	for id, a := range program.Constants {
-		if a != nil {
-			described.Encode([]any{program.Tensors[id], a.Shape, a.Base, len(a.Bytes), len(a.Shorts), len(a.Ints)})
-			name.Write(a.Memory())
-		}
-	}
+	json.NewEncoder(name).Encode([]any{opening, program.KeyLayouts(opening.LogRows)}) // a hash never fails to write
+	program.DescribeConstants(name)
 	once, _ := r.known.LoadOrStore([sha256.Size]byte(name.Sum(nil)), sync.OnceValue(commit))
 	return once.(func() receipt.Digest)()
 }

@@ -25,7 +25,7 @@ func loadVarying(slices int) *Prover {
 	m := programs.Lines(1, 2, 4, 9, 40)
 	var file bytes.Buffer
 	m.Encode(&file)
-	return must(LoadProver(must(ParseManifest(must(compile(context.Background(), m, []int{slices}, []int{2}, nil)).Bytes())), file.Bytes()))
+	return must(loadProver(must(ParseManifest(must(compile(context.Background(), m, []int{slices}, []int{2}, nil)).Bytes())), file.Bytes()))
 }
 
 func withEitherEnds(t *testing.T, test func(*testing.T, *Prover)) {

@@ -60,6 +60,8 @@ func peakMemory(f func()) (most int64) {
 func BenchmarkMemory(b *testing.B) {
 	spec := synth.Large
 	spec.Layers = 9
+	decoder := synth.Llama1B
+	decoder.Layers = 2
 	for _, c := range []struct {
 		name   string
 		model  *model.Model
@@ -72,6 +74,7 @@ func BenchmarkMemory(b *testing.B) {
 		{"links", manyLinks(200), 2, []int{16, 2048}},
 		{"convolutions", convolutions(), 2, []int{1, 64}},
 		{"forest", forest(), 2, []int{16, 16384}},
+		{"decoder", must(importer.ImportFile(decoder.File(), importer.Options{})), 6, []int{1}},
 	} {
 		for _, rows := range c.rows {
 			b.Run(fmt.Sprintf("%s/rows=%d", c.name, rows), func(b *testing.B) {

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -25,6 +27,11 @@ func must[T any](v T, err error) T {
 }
 
 func generate(spec synth.Spec) *model.Model { return must(importer.Import(synth.Generate(spec))) }
+
+// loadProver keeps on the disk all the constants that may go there.
+func loadProver(manifest *Manifest, compiled []byte) (*Prover, error) {
+	return LoadProver(manifest, io.NewSectionReader(bytes.NewReader(compiled), 0, int64(len(compiled))), model.NewShelf(0))
+}
 
 func mustPlan(m *model.Model, slices int) *plan {
 	p := newPlan(m, m, slices)

@@ -89,7 +89,7 @@ func TestALoadedTransformerProvesEachClassOfLength(t *testing.T) {
 	m := must(importer.Import(synth.Encoder{Vocabulary: 50, Width: 24, Hidden: 40, Heads: 3, Layers: 2, Lengths: []int{2, 5}}.Generate()))
 	var file bytes.Buffer
 	m.Encode(&file)
-	p := must(LoadProver(must(compile(t.Context(), m, []int{2}, []int{2}, nil)), file.Bytes()))
+	p := must(loadProver(must(compile(t.Context(), m, []int{2}, []int{2}, nil)), file.Bytes()))
 	if p.model.Digest() != m.Digest() {
 		t.Fatal("the prover has loaded another model")
 	}

@@ -80,7 +80,7 @@ func (p *Prover) HashKey(t Task) {
 	switch memos := kept.memos(c.key(s.model, t.Node)); c.Tree[t.Node].Kind {
 	case Slice:
 		if program, err := c.program(p.Of(t.Slices).compiler, t.Node, c.Rows); err == nil {
-			program.CommitConstants(&memory, c.Keys[t.Node].KeyOpening, program.Constants, &memos[0])
+			program.CommitConstants(&memory, c.Keys[t.Node].KeyOpening, program.Constants(), &memos[0])
 		}
 	case LastJoin:
 		if !memos[0].Known() {

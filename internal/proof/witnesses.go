@@ -68,7 +68,7 @@ func (w *Witness) Prove(ctx context.Context, t Task) ([]byte, error) {
 }
 
 // Bytes is the memory that it holds.
-func (w *Witness) Bytes() int64 { return w.memory.Bytes() }
+func (w *Witness) Bytes() int64 { return w.memory.Bytes() + w.program.OnDisk() }
 
 // Release gives that back.
 func (w *Witness) Release() { w.memory.Release() }

@@ -24,6 +24,7 @@ const (
 	perFraction          // of the lookups
 	perCounted           // a row of a table or of a pushforward, as a fraction
 	perEntry             // of the Reads' tables
+	perFolded            // such an entry that is never stored
 	perSettled           // an element of one request's tensors
 	perProduct           // an element of two activations that are multiplied
 	perTensor            // of a slice, for its claims and their short rounds
@@ -95,6 +96,7 @@ func (c class) work(node int) work {
 		}
 		w.add(perTensor, len(s.Tensors))
 		w.add(perEntry, s.TableEntries())
+		w.add(perFolded, s.FoldedEntries())
 		w.add(perSettled, s.Elements(c.Rows))
 		w.add(perProduct, s.Products(c.Rows))
 		w.addPass(c.Passes[node], c.Rows)

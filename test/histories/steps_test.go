@@ -55,7 +55,8 @@ func (w *world) migrate() {
 	}
 }
 
-// generateModel lets two versions in three take claims of any length, where the release can. The tenants send four values.
+// generateModel lets two versions in three take claims of any length, where the release can. The others have a layer that is
+// large enough for shards. The tenants send four values.
 func (w *world) generateModel() {
 	seed := len(w.compiled) + 1
 	w.model = w.Path(fmt.Sprint("model-", seed, ".onnx"))
@@ -64,7 +65,7 @@ func (w *world) generateModel() {
 		e2e.Check(w.t, os.WriteFile(w.model, e2e.Must(importer.Exact(synth.Total(uint64(seed), 4, 2, 4, 9))), 0o600))
 		return
 	}
-	w.must("model generate --layers 1 --inputs 4 --outputs 4 --seed", seed, w.model)
+	w.must("model generate --layers 3 --width 300 --inputs 4 --outputs 4 --seed", seed, w.model)
 }
 
 // publish makes the operator's model the active one under both names, as a cluster that has gone back may need.

@@ -68,7 +68,7 @@ func TestEachKindOfFileThatChangedCanStillBeReadAsTheEarlierReleaseDid(t *testin
 			if e2e.Must(importer.Import(file)).Matches(card) {
 				t.Error("this release reads it alike, so it tests nothing")
 			}
-			if m := e2e.Must(importer.ImportEarlier(file, importer.MostKept(len(file)))); !m.Matches(card) || m.Importer != card.Importer {
+			if m := e2e.Must(importer.ImportFile(onnx.FileOf(file), importer.Options{Earlier: true})); !m.Matches(card) || m.Importer != card.Importer {
 				t.Error("it has another model")
 			}
 		})

@@ -41,6 +41,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             # A CPU limit would throttle the prover in bursts, which the scheduler would take for stalls.
             - {name: GOMAXPROCS, value: {{ quote .Values.prover.cores }}}
+            - {name: TMPDIR, value: /var/lib/sliceproof}
           ports:
             - {name: nodes, containerPort: 8441}
             - {name: metrics, containerPort: 8442}
@@ -49,7 +50,9 @@ spec:
             limits: {memory: {{ .Values.prover.memory }}}
           volumeMounts:
             - {name: prover, mountPath: /etc/sliceproof, readOnly: true}
+            - {name: data, mountPath: /var/lib/sliceproof}
       volumes:
+        - {name: data, emptyDir: {}}
         - {name: prover, secret: {secretName: {{ $name }}, defaultMode: 0440}}
 ---
 apiVersion: policy/v1

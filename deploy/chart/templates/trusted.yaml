@@ -43,6 +43,7 @@ spec:
             {{- include "sliceproof.zone" $ | nindent 12 }}
             {{- include "sliceproof.notice" (list $ 0) | nindent 12 }}
             - {name: GOMAXPROCS, value: {{ quote $values.cores }}}
+            - {name: TMPDIR, value: /var/lib/sliceproof}
             {{- with $values.heapLimit }}
             - {name: GOMEMLIMIT, value: {{ quote . }}}
             {{- end }}

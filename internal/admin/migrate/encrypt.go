@@ -240,7 +240,7 @@ func (m *migration) encryptModel(ctx context.Context, catalog *store.Catalog, ve
 			err = m.vault.ChangeLife(ctx, version, life)
 		}
 		if err == nil {
-			err = modelfile.Put(ctx, m.vault, version, onnx, func(io.Writer) error { return nil })
+			err = modelfile.PutFrom(ctx, m.vault, version, onnx, func(io.Writer) error { return nil })
 		}
 		if errors.Is(err, store.ErrNotFound) {
 			m.note("warning: version %x has lost a file, so the rest of its weights stay in the clear: retire it", version)

@@ -5,9 +5,9 @@ package migrate
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -171,7 +171,7 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 	}
 
 	commitment := card.Commitment()
-	if err := modelfile.Put(ctx, m.stores, commitment, onnx, same.Encode); err != nil {
+	if err := modelfile.PutFrom(ctx, m.stores, commitment, onnx, same.Encode); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -187,18 +187,17 @@ func (m *migration) compile(ctx context.Context, old *receipt.Card) (*receipt.Ca
 
 // modelOf returns the model that the provers of a version ran, so its successor gives the same scores however this release would
 // read the ONNX file. Only release 0.1.0 stored no compiled model.
-func (m *migration) modelOf(old *receipt.Card, onnx, compiled []byte) (*model.Model, error) {
+func (m *migration) modelOf(old *receipt.Card, onnx, compiled *io.SectionReader) (*model.Model, error) {
 	if old.Format > 1 {
-		if sha256.Sum256(compiled) != old.Graph {
+		same, err := model.Load(compiled, old.Graph, model.NewShelf(model.HeldBytes))
+		if errors.Is(err, model.ErrOtherModel) {
 			return nil, errors.New("its stored model is not the one that its card names")
-		}
-		same, err := model.Decode(compiled)
-		if err == nil {
+		} else if err == nil {
 			same.Inputs, same.Outputs, same.Importer, same.Parameters = old.Inputs, old.Outputs, old.Importer, old.Parameters
 		}
 		return same, err
 	}
-	imported, err := importer.Import(onnx)
+	imported, err := importer.ImportFile(onnx, importer.Options{})
 	if errors.Is(err, importer.ErrUnfit) { // The old version is no better, and its name must go on serving.
 		m.note("warning: replace the version %v, since %v", old.Commitment(), err)
 	} else if err != nil {
@@ -207,16 +206,13 @@ func (m *migration) modelOf(old *receipt.Card, onnx, compiled []byte) (*model.Mo
 	return imported, receipt.NameColumns(imported.Inputs, receipt.ColumnNames(old.Inputs))
 }
 
-func (m *migration) readWeights(ctx context.Context, version receipt.Digest) (onnx, compiled []byte, _ error) {
+func (m *migration) readWeights(ctx context.Context, version receipt.Digest) (onnx, compiled *io.SectionReader, _ error) {
 	files := modelfile.NewReader(m.stores) // which bounds the time for each piece
 	list, err := patiently(ctx, func(ctx context.Context) (*modelfile.List, error) { return files.Open(ctx, version) })
-	if err == nil {
-		onnx, err = files.All(ctx, &list.File)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err == nil {
-		compiled, err = files.All(ctx, &list.Compiled)
-	}
-	return onnx, compiled, err
+	return files.Section(ctx, &list.File), files.Section(ctx, &list.Compiled), nil
 }
 
 // dropUnneededSuccessors deletes the weights that were prepared for a version which has been retired since.

@@ -159,7 +159,7 @@ func TestAMigrationMayBeKilledAtEveryWriteAndFollowAnother(t *testing.T) {
 		must(s.File(t.Context(), main[2], store.NameFile("fraud")))
 		files := modelfile.NewReader(s)
 		manifest := must(proof.ParseManifest(must(s.File(t.Context(), main[2], store.ManifestFile))))
-		must(proof.LoadProver(manifest, must(files.All(t.Context(), &must(files.Open(t.Context(), main[2])).Compiled))))
+		must(proof.LoadProver(manifest, files.Section(t.Context(), &must(files.Open(t.Context(), main[2])).Compiled), model.NewShelf(0)))
 	}
 }
 

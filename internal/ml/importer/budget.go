@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"weak"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -37,27 +38,37 @@ var (
 )
 
 // ErrNoRoom refuses a model that a caller with more memory might import.
-var ErrNoRoom = errors.New("the model needs more memory than this import has")
+var ErrNoRoom = onnx.ErrNoRoom
 
-// MostKept is the memory that any import of a file of so many bytes may keep, beside the file.
+// MostKept is what any import of a file of so many bytes may keep beside the file, in memory and on its shelf's disk.
 func MostKept(fileBytes int) int { return baseBudget + budgetPerByte*fileBytes }
 
-// A budget counts the bytes that an import keeps, each once, and the work that it does.
+// A budget counts the bytes that an import keeps, each once, and the work that it does. What a file may ask for is the same on every
+// machine. The caller's memory is a second bound, which leaves out the constants on the disk.
 type budget struct {
 	left     int
 	workLeft int
-	short    bool         // whether the caller has less room than the file may have
-	spent    bool         // whether something was refused for want of memory
 	counted  map[any]bool // expressions, and the first elements of lists
+
+	lacking int  // how much less memory the caller has than the file may keep
+	loaded  int  // the bytes of the file's large tensors that are in memory now
+	short   bool // whether something was refused for want of the caller's memory
 }
 
-func newBudget(g *onnx.Graph, fileBytes, room int) *budget {
-	b := &budget{short: room < MostKept(fileBytes), counted: map[any]bool{}}
-	for _, t := range g.Initializers {
-		b.keep(&constant{Tensor: t})
+func newBudget(s *source) *budget {
+	b := &budget{left: MostKept(s.fileBytes), workLeft: baseWork + workPerByte*s.fileBytes, counted: map[any]bool{}}
+	b.lacking = b.left - s.room
+	for _, t := range s.graph.Initializers {
+		b.keepFree(&constant{Tensor: t})
 	}
-	b.left, b.workLeft = min(room, MostKept(fileBytes)), baseWork+workPerByte*fileBytes
 	return b
+}
+
+// keepFree notes one of the file's own tensors, which the file's length explains.
+func (b *budget) keepFree(v value) {
+	left := b.left
+	b.keep(v)
+	b.left = left
 }
 
 func (b *budget) isNew(key any) bool {
@@ -79,7 +90,9 @@ func (b *budget) keep(v value) {
 		return
 	}
 	c := v.(*constant)
-	keepList(b, c.Data)
+	if len(c.Data) > 0 && b.isNew(weak.Make(&c.Data[0])) { // which may be weights, and is dropped after its last reader
+		b.left -= len(c.Data)
+	}
 	keepList(b, c.Strings)
 	if c.grid != nil {
 		keepList(b, c.grid.scales)
@@ -131,8 +144,11 @@ func (im *importer) afford(bytes int) error {
 	if im.budget.workLeft < 0 {
 		return errOverworked
 	}
-	if im.b.Bytes()+bytes > im.budget.left {
-		im.budget.spent = true
+	spare := im.budget.left - im.b.Bytes() - bytes
+	if spare+im.b.Shelf.OnDisk()-im.budget.loaded < im.budget.lacking {
+		im.budget.short = true
+	}
+	if spare < 0 || im.budget.short {
 		return errOverBudget
 	}
 	return nil

@@ -223,11 +223,11 @@ func TestEveryTableIsChargedForItsFunctions(t *testing.T) {
 	} {
 		var g testGraph
 		file := g.file(build(&g, g.fake(g.input(onnx.Float, 1, 64), 0.05)))
-		graph, err := onnx.Read(file)
+		source, err := readSource(onnx.FileOf(file), Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		im := newImporter(graph, 1, len(file), MostKept(len(file)))
+		im := source.newImporter(1)
 		im.budget.workLeft = 8 * 64 * 256 * 50 // which is ample for as many additions
 		if _, err := im.run(); err == nil || !strings.Contains(err.Error(), errOverworked.Error()) {
 			t.Errorf("%s: got %v", name, err)

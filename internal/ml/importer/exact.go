@@ -13,18 +13,29 @@ import (
 
 // Exact returns a file that has the same model as the given one, and that any ONNX runtime computes as that model does, in every bit.
 func Exact(file []byte) ([]byte, error) {
-	g, err := onnx.Read(file)
+	exact, err := ExactFile(onnx.FileOf(file))
 	if err != nil {
 		return nil, err
 	}
-	if g.Once && !g.IsExact() {
-		return withCalls(file, g)
-	}
-	m, err := importRead(g, len(file), MostKept(len(file)))
+	return onnx.ReadAll(exact)
+}
+
+// ExactFile is Exact for a file of any size. The result reads its large tensors from that file.
+func ExactFile(file onnx.File) (_ onnx.File, err error) {
+	defer model.CatchDisk(&err)
+	s, err := readSource(file, Options{})
 	if err != nil {
 		return nil, err
 	}
-	graph, err := exact.Graph(m, g, math.MaxInt32)
+	defer s.shelf.Close()
+	if s.graph.Once && !s.graph.IsExact() {
+		return s.withCalls(file)
+	}
+	m, err := s.model()
+	if err != nil {
+		return nil, err
+	}
+	graph, err := exact.Graph(m, s.graph, math.MaxInt32)
 	if err != nil {
 		return nil, err
 	}
@@ -32,14 +43,20 @@ func Exact(file []byte) ([]byte, error) {
 }
 
 // checkExact refuses an exact form whose graph is not that of the model which was made of its source.
-func checkExact(m *model.Model, g *onnx.Graph, fileBytes int) error {
-	if !g.IsExact() {
+func (s *source) checkExact(m *model.Model) error {
+	if !s.graph.IsExact() {
 		return nil
 	}
 	// A small hostile file must not take much memory. The margin is for what is written, and then left out because no output needs it.
-	graph, err := exact.Graph(m, g, 2*fileBytes+1<<20)
-	if errors.Is(err, exact.ErrTooLarge) { // The file can't hold that graph.
+	most := 2*s.fileBytes + 1<<20
+	graph, err := exact.Graph(m, s.graph, min(most, s.room))
+	switch {
+	case errors.Is(err, exact.ErrTooLarge) && s.room < most:
+		return ErrNoRoom
+	case errors.Is(err, exact.ErrTooLarge): // The file can't hold that graph.
 		return onnx.ErrChanged
+	case err != nil:
+		return err
 	}
-	return g.CheckExact(graph)
+	return s.graph.CheckExact(graph)
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // withCalls returns a file in version 2 of floats with the calls that its nodes need, whichever it had.
-func withCalls(file []byte, g *onnx.Graph) ([]byte, error) {
-	im := newImporter(g, 1, len(file), MostKept(len(file)))
+func (s *source) withCalls(file onnx.File) (onnx.File, error) {
+	g, im := s.graph, s.newImporter(1)
 	im.calls = map[string]*onnx.Function{}
 	if g.Lengths != nil {
 		if err := receipt.CheckLengths(g.Lengths); err != nil {

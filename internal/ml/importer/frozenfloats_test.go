@@ -7,14 +7,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 )
 
-// The files of version 1 were prepared by the last release that wrote it, and their graphs are that release's.
+// The files of version 1 were prepared by the last release that wrote it, and their graphs are that release's, with the large tables in shards.
 // Those of version 2 also pin which function each node calls. The commitments change only with the protocol.
 func TestStoredFilesInFloatsKeepTheirCommitments(t *testing.T) {
 	for name, want := range map[string]struct{ graph, commitment string }{
-		"1/bert":     {"29e4d8a5bbad5a46b5be6ad87d673230ae8e8d444eb6cdc3c530f814a9d0897f", "ebacd787fabdea57a3f1b866597271f4bb39245c7a3de78a5d01b873a6fef081"},
-		"1/logistic": {"8579fd89e1ca37140b8f6ae80a501d560dbac36c8ec2c362be61e8da3b27372b", "f6c9a55b9f8cb5016218f414f9e0f05db95fc5193b83edf2d8063183dcd28c8a"},
-		"2/bert":     {"83587ce8e8d729bb3c4a08010221ef910febc88f1ff05100d5f830e0537fe67d", "10fd8a44d978ca3590a1097a3a5594677d9fe81599a00bf10bf628e00594f369"},
-		"2/logistic": {"7b0ec34e817567906bba5e3eff73e519b7d48fbe82067c86d1f14a4b0c11c132", "a44a77b0d3bfd8ecc381907fd78d229ce8ce15adc2b9d0be019f46386cbb1c97"},
+		"1/bert":     {"ca894324750ed4d5d4a983d6ad46e2eb08bb080c6ecdd1ff6a480ad1798dbc96", "26938ce6c73c54dcd32156e064b6dd29b320f7a4dc956ecbe177eb3ca760421e"},
+		"1/logistic": {"7d5fcd61abcacc69fd27e7f1d7d9690fc53270c483e91b2ee113ab913904a9da", "2c86cab3f891414a8e51d5e5ed178f732865414dd292cf9d4b9bb288250a317e"},
+		"2/bert":     {"65cb33e431201161ee6a34cf60806b2a49527ce9c5afd2ca1adb2d7d1ac3f9d3", "b59b156fcebd5d468ec10eb3f99e000c0960227e5a6f8187db779485b6598b53"},
+		"2/logistic": {"12abd0c9ce079c44438543af2ed5a7cfc22f03ab9013c091976d16ef10576f18", "030d17e3af0990ad14ade9b3d26e86fbcf182fc6ec824431efc3938a9d9cfb76"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

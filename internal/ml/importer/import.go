@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"weak"
 
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/scaled"
@@ -29,51 +30,82 @@ var errTooLarge = fmt.Errorf("its output is empty, or has more than %d dimension
 
 // Import reads a model that is in one file. Its errors are one line each. It does not keep the file.
 // With ErrUnfit it returns the model too.
-func Import(file []byte) (*model.Model, error) { return ImportWithin(file, MostKept(len(file))) }
+func Import(file []byte) (*model.Model, error) { return ImportFile(onnx.FileOf(file), Options{}) }
 
-// ImportWithin returns ErrNoRoom for a model that would keep more than so many bytes, if that is less than MostKept.
-func ImportWithin(file []byte, room int) (*model.Model, error) { return importFile(file, room, false) }
+// Options change an import. The zero value has no effect.
+type Options struct {
+	// Room, unless it is 0, bounds the memory that the import keeps, with the constants that the shelf holds. A model that needs more gets ErrNoRoom.
+	Room int
+	// Shelf, unless it is nil, keeps the model's constants.
+	Shelf *model.Shelf
+	// Earlier gives the model that release 0.2.0 made of the file, fit or not. It is only for a version that is published already.
+	Earlier bool
+}
 
-// ImportEarlier returns the model that release 0.2.0 made of a file, fit or not. It is only for a version that is published already.
-func ImportEarlier(file []byte, room int) (*model.Model, error) {
-	m, err := importFile(file, room, true)
-	if errors.Is(err, ErrUnfit) {
+// ImportFile is Import for a file of any size. It reads the large tensors one at a time.
+func ImportFile(file onnx.File, o Options) (*model.Model, error) {
+	s, err := readSource(file, o)
+	if err != nil {
+		return nil, err
+	}
+	m, err := s.model()
+	if o.Earlier && errors.Is(err, ErrUnfit) {
 		return m, nil
 	}
 	return m, err
 }
 
-func importFile(file []byte, room int, earlier bool) (*model.Model, error) {
-	g, err := onnx.Read(file)
+// A source is a file that is being imported.
+type source struct {
+	graph     *onnx.Graph
+	fileBytes int
+	room      int // the memory that is left beside the graph
+	shelf     *model.Shelf
+}
+
+// A parsed outline takes its bytes about so many times over.
+const outlineCopies = 2
+
+func readSource(file onnx.File, o Options) (*source, error) {
+	room := cmp.Or(o.Room, math.MaxInt/2)
+	g, err := onnx.ReadOutline(file, room/outlineCopies)
 	if err != nil {
 		return nil, err
 	}
-	g.Earlier = earlier
-	return importRead(g, len(file), room)
+	g.Earlier = o.Earlier
+	return &source{g, int(file.Size()), room - g.OutlineBytes, cmp.Or(o.Shelf, model.NewShelf(model.HeldBytes))}, nil
 }
 
-func importRead(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
-	m, err := importGraph(g, fileBytes, room)
+func (s *source) model() (_ *model.Model, err error) {
+	defer model.CatchDisk(&err)
+	m, err := s.importGraph()
 	if err != nil && !errors.Is(err, ErrUnfit) {
+		return nil, cmp.Or(s.shelf.Err(), err)
+	}
+	if err := cmp.Or(s.shelf.Err(), s.graph.AllCallsChecked(), describe(m, s.graph), s.checkExact(m)); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(g.AllCallsChecked(), describe(m, g), checkExact(m, g, fileBytes)); err != nil {
-		return nil, err
-	}
-	return m, cmp.Or(err, checkSecrecy(g, m.Inputs))
+	return m, cmp.Or(err, checkSecrecy(s.graph, m.Inputs))
 }
 
-func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
+func (s *source) importGraph() (*model.Model, error) {
+	g := s.graph
 	if scaled.Has(g) {
-		return importScaled(g, fileBytes, room)
+		return s.importScaled()
 	}
 	if g.Lengths != nil {
-		return importVarying(g, fileBytes, room)
+		return s.importVarying()
 	}
 	if g.Floats {
-		return newImporter(g, 1, fileBytes, room).run()
+		return s.newImporter(1).run()
 	}
 	if trees.Has(g) {
+		if s.fileBytes > s.room { // The card may show any of a forest's constants, so they are all loaded.
+			return nil, ErrNoRoom
+		}
+		if err := g.LoadAll(); err != nil {
+			return nil, err
+		}
 		return importTrees(g)
 	}
 	if slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return onnx.ReadsText(n.Op) }) {
@@ -83,21 +115,28 @@ func importGraph(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
 		return nil, ErrFloatModel
 	}
 	batch := fixedBatch(g.Inputs)
-	m, err := newImporter(g, batch, fileBytes, room).run()
+	m, err := s.newImporter(batch).run()
 	if m == nil && batch > 1 {
 		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
-		return newImporter(g, 1, fileBytes, room).run()
+		return s.newImporter(1).run()
 	}
 	return m, err
 }
 
-func importScaled(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
-	im := newImporter(g, 1, fileBytes, room)
-	m, err := scaled.Import(g, func(bytes, work int) error {
-		im.budget.workLeft -= work
-		return im.afford(bytes)
-	})
-	if err != nil && im.budget.short && im.budget.spent {
+func (s *source) importScaled() (*model.Model, error) {
+	im := s.newImporter(1)
+	for _, t := range s.graph.Initializers { // One at a time is loaded, and converted.
+		im.budget.loaded = max(im.budget.loaded, 2*bytesOf(t))
+	}
+	err := im.afford(0)
+	var m *model.Model
+	if err == nil {
+		m, err = scaled.Import(s.graph, s.shelf, func(bytes, work int) error {
+			im.budget.workLeft -= work
+			return im.afford(bytes)
+		})
+	}
+	if err != nil && im.budget.short {
 		return nil, ErrNoRoom
 	}
 	return m, err
@@ -130,11 +169,11 @@ type importer struct {
 	batch int
 
 	inputs        []*input
-	quantized     map[quantizedExpr]*expr         // so that nothing is computed twice
-	derived       map[model.TensorID]derivation   // the tensors that are tables of another
-	unbiased      map[model.TensorID]bool         // quantized products whose bias may be still to come
-	distributions map[model.TensorID]distribution // the codes of softmaxes
-	counted       map[*onnx.Tensor]bool           // among the parameters
+	quantized     map[quantizedExpr]*expr            // so that nothing is computed twice
+	derived       map[model.TensorID]derivation      // the tensors that are tables of another
+	unbiased      map[model.TensorID]bool            // quantized products whose bias may be still to come
+	distributions map[model.TensorID]distribution    // the codes of softmaxes
+	counted       map[weak.Pointer[onnx.Tensor]]bool // among the parameters
 	parameters    int
 
 	watched int // how many of the graph's watched values have been computed
@@ -144,17 +183,17 @@ type importer struct {
 	version int                   // the importer's, if this model needs a later one than Version
 }
 
-func newImporter(g *onnx.Graph, batch, fileBytes, room int) *importer {
+func (s *source) newImporter(batch int) *importer {
 	return &importer{
-		graph: g, batch: batch, budget: newBudget(g, fileBytes, room), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
-		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
+		graph: s.graph, b: model.Builder{Shelf: s.shelf}, batch: batch, budget: newBudget(s), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
+		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[weak.Pointer[onnx.Tensor]]bool{},
 		distributions: map[model.TensorID]distribution{}, writers: map[string]*onnx.Node{},
 	}
 }
 
 func (im *importer) run() (_ *model.Model, err error) {
 	defer func() {
-		if err != nil && im.budget.short && im.budget.spent {
+		if err != nil && im.budget.short {
 			err = ErrNoRoom
 		}
 	}()
@@ -165,9 +204,7 @@ func (im *importer) run() (_ *model.Model, err error) {
 	if im.graph.Floats {
 		im.floats = im.newFloats()
 	}
-	for _, t := range im.graph.Initializers {
-		im.values[t.Name] = &constant{Tensor: t}
-	}
+	weights := im.defineInitializers()
 	inputErr := im.declareInputs()
 	unsupported := im.maskedCalibration()
 	if unsupported != nil {
@@ -175,7 +212,11 @@ func (im *importer) run() (_ *model.Model, err error) {
 	}
 	for _, n := range im.graph.Nodes {
 		im.b.Name = nameOf(n)
+		if err := weights.load(n); err != nil {
+			return nil, err
+		}
 		err := im.apply(n)
+		weights.drop(n)
 		if err != nil {
 			unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, err.Error()})
 		}
@@ -328,8 +369,8 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 
 // count adds a constant to the model's parameters, once.
 func (im *importer) count(c *constant) {
-	if !im.counted[c.Tensor] {
-		im.counted[c.Tensor] = true
+	if t := weak.Make(c.Tensor); !im.counted[t] {
+		im.counted[t] = true
 		im.parameters += c.Len()
 	}
 }

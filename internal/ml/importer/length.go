@@ -46,12 +46,12 @@ var (
 	errMixesPositions = errors.New("it doesn't treat every position of the varying axis alike: along that axis only ReduceSum, ReduceMax and a Gather of the index 0 are supported")
 )
 
-func importVarying(g *onnx.Graph, fileBytes, room int) (*model.Model, error) {
-	if !g.Once {
+func (s *source) importVarying() (*model.Model, error) {
+	if !s.graph.Once {
 		return nil, errNotInFloats
 	}
-	return model.OfLengths(g.Lengths, func(length int) (*model.Model, error) {
-		im := newImporter(g, 1, fileBytes, room)
+	return model.OfLengths(s.graph.Lengths, func(length int) (*model.Model, error) {
+		im := s.newImporter(1)
 		im.vary(length)
 		return im.run()
 	})

@@ -16,6 +16,8 @@ import (
 type Builder struct {
 	// Name is given to the ops that follow.
 	Name string
+	// Shelf keeps the constants. If it is nil, the first constant makes one.
+	Shelf *Shelf
 
 	model   Model
 	inputs  []TensorID
@@ -53,7 +55,7 @@ func (b *Builder) fail(shape tensor.Shape, format string, args ...any) TensorID 
 func (b *Builder) add(t Tensor) TensorID {
 	b.bytes += 256 + 16*len(t.Ranges)
 	if t.Constant != nil {
-		b.bytes += 2*len(t.Constant.Shorts) + 4*len(t.Constant.Ints)
+		b.bytes += t.Constant.Bytes()
 	}
 	b.model.Tensors = append(b.model.Tensors, t)
 	return TensorID(len(b.model.Tensors) - 1)
@@ -98,13 +100,19 @@ func (b *Builder) Constant(a *tensor.Array) TensorID {
 	if !a.Shape.Valid() || a.Rows != 1 || a.Len() != a.Shape.Len() || a.Bytes != nil {
 		return b.fail(a.Shape, "a constant of shape %v is too large, or isn't that many shorts or ints", a.Shape)
 	}
-	var r tensor.Range
-	if a.Shorts != nil {
-		r = tensor.RangeOf(a.Shorts)
-	} else {
-		r = tensor.RangeOf(a.Ints)
+	if b.Shelf == nil {
+		b.Shelf = NewShelf(HeldBytes)
 	}
-	return b.add(Tensor{Shape: a.Shape, Ranges: []tensor.Range{r}, Constant: a})
+	c, err := b.Shelf.Keep(a)
+	if err != nil {
+		return b.fail(a.Shape, "%w", err)
+	}
+	return b.Kept(c)
+}
+
+// Kept adds a constant that is on the Builder's shelf already.
+func (b *Builder) Kept(c *Constant) TensorID {
+	return b.add(Tensor{Shape: c.Shape, Ranges: []tensor.Range{c.span}, Constant: c})
 }
 
 // activation returns a tensor that has a value for each request, and equals t.

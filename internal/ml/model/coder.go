@@ -21,6 +21,10 @@ type coder struct {
 	// file's length, and bounds what a reader allocates however the lists are nested.
 	unclaimed int
 	err       error
+
+	// A reader's constants go on its shelf. Those that are unread have their places there, and wait for their shards.
+	shelf  *Shelf
+	unread []*Constant
 }
 
 var (
@@ -51,6 +55,18 @@ func number[T ~int | ~int32 | ~int64 | ~uint8](c *coder, x *T) {
 	default:
 		*x, c.rest = T(v), c.rest[n:]
 	}
+}
+
+// marker codes a negative number that may stand in the place of a length, and reports whether it does. A writer goes by present.
+func marker(c *coder, mark int, present bool) bool {
+	if c.reading() {
+		next, _ := binary.Varint(c.rest)
+		present = next == int64(mark)
+	}
+	if present {
+		number(c, &mark)
+	}
+	return present
 }
 
 // float codes a float32 as the number that has its bits.
@@ -98,7 +114,7 @@ func packed[T int16 | int32](c *coder, values *[]T) {
 		r = tensor.RangeOf(*values)
 	}
 	span(c, &r)
-	width := max(1, (bits.Len32(uint32(r.Hi-r.Lo))+7)/8)
+	width := widthOf(r)
 	switch {
 	case !c.reading():
 		for block := range slices.Chunk(*values, c.out.Size()/width) {
@@ -117,8 +133,17 @@ func packed[T int16 | int32](c *coder, values *[]T) {
 	}
 }
 
+// widthOf is the bytes that a distance takes.
+func widthOf(r tensor.Range) int { return max(1, (bits.Len32(uint32(r.Hi-r.Lo))+7)/8) }
+
 func pack[T int16 | int32](room []byte, values []T, least T, width int) []byte {
 	room = room[:width*len(values)]
+	if width == 2 { // as nearly all of a large model is
+		for i, v := range values {
+			binary.LittleEndian.PutUint16(room[2*i:], uint16(v-least))
+		}
+		return room
+	}
 	for place := range width {
 		for i, v := range values {
 			room[i*width+place] = byte(uint32(int32(v)-int32(least)) >> (8 * place & 31))
@@ -129,6 +154,13 @@ func pack[T int16 | int32](room []byte, values []T, least T, width int) []byte {
 
 // unpack inverts pack, and returns the greatest distance.
 func unpack[T int16 | int32](values []T, data []byte, least T, width int) (greatest uint32) {
+	if width == 2 {
+		for i := range values {
+			distance := binary.LittleEndian.Uint16(data[2*i:])
+			values[i], greatest = least+T(distance), max(greatest, uint32(distance))
+		}
+		return greatest
+	}
 	for i := range values {
 		distance := uint32(data[i*width])
 		for place := 1; place < width; place++ {

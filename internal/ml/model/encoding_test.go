@@ -45,7 +45,18 @@ func everyKind() []*model.Model {
 
 // fields spells out every field that the encoding must keep, without using the encoding.
 func fields(m *model.Model) string {
-	values := []any{m.Salt, m.Input, m.Output, m.Tensors}
+	type spelt struct {
+		Shape    tensor.Shape
+		Ranges   []tensor.Range
+		Constant *tensor.Array
+	}
+	tensors := make([]spelt, len(m.Tensors))
+	for i, t := range m.Tensors {
+		if tensors[i] = (spelt{Shape: t.Shape, Ranges: t.Ranges}); t.Constant != nil {
+			tensors[i].Constant = t.Constant.Array()
+		}
+	}
+	values := []any{m.Salt, m.Input, m.Output, tensors}
 	for _, op := range m.Ops {
 		values = append(values, op.Out, fmt.Sprintf("%T", op.Func), op.Func)
 	}

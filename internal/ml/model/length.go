@@ -14,7 +14,6 @@ package model
 
 import (
 	"errors"
-	"hash/maphash"
 	"reflect"
 	"slices"
 
@@ -144,29 +143,4 @@ func (m *Model) runEach(inputs [][]byte) [][]byte {
 		}
 	}
 	return outputs
-}
-
-// constants finds arrays by their contents.
-type constants map[uint64][]*tensor.Array
-
-var constantSeed = maphash.MakeSeed()
-
-func (c constants) shareAll(m *Model) {
-	for i, t := range m.Tensors {
-		if t.Constant != nil {
-			m.Tensors[i].Constant = c.share(t.Constant)
-		}
-	}
-}
-
-// share returns the first array that was equal to a.
-func (c constants) share(a *tensor.Array) *tensor.Array {
-	sum := maphash.Bytes(constantSeed, a.Memory())
-	for _, known := range c[sum] {
-		if known == a || slices.Equal(known.Shape, a.Shape) && slices.Equal(known.Shorts, a.Shorts) && slices.Equal(known.Ints, a.Ints) {
-			return known
-		}
-	}
-	c[sum] = append(c[sum], a)
-	return a
 }

@@ -6,7 +6,7 @@
 // value could outgrow what the proof system can hold.
 //
 // The package knows nothing of ONNX, and holds no cryptography. It imports tensor, cpu,
-// and receipt for the ports.
+// scratch, and receipt for the ports.
 package model
 
 import (
@@ -46,7 +46,7 @@ type Tensor struct {
 	Shape tensor.Shape
 	// Ranges holds every value that the tensor can have. There is one for each channel, or one for all.
 	Ranges   []tensor.Range
-	Constant *tensor.Array // nil unless it is one
+	Constant *Constant // nil unless it is one
 }
 
 // Range holds every value of every channel.

@@ -131,11 +131,11 @@ func TestTheDigestCoversTheWeights(t *testing.T) {
 	before := m.Digest()
 	for _, x := range m.Tensors {
 		if x.Constant != nil {
-			x.Constant.Shorts[0]++
+			x.Constant.Array().Shorts[0]++
 			if m.Digest() == before {
 				t.Error("a weight changed, and the digest didn't")
 			}
-			x.Constant.Shorts[0]--
+			x.Constant.Array().Shorts[0]--
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (m *Model) weightedRanges(v tensor.View, dims []int, rank int, other func(i
 			repeats *= int64(n)
 		}
 	}
-	a := m.Tensors[v.Tensor].Constant
+	a := m.Tensors[v.Tensor].Constant.Array()
 	grid := tensor.NewGrid(v, a.Shape, dims, summed, kept)
 	columns, rows := grid.Size()
 

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ type Arrays map[TensorID]*tensor.Array
 func (m *Model) RunOp(alloc tensor.Allocator, op *Op, rows int, arrays Arrays) *tensor.Array {
 	t := &m.Tensors[op.Out]
 	out := tensor.NewArray(alloc, t.Shape, rows, t.Range())
-	op.Func.run(out, func(id TensorID) *tensor.Array { return m.array(id, arrays) })
+	op.Func.run(out, m.operands(op, arrays))
 	return out
 }
 
@@ -120,7 +121,7 @@ func (m *Model) CheckRanges(inputs [][]byte) error {
 		op := &m.Ops[i]
 		t := &m.Tensors[op.Out]
 		out := tensor.NewArray(tensor.Heap, t.Shape, len(inputs), tensor.Int32)
-		op.Func.run(out, func(id TensorID) *tensor.Array { return m.array(id, arrays) })
+		op.Func.run(out, m.operands(op, arrays))
 		each := out.Len() / len(t.Ranges)
 		for c, r := range t.Ranges {
 			if seen := tensor.RangeOf(out.Ints[c*each:][:each]); !seen.Within(r) {
@@ -132,9 +133,21 @@ func (m *Model) CheckRanges(inputs [][]byte) error {
 	return nil
 }
 
-func (m *Model) array(id TensorID, arrays Arrays) *tensor.Array {
-	if constant := m.Tensors[id].Constant; constant != nil {
-		return constant
+// operands returns the arrays that an op reads. It holds the op's constants, so that each is read once.
+func (m *Model) operands(op *Op, arrays Arrays) func(TensorID) *tensor.Array {
+	var read Arrays
+	for _, id := range op.Func.inputs() {
+		if constant := m.Tensors[*id].Constant; constant != nil && constant.OnDisk() {
+			if read == nil {
+				read = Arrays{}
+			}
+			read[*id] = constant.Array()
+		}
 	}
-	return arrays[id]
+	return func(id TensorID) *tensor.Array {
+		if constant := m.Tensors[id].Constant; constant != nil {
+			return cmp.Or(constant.held, read[id])
+		}
+		return arrays[id]
+	}
 }

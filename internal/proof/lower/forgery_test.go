@@ -95,7 +95,7 @@ func TestTrap8NoOtherRunHoldsAnAccumulator(t *testing.T) {
 	const value = 1 // of the accumulator 149
 	a := oneOp(t, []byte{15}, build)
 	index, result := a.choices()[0], a.choices()[1]
-	values := a.Constants[a.Tensors[index+2].Table]
+	values := a.Constants()[a.Tensors[index+2].Table]
 	for run := range values.Len() {
 		if v := values.At(run); v != value {
 			a := oneOp(t, []byte{15}, build)
@@ -153,7 +153,7 @@ func TestAnIndexThatNamesNoRunAdmitsNothing(t *testing.T) {
 		return b.Steps(x, []model.Step{{From: 0, Value: 1}, {From: 100, Value: 2}}, []model.Step{{From: 0, Value: 1}})
 	})
 	index, result := a.choices()[0], a.choices()[1]
-	starts := a.Constants[a.Tensors[index+4].Table]
+	starts := a.Constants()[a.Tensors[index+4].Table]
 	unused := starts.Len()/2 - 1
 	if starts.At(starts.Len()-1) != 0 {
 		t.Fatal("the second channel uses its last index")

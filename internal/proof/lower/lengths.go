@@ -117,6 +117,6 @@ func (b *builder) finishTables() {
 			}
 		}
 		shape := tensor.Shape{len(rows)}
-		b.Tensors[t.column].Shape, b.Tensors[t.counts].Shape, b.Constants[t.column] = shape, shape, tensor.Ints(shape, rows)
+		b.Tensors[t.column].Shape, b.Tensors[t.counts].Shape, b.own[t.column] = shape, shape, tensor.Ints(shape, rows)
 	}
 }

@@ -55,7 +55,7 @@ func (a *attempt) prove() ([]field.Ext, func(*machine.Machine)) {
 	key := slice.Key{Statements: a.Statements, Rows: a.Rows}
 	key.Opening, _ = goal.Tune(layouts(logRows)...)
 	key.KeyOpening, _ = goal.Tune(a.KeyLayouts(logRows)...)
-	constants := a.CommitConstants(a.memory, key.KeyOpening, a.Constants, nil)
+	constants := a.CommitConstants(a.memory, key.KeyOpening, a.Constants(), nil)
 	key.Constants = constants.Root()
 	var links []*whir.Matrix
 	for _, id := range a.Links {

@@ -229,6 +229,17 @@ func (s *Statements) TableEntries() (n int) {
 	return n
 }
 
+// FoldedEntries counts those of the TableEntries that a prover reads and never stores. It adds an embedding's lines up into one.
+func (s *Statements) FoldedEntries() (n int) {
+	for _, t := range s.Tensors {
+		if t.Kind == Read && !t.ByChannel {
+			table := s.Tensors[t.Table].Shape
+			n += table.Len() - table[len(table)-1]
+		}
+	}
+	return n
+}
+
 // Elements counts the entries of the tables with which a batch settles the claims on one request's tensors. That is all
 // their elements, padding included. But a batch of few rows takes most tensors in two halves (elements.go), and then
 // has no table of more than an eighth.

@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/role/sealer"
@@ -33,20 +34,27 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
+type zeros struct{}
+
+func (zeros) ReadAt(to []byte, _ int64) (int, error) {
+	clear(to)
+	return len(to), nil
+}
+
+func TestAModelOverTheLimitIsRefusedWhileItIsSent(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
-	const most = 8 << 20 // more than a connection's buffers hold, so the refusal comes while the client is sending
-	g.startSealer(5 * most)
+	g.startSealer(sealer.HeapBytes)
 	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
 	h.must(err)
 	defer admin.Close()
-	for size, want := range map[int]string{most - 1024: "manifest: ", most + 1: "GOMEMLIMIT of at least 41MiB"} {
-		_, err := admin.Publish(t.Context(), "fraud", []byte("not a manifest"), make([]byte, size))
+	const small = 8 << 20 // more than a connection's buffers hold, so either refusal comes while the client is sending
+	for size, want := range map[int]string{small: "manifest: ", limit.MaxModel + limit.MaxManifest + 1: "may have at most 34359738368 bytes"} {
+		_, err := admin.PublishFrom(t.Context(), "fraud", []byte("not a manifest"), io.NewSectionReader(zeros{}, 0, int64(size)))
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("a file of %d bytes got %v, want %q", size, err, want)
 		}
-		if err := admin.CheckRoom(t.Context(), size); (err == nil) != (size < most) || err != nil && !strings.Contains(err.Error(), want) {
+		if err := admin.CheckRoom(t.Context(), size); (err == nil) != (size == small) || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("asked about %d bytes, the gateway says %v", size, err)
 		}
 	}
@@ -64,7 +72,7 @@ func TestASmallFileWhoseModelWouldFillTheHeapIsRefused(t *testing.T) {
 	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
 	h.must(err)
 	defer admin.Close()
-	if _, err := admin.Publish(t.Context(), "fraud", manifest.Bytes(), floats.Encode()); err == nil || !strings.Contains(err.Error(), "a GOMEMLIMIT of 1025MiB") {
+	if _, err := admin.Publish(t.Context(), "fraud", manifest.Bytes(), floats.Encode()); err == nil || !strings.Contains(err.Error(), "A GOMEMLIMIT of 1025MiB") {
 		t.Error(err)
 	}
 }

@@ -43,8 +43,8 @@ type node struct {
 	cores       *cores
 	// calls holds a token for each bulky call to the scheduler.
 	calls chan struct{}
-	// loading holds a token for each version being imported, which takes several times its size.
-	loading chan struct{}
+	// loading holds a token for each version that is being loaded, and weightCalls one for each call that fetches some of their bytes.
+	loading, weightCalls chan struct{}
 	// warming holds a token while a key is being hashed ahead of its use.
 	warming    chan struct{}
 	boundaries boundaries
@@ -92,7 +92,7 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.machine.Zone, n.machine.Release = config.Zone, release.Current
 	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
-	n.warming = make(chan struct{}, 1)
+	n.warming, n.weightCalls = make(chan struct{}, 1), make(chan struct{}, maxWeightCalls)
 	n.cores = newCores(duty.Width(n.machine.Slots))
 	n.manifests = fetched.New[duty.Digest, *proof.Manifest](manifestBytes, manifestTime)
 	n.boundaries.init(n.machine.Memory)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
@@ -163,11 +164,11 @@ func (n *node) build(ctx context.Context, v *version) (_ *proof.Manifest, _ *pro
 	}
 	n.setResident(v, manifest.Resident())
 	n.giveWay()
-	file, err := n.download(ctx, proverapi.FileRef{Model: v.commitment, Compiled: true})
+	file, err := proverapi.Open(proverapi.FileRef{Model: v.commitment, Compiled: true}, n.fetchWeights(ctx))
 	if err != nil {
 		return nil, nil, err
 	}
-	prover, err := proof.LoadProver(manifest, file)
+	prover, err := proof.LoadProver(manifest, file, model.NewShelf(model.HeldBytes))
 	return manifest, prover, err
 }
 
@@ -188,4 +189,19 @@ func (n *node) download(ctx context.Context, ref proverapi.FileRef) ([]byte, err
 	return proverapi.Download(ref, func(ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
 		return call(ctx, n, proverapi.FileCall, ref)
 	})
+}
+
+// maxWeightCalls leaves some of the bulky calls to the tasks, however many versions are being loaded.
+const maxWeightCalls = proverapi.MaxBulkCalls / 2
+
+func (n *node) fetchWeights(ctx context.Context) proverapi.Fetch {
+	return func(ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
+		select {
+		case n.weightCalls <- struct{}{}:
+			defer func() { <-n.weightCalls }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		return call(ctx, n, proverapi.FileCall, ref)
+	}
 }

@@ -6,7 +6,6 @@ package proverapi
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -232,6 +231,8 @@ type FileRef struct {
 	Compiled bool
 	MemoOf   *proof.Task
 	Offset   int
+	// Length, unless it is 0, is the most bytes that are wanted.
+	Length int `cbor:",omitempty"`
 }
 
 // A Memo is that of a task's key, which its sender has hashed: see proof.Key.
@@ -245,23 +246,6 @@ type Memo struct {
 type FilePiece struct {
 	Data []byte
 	Size int
-}
-
-// Download puts a whole file together from the pieces that fetch returns.
-func Download(ref FileRef, fetch func(*FileRef) (*FilePiece, error)) (file []byte, _ error) {
-	for {
-		piece, err := fetch(&ref)
-		if err != nil {
-			return nil, err
-		}
-		if ref.Compiled && len(piece.Data) == 0 {
-			return nil, errors.New("the stores have lost the version's weights: publish the same file again")
-		}
-		file = append(slices.Grow(file, max(0, piece.Size-len(file))), piece.Data...)
-		if ref.Offset = len(file); len(file) >= piece.Size || len(piece.Data) == 0 {
-			return file, nil
-		}
-	}
 }
 
 // A BoundaryRef names a tensor's codes by their SHA-256.

@@ -247,6 +247,9 @@ func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.Fi
 	} else if err != nil {
 		return nil, err
 	}
+	if ref.Length > 0 {
+		rest = rest[:min(len(rest), ref.Length)]
+	}
 	return pieceOf(rest, compiled.Size), nil
 }
 

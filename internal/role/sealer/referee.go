@@ -29,12 +29,15 @@ type version struct {
 }
 
 // referee computes what provers disagree on.
-func (n *node) referee(ctx context.Context, from pki.Identity, d *sealerapi.Dispute) (*sealerapi.Truth, error) {
+func (n *node) referee(ctx context.Context, from pki.Identity, d *sealerapi.Dispute) (_ *sealerapi.Truth, err error) {
+	defer model.CatchDisk(&err)
 	if err := n.refereeing.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer n.refereeing.Release(1)
-	v, err := n.load(ctx, from, d.Model)
+	shelf := model.NewShelf(n.heldBytes())
+	defer shelf.Close()
+	v, err := n.load(ctx, from, d.Model, shelf)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +122,7 @@ func inGroups(tensors []model.TensorID, bytes int64, size func(model.TensorID) i
 }
 
 // load fetches a version from the scheduler that needs it.
-func (n *node) load(ctx context.Context, from pki.Identity, commitment [32]byte) (*version, error) {
+func (n *node) load(ctx context.Context, from pki.Identity, commitment [32]byte, shelf *model.Shelf) (*version, error) {
 	schedulers := n.credentials.Schedulers()
 	i := slices.IndexFunc(schedulers, func(p cluster.Peer) bool { return p.Name == from.Name })
 	if i < 0 {
@@ -136,9 +139,10 @@ func (n *node) load(ctx context.Context, from pki.Identity, commitment [32]byte)
 	if err != nil {
 		return nil, err
 	}
-	if file, err = proverapi.Download(proverapi.FileRef{Model: commitment, Compiled: true}, fetch); err != nil {
+	compiled, err := proverapi.Open(proverapi.FileRef{Model: commitment, Compiled: true}, fetch)
+	if err != nil {
 		return nil, err
 	}
-	prover, err := proof.LoadProver(manifest, file)
+	prover, err := proof.LoadProver(manifest, compiled, shelf)
 	return &version{manifest, prover}, err
 }

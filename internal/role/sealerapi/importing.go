@@ -26,7 +26,7 @@ var RoomCall = rpc.Method[int64, proverapi.None]{Path: "/sealer/room", Callers: 
 
 // These refuse an import.
 var (
-	ErrTooLarge = &rpc.Error{Code: "too-large", Message: "that model can't be imported in a sealer's heap"}
+	ErrTooLarge = &rpc.Error{Code: "too-large", Message: "that model is too large for a sealer"}
 	ErrBadModel = &rpc.Error{Code: "bad-model", Message: "onnx"}
 )
 

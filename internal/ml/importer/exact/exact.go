@@ -27,12 +27,17 @@ import (
 // ErrTooLarge says that a graph would have more nodes than a file may, or more bytes than it was allowed.
 var ErrTooLarge = errors.New("its exact form would be too large")
 
+// unreadable is the panic for a tensor that could not be read from the source's file.
+type unreadable struct{ error }
+
 // Graph returns the exact graph of the model that was made of source. It gives up once the graph has taken room bytes. The
 // graph also lists those of the source's constants that it reads, under their names, and those take no room.
 func Graph(m *model.Model, source *onnx.Graph, room int) (_ *onnx.Graph, err error) {
 	defer func() {
 		if r := recover(); r == ErrTooLarge {
 			err = ErrTooLarge
+		} else if failed, ok := r.(unreadable); ok {
+			err = failed.error
 		} else if r != nil {
 			panic(r)
 		}

@@ -32,7 +32,9 @@ func add(t *testing.T, judge *exacttest.Judge, m *model.Model, typ onnx.Type, ba
 	}
 	graph, err := exact.Graph(m, source, math.MaxInt32)
 	must(t, err)
-	file, err := onnx.WriteExact(source.Encode(), graph)
+	written, err := onnx.WriteExact(onnx.FileOf(source.Encode()), graph)
+	must(t, err)
+	file, err := onnx.ReadAll(written)
 	must(t, err)
 	var requests []*receipt.Request
 	for _, row := range rows {

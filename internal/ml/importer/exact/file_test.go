@@ -83,7 +83,7 @@ func TestAnExactFormNeedsItsMetadata(t *testing.T) {
 func TestAnExactFormIsItsOwn(t *testing.T) {
 	source := synth.Generate(synth.Demo)
 	file := exactForm(t, source)
-	if !onnx.NeedsExactForm(source) || onnx.NeedsExactForm(file) {
+	if !onnx.NeedsExactForm(onnx.FileOf(source)) || onnx.NeedsExactForm(onnx.FileOf(file)) {
 		t.Error("publish would advise an exact form for the wrong one of the two files")
 	}
 	if !bytes.Equal(exactForm(t, file), file) {

@@ -4,9 +4,13 @@ package exact
 // moved their axis of channels to the front and took off their zero points. So the exact graph does the same to the source's.
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
@@ -88,9 +92,15 @@ func findWeights(m *model.Model, source []*onnx.Tensor) map[model.TensorID]store
 		}
 	}
 	theirs, ours := make([]fingerprint, len(origins)), make([]fingerprint, len(constants))
-	parallel.For(len(origins), func(i int) { theirs[i] = fingerprintOf(origins[i].Len(), origins[i].channels(), origins[i].read) })
-	parallel.For(len(constants), func(i int) {
-		a := m.Tensors[constants[i]].Constant
+	inTurns(len(origins), func(i int) int { return origins[i].Len() }, func(i int) {
+		t, err := origins[i].Loaded()
+		if err != nil {
+			panic(unreadable{fmt.Errorf("tensor %.80q %w", origins[i].Name, err)})
+		}
+		theirs[i] = fingerprintOf(t.Len(), origins[i].channels(), origin{t, origins[i].axis}.read)
+	})
+	inTurns(len(constants), func(i int) int { return m.Tensors[constants[i]].Shape.Len() }, func(i int) {
+		a := m.Tensors[constants[i]].Constant.Array()
 		ours[i] = fingerprintOf(a.Len(), a.Shape[0], func(row []int32, c int) { a.Read(row, c*len(row)) })
 	})
 
@@ -108,13 +118,25 @@ func findWeights(m *model.Model, source []*onnx.Tensor) map[model.TensorID]store
 	return found
 }
 
+// inTurns is parallel.For for calls that each hold so many weights. Those that run together hold at most mostAtOnce, unless one is alone.
+func inTurns(n int, weights func(i int) int, f func(i int)) {
+	const mostAtOnce = 64 << 20
+	room := semaphore.NewWeighted(mostAtOnce)
+	parallel.For(n, func(i int) {
+		own := int64(min(weights(i), mostAtOnce))
+		room.Acquire(context.Background(), own) // which can't fail
+		defer room.Release(own)
+		f(i)
+	})
+}
+
 // weights returns a constant of the model, in some integer type.
 func (p *program) weights(t model.TensorID) value {
 	shape := p.shape(t)
 	s, isStored := p.stored[t]
 	if !isStored {
 		values := make([]int32, shape.Len())
-		p.model.Tensors[t].Constant.Read(values, 0)
+		p.model.Tensors[t].Constant.Array().Read(values, 0)
 		return p.narrow(values, slices.Concat([]int{1}, shape)...)
 	}
 	if !slices.Contains(p.constants, s.Tensor) {

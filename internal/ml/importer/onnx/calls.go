@@ -135,8 +135,8 @@ func (g *Graph) AllCallsChecked() error {
 }
 
 // WriteCalls returns a file in which some nodes call functions, and no other node does. It takes the functions by the nodes' outputs.
-func WriteCalls(file []byte, calls map[string]*Function) ([]byte, error) {
-	m, err := parse(file)
+func WriteCalls(file File, calls map[string]*Function) (File, error) {
+	m, _, err := parseOutline(file, maxFile)
 	if err != nil {
 		return nil, err
 	}
@@ -158,5 +158,5 @@ func WriteCalls(file []byte, calls map[string]*Function) ([]byte, error) {
 	m.OpsetImport = append(m.OpsetImport, &pb.OperatorSetIdProto{Domain: new(callDomain), Version: new(int64(1))})
 	const firstWithFunctions = 8
 	m.IrVersion = new(max(m.GetIrVersion(), firstWithFunctions))
-	return proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	return m.file()
 }

@@ -14,6 +14,15 @@ import (
 // Encode writes a model file, with the latest opset of each other domain that it uses. It checks nothing, and equal
 // graphs give equal bytes.
 func (g *Graph) Encode() []byte {
+	file, err := ReadAll(g.File())
+	if err != nil {
+		panic("onnx: " + err.Error())
+	}
+	return file
+}
+
+// File is Encode that has yet to read the tensors that are apart.
+func (g *Graph) File() File {
 	const irVersion = 10
 	m := &pb.ModelProto{
 		IrVersion:    proto.Int64(irVersion),
@@ -49,11 +58,20 @@ func (g *Graph) Encode() []byte {
 		text, _ := json.Marshal(g.Lengths)
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(LengthsKey), Value: new(string(text))})
 	}
-	file, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	file, err := g.message(m).file()
 	if err != nil {
 		panic("onnx: " + err.Error()) // no field is required, and no string is checked
 	}
 	return file
+}
+
+// message adds the data that encode has left out of a model's graph.
+func (g *Graph) message(m *pb.ModelProto) *message {
+	apart := map[*pb.TensorProto]File{}
+	for i, t := range g.Initializers {
+		apart[m.Graph.Initializer[i]] = t.apart
+	}
+	return &message{m, apart}
 }
 
 func (g *Graph) encode() *pb.GraphProto {
@@ -91,7 +109,9 @@ func (v Value) encode() *pb.ValueInfoProto {
 
 func (t *Tensor) encode() *pb.TensorProto {
 	p := &pb.TensorProto{Name: &t.Name, DataType: new(int32(t.Type)), Dims: mapped(t.Dims, widen), RawData: t.Data}
-	if t.Type == String {
+	if t.apart != nil {
+		p.RawData = []byte{} // as in an outline
+	} else if t.Type == String {
 		p.StringData = mapped(t.Strings, bytesOf)
 	} else if t.Type.Size() == 1 && t.Type.bits() < 8 {
 		p.RawData = pack(t.Data, t.Type.bits())

@@ -13,7 +13,6 @@ package onnx
 // the file unless that is the graph which the file has.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,24 +38,31 @@ var ErrChanged = errors.New("it is an exact form that was changed after it was w
 func isExactKey(entry *pb.StringStringEntryProto) bool { return entry.GetKey() == ExactKey }
 
 // parseSource returns a file's source, and the exact form around it. Any other file is its own source, and has nothing around it.
-func parseSource(file []byte) (source, around *pb.ModelProto, err error) {
-	around, err = parse(file)
-	key := slices.IndexFunc(around.GetMetadataProps(), isExactKey)
-	if key < 0 {
-		if slices.ContainsFunc(around.GetFunctions(), func(f *pb.FunctionProto) bool { return f.GetDomain() == sourceDomain }) {
-			return nil, nil, fmt.Errorf("it is an exact form that has lost %s from its metadata: add to the metadata, and don't replace it", ExactKey)
-		}
-		return around, nil, err
+func parseSource(file File, room int) (source, around *message, outlineBytes int, err error) {
+	if around, outlineBytes, err = parseOutline(file, room); err != nil {
+		return nil, nil, 0, err
 	}
+	if slices.ContainsFunc(around.MetadataProps, isExactKey) {
+		source, err = sourceOf(around)
+		return source, around, outlineBytes, err
+	}
+	if slices.ContainsFunc(around.Functions, func(f *pb.FunctionProto) bool { return f.GetDomain() == sourceDomain }) {
+		return nil, nil, 0, fmt.Errorf("it is an exact form that has lost %s from its metadata: add to the metadata, and don't replace it", ExactKey)
+	}
+	return around, nil, outlineBytes, nil
+}
+
+func sourceOf(around *message) (*message, error) {
+	key := slices.IndexFunc(around.MetadataProps, isExactKey)
 	if version := around.MetadataProps[key].GetValue(); version != exactVersion {
-		return nil, nil, fmt.Errorf("the file is in version %.20q of the exact form, and this release reads version %s: upgrade sliceproof", version, exactVersion)
+		return nil, fmt.Errorf("the file is in version %.20q of the exact form, and this release reads version %s: upgrade sliceproof", version, exactVersion)
 	}
 	if len(around.Functions) != 1 || len(around.Functions[0].Node) != 1 || len(around.Functions[0].Node[0].Attribute) != 1 {
-		return nil, nil, ErrChanged
+		return nil, ErrChanged
 	}
-	source, err = parse(around.Functions[0].Node[0].Attribute[0].T.GetRawData())
+	source, err := parse(around.Functions[0].Node[0].Attribute[0].T.GetRawData())
 	if err != nil {
-		return nil, nil, ErrChanged
+		return nil, ErrChanged
 	}
 	source.MetadataProps = slices.DeleteFunc(slices.Clone(around.MetadataProps), isExactKey)
 	shared := initializersOf(around.Graph)
@@ -65,7 +71,7 @@ func parseSource(file []byte) (source, around *pb.ModelProto, err error) {
 			source.Graph.Initializer[i] = shared[t.GetName()]
 		}
 	}
-	return source, around, nil
+	return &message{source, around.apart}, nil
 }
 
 func initializersOf(g *pb.GraphProto) map[string]*pb.TensorProto {
@@ -77,8 +83,8 @@ func initializersOf(g *pb.GraphProto) map[string]*pb.TensorProto {
 }
 
 // NeedsExactForm reports whether a file is trees or a quantized model as it was exported, for which runtimes have several answers.
-func NeedsExactForm(file []byte) bool {
-	m, err := parse(file)
+func NeedsExactForm(file File) bool {
+	m, _, err := parseOutline(file, maxFile)
 	isPrepared := func(entry *pb.StringStringEntryProto) bool { return isExactKey(entry) || entry.GetKey() == FloatsKey }
 	return err == nil && !slices.ContainsFunc(m.MetadataProps, isPrepared)
 }
@@ -90,9 +96,22 @@ func (g *Graph) IsExact() bool { return g.around != nil }
 func (g *Graph) CheckExact(exact *Graph) error {
 	got := g.around
 	want := exactForm(exact, g.sourceOutputs, got.Functions[0].Node[0].Attribute[0].T.RawData)
-	for _, t := range got.Graph.Initializer {
+	if len(got.Graph.Initializer) != len(exact.Initializers) {
+		return ErrChanged
+	}
+	for i, t := range got.Graph.Initializer {
 		if t.GetDataLocation() == pb.TensorProto_DEFAULT { // as Python's onnx.load leaves a tensor that was in another file
 			t.DataLocation = nil
+		}
+		// A constant that the source has too is the same bytes of the file. Any other is compared.
+		if apart := got.apart[t]; apart != exact.Initializers[i].apart {
+			if apart == nil || apart.Size() != int64(len(want.Graph.Initializer[i].RawData)) {
+				return ErrChanged
+			}
+			var err error
+			if t.RawData, err = ReadAll(apart); err != nil {
+				return err
+			}
 		}
 	}
 	if !proto.Equal(want, &pb.ModelProto{IrVersion: got.IrVersion, OpsetImport: got.OpsetImport, Graph: got.Graph, Functions: got.Functions}) {
@@ -103,8 +122,8 @@ func (g *Graph) CheckExact(exact *Graph) error {
 
 // WriteExact returns the exact form of a file, given its graph. A constant of that graph which has the name of one of the
 // source's must be the same constant.
-func WriteExact(file []byte, exact *Graph) ([]byte, error) {
-	source, _, err := parseSource(file)
+func WriteExact(file File, exact *Graph) (File, error) {
+	source, _, _, err := parseSource(file, maxFile)
 	if err != nil {
 		return nil, err
 	}
@@ -119,18 +138,23 @@ func WriteExact(file []byte, exact *Graph) ([]byte, error) {
 	}
 	metadata := append(source.MetadataProps, &pb.StringStringEntryProto{Key: new(ExactKey), Value: new(exactVersion)})
 	source.MetadataProps = nil
-	bytes, err := proto.MarshalOptions{Deterministic: true}.Marshal(source)
+	rest, err := source.file()
+	if err != nil {
+		return nil, err
+	} else if rest.Size() > maxFile {
+		return nil, errTooLarge
+	}
+	bytes, err := ReadAll(rest)
 	if err != nil {
 		return nil, err
 	}
-	m := exactForm(exact, source.Graph.Output, bytes)
+	m := exact.message(exactForm(exact, source.Graph.Output, bytes))
 	m.ProducerName, m.ProducerVersion, m.DocString, m.MetadataProps = source.ProducerName, source.ProducerVersion, source.DocString, metadata
 	m.Domain, m.ModelVersion = source.Domain, source.ModelVersion
-	if proto.Size(m) > maxFile {
-		return nil, errTooLarge
+	if file, err = m.file(); err == nil {
+		_, _, err = parseOutline(file, maxFile) // Read must take it.
 	}
-	file, err = proto.MarshalOptions{Deterministic: true}.Marshal(m)
-	return file, cmp.Or(err, new(scanner).message(file, m.ProtoReflect().Descriptor(), 0)) // Read must take it.
+	return file, err
 }
 
 // exactForm returns the parts of an exact form that a runtime reads.

@@ -1,92 +1,189 @@
 package onnx
 
+// This file is ONNX's external data. Only the commands open a path that a model names, and only a plain file in the model's own folder.
+
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx/pb"
 )
 
-// Load returns a model as one file: the file itself or, if it keeps tensors in others, a copy with those inside.
-// That is what a cluster is sent, so no node ever opens a path that a model names. Only plain files in the model's own
-// folder are read.
-func Load(path string) ([]byte, error) {
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return nil, explained(path, nil, err)
-	}
-	m, err := parse(file)
-	if err != nil {
-		return nil, explained(path, file, err)
-	}
-	tensors := slices.Clone(m.Graph.Initializer)
-	for _, n := range m.Graph.Node {
-		for _, a := range n.Attribute {
-			tensors = append(tensors, a.T)
-		}
-	}
-	tensors = slices.DeleteFunc(tensors, func(t *pb.TensorProto) bool {
-		return t.GetDataLocation() != pb.TensorProto_EXTERNAL
-	})
-	if len(tensors) == 0 {
-		return file, nil
-	}
-	folder, err := os.OpenRoot(filepath.Dir(path))
+// An Opened is a model on the disk.
+type Opened struct {
+	// File is the model's own file or, if that keeps tensors in others, the same model with those inside.
+	File
+	files map[string]*os.File // by their names in the model, whose own is ""
+}
+
+// Open reads only a model's outline. The caller must close the result.
+func Open(path string) (_ *Opened, err error) {
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer folder.Close()
-	room := int64(maxFile - len(file))
-	for _, t := range tensors {
-		err = inline(t, folder, room)
+	o := &Opened{files: map[string]*os.File{"": f}}
+	defer func() {
 		if err != nil {
-			return nil, fmt.Errorf("tensor %.80q %w", t.GetName(), err)
+			o.Close()
 		}
-		room -= int64(len(t.RawData))
+	}()
+	if o.File, err = wholeOf(f); err != nil {
+		return nil, explained(path, nil, err)
 	}
-	return proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	m, _, err := parseOutline(o.File, maxFile)
+	if err != nil {
+		start, _ := ReadAll(io.NewSectionReader(o.File, 0, min(o.Size(), 1<<12)))
+		return nil, explained(path, start, err)
+	}
+	return o, o.addExternal(m, filepath.Dir(path))
 }
 
-// inline moves a tensor's external data into it. Its errors are to follow the tensor's name.
-func inline(t *pb.TensorProto, folder *os.Root, room int64) error {
-	_, size, err := layout(t)
-	switch {
-	case err != nil:
+// wholeOf reads all of a pipe, and nothing of a plain file.
+func wholeOf(f *os.File) (File, error) {
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		return io.NewSectionReader(f, 0, info.Size()), nil
+	}
+	data, err := io.ReadAll(f)
+	return FileOf(data), err
+}
+
+// Load returns the bytes of the File that Open would.
+func Load(path string) ([]byte, error) {
+	o, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer o.Close()
+	return ReadAll(o.File)
+}
+
+// Close closes the model's files.
+func (o *Opened) Close() {
+	for _, f := range o.files {
+		f.Close()
+	}
+}
+
+// Reads reports whether a file is one of the model's.
+func (o *Opened) Reads(file os.FileInfo) bool {
+	for _, f := range o.files {
+		if own, err := f.Stat(); err == nil && os.SameFile(own, file) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *Opened) addExternal(m *message, dir string) error {
+	isInside := func(t *pb.TensorProto) bool { return t.GetDataLocation() != pb.TensorProto_EXTERNAL }
+	initializers := slices.DeleteFunc(slices.Clone(m.Graph.Initializer), isInside)
+	var attributes []*pb.TensorProto
+	for _, n := range m.Graph.Node {
+		for _, a := range n.Attribute {
+			if !isInside(a.T) {
+				attributes = append(attributes, a.T)
+			}
+		}
+	}
+	if len(initializers)+len(attributes) == 0 {
+		return nil
+	}
+	folder, err := os.OpenRoot(dir)
+	if err != nil {
 		return err
-	case len(t.RawData) > 0 || listed(t) > 0:
-		return errors.New("has data both in the model's file and in another")
-	case size > room:
-		return fmt.Errorf("doesn't fit: %w", errTooLarge)
+	}
+	defer folder.Close()
+	room := int64(maxFile) // in the outline, where an attribute's data must go
+	for i, t := range slices.Concat(initializers, attributes) {
+		data, err := o.external(t, m.apart[t] != nil, folder)
+		switch {
+		case err != nil:
+		case i < len(initializers):
+			t.RawData, m.apart[t] = []byte{}, data
+		case data.Size() > room:
+			err = fmt.Errorf("doesn't fit: %w", errTooLarge)
+		default:
+			room -= data.Size()
+			t.RawData, err = readData(data)
+		}
+		if err != nil {
+			return fmt.Errorf("tensor %.80q %w", t.GetName(), err)
+		}
+		t.DataLocation, t.ExternalData = nil, nil
+	}
+	o.File, err = m.file()
+	return err
+}
+
+// external returns a tensor's external data. Its errors are to follow the tensor's name.
+func (o *Opened) external(t *pb.TensorProto, hasDataApart bool, folder *os.Root) (File, error) {
+	_, size, err := layout(t)
+	if err != nil {
+		return nil, err
+	} else if hasDataApart || len(t.RawData) > 0 || listed(t) > 0 {
+		return nil, errors.New("has data both in the model's file and in another")
 	}
 	name, offset, err := locate(t.ExternalData, size)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	info, err := folder.Lstat(name)
 	switch {
 	case err != nil || !info.Mode().IsRegular():
-		return fmt.Errorf("is stored in %.80q, which must be a plain file beside the model, and not a link", name)
+		return nil, fmt.Errorf("is stored in %.80q, which must be a plain file beside the model, and not a link", name)
 	case offset > info.Size()-size:
-		return fmt.Errorf("is stored beyond the end of %.80q", name)
+		return nil, fmt.Errorf("is stored beyond the end of %.80q", name)
 	}
-	f, err := folder.Open(name)
+	if o.files[name] == nil {
+		f, err := folder.Open(name)
+		if err != nil {
+			return nil, fmt.Errorf("can't be read: %w", err)
+		}
+		o.files[name] = f
+	}
+	return io.NewSectionReader(o.files[name], offset, size), nil
+}
+
+// pageSize aligns the tensors of a file of data, so that a runtime can map them.
+const pageSize = 4096
+
+// Separate returns a model as ONNX Runtime can open it. That is the file itself and no data, unless the file is too large for protobuf.
+// Its large tensors then go into the data, which must be saved beside the model under the given name.
+func Separate(file File, name string) (model, data File, _ error) {
+	if file.Size() <= maxFile {
+		return file, nil, nil
+	}
+	return separate(file, name)
+}
+
+func separate(file File, name string) (model, data File, _ error) {
+	m, _, err := parseOutline(file, maxFile)
 	if err != nil {
-		return fmt.Errorf("can't be read: %w", err)
+		return nil, nil, err
 	}
-	defer f.Close()
-	t.RawData, t.DataLocation, t.ExternalData = make([]byte, size), nil, nil
-	_, err = f.ReadAt(t.RawData, offset)
-	if err != nil {
-		return fmt.Errorf("can't be read: %w", err)
+	var parts []File
+	var offset int64
+	entry := func(key string, value any) *pb.StringStringEntryProto {
+		return &pb.StringStringEntryProto{Key: &key, Value: new(fmt.Sprint(value))}
 	}
-	return nil
+	for _, t := range m.Graph.Initializer {
+		if own := m.apart[t]; own != nil {
+			t.RawData, t.DataLocation = nil, pb.TensorProto_EXTERNAL.Enum()
+			t.ExternalData = []*pb.StringStringEntryProto{entry("location", name), entry("offset", offset), entry("length", own.Size())}
+			gap := -own.Size() & (pageSize - 1)
+			parts, offset = append(parts, own, FileOf(make([]byte, gap))), offset+own.Size()+gap
+		}
+	}
+	clear(m.apart)
+	model, err = m.file()
+	return model, Concat(parts...), err
 }
 
 // locate reads where so many bytes of external data are. Like ONNX Runtime, it doesn't use the checksum.

@@ -29,12 +29,12 @@ var foreignKinds = []struct{ pattern, kind, advice string }{
 }
 
 // explained returns a better error than err, if the path has a model that is no ONNX file.
-func explained(path string, file []byte, err error) error {
+func explained(path string, first []byte, err error) error {
 	if _, missing := os.Stat(filepath.Join(path, "MLmodel")); missing == nil {
 		return fmt.Errorf("this is a folder of MLflow, and not an ONNX file: %s", prepareIt)
 	}
 	var start bytes.Buffer
-	for _, b := range file[:min(len(file), 1<<12)] {
+	for _, b := range first {
 		start.WriteRune(rune(b))
 	}
 	for _, foreign := range foreignKinds {

@@ -57,10 +57,12 @@ type Graph struct {
 	Lengths []int
 	// Watched maps some values to the integers at which they mark a result. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
+	// OutlineBytes is how much of its file was parsed.
+	OutlineBytes int
 
 	functions     map[string]*pb.FunctionProto // that a file in version 2 of floats may call
 	calls         []*Node                      // the live nodes that do
-	around        *pb.ModelProto               // the exact form of which the graph is the source, or nil
+	around        *message                     // the exact form of which the graph is the source, or nil
 	sourceOutputs []*pb.ValueInfoProto         // the graph's Outputs as the source declares them, if there is an exact form
 }
 

@@ -33,15 +33,36 @@ import (
 
 const maxNodes = 1 << 16
 
-// Read returns the graph of a model that is in one file, as Load makes any. It does not keep the file.
+// Read returns the graph of a model that is in one file, with all its tensors loaded. It does not keep the file.
 func Read(file []byte) (*Graph, error) {
-	m, around, err := parseSource(file)
+	g, err := ReadOutline(FileOf(file), maxFile)
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{opsets: opsets{}, functions: map[operator]bool{}, sources: map[string]*source{}}
+	return g, g.LoadAll()
+}
+
+// LoadAll puts the loaded tensors in the place of those that are apart.
+func (g *Graph) LoadAll() error {
+	for _, t := range g.Initializers {
+		loaded, err := t.Loaded()
+		if err != nil {
+			return fmt.Errorf("tensor %.80q %w", t.Name, err)
+		}
+		*t = *loaded
+	}
+	return nil
+}
+
+// ReadOutline is Read that leaves the large initializers in the file. It returns ErrNoRoom if all else has more than room bytes.
+func ReadOutline(file File, room int) (*Graph, error) {
+	m, around, size, err := parseSource(file, room)
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{graph: Graph{OutlineBytes: size}, apart: m.apart, opsets: opsets{}, functions: map[operator]bool{}, sources: map[string]*source{}}
 	for _, step := range []func(*pb.ModelProto) error{r.readHeader, r.defineNames, r.readFunctions, r.readPorts, r.visitOutputs} {
-		err = step(m)
+		err = step(m.ModelProto)
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +75,7 @@ func Read(file []byte) (*Graph, error) {
 
 type reader struct {
 	graph     Graph
+	apart     map[*pb.TensorProto]File
 	opsets    opsets
 	functions map[operator]bool
 	sources   map[string]*source // by the name of each value
@@ -280,7 +302,7 @@ func (r *reader) visit(name string) error {
 	if s.node != nil {
 		return r.addNode(s.node)
 	}
-	t, err := readTensor(s.tensor)
+	t, err := readTensor(s.tensor, r.apart[s.tensor])
 	if err != nil {
 		return fmt.Errorf("tensor %.80q %w", name, err)
 	}

@@ -290,13 +290,13 @@ func TestEveryTypeOfConstant(t *testing.T) {
 		String:   {&pb.TensorProto{StringData: [][]byte{{}, []byte("é")}}, make([]float64, 2)},
 	} {
 		c.p.DataType, c.p.Dims = new(int32(typ)), []int64{int64(len(c.want))}
-		got := must(readTensor(c.p))
+		got := must(readTensor(c.p, nil))
 		for i, want := range c.want {
 			if typ == String && got.Strings[i] != string(c.p.StringData[i]) || typ != String && got.At(i) != want {
 				t.Errorf("element %d of %+v is wrong", i, got)
 			}
 		}
-		if !reflect.DeepEqual(must(readTensor(got.encode())), got) {
+		if !reflect.DeepEqual(must(readTensor(got.encode(), nil)), got) {
 			t.Errorf("%v changes when it is written and read again", typ)
 		}
 	}

@@ -218,7 +218,7 @@ func readAttribute(a *pb.AttributeProto) (any, error) {
 		if a.T == nil {
 			return nil, errors.New("has no value")
 		}
-		return readTensor(a.T)
+		return readTensor(a.T, nil)
 	}
 	return nil, fmt.Errorf("is a %v, which is not supported", a.GetType())
 }

@@ -92,6 +92,48 @@ type Tensor struct {
 	Dims    []int
 	Data    []byte   // little-endian; an integer of under 8 bits is widened to a byte
 	Strings []string // instead of Data, if Type is String
+
+	apart File // the raw data of a large initializer, which then has no Data
+}
+
+// NewTensorApart returns a tensor whose raw data is read only when that is needed.
+func NewTensorApart(typ Type, dims []int, data File) *Tensor {
+	return &Tensor{Type: typ, Dims: dims, apart: data}
+}
+
+// IsApart reports whether the tensor's elements are still in its file. It then has only its name, its type and its shape.
+func (t *Tensor) IsApart() bool { return t.apart != nil }
+
+// Loaded returns the tensor with its elements: t itself, or a copy that has just been read. Its errors are to follow the tensor's name.
+func (t *Tensor) Loaded() (*Tensor, error) {
+	if t.apart == nil {
+		return t, nil
+	}
+	data, err := readData(t.apart)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &Tensor{Name: t.Name, Type: t.Type, Dims: t.Dims}
+	return loaded, loaded.setData(data)
+}
+
+func readData(file File) ([]byte, error) {
+	data, err := ReadAll(file)
+	if err != nil {
+		return nil, fmt.Errorf("can't be read: %w", err)
+	}
+	return data, nil
+}
+
+// setData takes raw data of the right size.
+func (t *Tensor) setData(data []byte) error {
+	if t.Type == Bool && slices.ContainsFunc(data, func(b byte) bool { return b > 1 }) {
+		return errRange
+	}
+	if t.Data = data; t.Type.bits() < 8 {
+		t.Data = unpack(data, t.Type, t.Len())
+	}
+	return nil
 }
 
 // NewTensor returns the tensor whose i-th element is at(i), which for an integer type is an integer within its range.
@@ -185,8 +227,8 @@ func layout(p *pb.TensorProto) (*Tensor, int64, error) {
 	return t, (int64(t.Len())*int64(t.Type.bits()) + 7) / 8, nil
 }
 
-// readTensor's errors are to follow the tensor's name.
-func readTensor(p *pb.TensorProto) (*Tensor, error) {
+// readTensor takes the raw data that an outline lacks, or nil. Its errors are to follow the tensor's name.
+func readTensor(p *pb.TensorProto, apart File) (*Tensor, error) {
 	t, size, err := layout(p)
 	if err != nil {
 		return nil, err
@@ -203,19 +245,21 @@ func readTensor(p *pb.TensorProto) (*Tensor, error) {
 	case p.RawData != nil:
 		data = p.RawData
 	}
+	has := int64(len(data))
+	if apart != nil {
+		has = apart.Size()
+	}
 	switch {
-	case int64(len(data)) != size || t.Type == String && used != t.Len():
+	case has != size || t.Type == String && used != t.Len():
 		return nil, errors.New("has data that don't fit its shape")
-	case t.Type == Bool && slices.ContainsFunc(data, func(b byte) bool { return b > 1 }):
-		return nil, errRange
 	case t.Type == String:
 		t.Strings = mapped(p.StringData, text)
-	case t.Type.bits() < 8:
-		t.Data = unpack(data, t.Type, t.Len())
+	case apart != nil:
+		t.apart = apart
 	default:
-		t.Data = data
+		err = t.setData(data)
 	}
-	return t, nil
+	return t, err
 }
 
 func text(b []byte) string { return string(b) }

@@ -24,7 +24,7 @@ const (
 	maxMessages = 1 << 20
 )
 
-var errTooLarge = errors.New("the model is larger than 2 GiB, which is the limit")
+var errTooLarge = errors.New("the model has more than 2 GiB besides its initializers' raw data, which is the limit")
 
 // parse unmarshals a file that has only one reading.
 //
@@ -32,13 +32,6 @@ var errTooLarge = errors.New("the model is larger than 2 GiB, which is the limit
 // given twice, and drops an integer's excess bits. Libraries differ in these, and no exporter needs them, so the
 // bytes are checked against onnx.proto first. That also bounds what unmarshalling allocates.
 func parse(file []byte) (*pb.ModelProto, error) {
-	if len(file) > maxFile {
-		return nil, errTooLarge
-	}
-	// ONNX Runtime reads bytes with this mark as a flatbuffer, even if they are valid protobuf as well.
-	if len(file) >= 8 && string(file[4:8]) == "ORTM" {
-		return nil, errors.New("this file is in ONNX Runtime's own format: use the ONNX file that it was made from")
-	}
 	m := new(pb.ModelProto)
 	err := new(scanner).message(file, m.ProtoReflect().Descriptor(), 0)
 	if err != nil {

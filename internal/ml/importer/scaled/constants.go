@@ -5,18 +5,20 @@ package scaled
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
 // A constant is one of the file's, which all its programs share.
 type constant struct {
-	*tensor.Array
+	*model.Constant
 	measures map[[2]axes]measures
 }
 
@@ -26,28 +28,36 @@ type measures struct {
 	total int64 // bounds the sum of all the sizes
 }
 
-func newConstant(t *onnx.Tensor) (*constant, error) {
+func newConstant(t *onnx.Tensor, shelf *model.Shelf) (*constant, error) {
 	if !tensor.Shape(t.Dims).Valid() || t.Type != onnx.Int16 && t.Type != onnx.Int32 {
 		return nil, errors.New("it must be int16 or int32, and have from 1 to 8 axes")
 	}
-	c := &constant{measures: map[[2]axes]measures{}}
+	t, err := t.Loaded()
+	if err != nil {
+		return nil, fmt.Errorf("it %w", err)
+	}
+	kept, err := shelf.Keep(arrayOf(t))
+	return &constant{kept, map[[2]axes]measures{}}, err
+}
+
+func arrayOf(t *onnx.Tensor) *tensor.Array {
 	if t.Type == onnx.Int16 {
-		c.Array = tensor.Shorts(t.Dims, make([]int16, t.Len()))
-		for i := range c.Shorts {
-			c.Shorts[i] = int16(binary.LittleEndian.Uint16(t.Data[2*i:]))
+		shorts := make([]int16, t.Len())
+		for i := range shorts {
+			shorts[i] = int16(binary.LittleEndian.Uint16(t.Data[2*i:]))
 		}
-		return c, nil
+		return tensor.Shorts(t.Dims, shorts)
 	}
-	c.Array = tensor.Ints(t.Dims, make([]int32, t.Len()))
-	for i := range c.Ints {
-		c.Ints[i] = int32(binary.LittleEndian.Uint32(t.Data[4*i:]))
+	ints := make([]int32, t.Len())
+	for i := range ints {
+		ints[i] = int32(binary.LittleEndian.Uint32(t.Data[4*i:]))
 	}
-	return c, nil
+	return tensor.Ints(t.Dims, ints)
 }
 
 func (b *builder) addConstant(c *constant) *value {
-	b.shared += len(c.Memory())
-	return &value{id: b.Constant(c.Array), constant: c, bound: func(over axes) int64 {
+	b.shared += c.Bytes()
+	return &value{id: b.Kept(c.Constant), constant: c, bound: func(over axes) int64 {
 		norm, _ := b.measure(c, 0, over)
 		return norm
 	}}
@@ -68,7 +78,7 @@ func (f *file) measure(c *constant, rows, columns axes) (gain, total int64) {
 		return known.gain, known.total
 	}
 	n := int(rows.count(c.Shape))
-	spectral := c.Shorts != nil && n > 1 && n <= min(maxSpectralRows, int(columns.count(c.Shape)))
+	spectral := !c.Wide && n > 1 && n <= min(maxSpectralRows, int(columns.count(c.Shape)))
 	work := c.Len()
 	if spectral {
 		work += c.Len()*n/4 + c.Len()/int(columns.count(c.Shape))*n*n*squarings/4
@@ -77,6 +87,7 @@ func (f *file) measure(c *constant, rows, columns axes) (gain, total int64) {
 		return unbounded, unbounded
 	}
 	byRow, byColumn, byMatrix := offsets(c.Shape, rows), offsets(c.Shape, columns), offsets(c.Shape, ^(rows|columns))
+	values := c.Array()
 	var mu sync.Mutex
 	parallel.Ranges(len(byMatrix), max(1, 1<<16/(n*len(byColumn))), func(lo, hi int) {
 		var own measures
@@ -85,7 +96,7 @@ func (f *file) measure(c *constant, rows, columns axes) (gain, total int64) {
 			var squares, sizes int64
 			for i, row := range byRow {
 				for j, column := range byColumn {
-					v := c.At(int(first + row + column))
+					v := values.At(int(first + row + column))
 					matrix[i*len(byColumn)+j] = v
 					squares, sizes = min(squares+int64(v)*int64(v), unbounded), sizes+max(int64(v), -int64(v))
 				}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
@@ -49,12 +50,14 @@ func TestASpectralNormIsBoundedClosely(t *testing.T) {
 		"normal":       func(int, int) float64 { return 3000 * random.NormFloat64() },
 	} {
 		for _, shape := range []tensor.Shape{{2, 2}, {3, 40}, {64, 200}, {maxSpectralRows, maxSpectralRows}} {
-			c := &constant{tensor.Shorts(shape, make([]int16, shape.Len())), map[[2]axes]measures{}}
-			for at := range c.Shorts {
-				c.Shorts[at] = int16(entry(at/shape[1], at%shape[1]))
+			values := make([]int16, shape.Len())
+			for at := range values {
+				values[at] = int16(entry(at/shape[1], at%shape[1]))
 			}
+			kept, _ := model.NewShelf(model.HeldBytes).Keep(tensor.Shorts(shape, values))
+			c := &constant{kept, map[[2]axes]measures{}}
 			gain, _ := (&file{afford: func(int, int) error { return nil }}).measure(c, 1, 2)
-			if seen := stretch(c.Shorts, shape[0], random); float64(gain) < seen*(1-1e-12) || float64(gain) > 1.012*seen+2 {
+			if seen := stretch(values, shape[0], random); float64(gain) < seen*(1-1e-12) || float64(gain) > 1.012*seen+2 {
 				t.Errorf("%s, of the shape %v: the bound is %d, and the norm is about %.1f", name, shape, gain, seen)
 			}
 		}

@@ -83,7 +83,7 @@ func (b *builder) softmax(scores, hidden, powers *value, log int32) (*value, err
 		}
 	}
 	list := make([]int32, powers.constant.Len())
-	powers.constant.Read(list, 0)
+	powers.constant.Array().Read(list, 0)
 	return &value{id: b.Softmax(scores.id, b.hidden[hidden], log, list), varies: scores.varies, total: int64(list[0]), keys: 1 << (rank - 2)}, nil
 }
 

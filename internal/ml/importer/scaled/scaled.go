@@ -41,14 +41,17 @@ func Has(g *onnx.Graph) bool {
 type Afford func(bytes, work int) error
 
 // Import returns the graph's model, with a program for each class of length if it has any.
-func Import(g *onnx.Graph, afford Afford) (*model.Model, error) {
-	f := &file{Graph: g, afford: afford, constants: map[string]*constant{}}
+func Import(g *onnx.Graph, shelf *model.Shelf, afford Afford) (*model.Model, error) {
+	f := &file{Graph: g, shelf: shelf, afford: afford, constants: map[string]*constant{}}
 	for _, t := range g.Initializers {
-		c, err := newConstant(t)
+		c, err := newConstant(t, shelf)
 		if err != nil {
 			return nil, fmt.Errorf("tensor %.80q: %w", t.Name, err)
 		}
-		f.constants[t.Name], f.kept, f.parameters = c, f.kept+len(t.Data), f.parameters+t.Len()
+		f.constants[t.Name], f.kept, f.parameters = c, f.kept+c.Bytes(), f.parameters+t.Len()
+		if err := afford(f.kept, 0); err != nil {
+			return nil, err
+		}
 	}
 	if g.Lengths == nil {
 		return f.program(0)
@@ -59,6 +62,7 @@ func Import(g *onnx.Graph, afford Afford) (*model.Model, error) {
 // A file is what all the programs of one graph share.
 type file struct {
 	*onnx.Graph
+	shelf      *model.Shelf
 	afford     Afford
 	constants  map[string]*constant
 	kept       int // the bytes of the constants, and of the programs so far
@@ -96,7 +100,7 @@ type value struct {
 
 func (f *file) program(length int) (*model.Model, error) {
 	b := &builder{
-		file: f, length: length, values: map[string]*value{}, inputs: map[string]*input{}, outputs: map[string]*output{},
+		file: f, Builder: model.Builder{Shelf: f.shelf}, length: length, values: map[string]*value{}, inputs: map[string]*input{}, outputs: map[string]*output{},
 		masked: map[maskedAxis]*value{}, hidden: map[*value]model.TensorID{}, internal: map[string]model.TensorID{},
 	}
 	if length > 0 {

@@ -271,7 +271,7 @@ func TestTheOpsAreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "bd95108454ad34d4e232c522a890634b003142da50d66ee4bd67ab2f4c02a8b3" {
+	if got := hex.EncodeToString(digest[:]); got != "b1555de73ddb5c6ec7fecb4fb302e5401a388e814171466a9fa0f1cb57ef2d27" {
 		t.Errorf("got %s", got)
 	}
 }

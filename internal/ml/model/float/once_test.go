@@ -400,7 +400,7 @@ func TestTheOpsOfVersion2AreTheSameOnEveryProcessor(t *testing.T) {
 		return b.Product(b.reshape(x, 1, 1, 1), b.reshape(y, 1, 1, 2))
 	})
 	digest := p.Digest()
-	if got := hex.EncodeToString(digest[:]); got != "01cf47b5837d2a6caad1f8956072aec16c5b01a7aa8597b02c0d7054d46c10db" {
+	if got := hex.EncodeToString(digest[:]); got != "cf29d0154304ff25ec209e1692058e97b489f47dc50ed144c10b82f4cd03cb44" {
 		t.Errorf("got %s", got)
 	}
 }

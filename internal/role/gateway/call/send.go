@@ -119,7 +119,7 @@ func (c *Call) SendProblem(p *problem.Problem) {
 	if (p.Kind == problem.TooLarge || c.long) && c.R.ProtoMajor == 1 {
 		c.W.Header().Set("Connection", "close")
 		http.NewResponseController(c.W).EnableFullDuplex()
-		defer io.CopyN(io.Discard, c.body(), limit.MaxModel)
+		defer io.CopyN(io.Discard, c.body(), limit.MaxDrained)
 	}
 	status := statuses[p.Kind]
 	c.write(status, "application/problem+json", Encode(api.Problem{

@@ -66,9 +66,11 @@ const (
 	// An infer call has at most MaxRows rows, whose results have at most MaxOutputs values in all.
 	MaxRows     = 1024
 	MaxOutputs  = 1 << 20
-	MaxModel    = 1 << 30
+	MaxModel    = 32 << 30
 	MaxManifest = 64 << 20
-	MaxHeaders  = 8 << 10
+	// MaxDrained is how much of a refused body is read, so that its sender gets to see the refusal.
+	MaxDrained = 1 << 30
+	MaxHeaders = 8 << 10
 	// Each line of a head takes over a hundred bytes once parsed, however short it is.
 	MaxHeadLines = 100
 

@@ -21,7 +21,7 @@ import (
 // roomTime is how long a sealer has to say whether it could import a file.
 const roomTime = 2 * time.Second
 
-// sealerFor returns a sealer that has the memory for an upload, before that is read. One of unknown length is refused when
+// sealerFor returns a sealer that has the disk for an upload, before that is read. One of unknown length is refused when
 // too much of it has been.
 func (h *Handler) sealerFor(ctx context.Context, upload int64) (cluster.Peer, error) {
 	if upload > limit.MaxModel+limit.MaxManifest {

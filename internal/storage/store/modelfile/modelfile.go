@@ -10,6 +10,7 @@ package modelfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,6 +18,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -27,6 +30,9 @@ const (
 	pieceSize = 4 << 20
 	// CacheBytes is what a Reader holds, so that provers that load a version together share the stores' answers.
 	CacheBytes = 64 << 20
+
+	// putAtOnce pieces are on their way together, since each waits for a few round trips and syncs.
+	putAtOnce = 4
 
 	loadTime = time.Minute
 	putTime  = 20 * time.Second
@@ -96,23 +102,22 @@ func PutFrom(ctx context.Context, stores store.Models, model store.Digest, onnx 
 		name = encrypting.NamePiece
 	}
 	stores = impatient{stores, putTime}
-	source, compiled := &writer{ctx: ctx, stores: stores, name: name}, &writer{ctx: ctx, stores: stores, name: name}
 	life, err := lifeOf(ctx, stores, model)
 	if err != nil {
 		return err
 	}
-	source.file = File{Model: model, Serial: life.Serial}
-	compiled.file = source.file
-	if _, err := io.Copy(source, onnx); err != nil {
-		return err
+	puts, putting := errgroup.WithContext(ctx)
+	puts.SetLimit(putAtOnce)
+	source := writer{ctx: putting, stores: stores, name: name, puts: puts, file: File{Model: model, Serial: life.Serial}}
+	compiled := source
+	if _, err = io.Copy(&source, onnx); err == nil {
+		err = encode(&compiled)
 	}
-	if err := encode(compiled); err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(source.flush(), compiled.flush())
 	}
-	for _, w := range []*writer{source, compiled} {
-		if err := w.flush(); err != nil {
-			return err
-		}
+	if err := cmp.Or(puts.Wait(), err); err != nil {
+		return err
 	}
 	list := codec.Marshal(List{source.file, compiled.file})
 	if life.Floor > 0 {
@@ -128,9 +133,10 @@ type Namer interface {
 	NamePiece(ctx context.Context, piece []byte) (store.Digest, error)
 }
 
-// A writer stores each piece of a file once it is full.
+// A writer starts to store each piece of a file once it is full.
 type writer struct {
-	ctx    context.Context
+	ctx    context.Context // which ends when a piece has failed
+	puts   *errgroup.Group
 	stores store.Models
 	name   func(context.Context, []byte) (store.Digest, error)
 	file   File
@@ -159,7 +165,9 @@ func (w *writer) flush() error {
 	}
 	w.piece = nil // since a slow store may still be reading it when PutFile returns
 	w.file.Size, w.file.Pieces = w.file.Size+len(piece), append(w.file.Pieces, hash)
-	return w.stores.PutFile(w.ctx, w.file.Model, w.file.pieceName(hash), piece)
+	model, name := w.file.Model, w.file.pieceName(hash)
+	w.puts.Go(func() error { return w.stores.PutFile(w.ctx, model, name, piece) })
+	return w.ctx.Err()
 }
 
 // Unreadable reads all of a version's files, and returns the error of each that it can't, by its name. No read has longer than patience.
@@ -254,15 +262,33 @@ func (r *Reader) From(ctx context.Context, f *File, offset int) ([]byte, error) 
 	return piece[min(offset%pieceSize, len(piece)):], err
 }
 
+// Section returns a file that is read from the stores as it is needed.
+func (r *Reader) Section(ctx context.Context, f *File) *io.SectionReader {
+	return io.NewSectionReader(section{ctx, r, f}, 0, int64(f.Size))
+}
+
+type section struct {
+	ctx    context.Context
+	reader *Reader
+	file   *File
+}
+
+func (s section) ReadAt(to []byte, offset int64) (n int, _ error) {
+	for n < len(to) {
+		rest, err := s.reader.From(s.ctx, s.file, int(offset)+n)
+		if err != nil || len(rest) == 0 {
+			return n, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		n += copy(to[n:], rest)
+	}
+	return n, nil
+}
+
 // All returns the whole file.
 func (r *Reader) All(ctx context.Context, f *File) ([]byte, error) {
-	data := make([]byte, 0, f.Size)
-	for i := range f.Pieces {
-		piece, err := r.From(ctx, f, i*pieceSize)
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, piece...)
+	data := make([]byte, f.Size)
+	if _, err := (section{ctx, r, f}).ReadAt(data, 0); err != nil {
+		return nil, err
 	}
 	return data, nil
 }

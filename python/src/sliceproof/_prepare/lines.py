@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from .._ragged import ragged
-from . import floats, ladder, ports, sweep
+from . import floats, ladder, large, ports, sweep
 from .exported import make_exact
 from .graph import Array, Unsupported
 from .preparation import Preparation, run_file
@@ -67,7 +67,7 @@ class _Freeing:
         self.model, self.length = model, length
         self.constants = {t.name: t for t in model.graph.initializer}
         self.nodes: list[onnx.NodeProto] = []
-        inferred = onnx.shape_inference.infer_shapes(model).graph.value_info
+        inferred = large.value_info(model)
         self.shapes = {value.name: [d.dim_value or 1 for d in value.type.tensor_type.shape.dim] for value in inferred}
         for value in model.graph.input:
             dims = value.type.tensor_type.shape.dim
@@ -140,8 +140,8 @@ class _Freeing:
                 needed.update(node.input)
                 nodes.append(node)
         constants = [self.constants[name] for name in sorted(needed & self.constants.keys())]
-        graph.CopyFrom(helper.make_graph(nodes[::-1], graph.name, graph.input, graph.output, constants))
-        return self.model
+        graph.CopyFrom(helper.make_graph(nodes[::-1], graph.name, graph.input, graph.output))
+        return large.with_constants(self.model, constants)
 
 
 def prepare(

@@ -13,11 +13,11 @@ from typing import Any
 import numpy as np
 import onnx
 from numpy.typing import ArrayLike
-from onnx import helper, inliner
+from onnx import helper
 from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
 from .. import _program, _tensors
-from . import batch, layout, ports
+from . import batch, large, layout, ports
 from .convert import Plain, convert
 from .graph import Array, Tensor, Unsupported
 from .report import Accuracy, compare
@@ -40,7 +40,7 @@ class Preparation:
     """A model's graph as a pass has lowered it, and the samples."""
 
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, ArrayLike], lower: Lowering, labels: ArrayLike | None = None) -> None:
-        model = inliner.inline_local_functions(model) if model.functions else model
+        model = large.inlined(model)
         self.model, values = model, ports.declared_inputs(model)
         choices = [ports.read_input(value, samples) for value in values]
         self.inputs = [ways[0] for ways in choices]

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-import onnx
 from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
 from .graph import Array
@@ -57,7 +56,7 @@ class Probe:
 
     def worst(self, path: Path, limit: float) -> Miss | None:
         """Returns the worst of a file's misses by over some share. ONNX Runtime runs the file to find them, and sliceproof confirms them."""
-        p, runner = self._p.on(self.requests), session(onnx.load(path))
+        p, runner = self._p.on(self.requests), session(path)
         shares = []
         for row, (_, expected) in enumerate(self._tried):
             try:

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ import onnx
 import onnxruntime  # type: ignore[import-untyped]
 from onnx import TensorProto, helper, numpy_helper
 
+from . import large
 from .graph import CARD_FUNCTIONS, COMPARISONS, Array, Tensor, Value, ancestors, is_wide
 
 ML = "ai.onnx.ml"
@@ -21,6 +23,10 @@ _IN_DOUBLES = CARD_FUNCTIONS - {"Single"} | {"Ceil", "Sign"}
 
 def session(model: onnx.ModelProto | Path, threads: int = 0) -> Any:
     """Loads a model with no fusion, so that each node means what ONNX says."""
+    if not isinstance(model, Path) and large.is_large(model):
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+            large.save(model, path := Path(folder, "model.onnx"))
+            return session(path, threads)
     options = onnxruntime.SessionOptions()
     options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
     onnxruntime.disable_telemetry_events()  # some builds would tell their maker of the model
@@ -203,13 +209,12 @@ class Writer:
             if node.output[0] in needed:
                 needed.update(node.input)
                 nodes.append(node)
-        constants = [value for name, value in self.constants.items() if name in needed]
-        graph = helper.make_graph(nodes[::-1], "prepared", inputs, outputs, constants)
+        graph = helper.make_graph(nodes[::-1], "prepared", inputs, outputs)
         opsets = [helper.make_opsetid("", self.opset), helper.make_opsetid(ML, self._ml_opset)]
         model = helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
         watched = {name: self.ends.get(name, []) for name in (*self.guards, *self.ends) if name in needed}
         helper.set_model_props(model, {WATCH: json.dumps(watched)} if watched else {})
-        return model
+        return large.with_constants(model, (value for name, value in self.constants.items() if name in needed))
 
 
 def _floats(x: Value, dtype: type = np.float32) -> Array:

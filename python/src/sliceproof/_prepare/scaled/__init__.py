@@ -12,9 +12,9 @@ from typing import Any
 
 import numpy as np
 import onnx
-from onnx import TensorProto, helper, inliner
+from onnx import TensorProto, helper
 
-from .. import exported, lines, ports, sweep
+from .. import exported, large, lines, ports, sweep
 from .. import graph as g
 from ..convert import Plain, convert
 from ..graph import Array, Tensor, Unsupported
@@ -42,7 +42,7 @@ def has_attention(model: onnx.ModelProto) -> bool:
 def prepare(
     model: onnx.ModelProto, texts: Texts, save: Callable[[onnx.ModelProto], Path], tolerance: float, say: Callable[[str], None]
 ) -> Report:
-    model = inliner.inline_local_functions(model) if model.functions else model
+    model = large.inlined(model)
     say("scaling the weights")
     path = save(_scaled(model, texts))
     say("comparing with the original")

@@ -9,6 +9,7 @@ import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
+from .. import large
 from ..graph import Array, Shape, Unsupported
 
 DOMAIN = "sliceproof.scaled"
@@ -117,9 +118,7 @@ class Program:
             if needed.intersection(node.output):
                 needed.update(node.input)
                 nodes.append(node)
-        constants = {name: values for name, values in self.constants.items() if name in needed}
-        if (size := sum(values.nbytes for values in constants.values())) > 2**31 - 2**26:
-            raise Unsupported(f"its weights would take {size / 2**30:.1f} GiB, and one file holds 2")
-        graph = helper.make_graph(nodes[::-1], "scaled", inputs, outputs, [numpy_helper.from_array(values, name) for name, values in constants.items()])
+        graph = helper.make_graph(nodes[::-1], "scaled", inputs, outputs)
         opsets = [helper.make_opsetid("", 18), helper.make_opsetid(DOMAIN, 1)]
-        return helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
+        model = helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
+        return large.with_constants(model, (numpy_helper.from_array(values, name) for name, values in self.constants.items() if name in needed))

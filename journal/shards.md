@@ -1,0 +1,1 @@
+# Models larger than a node's memory
