@@ -46,6 +46,8 @@ const (
 	restMark = 0.25
 	// A cluster whose load is under thriftyLoad has all its provers share each batch, though one alone would spend less.
 	thriftyLoad = 0.25
+	// From relayLoad on no batch is relayed: its legs and slices would wait for their own provers, and cost more than they save.
+	relayLoad = 0.6
 )
 
 // A Batcher closes batches.
@@ -325,7 +327,8 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 	if p.lane == queue.Live {
 		c.liveRows.Add(c.clock.Now, busy-c.overhead(p, f).provers)
 	}
-	return c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && c.Load(queue.Lanes) >= thriftyLoad)
+	load := c.Load(queue.Lanes)
+	return c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && load >= thriftyLoad, load < relayLoad)
 }
 
 // Doubt is how much longer than the backlog the closed batches may take. One that has outlasted its forecast shows that the

@@ -44,7 +44,11 @@ func (w *Workload) load(a Assignment, prover *fleet.Prover) shape.Load {
 	}
 	load := a.load
 	if w.holderOfWitness(a.Task) == prover {
-		load = shape.Load{Fixed: load.Fixed, Rows: max(load.Rows-a.Batch.Class.Run.CoreSeconds/float64(a.Batch.Slices), 0.8*load.Rows)}
+		spared, _ := a.Batch.Class.Leg(a.Index)
+		if a.Batch.Whole {
+			spared.Rows = a.Batch.Class.Run.CoreSeconds / float64(a.Batch.Slices)
+		}
+		load.Rows = max(load.Rows-spared.Rows, 0.8*load.Rows)
 	}
 	if a.Kind == shape.Slice && !w.hashed.has(prover, a.key()) && !a.Batch.warmOn(prover) {
 		load = load.ScaleFixed(1 + a.Batch.Version.Shape.Hashing)
