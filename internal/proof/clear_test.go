@@ -43,7 +43,8 @@ func (f *forger) sliceFor(s spanValues, w *slice.Witness) {
 	program, _ := f.runSlice(0)
 	n, key := f.Tree[0], f.sliceKey(0)
 	constants := key.CommitConstants(f.memory, key.KeyOpening, program.Constants, nil)
-	f.proofs[0] = s.encode(n, must(key.Prove(f.Context(), s.statement(n, f.Rows), w, constants, nil)))
+	exts, _ := key.Prove(f.Context(), s.statement(n, f.Rows), w, constants, nil) // a false witness has a proof too
+	f.proofs[0] = s.encode(n, exts)
 }
 
 // rowsSpan has the links that the forger's rows give.

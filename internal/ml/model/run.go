@@ -1,9 +1,11 @@
 package model
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/tensor"
 )
 
@@ -30,11 +32,12 @@ func (m *Model) Run(inputs [][]byte) (outputs [][]byte) {
 
 // Forward is Run that also returns the tensors named in keep.
 func (m *Model) Forward(inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
-	return m.ForwardWithin(forwardBytes, inputs, keep)
+	return m.ForwardWithin(context.Background(), ForwardBytes, inputs, keep)
 }
 
-// ForwardWithin is Forward in about so many bytes besides the tensors that it keeps, or in what one request takes.
-func (m *Model) ForwardWithin(bytes int64, inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
+// ForwardWithin is Forward in about so many bytes besides the tensors that it keeps, or in what one request takes. It
+// pauses between the ops if the context says so.
+func (m *Model) ForwardWithin(ctx context.Context, bytes int64, inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
 	kept = make(map[TensorID]*Matrix, len(keep))
 	for _, t := range keep {
 		kept[t] = NewMatrix(m.Width(t), len(inputs))
@@ -44,9 +47,11 @@ func (m *Model) ForwardWithin(bytes int64, inputs [][]byte, keep []TensorID) (ke
 		largest = max(largest, m.Tensors[op.Out].Shape.Len())
 	}
 	var memory recycler
+	pause := parallel.PauseOf(ctx)
 	for group := range slices.Chunk(inputs, groupRows(bytes, int64(largest))) {
 		first := len(outputs)
 		m.forward(&memory, group, func(t TensorID, a *tensor.Array) {
+			pause()
 			if whole := kept[t]; whole != nil {
 				part := m.Pack(t, a)
 				for line := range whole.Width {
@@ -61,10 +66,10 @@ func (m *Model) ForwardWithin(bytes int64, inputs [][]byte, keep []TensorID) (ke
 	return kept, outputs
 }
 
-// A forward pass takes bytesPerValue for each value of its widest tensor, and usually forwardBytes at most.
+// A forward pass takes bytesPerValue for each value of its widest tensor, and usually ForwardBytes at most.
 const (
 	bytesPerValue = 32
-	forwardBytes  = 512 << 20
+	ForwardBytes  = 512 << 20
 )
 
 // groupRows is how many requests Forward runs at a time, given the most values of any one tensor. That
@@ -73,7 +78,7 @@ func groupRows(bytes, widest int64) int { return int(max(1, min(1<<10, bytes/byt
 
 // ForwardMemory predicts what Forward takes besides the tensors that it keeps: a few wide ones at a time.
 func ForwardMemory(widest int64, rows int) int64 {
-	return bytesPerValue * widest * int64(min(rows, groupRows(forwardBytes, widest)))
+	return bytesPerValue * widest * int64(min(rows, groupRows(ForwardBytes, widest)))
 }
 
 // forward shows each tensor to visit, which must not keep it.

@@ -61,17 +61,19 @@ func (a *attempt) prove() ([]field.Ext, func(*machine.Machine)) {
 	for _, id := range a.Links {
 		links = append(links, slice.CommitLink(a.memory, key.Opening, a.Arrays[id], nil))
 	}
-	proof, err := key.Prove(a.Context(), hash.Digest{}, a.Witness, constants, links)
-	if err != nil {
-		a.Fatal(err)
-	}
-	return proof, func(m *machine.Machine) {
+	proof, foreseen := key.Prove(a.Context(), hash.Digest{}, a.Witness, constants, links)
+	verify := func(m *machine.Machine) {
 		var roots []machine.Digest
 		for _, link := range links {
 			roots = append(roots, m.ConstDigest(link.Root()))
 		}
 		key.Verify(m, m.ConstDigest(hash.Digest{}), roots)
 	}
+	// A prover sends whatever it has no objection to, and would be blamed if that did not verify.
+	if verdict := machine.Check(proof, verify); verdict != foreseen {
+		a.Errorf("the prover foresaw %v, and the verifier says %v", foreseen, verdict)
+	}
+	return proof, verify
 }
 
 func proveAll(t *testing.T, m *model.Model, slices, rows int) {

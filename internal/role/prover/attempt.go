@@ -214,7 +214,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	case proof.Slice:
 		if witness != nil && !lie {
 			a.metrics.witnessed.Inc()
-			result.Data, err = a.prove(in.Task, func() ([]byte, error) { return witness.Prove(ctx, in.Task) })
+			if result.Data, err = prove(func() ([]byte, error) { return witness.Prove(ctx, in.Task) }); err != nil && ctx.Err() == nil {
+				err = cmp.Or(a.audit(ordered, in), err)
+			}
 			break
 		}
 		tensors, recomputed, gatherErr := a.gather(ordered, in)
@@ -224,7 +226,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if result.Recomputed = recomputed; lie {
 			corruptOne(tensors[node.Reads[0]].Codes)
 		}
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
+		result.Data, err = prove(func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
 		if err != nil && ctx.Err() == nil {
 			err = cmp.Or(a.audit(ordered, in), err)
 		}
@@ -232,9 +234,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if lie {
 			corruptOne(in.Rows[0].Claim.Codes)
 		}
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveEnds(ctx, in.Task, in.Rows) })
+		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, in.Rows)
 	default:
-		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveJoin(ctx, in.Task, in.Children) })
+		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
 	}
 	return result
 }

@@ -29,8 +29,8 @@ type dispute int
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }
 
 // forward runs a chunk, and holds its boundaries for whoever asks.
-func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[duty.Digest][]byte) {
-	tensors, outputs := a.version.prover.Run(cut, claims)
+func (a *attempt) forward(ctx context.Context, cut int, claims [][]byte) (*proverapi.Result, map[duty.Digest][]byte) {
+	tensors, outputs := a.version.prover.RunPausing(ctx, cut, claims)
 	result, hashes := a.hold(tensors, outputs)
 	byHash := map[duty.Digest][]byte{}
 	for id, hash := range hashes {
@@ -149,6 +149,6 @@ func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.B
 	if err != nil {
 		return nil, nil, err
 	}
-	_, all := a.forward(cut, *claims)
+	_, all := a.forward(ctx, cut, *claims)
 	return all[ref.Hash], all, nil
 }

@@ -4,24 +4,17 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 )
 
 // What a proof is made from comes from other provers. Boundaries that are each in range may still contradict each
-// other, and proving a slice of those can fail, panic, or give a proof that doesn't verify. The scheduler would blame
-// that proof on this prover. So a prover sends only what it has verified, and looks for the false chunk if a slice fails.
+// other, and proving a slice of those can fail or panic. The scheduler would hold that against this prover. So a prover looks for
+// the false chunk if a slice fails.
 
-// prove returns a proof that verifies, or an error.
-func (a *attempt) prove(task proof.Task, build func() ([]byte, error)) (data []byte, err error) {
+// prove returns a proof, or the error or the panic of making it.
+func prove(build func() ([]byte, error)) (_ []byte, err error) {
 	defer failOnPanic(&err)
-	if data, err = build(); err != nil {
-		return nil, err
-	}
-	if _, err = a.version.manifest.Verify(task, data); err != nil {
-		return nil, fmt.Errorf("its own proof does not verify: %w", err)
-	}
-	return data, nil
+	return build()
 }
 
 // audit runs a slice's chunks, and disputes the first whose boundaries are not those that the scheduler named.

@@ -114,7 +114,7 @@ func (ws *witnesses) forgetAllBut(batches []string) {
 // runChunk answers a run. The answer is the same whether or not it keeps any witnesses, but for their count.
 func (a *attempt) runChunk(ctx context.Context, in *proverapi.Input) (*proverapi.Result, error) {
 	if len(in.Order) == 0 || !a.witnesses.hasRoom(int64(witnessShare*float64(a.Memory))*int64(in.Task.Slices)) {
-		result, _ := a.forward(in.Task.Slices, in.Claims)
+		result, _ := a.forward(ctx, in.Task.Slices, in.Claims)
 		return result, nil
 	}
 	rowOf := inverse(in.Order)

@@ -91,7 +91,7 @@ func run(m *model.Model, codes [][]byte, boundaries []model.TensorID, whole map[
 	answer := sealerapi.Run{Hashes: map[int]duty.Digest{}}
 	tensors := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(boundaries), maps.Keys(whole)))))
 	for _, group := range inGroups(tensors, maxKept, func(id model.TensorID) int64 { return int64(len(codes) * m.Width(id)) }) {
-		kept, outputs := m.ForwardWithin(maxRunning, codes, group)
+		kept, outputs := m.ForwardWithin(context.Background(), maxRunning, codes, group)
 		result, hashes := proverapi.RunResult(kept, outputs)
 		answer.Outputs = result.Data
 		for id, part := range kept {
