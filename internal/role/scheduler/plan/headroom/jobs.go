@@ -2,6 +2,7 @@ package headroom
 
 import (
 	"math"
+	"sort"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -80,7 +81,8 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 		if work <= room {
 			return &admission.Verdict{Admitted: true}
 		}
-		busy.Fit = max(busy.Fit, int(float64(ask.Count)*max(0, room)/work))
+		// The work is not in proportion to the lines, since the last batch has padding.
+		busy.Fit = max(busy.Fit, sort.Search(ask.Count, func(fewer int) bool { return v.Menu.Short().Closed(fewer+1) > room }))
 		busy.RetryAfter = min(max(clock.Duration(work-room), time.Second), time.Minute)
 	}
 	return &admission.Verdict{Busy: busy}
