@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
@@ -69,8 +70,9 @@ func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof
 	defer failOnPanic(&err)
 	prover.CompileSteps(func() bool { return n.inLull(ctx, 0, func() {}) })
 	var small []proof.Task
+	first := append(keysToWarm(manifest, memory), proof.Task{})[0].Slices
 	for _, task := range keysToWarm(manifest, memory) {
-		if isSlice := manifest.Tree(task.Slices)[task.Node].Kind == proof.Slice; !isSlice || manifest.Cost(task).Memory < largeKeyFrom {
+		if isSlice := manifest.Tree(task.Slices)[task.Node].Kind == proof.Slice; !isSlice || parallel.Knob("CO",0) > 0 && task.Slices != first || manifest.Cost(task).Memory < largeKeyFrom {
 			small = append(small, task)
 		} else {
 			n.warmKey(ctx, manifest, prover, task)

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -113,7 +114,7 @@ func (d *Dispatcher) SetLiveLoad(load float64) {
 	for _, prover := range d.fleet.Live() {
 		tasks += 1 / prover.Crowding()
 	}
-	d.maxPatient = int(math.Round(tasks))
+	d.maxPatient = int(math.Round(tasks*mp))
 }
 
 func (d *Dispatcher) hasTime(b *workload.Batch) bool {
@@ -135,3 +136,4 @@ func (d *Dispatcher) sparePatient() int {
 	}
 	return spare
 }
+var mp = parallel.Knob("MP",1)
