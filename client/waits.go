@@ -126,13 +126,10 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 			reply, err = api.Decisions{}, nil
 		}
 		end()
-		var segment *logproof.Proved
-		if c.log != nil && len(reply.Outcomes) > 0 {
-			segment, _ = c.log.key.Open([]byte(reply.Outcomes[0].Inclusion))
-		}
+		segments := c.segmentsOf(reply.Outcomes)
 
 		ps.mu.Lock()
-		if after = max(wanted.After, reply.After); p.tell(reply, segment) {
+		if after = max(wanted.After, reply.After); p.tell(reply, segments) {
 			turn, until = -1, time.Now().Add(pollTime)
 		}
 	}
@@ -166,8 +163,21 @@ func untilAnswered(ctx context.Context, end func()) (context.Context, func()) {
 	}
 }
 
+// segmentsOf returns for each outcome the latest inclusion file up to that outcome, or nil if that file is not sound.
+func (c *Client) segmentsOf(outcomes []api.Decision) []*logproof.Proved {
+	segments := make([]*logproof.Proved, len(outcomes))
+	var latest *logproof.Proved
+	for i, d := range outcomes {
+		if c.log != nil && d.Inclusion != "" {
+			latest, _ = c.log.key.Open([]byte(d.Inclusion))
+		}
+		segments[i] = latest
+	}
+	return segments
+}
+
 // tell passes on an answer's news, and reports whether it had any.
-func (p *sharedPoll) tell(reply api.Decisions, segment *logproof.Proved) bool {
+func (p *sharedPoll) tell(reply api.Decisions, segments []*logproof.Proved) bool {
 	before := len(p.members)
 	tell := func(id string, n news) {
 		if told := p.members[id]; told != nil {
@@ -175,8 +185,8 @@ func (p *sharedPoll) tell(reply api.Decisions, segment *logproof.Proved) bool {
 			delete(p.members, id)
 		}
 	}
-	for _, d := range reply.Outcomes {
-		tell(d.ID, news{decision: &d, segment: segment})
+	for i, d := range reply.Outcomes {
+		tell(d.ID, news{decision: &d, segment: segments[i]})
 	}
 	for _, id := range reply.Withheld {
 		tell(id, news{})
@@ -193,7 +203,7 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int, u
 	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?card=omit&inclusion=%t&wait=%.0f", c.log != nil, hold.Seconds())
 	a, err := c.call(ctx, call{
 		method: http.MethodPost, path: path, unheld: "/v1/receipts?card=omit&wait=0", about: wanted.IDs[0], body: body, extraTime: hold,
-		turn: turn, until: until, optional: true,
+		turn: turn, until: until, optional: true, allSegments: true,
 	})
 	if err != nil {
 		return reply, err

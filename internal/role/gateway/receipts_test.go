@@ -246,6 +246,42 @@ func TestAWaitForManyBringsTheirInclusionFiles(t *testing.T) {
 	g.call(alice, "GET /v1/requests/b/inclusion", "").is(200, string(file.Bytes()))
 }
 
+func TestAWaitForManyThatIsBehindCatchesUpInOneAnswer(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	for _, id := range strings.Fields("a b other c forged d open") {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(202)
+	}
+	h.finish(card, nil, "a", "b")
+	h.finish(card, nil, "other")
+	h.finish(card, nil, "c")
+	h.finish(card, func(b *receipt.Batch, _ []*store.Request) { b.Entries[0].Output[0]++ }, "forged")
+	h.fail("d")
+	g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["d"], "after": 4}`).is(200, "too late") // so it knows the log's length
+
+	for _, c := range []struct {
+		ids, given, withFile, withheld string
+		after                          uint64
+	}{
+		{"a b c d open", "a b c d", "a c d", "", 5},
+		{"a open", "a", "a", "", 5},
+		{"a c forged d", "a c", "a c", "forged", 3},
+	} {
+		wanted := string(call.Encode(api.Wanted{IDs: strings.Fields(c.ids)}))
+		d := g.call(alice, "POST /v1/receipts?inclusion=true", wanted, api.HeaderSegments, "all").decisions()
+		var given, withFile []string
+		for _, o := range d.Outcomes {
+			if given = append(given, o.ID); o.Inclusion != "" {
+				withFile = append(withFile, o.ID)
+				g.call(alice, "GET /v1/requests/"+o.ID+"/inclusion", "").is(200, o.Inclusion)
+			}
+		}
+		if strings.Join(given, " ") != c.given || strings.Join(withFile, " ") != c.withFile || strings.Join(d.Withheld, " ") != c.withheld || d.After != c.after {
+			t.Errorf("asked for %s: given %v, with files for %v, withheld %v, after %d", c.ids, given, withFile, d.Withheld, d.After)
+		}
+	}
+}
+
 func TestAFlagIsTrueOrFalse(t *testing.T) {
 	g := newHarness(t).start()
 	g.call(alice, "POST /v1/receipts?inclusion=yes", `{"ids": ["a"]}`).is(400, "inclusion: must be true or false")

@@ -28,7 +28,7 @@ const (
 
 // Receipts is one wait for many requests. A wait for each would hold a stream
 // and a goroutine, and cost the stores a read: this one only searches the segments
-// that the gateway reads anyway. It answers with the first that decides any of them.
+// that the gateway reads anyway. It answers with the first that decides any of them, and with later ones if it is asked to.
 func (h *Handler) Receipts(c *call.Call) error {
 	withCard, err := wants(c, "card")
 	if err != nil {
@@ -104,6 +104,8 @@ func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statu
 	after, until := segment, segment+results.MaxSearch
 	if len(a.outcomes) < len(statuses) {
 		after = min(after, statuses[0].Segment-1)
+	} else if len(statuses) > 0 && c.R.Header.Get(api.HeaderSegments) == "all" {
+		after = h.catchUp(ctx, c, &a, ids, after)
 	}
 	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(ids) {
 		segment, statuses, err = h.Results.Search(ctx, c.Tenant, ids, segment, until)
@@ -124,6 +126,25 @@ func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statu
 	return c.Send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
 }
 
+// catchUp adds the outcomes of the later segments that the log has already, and returns the answer's cursor. It stops at any trouble, which the next call will meet.
+//
+// Suppose that the log grows by 20 segments a second, and that a tenant with results in all of them is 70 ms away. With one segment in each
+// answer, that tenant would fall ever further behind.
+func (h *Handler) catchUp(ctx context.Context, c *call.Call, a *answer, ids []string, after uint64) uint64 {
+	for until := min(h.Results.Head(), after+results.MaxSearch); after < until && len(a.outcomes) < len(ids); {
+		segment, statuses, err := h.Results.Search(ctx, c.Tenant, ids, after, until)
+		if err != nil || len(statuses) == 0 {
+			return segment
+		}
+		all := len(a.outcomes) + len(statuses)
+		if h.gather(ctx, c, a, statuses); len(a.outcomes) < all {
+			return segment - 1
+		}
+		after = segment
+	}
+	return after
+}
+
 // An answer is encoded as it is gathered, so that a slow reader holds no batch.
 type answer struct {
 	withCard, withInclusion bool
@@ -138,6 +159,7 @@ type answer struct {
 func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses []store.Status) error {
 	var b *results.Result
 	var err error
+	first := len(a.outcomes)
 	for _, status := range statuses {
 		ctx := results.FoundIn(ctx, status.Segment)
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
@@ -158,7 +180,7 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 			d.Receipt, d.Proof = b.Head(a.withCard), new(b.ProofHash)
 		}
 		if a.withInclusion {
-			h.include(ctx, &d, status, len(a.outcomes) == 0)
+			h.include(ctx, &d, status, len(a.outcomes) == first)
 		}
 		outcome := call.Encode(d)
 		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {
