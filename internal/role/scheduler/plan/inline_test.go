@@ -225,12 +225,12 @@ func TestTheOperatorIsToldThatTooFewProversMissATarget(t *testing.T) {
 	t.Parallel()
 	s := newInLineSim(t, 2, time.Second)
 	s.sealTime = 20 * time.Millisecond
-	s.kill(s.provers[2:]...)
+	s.kill(s.provers[1:]...)
 	s.serve(time.Minute, func() {})
 	if misses := s.planner.Summary().Misses; len(misses) == 0 || !strings.Contains(misses[0].Why, "more provers") {
 		t.Error("the operator is told:", misses, s.sim)
 	}
-	s.join(s.provers[2:]...)
+	s.join(s.provers[1:]...)
 	if s.serve(3*time.Minute, func() {}); len(s.planner.Summary().Misses) > 0 {
 		t.Error("with all its provers back, the operator is still told:", s.planner.Summary().Misses)
 	}

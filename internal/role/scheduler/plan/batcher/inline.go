@@ -65,6 +65,9 @@ func (c *Batcher) closeConvoys(l line) {
 			continue
 		}
 		versions[p.version] = true
+		if c.halfAreIdle(p.version) {
+			c.pacerOf(p).forgive(c.clock.Now, c.clock.Target)
+		}
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
@@ -88,6 +91,18 @@ func (c *Batcher) closeConvoys(l line) {
 			open, batches = slices.Delete(open, m.Batch, m.Batch+1), slices.Delete(batches, m.Batch, m.Batch+1)
 		}
 	}
+}
+
+// halfAreIdle reports whether half of a version's provers have no task. The pacer goes by the throughput that the provers have shown,
+// which is too low after a start, and stays too low for as long as the pacer holds their work back.
+func (c *Batcher) halfAreIdle(v *catalog.Version) bool {
+	idle := 0
+	for _, prover := range v.Eligible {
+		if len(prover.Jobs()) == 0 && prover.Distance == 0 && prover.Responsive(c.clock.Now) {
+			idle++
+		}
+	}
+	return !c.frugal && !c.dispatcher.BackedUp && 2*idle >= len(v.Eligible)
 }
 
 // heldFor is what keeps a batch from leading a convoy, or Filling if nothing does.
@@ -121,7 +136,7 @@ func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
 		}
 		f := snug(p, p.menu().Class(m.Class))
 		if b := c.closeWithoutDispatch(p, f); b != nil {
-			b.Join(together, m.Lead, f.Narrow)
+			c.work.Join(b, together, m.Lead, f.Narrow)
 		}
 	}
 	finishing := c.meter.Finishing(c.meter.StackSizes().For(plan.Stack.Units), 0)

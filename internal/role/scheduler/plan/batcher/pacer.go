@@ -76,6 +76,13 @@ func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores boo
 	return c.provers.Sub(now) <= target/5, c.stores.Sub(now) <= target/5
 }
 
+// forgive drops as much of the provers' debt as keeps the next batch from closing.
+func (c *pacer) forgive(now time.Time, target time.Duration) {
+	if most := now.Add(target / 5); c.provers.After(most) {
+		c.provers = most
+	}
+}
+
 // nearlyAllows is more lenient, for the sake of a prover that would otherwise be idle.
 func (c *pacer) nearlyAllows(now time.Time, target time.Duration) bool {
 	return c.provers.Sub(now) <= target/2

@@ -22,11 +22,12 @@ import (
 )
 
 const (
-	// A batch stays open for minOpen of the time that the rest of its way takes, even if that makes it late. A cluster that can't meet a target would otherwise
-	// close a batch for every few requests, and fall further behind.
-	minOpen = 0.25
-	// Being on time is worth missPenalty times the cost. Among late plans, a tenth more time must save a fifth of the cost.
-	missPenalty, lateness = 3.0, 2.0
+	// Suppose that a host is crowded, so that the steps take nearly all of the target. To stay on time, convoys would close ever sooner and have ever fewer
+	// members. Each pays for a stack and a seal, so they would crowd the host further. So time has a price: a plan that is late is weighed by its cost,
+	// times its wait to the power of lateness. A hundredth less wait may cost three hundredths more, and no more than that.
+	lateness = 3.0
+	// At that price a batch stays open for at least minOpen of the time that the rest of its way takes. So slower steps make fewer convoys.
+	minOpen = 1 / (lateness - 1)
 	// The margin is so many of the steps' deviations.
 	deviations = 3.0
 )
@@ -124,8 +125,7 @@ func (c *Cluster) alone(batches []Batch, i int) (best Convoy, lowest price) {
 	lowest = price{math.Inf(1), 1}
 	largest := slices.MaxFunc(b.Classes, func(a, b Class) int { return a.Rows - b.Rows }).Rows
 	for j, class := range b.Classes {
-		// Requests that don't fit share the next batch with those yet to come. If none are coming, they would pay for it alone.
-		if leavesSome := class.Rows < min(b.Requests, largest); leavesSome && (b.Flow == 0 || 3*class.Rows < 2*b.Requests) {
+		if class.Rows < min(b.Requests, largest) && !b.mayLeaveSome(class) {
 			continue
 		}
 		plan, _ := c.schedule(batches, []Member{{Batch: i, Class: j}})
@@ -138,6 +138,13 @@ func (c *Cluster) alone(batches []Batch, i int) (best Convoy, lowest price) {
 		}
 	}
 	return best, lowest
+}
+
+// mayLeaveSome reports whether a batch may close in a class that is too small for it. The requests that don't fit share the next batch
+// with those yet to come. If too few are coming, they would pay for that batch alone.
+func (b *Batch) mayLeaveSome(class Class) bool {
+	leavesFew, nextFillsSoon := 3*class.Rows >= 2*b.Requests, b.Flow*b.Wait/2 >= float64(class.Rows)
+	return b.Flow > 0 && leavesFew || nextFillsSoon
 }
 
 // fill is how many requests the batch would have in a class, if it stayed open for so much longer.
@@ -191,9 +198,4 @@ func (c *Cluster) score(batches []Batch, plan Convoy, prices []price) float64 {
 	return cost / worth * delay
 }
 
-func penalty(late, wait float64) float64 {
-	if late == 0 {
-		return 1
-	}
-	return missPenalty * math.Pow(1+late/wait, lateness)
-}
+func penalty(late, wait float64) float64 { return math.Pow(1+late/wait, lateness) }

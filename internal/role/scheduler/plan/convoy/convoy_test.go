@@ -36,6 +36,11 @@ func dear(age float64) Batch {
 	return Batch{Requests: 40, Flow: 75, Age: age, Wait: 1, Leads: steady(), Classes: []Class{{Rows: 256, Units: 2, Lead: 1.2, Cost: 4}}}
 }
 
+func slow(b Batch) Batch {
+	b.Wait, b.Classes = 2, []Class{{Rows: 256, Units: 1, Lead: 0.3, Cost: 0.06}}
+	return b
+}
+
 func held(b Batch) Batch {
 	b.Held = true
 	return b
@@ -46,14 +51,15 @@ func TestWhoClosesTogether(t *testing.T) {
 		batches []Batch
 		want    []int
 	}{
-		"batches of one age share a stack":                 {[]Batch{small(0.4, 100), small(0.4, 100)}, []int{0, 1}},
-		"the most urgent leads":                            {[]Batch{small(0.3, 100), small(0.4, 100)}, []int{1, 0}},
-		"a young batch of a busy version stays open":       {[]Batch{small(0.6, 100), small(0.01, 100)}, []int{0}},
-		"a young batch that will not grow goes along":      {[]Batch{small(0.5, 100), small(0.01, 0)}, []int{0, 1}},
-		"no member is added that makes the first late":     {[]Batch{small(0.65, 100), small(0.6, 100)}, []int{0}},
-		"a late batch makes no other late":                 {[]Batch{dear(0.6), small(0.3, 0)}, []int{0}},
-		"a held batch does not lead, but may go along":     {[]Batch{held(small(0.4, 100)), small(0.3, 100)}, []int{1, 0}},
-		"a held batch that is dear does not delay another": {[]Batch{held(dear(0.6)), small(0.3, 100)}, []int{1}},
+		"batches of one age share a stack":                    {[]Batch{small(0.4, 100), small(0.4, 100)}, []int{0, 1}},
+		"the most urgent leads":                               {[]Batch{small(0.3, 100), small(0.4, 100)}, []int{1, 0}},
+		"a young batch of a busy version stays open":          {[]Batch{small(0.6, 100), small(0.01, 100)}, []int{0}},
+		"a young batch that will not grow goes along":         {[]Batch{small(0.5, 100), small(0.01, 0)}, []int{0, 1}},
+		"a member is added that saves much and delays little": {[]Batch{small(0.65, 100), small(0.6, 100)}, []int{0, 1}},
+		"no member is added that makes the first very late":   {[]Batch{small(0.65, 100), slow(small(0.6, 100))}, []int{0}},
+		"a late batch makes no other late":                    {[]Batch{dear(0.6), small(0.3, 0)}, []int{0}},
+		"a held batch does not lead, but may go along":        {[]Batch{held(small(0.4, 100)), small(0.3, 100)}, []int{1, 0}},
+		"a held batch that is dear does not delay another":    {[]Batch{held(dear(0.6)), small(0.3, 100)}, []int{1}},
 	} {
 		var got []int
 		for _, m := range steadyCluster().Plan(c.batches).Members {
@@ -86,6 +92,32 @@ func TestStacksAreSmallerWhenEachUnitTakesLonger(t *testing.T) {
 func TestABatchThatCannotBeOnTimeStillStaysOpen(t *testing.T) {
 	if plan := steadyCluster().Plan([]Batch{dear(0)}); plan.CloseIn < 0.3 || plan.Members[0].Late == 0 {
 		t.Errorf("%+v", plan)
+	}
+}
+
+// The seal takes longer and longer, until the target is far out of reach.
+func TestSlowerStepsNeverMultiplyTheConvoys(t *testing.T) {
+	stacksASecond := func(longer float64) float64 {
+		c := steadyCluster()
+		for i := range c.Stacks {
+			c.Stacks[i].Time, c.Stacks[i].Cost = c.Stacks[i].Time+longer, c.Stacks[i].Cost+longer
+		}
+		const versions = 6
+		plan := c.Plan(slices.Repeat([]Batch{small(0, 50)}, versions))
+		return versions / float64(len(plan.Members)) / plan.CloseIn
+	}
+	for longer := 0.0; longer < 2; longer += 0.01 {
+		if stacks := stacksASecond(longer); stacks > 6 {
+			t.Fatalf("with steps that take %.2f s longer there are %.1f stacks a second, against %.1f", longer, stacks, stacksASecond(0))
+		}
+	}
+}
+
+func TestABusyVersionsBatchesFollowEachOtherInASmallClass(t *testing.T) {
+	b := small(0.5, 1000)
+	b.Classes = append(b.Classes, Class{Rows: 1024, Units: 4, Lead: 0.4, Cost: 0.4})
+	if class := b.Classes[steadyCluster().Plan([]Batch{b}).Members[0].Class]; class.Rows != 256 {
+		t.Errorf("%d requests close in a class of %d rows", b.Requests, class.Rows)
 	}
 }
 

@@ -235,7 +235,7 @@ const gapSlack = 0.1
 // maxGap is how long an attempt may compute with no progress. The longest stretch between two of a proof's challenges is its
 // first commitment, which takes under half of its time. It is zero for work that is in no hurry.
 func (w *Workload) maxGap(a *Attempt) time.Duration {
-	if a.Job.Yields || a.Batch.Trial() {
+	if w.yields(a.Assignment, false) || a.Batch.Trial() {
 		return 0
 	}
 	sharing := max(1, float64(len(a.Prover.Jobs()))*a.Prover.Crowding())

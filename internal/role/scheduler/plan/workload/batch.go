@@ -32,7 +32,7 @@ type Batch struct {
 	// Due is when its most urgent request should have its result, and so its place in line. Service is that request's class.
 	Due     time.Time
 	Service service.Class
-	// InLine says that that request is in line, so that the batch goes before those that are not, whenever they are due.
+	// InLine says that the batch goes before those that are not in line, whenever they are due. See goesFirst.
 	InLine bool
 	// Convoy is nil unless the batch closed with one.
 	Convoy *Convoy
@@ -204,7 +204,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 // FindInLine brings the batches' order up to date with the versions that are light.
 func (w *Workload) FindInLine() {
 	for _, b := range w.Batches {
-		b.InLine = b.members != nil && b.members.InLine()
+		b.InLine = w.goesFirst(b)
 	}
 	w.sort()
 }

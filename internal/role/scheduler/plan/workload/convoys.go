@@ -17,8 +17,24 @@ type Convoy struct {
 }
 
 // Join makes a batch that has just closed a member of a convoy. lead is the forecast seconds until it is ready for the stack.
-func (b *Batch) Join(c *Convoy, lead float64, narrow bool) {
+func (w *Workload) Join(b *Batch, c *Convoy, lead float64, narrow bool) {
 	b.Convoy, b.lead, b.narrow = c, lead, narrow
+	b.InLine = w.goesFirst(b)
+	w.sort()
+}
+
+// A member is brief if its lead is at most briefLead of its wait.
+const briefLead = 1.0 / 3
+
+// goesFirst reports whether a batch is in line. A brief member of a convoy is, even if its version is not light. It has closed at the last moment, so
+// any pause would make it late, and the rest of its convoy too. A version that is not light joins convoys only while other work has time.
+func (w *Workload) goesFirst(b *Batch) bool {
+	if b.members == nil {
+		return false
+	}
+	wait := b.Due.Sub(b.Oldest)
+	brief := b.Convoy != nil && !b.Recovered && b.lead <= briefLead*wait.Seconds()
+	return b.members.InLine() || brief && wait < w.clock.Target
 }
 
 // Narrow reports whether a task needs only half the cores of a usual one.
@@ -73,9 +89,9 @@ func (w *Workload) Rejoin(recovered *command.Batch, within time.Duration) {
 	}
 	for _, other := range w.Batches {
 		if other.Recovered && other.Convoy != nil && units[other.Convoy]+b.Class.Units <= recoveredUnits {
-			b.Join(other.Convoy, 0, false)
+			w.Join(b, other.Convoy, 0, false)
 			return
 		}
 	}
-	b.Join(&Convoy{LeaveBy: w.clock.Now.Add(recoveredPatience)}, 0, false)
+	w.Join(b, &Convoy{LeaveBy: w.clock.Now.Add(recoveredPatience)}, 0, false)
 }
