@@ -35,6 +35,26 @@ func TestAModelThatOnlyAddedProversFitIsAccepted(t *testing.T) {
 	s.keptPromises()
 }
 
+func TestAClusterThatHasRestartedWithTheSameCoresNeedsNoTrial(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(4, 8))
+	s.mustPublish(inCuts(1, 3.3, 0.044, 2, 8, 32))
+	s.run(800, time.Minute)
+	s.drain()
+	s.kill(s.provers...)
+	s.run(0, 10*time.Second)
+	s.join(s.provers...)
+	s.elect()
+	s.reset()
+	s.run(0, 2*time.Second)
+	if s.coreSeconds > 0 {
+		t.Errorf("the provers spent %.1f core-seconds before any request came", s.coreSeconds)
+	}
+	if s.run(400, 10*time.Second); sum(s.refused) > 0 {
+		t.Error(s)
+	}
+}
+
 func TestARestartedProverIsMeasuredAgain(t *testing.T) {
 	for _, newScheduler := range []bool{false, true} {
 		t.Run(fmt.Sprint("a new scheduler too: ", newScheduler), func(t *testing.T) {

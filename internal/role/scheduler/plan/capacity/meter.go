@@ -118,8 +118,10 @@ type Speed struct {
 	Factor
 	// Shown is its share of the highest throughput that the fleet has been seen to deliver.
 	Shown float64 `json:"shown"`
-	// Session is the process that was measured. The next may have other cores, and is measured afresh.
+	// Session is the process that was measured, and Cores is how many that process used. A process with other cores is measured afresh.
+	// One with as many starts from this speed, so that a cluster which has restarted admits work at once.
 	Session uint64 `json:"session,omitempty"`
+	Cores   int    `json:"cores,omitempty"`
 
 	timed time.Time
 	// sustained is the speed averaged over the last seconds, or 0 if there is no average yet.
@@ -190,10 +192,14 @@ func (m *Meter) Refresh(now time.Time, live []Prover) {
 	m.live, m.refreshed = live, now
 	var logs []float64
 	for _, p := range live {
-		if s := m.record.Provers[p.Name]; s.Session != 0 && s.Session != p.Session {
+		if s := m.record.Provers[p.Name]; s.Session != 0 && s.Session != p.Session && s.Cores != p.Cores {
 			m.Forget(p.Name)
 		}
 		if s, ok := m.record.Provers[p.Name]; ok {
+			if s.Session != 0 && s.Session != p.Session { // it may be on another machine
+				s.Session, s.Variance = p.Session, unknownProver
+			}
+			s.Cores = p.Cores
 			logs = append(logs, s.Log)
 			// Until a prover is well known, its latest speed is the best that there is.
 			if s.sustained == 0 || s.Variance > taskNoise {

@@ -23,8 +23,8 @@ import (
 
 const (
 	// Suppose that a host is crowded, so that the steps take nearly all of the target. To stay on time, convoys would close ever sooner and have ever fewer
-	// members. Each pays for a stack and a seal, so they would crowd the host further. So time has a price: a plan that is late is weighed by its cost,
-	// times its wait to the power of lateness. A hundredth less wait may cost three hundredths more, and no more than that.
+	// members. Each pays for a stack and a seal, so they would crowd the host further. So time has a price. A hundredth of the target is worth
+	// lateness hundredths of what a convoy costs that is on time, and no more. The later a convoy is, the less that counts, and the larger the convoy grows.
 	lateness = 3.0
 	// At that price a batch stays open for at least minOpen of the time that the rest of its way takes. So slower steps make fewer convoys.
 	minOpen = 1 / (lateness - 1)
@@ -198,4 +198,4 @@ func (c *Cluster) score(batches []Batch, plan Convoy, prices []price) float64 {
 	return cost / worth * delay
 }
 
-func penalty(late, wait float64) float64 { return math.Pow(1+late/wait, lateness) }
+func penalty(late, wait float64) float64 { return 1 + lateness*late/wait }

@@ -37,6 +37,9 @@ type Prover struct {
 	// Distance is its round trip to the scheduler, or zero if it is in the scheduler's region.
 	Distance time.Duration
 
+	// falseAlarms is the logarithm of Patience.
+	falseAlarms float64
+
 	host      *host // nil if it is dead
 	heard     time.Time
 	suspected bool

@@ -61,6 +61,20 @@ func (j *Job) SetLate() { j.Late = true }
 // SetStalled says that a job has stopped making progress, and so is late.
 func (j *Job) SetStalled() { j.Stalled, j.Late = true, true }
 
+// Suppose that a host is crowded, so that its provers report slow tasks as stalled. The copies would crowd it further. So each report that proves
+// false lengthens the prover's patience by half, and each other answer shortens it a little. About one task in a hundred is then reported falsely.
+const falseAlarm, quietAnswer, mostPatience = 0.4, 0.004, 8
+
+// Answered says that a job's answer has come.
+func (p *Prover) Answered(j *Job) {
+	if p.falseAlarms = max(p.falseAlarms-quietAnswer, 0); j.Stalled {
+		p.falseAlarms = min(p.falseAlarms+falseAlarm, math.Log(mostPatience))
+	}
+}
+
+// Patience is how many times longer than usual a task of the prover may show no progress.
+func (p *Prover) Patience() float64 { return math.Exp(p.falseAlarms) }
+
 // SetYields says whether a job that is on a prover yields from now on.
 func (j *Job) SetYields(now time.Time, yields bool) {
 	j.prover.host.serve(now)

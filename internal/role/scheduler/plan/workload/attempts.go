@@ -129,6 +129,7 @@ func (w *Workload) Awaited(prover string, id uint64) *Attempt {
 func (w *Workload) Deliver(a *Attempt) {
 	w.release(a)
 	a.Delivered = w.clock.Now
+	a.Prover.Answered(a.Job)
 	if a.Kind == shape.Slice {
 		w.hashed.add(a.Prover, a.key())
 	}
@@ -239,7 +240,7 @@ func (w *Workload) maxGap(a *Attempt) time.Duration {
 		return 0
 	}
 	sharing := max(1, float64(len(a.Prover.Jobs()))*a.Prover.Crowding())
-	return clock.Duration(gapSlack + w.Expected(a)*w.meter.Uncertainty(a.Batch.Version.Costs, a.Kind)*sharing/2)
+	return clock.Duration(a.Prover.Patience() * (gapSlack + w.Expected(a)*w.meter.Uncertainty(a.Batch.Version.Costs, a.Kind)*sharing/2))
 }
 
 // LateAfter is the service after which an attempt is late. It doubles with each copy after the
