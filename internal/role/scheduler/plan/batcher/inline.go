@@ -2,6 +2,9 @@ package batcher
 
 import (
 	"slices"
+"fmt"
+"os"
+"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -65,10 +68,13 @@ func (c *Batcher) closeConvoys(l line) {
 			continue
 		}
 		versions[p.version] = true
-		if c.halfAreIdle(p.version) {
+		if forgiving > 0 && c.halfAreIdle(p.version) {
 			c.pacerOf(p).forgive(c.clock.Now, c.clock.Target)
 		}
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
+		if why != Filling && c.clock.Since(p.accepted) > c.wait(p)*45/100 {
+			fmt.Fprintf(os.Stderr, "{\"time\":%q,\"level\":\"X\",\"msg\":\"held%d-%x\"}\n", c.clock.Now.UTC().Format("2006-01-02T15:04:05.000000Z"), why, p.version.Model[:1])
+		}
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
 			Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),
@@ -128,6 +134,7 @@ func (c *Batcher) isAlone(first pending, batches []convoy.Batch) bool {
 }
 
 func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
+	fmt.Fprintf(os.Stderr, "{\"time\":%q,\"level\":\"X\",\"msg\":\"c%d\"}\n", c.clock.Now.UTC().Format("2006-01-02T15:04:05.000000Z"), len(plan.Members))
 	together := &workload.Convoy{LeaveBy: c.clock.Now.Add(clock.Duration(plan.Patience))}
 	for _, m := range plan.Members {
 		p := open[m.Batch]
@@ -153,3 +160,4 @@ func snug(p pending, planned *capacity.Forecast) *capacity.Forecast {
 	}
 	return planned
 }
+var forgiving = parallel.Knob("F",1)

@@ -19,17 +19,18 @@ import (
 	"cmp"
 	"math"
 	"slices"
+"github.com/sliceproof/sliceproof/internal/base/parallel"
 )
 
-const (
+var (
 	// Suppose that a host is crowded, so that the steps take nearly all of the target. To stay on time, convoys would close ever sooner and have ever fewer
 	// members. Each pays for a stack and a seal, so they would crowd the host further. So time has a price. A hundredth of the target is worth
 	// lateness hundredths of what a convoy costs that is on time, and no more. The later a convoy is, the less that counts, and the larger the convoy grows.
-	lateness = 3.0
+	lateness = parallel.Knob("P",3)
 	// At that price a batch stays open for at least minOpen of the time that the rest of its way takes. So slower steps make fewer convoys.
-	minOpen = 1 / (lateness - 1)
+	minOpen = parallel.Knob("MO",0.5)
 	// The margin is so many of the steps' deviations.
-	deviations = 3.0
+	deviations = parallel.Knob("DEV",3)
 )
 
 // A Batch is one version's open batch.
