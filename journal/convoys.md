@@ -28,6 +28,7 @@ Those steps are apportioned from one run, in which the planner chose m = 3 and T
 | The batches of one stack close at one moment, and the stack leaves when they are proved | The wait for a stack falls from 305 ms to 10 | A shorter headway keeps two waits, which add up in the worst case |
 | No period and no size is computed. The most urgent batch leads, and another joins if the convoy's requests then cost less than each would alone | One rule covers 5 a second, uneven rates, mixed targets and the 60M model. Versions fall into step by themselves | A period for the cluster needs a case for each of those. It was not built |
 | The member that a convoy delays most sets its penalty | At first the leader did. A 60M batch that could not be on time then took small batches along, and their simulated p99 was 1.6 s, against 1.1 | |
+| `submit` of a few claims asks for 85% of the target | The Python client starts a process for each call, which adds 0.1 s. Its p90 went from 1.0 s to 0.88, like the other ways' | Aiming every request at 0.9 s would cost a third more |
 | The margin is three mean deviations of the lead and of the rest, by the clock | The forecasts know no queues and messages, and the old allowances alone were over 0.5 s | Steering by the share of late requests: one stall moves it as far as 150 good batches do |
 | A pacer for each version, with parts in proportion to a batch's cost, up to three times the median | With one pacer, the 60M model at 2 s held the small versions' batches open for up to 1.7 s | Equal parts put the versions out of step: p99 1.55 s in simulation, against 1.3 |
 | Short tasks are **narrow**: two count as one, and one alone pauses nothing | The pacer counted a task of 40 ms on two cores as a whole prover, and held batches back with four fifths of the cores idle | A larger share alone. Beside a flood it left the provers idle, and then took the flood's time |
@@ -95,4 +96,17 @@ The Go client adds a call to its shared poll within 0.5 s, which is before a res
 `Dispatch` ran twice for each answer, and looked at every prover for each waiting slice. It now runs once for the events that queued for the planner's lock, and looks once for each batch.
 
 **A flood after an election (IL2).** A new scheduler had no prices, so nothing overflowed, and other tenants waited 75 s in simulation. It now places those requests again once it has their price, and they wait 16 s.
-The rest is IL1: the flood is then past its due time, though not its deadline, and so goes first.
+Without an election they wait 4 s. The rest was not traced.
+
+**A lost zone beside a standard flood (IL1).** Live calls at the default target waited 18 to 24 s behind work that was past its due time, though far from its deadline. The rule of 1a1728fa, which puts them in line meanwhile, [had starved a file](in-line.md#what-failed) on a slow machine.
+It is back, with two changes: those calls close as convoys within 15% of the time, and only if live work needs under half of the cluster. Their simulated p99 is 4.8 s, and the flood's worst wait 72 s, where it was 70.
+Without the second change, six slow simulated clusters finished their files as soon as before, but live p99 rose in five of them, by up to 2.3 times. With it they behave as before.
+
+**The brief's load.** These would cut its cost at the default target, and were left out because each lengthens its p99. The figures are simulated, for the 60M model at 400 a second on eight provers of four cores.
+
+| Rule | p50; p99, s | Provers' core-ms |
+|---|---|---|
+| As it is | 1.9; 3.1 | 9.6 |
+| No aim for the median | 2.3; 3.9 | 8.6 |
+| That, and a stall priced as progress finds it | 2.5; 4.1 | 7.9 |
+| Convoys | 3.3; 4.9 | 7.6 |

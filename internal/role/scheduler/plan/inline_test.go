@@ -137,7 +137,15 @@ func TestAFloodOfOneVersionMakesNoOtherQuiet(t *testing.T) {
 // The zone takes a third of the provers, a sealer and the scheduler, and the provers that are left slow down.
 func TestStandardWorkGivesWayFirstWhenAZoneIsLost(t *testing.T) {
 	t.Parallel()
-	s := newInLineSim(t, 2, time.Second)
+	loseAZoneBesideAFlood(newInLineSim(t, 2, time.Second)).mustKeep(3)
+}
+
+func TestCallsAtTheClustersTargetPassStandardWorkThatHasFallenBehind(t *testing.T) {
+	t.Parallel()
+	loseAZoneBesideAFlood(newInLineSim(t, 2, prompt.Target)).mustKeep(passingFlood)
+}
+
+func loseAZoneBesideAFlood(s *inLineSim) *inLineSim {
 	flood := s.flood(s.large, service.Standard, deadline, s.sameTenants)
 	s.serve(time.Minute, flood)
 	s.kill(s.provers[0], s.provers[3])
@@ -147,7 +155,7 @@ func TestStandardWorkGivesWayFirstWhenAZoneIsLost(t *testing.T) {
 	s.serve(5*time.Second, flood)
 	s.reset()
 	s.serve(time.Minute, flood)
-	s.mustKeep(3)
+	return s
 }
 
 // Asking for a second must not be a way around admission.

@@ -83,7 +83,7 @@ func (c *Batcher) measure() line {
 	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.lane == queue.Overflow }); i >= 0 {
 		l.flood = l.list[i].accepted
 	}
-	c.backlogs, c.pressed, c.flooded = map[*catalog.Team]*Backlog{}, false, !l.flood.IsZero()
+	c.backlogs, c.pressed, c.behind, c.flooded = map[*catalog.Team]*Backlog{}, false, false, !l.flood.IsZero()
 	closed := slices.DeleteFunc(slices.Clone(c.work.Batches), func(b *workload.Batch) bool { return b.Passed || b.Service == service.Bulk })
 	// The sealers and the stores work beside the provers, so only what they need beyond those adds to the backlog.
 	storing := c.work.StoringBacklog()
@@ -116,6 +116,7 @@ func (c *Batcher) measure() line {
 			share, own, padding = lines.add(next), 0, 0
 		}
 		done := f.Tail + c.add(next.version, next.due, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
+		c.behind = c.behind || next.lane == queue.Standard && done > (next.due.Sub(c.clock.Now)+c.clock.Target).Seconds()
 		grown, mostPadding = grown+own, max(mostPadding, padding)
 		c.work.Expect(next.accepted, next.due, done)
 		if c.clock.Since(next.accepted).Seconds()+done <= c.clock.Mark(clock.CloseMark) {

@@ -17,14 +17,33 @@ import (
 //
 // Only names that ask for less than the cluster's target are in line. Work that goes first has small batches and stacks
 // of its own, and a cluster of many versions can't afford those for all of its live work.
+//
+// But suppose that a zone is lost beside a flood of standard work. The provers that are left come to that work only after it
+// is due, and live requests, which are due later, would wait for all of it. So while such work is behind, the cluster's target
+// counts as in line too. That work must have time to give: the target must be far below the deadline, and nothing may be about to miss that.
+// On a slow cluster it may be live work that has put the other behind, and going first would then help neither.
 func (c *Batcher) InLineWait() time.Duration {
+	hasTimeToGive := !c.pressed && c.clock.Target <= c.clock.Deadline/10
+	if liveIsNoCause := c.liveDemand() < capacity.MaxFixedShare; c.behind && hasTimeToGive && liveIsNoCause {
+		return c.clock.Target
+	}
 	return min(service.InLineWait, c.clock.Target-time.Nanosecond)
+}
+
+// liveDemand is the fraction of the provers' time that live work would take, if each version in use closed a small batch twice in each target.
+func (c *Batcher) liveDemand() (demand float64) {
+	for _, v := range c.catalog.Versions {
+		if rate := v.Queue.PunctualRate(c.clock.Now); v.Menu != nil && rate > 0 {
+			demand += v.Menu.Cover(1).Fixed/(c.clock.Target.Seconds()/2+1/rate) + rate*v.Menu.Price()
+		}
+	}
+	return demand
 }
 
 // joinsConvoy reports whether a batch closes with a convoy, and not by its own clock. A convoy counts on finding the provers free. So
 // a batch that is due as soon as an in-line one, but goes before no other work, joins a convoy only while little work is ahead of it.
 func (c *Batcher) joinsConvoy(p pending) bool {
-	if p.lane != queue.Live || c.wait(p) > service.InLineWait || !c.meter.AffordsConvoys() {
+	if p.lane != queue.Live || c.wait(p) > service.InLineWait && !p.inLine || !c.meter.AffordsConvoys() {
 		return false
 	}
 	backlog := c.Backlog(p.version)

@@ -3,6 +3,7 @@ package batcher
 import (
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 )
@@ -48,12 +49,14 @@ func (c *Batcher) chargeFixed(p pending, o overhead) {
 }
 
 // fixedShare is the fraction of the provers' time that the fixed costs of in-line batches may take, or those of all other batches. A deadline
-// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late.
+// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late. A batch that is in line only because other work is behind
+// keeps to the same small share, or on a slow cluster that work would never catch up.
 func (c *Batcher) fixedShare(p pending) float64 {
+	askedToBeInLine := c.wait(p) < c.clock.Target && c.wait(p) <= service.InLineWait
 	switch {
 	case c.frugal:
 		return frugalShare
-	case p.inLine && c.pressed:
+	case p.inLine && (c.pressed || !askedToBeInLine):
 		return passingShare
 	case c.joinsConvoy(p):
 		return convoyShare * nearness(p.version)
