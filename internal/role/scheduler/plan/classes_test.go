@@ -124,7 +124,8 @@ func TestStandardWorkWaitsForLargeBatches(t *testing.T) {
 		s.keptPromises()
 		cost[class] = s.cost()
 	}
-	if 4*cost[service.Standard] > cost[service.Live] {
+	// Live batches have grown too, so the cost of standard work has a bound of its own.
+	if 3*cost[service.Standard] > cost[service.Live] || cost[service.Standard] > 0.0115 {
 		t.Error("core-seconds by class:", cost)
 	}
 }

@@ -11,7 +11,7 @@ import (
 func TestAProverThatTurnsHostileMakesNoWorkLate(t *testing.T) {
 	knownbug.Expect(t, "KN36")
 	provers := append(separate(1, 32), separate(1, 2)...)
-	s := newCluster(t, 1, prompt, provers)
+	s := newCluster(t, 3, prompt, provers)
 	s.mustPublish(scorer(1))
 	s.run(4000, 2*time.Minute)
 	provers[0].delay = never

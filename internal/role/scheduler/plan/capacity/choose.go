@@ -25,6 +25,10 @@ const (
 	smallBatch, smallOpen = 16, 0.5
 	// lateness is the power by which passing the wait counts against a class: a tenth more time must save a quarter of the cost.
 	lateness = 3.0
+	// A batch is dear if it takes over dearLead seconds to be ready for its stack.
+	dearLead = 0.4
+	// Batches that may wait for over shortWait seconds are large already, and keep their wider margins.
+	shortWait = 30.0
 	// No dearer cut is chosen to save unnoticed seconds.
 	unnoticed = 0.1
 	// paddingPenalty is how much cheaper a padded batch must be than a full one, whose requests wait less.
@@ -93,15 +97,20 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 // Patience is how many more seconds a batch of the class may stay open.
 func (f *Forecast) Patience(q Queue) float64 {
 	if q.OnTime {
+		stall := f.Stall
+		if q.Wait <= shortWait {
+			stall = f.redo
+		}
 		// Too few batches are then both slow and stalled to show in p99.
-		return q.Remaining - outsideTime - max(makespanMargin*f.Makespan, f.Makespan+f.Stall)
+		return q.Remaining - outsideTime - max(makespanMargin*f.Makespan, f.Makespan+stall)
 	}
 	return q.Remaining - outsideTime - makespanMargin*f.Makespan - f.Stall
 }
 
-// medianPatience is the same if half of its requests are to have their results in half of their wait.
+// medianPatience is the same if half of its requests are to have their results in half of their wait. A dear batch has no
+// such aim: over half of its cost is fixed, so closing it early would cost a tenth or more of all that its results cost.
 func (f *Forecast) medianPatience(q Queue) float64 {
-	if q.LatencyWeight == 0 {
+	if q.LatencyWeight == 0 || f.lead > dearLead && q.Wait <= shortWait {
 		return math.Inf(1)
 	}
 	return q.Wait - q.Age - 2*(outsideTime+f.Makespan)

@@ -27,6 +27,8 @@ type Forecast struct {
 	Tail float64
 	// Stall is what one stalled task and its copy would add.
 	Stall float64
+	// redo is what a stall would add if its prover reported it, as a prover does of live tasks unless it is frozen or lies.
+	redo float64
 	// Fixed is the fraction of the provers' time that a batch of any size would take, and Storing
 	// is its share of the sealers' or the stores' time.
 	Fixed, Storing float64
@@ -103,6 +105,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 		f.Work, longestSoFar = f.Work+work, max(longestSoFar, longest)
 		computing += max(longest, spread, work/pool.total)
 		outside += messageTime + m.record.Relay
+		f.redo = max(f.redo, longest+LateSlack)
 		f.Stall = max(f.Stall, LateFactor*longest+LateSlack)
 	}
 	f.Makespan = computing + outside
