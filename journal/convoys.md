@@ -102,11 +102,20 @@ Without an election they wait 4 s. The rest was not traced.
 It is back, with two changes: those calls close as convoys within 15% of the time, and only if live work needs under half of the cluster. Their simulated p99 is 4.8 s, and the flood's worst wait 72 s, where it was 70.
 Without the second change, six slow simulated clusters finished their files as soon as before, but live p99 rose in five of them, by up to 2.3 times. With it they behave as before.
 
-**The brief's load.** These would cut its cost at the default target, and were left out because each lengthens its p99. The figures are simulated, for the 60M model at 400 a second on eight provers of four cores.
+**The brief's load.** Larger batches would cut its cost at the default target, and lengthen its waits. These figures are simulated, for the 60M model at 400 a second on eight provers of four cores.
 
 | Rule | p50; p99, s | Provers' core-ms |
 |---|---|---|
-| As it is | 1.9; 3.1 | 9.6 |
+| With an aim for the median, and a stall found by time | 1.9; 3.1 | 9.6 |
 | No aim for the median | 2.3; 3.9 | 8.6 |
-| That, and a stall priced as progress finds it | 2.5; 4.1 | 7.9 |
+| **That, and a stall priced as progress finds it** | 2.5; 4.1 | 7.9 |
 | Convoys | 3.3; 4.9 | 7.6 |
+
+The third is taken, for batches whose own tasks take over 0.4 s. Convoys would spend the whole target. On the Zen 3, in turn with 3ea7f577, for 35 s each:
+
+| | p50, s | p99, s | Core-ms a result |
+|---|---|---|---|
+| 3ea7f577 | 2.85, 2.70, 3.20 | 4.18, 4.16, 9.86 | 35.3, 31.6, 44.2 |
+| Now | 2.73, 2.77, 3.08 | 3.79, 3.67, 12.64 | 26.8, 26.4, 39.2 |
+
+In the third pair the host held the processors back for 111 and 140 core-seconds. The first two give 0.76 and 0.83 of the cost, and **the aim of 0.7 is missed**. Before this rule, other runs gave 0.88.
