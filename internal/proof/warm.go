@@ -54,19 +54,43 @@ func (m *Manifest) SliceKeys(rows int, memory int64, everyCut bool) (tasks []Tas
 	return tasks
 }
 
-// HashKey makes the memo of a slice's key.
-func (p *Prover) HashKey(t Task) {
-	c, s, err := p.manifest.start(t, Slice)
-	if err != nil {
-		return
+// CircuitKeys returns a task for the ends and for the last join of each class that has one slice, and whose last join takes at most so many units.
+func (m *Manifest) CircuitKeys(units int) (tasks []Task) {
+	for _, plan := range m.plans {
+		for _, keys := range plan.Classes {
+			c := class{plan, keys}
+			for node := 1; len(plan.Slices) == 1 && c.units() <= units && node < len(c.Tree); node++ {
+				if !c.isRows(node) {
+					tasks = append(tasks, Task{Rows: c.Rows, Slices: plan.cut(), Node: node})
+				}
+			}
+		}
 	}
-	program, err := c.program(p.Of(t.Slices).compiler, t.Node, c.Rows)
-	if err != nil {
+	return tasks
+}
+
+// HashKey makes the memo of a task's key.
+func (p *Prover) HashKey(t Task) {
+	c, s, err := p.manifest.start(t)
+	if err != nil || c.isRows(t.Node) {
 		return
 	}
 	var memory arena.Arena
 	defer memory.Release()
-	program.CommitConstants(&memory, c.Keys[t.Node].KeyOpening, program.Constants, Key{c.key(s.model, t.Node)}.own())
+	switch memos := kept.memos(c.key(s.model, t.Node)); c.Tree[t.Node].Kind {
+	case Slice:
+		if program, err := c.program(p.Of(t.Slices).compiler, t.Node, c.Rows); err == nil {
+			program.CommitConstants(&memory, c.Keys[t.Node].KeyOpening, program.Constants, &memos[0])
+		}
+	case LastJoin:
+		if !memos[0].Known() {
+			seal.Form().Member(&memory, c.join(t.Node), memos)
+		}
+	default:
+		recorded := c.circuit(t.Node)
+		recorded.Memo = &memos[0]
+		recorded.Key(c.circuitKey(t.Node).Shape)
+	}
 }
 
 // WarmStacks makes the filler, which whoever proves or verifies a stack needs.

@@ -63,6 +63,9 @@ func (n *node) restock(term int64) {
 	n.mu.Unlock()
 	for _, manifest := range manifests {
 		for _, task := range keysToWarm(manifest, n.machine.Memory) {
+			if _, err := manifest.Key(task); err != nil { // a last join's memo is not passed on
+				continue
+			}
 			ctx, cancel := context.WithTimeout(n.ctx, sendMemoTime)
 			end, err := call(ctx, n, proverapi.FileCall, &proverapi.FileRef{Model: manifest.Card().Commitment(), MemoOf: &task, Offset: proverapi.PieceSize})
 			if cancel(); err != nil {

@@ -61,7 +61,7 @@ func (n *node) startWarming(ctx context.Context, v *version, manifest *proof.Man
 
 // keysToWarm leaves out the keys whose proofs need more than so much memory. A small version is seldom proved in any cut but its coarsest.
 func keysToWarm(manifest *proof.Manifest, memory int64) []proof.Task {
-	return manifest.SliceKeys(duty.WarmRows, memory, manifest.Resident() >= largeFrom)
+	return append(manifest.SliceKeys(duty.WarmRows, memory, manifest.Resident() >= largeFrom), manifest.CircuitKeys(duty.WarmUnits)...)
 }
 
 // warm calls offer once it has done the large keys.
@@ -70,7 +70,7 @@ func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof
 	prover.CompileSteps(func() bool { return n.inLull(ctx, 0, func() {}) })
 	var small []proof.Task
 	for _, task := range keysToWarm(manifest, memory) {
-		if manifest.Cost(task).Memory < largeKeyFrom {
+		if isSlice := manifest.Tree(task.Slices)[task.Node].Kind == proof.Slice; !isSlice || manifest.Cost(task).Memory < largeKeyFrom {
 			small = append(small, task)
 		} else {
 			n.warmKey(ctx, manifest, prover, task)

@@ -13,6 +13,9 @@ const MaxLoads = 1024
 // proof's time. An Offer names at most MaxWarm such versions.
 const WarmRows, MaxWarm = 1024, 64
 
+// WarmUnits bounds the last joins whose wirings a prover hashes ahead of time, in the classes of one slice. In-line calls use those classes.
+const WarmUnits = 2
+
 // An Offer is what a prover says of itself in each heartbeat.
 type Offer struct {
 	// Session changes when the prover restarts.
@@ -41,7 +44,7 @@ type Offer struct {
 	// Loaded are the versions that it is ready to prove. Broken says why it can't load others.
 	Loaded [][32]byte
 	Broken map[[32]byte]string
-	// Warm are the loaded versions whose slices' keys it has hashed, up to WarmRows. If it lies, it only seems slow.
+	// Warm are the loaded versions whose keys it has hashed, up to WarmRows and WarmUnits. If it lies, it only seems slow.
 	Warm [][32]byte
 	// Replica says that it has enrolled with the token. It is not sent: the scheduler goes by the certificate.
 	Replica bool `cbor:"-"`

@@ -60,7 +60,8 @@ func (b *Batch) warmOn(prover *fleet.Prover) bool {
 func (w *Workload) stackLoad(s Assignment, prover *fleet.Prover) shape.Load {
 	unhashed := 0
 	for i, t := range s.Tasks {
-		known := w.hashed.has(prover, t.key())
+		warmed := t.Batch.Slices == 1 && t.Batch.Class.Units <= duty.WarmUnits && t.Batch.warmOn(prover)
+		known := warmed || w.hashed.has(prover, t.key())
 		for _, earlier := range s.Tasks[:i] {
 			known = known || earlier.Batch.Class == t.Batch.Class
 		}
