@@ -13,6 +13,7 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
@@ -128,6 +129,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(sealer.HeapBytes)
 		}
+		parallel.Narrow(int(parallel.Knob("WS", parallel.Knob("W", 0))))
 		return sealer.Run(ctx, config, debug.SetMemoryLimit(-1), log) // which only reads the limit
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)

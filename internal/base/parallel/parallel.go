@@ -5,6 +5,7 @@
 package parallel
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"runtime"
@@ -17,7 +18,7 @@ import (
 // goroutine once those under way have ended.
 func For(n int, body func(i int)) {
 	l := &loop{n: int64(n), body: body}
-	if helpers := min(n, runtime.GOMAXPROCS(0)) - 1; helpers > 0 {
+	if helpers := min(n, runtime.GOMAXPROCS(0), cmp.Or(int(widest.Load()), n)) - 1; helpers > 0 {
 		crew.share(l, helpers)
 	} else {
 		l.finish()
@@ -26,6 +27,12 @@ func For(n int, body func(i int)) {
 		panic(*p)
 	}
 }
+
+var widest atomic.Int32
+
+// Narrow gives each loop of the process at most so many cores, or with zero all of them. Loops that run side by
+// side, or within one another, may still use more together.
+func Narrow(cores int) { widest.Store(int32(cores)) }
 
 // A loop is one call of For.
 type loop struct {

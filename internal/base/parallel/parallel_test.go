@@ -63,6 +63,25 @@ func TestLoopsBesideAndWithinOneAnother(t *testing.T) {
 	all.Wait()
 }
 
+func TestANarrowLoopHasJustSoManyCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	Narrow(3)
+	defer Narrow(0)
+	var running atomic.Int32
+	var first sync.WaitGroup
+	first.Add(3)
+	For(1000, func(i int) {
+		if running.Add(1) > 3 {
+			t.Error("over three calls are under way")
+		}
+		defer running.Add(-1)
+		if runtime.Gosched(); i < 3 {
+			first.Done()
+			first.Wait()
+		}
+	})
+}
+
 func TestALoopHasHelpersWhileAnotherIsBlocked(t *testing.T) {
 	const cores = 4
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))

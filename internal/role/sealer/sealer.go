@@ -32,6 +32,10 @@ import (
 // HeapBytes is the default limit of a sealer's heap. The seals' arenas lie outside it.
 const HeapBytes = 2 << 30
 
+// CoresPerLoop is for parallel.Narrow. A seal is hundreds of short loops, and each waits for the last core that it woke. On a
+// virtual machine of 32 cores a small seal took 88 ms with six, and 140 with all (journal/stack-speed.md).
+const CoresPerLoop = 6
+
 // A seal keeps about two cores busy. maxSlots bounds the memory of those that are made at once.
 const coresPerSlot, maxSlots = 2, 4
 

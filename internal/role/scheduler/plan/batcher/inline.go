@@ -2,6 +2,8 @@ package batcher
 
 import (
 	"slices"
+"fmt"
+"os"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -66,6 +68,9 @@ func (c *Batcher) closeConvoys(l line) {
 		}
 		versions[p.version] = true
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
+		if why != Filling && c.clock.Since(p.accepted) > c.wait(p)*45/100 {
+			fmt.Fprintf(os.Stderr, "{\"time\":%q,\"level\":\"X\",\"msg\":\"held%d-%x\"}\n", c.clock.Now.UTC().Format("2006-01-02T15:04:05.000000Z"), why, p.version.Model[:1])
+		}
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
 			Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),

@@ -19,16 +19,17 @@ import (
 	"cmp"
 	"math"
 	"slices"
+"github.com/sliceproof/sliceproof/internal/base/parallel"
 )
 
-const (
+var (
 	// A batch stays open for minOpen of the time that the rest of its way takes, even if that makes it late. A cluster that can't meet a target would otherwise
 	// close a batch for every few requests, and fall further behind.
-	minOpen = 0.25
+	minOpen = 1/(lateness-1)
 	// Being on time is worth missPenalty times the cost. Among late plans, a tenth more time must save a fifth of the cost.
-	missPenalty, lateness = 3.0, 2.0
+	missPenalty, lateness = 1.0, parallel.Knob("P",3)
 	// The margin is so many of the steps' deviations.
-	deviations = 3.0
+	deviations = parallel.Knob("DEV",3)
 )
 
 // A Batch is one version's open batch.
@@ -125,7 +126,7 @@ func (c *Cluster) alone(batches []Batch, i int) (best Convoy, lowest price) {
 	largest := slices.MaxFunc(b.Classes, func(a, b Class) int { return a.Rows - b.Rows }).Rows
 	for j, class := range b.Classes {
 		// Requests that don't fit share the next batch with those yet to come. If none are coming, they would pay for it alone.
-		if leavesSome := class.Rows < min(b.Requests, largest); leavesSome && (b.Flow == 0 || 3*class.Rows < 2*b.Requests) {
+		if leavesSome := class.Rows < min(b.Requests, largest); leavesSome && b.Flow*b.Wait < 2*float64(class.Rows) && (b.Flow == 0 || 3*class.Rows < 2*b.Requests) {
 			continue
 		}
 		plan, _ := c.schedule(batches, []Member{{Batch: i, Class: j}})
