@@ -118,6 +118,7 @@ func (c *Batcher) isAlone(first pending, batches []convoy.Batch) bool {
 }
 
 func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
+	fmt.Fprintf(os.Stderr, "{\"time\":%q,\"level\":\"X\",\"msg\":\"c%d\"}\n", c.clock.Now.UTC().Format("2006-01-02T15:04:05.000000Z"), len(plan.Members))
 	together := &workload.Convoy{LeaveBy: c.clock.Now.Add(clock.Duration(plan.Patience))}
 	for _, m := range plan.Members {
 		p := open[m.Batch]

@@ -32,6 +32,8 @@ var (
 	deviations = parallel.Knob("DEV",3)
 )
 
+var usualP, heldP = parallel.Knob("P",3), parallel.Knob("PH",parallel.Knob("P",3))
+
 // A Batch is one version's open batch.
 type Batch struct {
 	Requests int
@@ -99,6 +101,10 @@ type Convoy struct {
 // Plan returns the next convoy of some open batches, of which at least one is not held. It begins with the batch that must close first, and adds each
 // other batch that makes the convoy's requests cheaper, as compared with what they would cost in convoys of one.
 func (c *Cluster) Plan(batches []Batch) Convoy {
+	lateness = usualP
+	if slices.ContainsFunc(batches, func(b Batch) bool { return b.Held && b.Age > b.Wait/2 }) {
+		lateness = heldP
+	}
 	prices, alone := make([]price, len(batches)), make([]Convoy, len(batches))
 	for i := range batches {
 		alone[i], prices[i] = c.alone(batches, i)
