@@ -50,7 +50,14 @@ func (c *offers) close(o *offer) {
 	o.busy.Lock()
 }
 
+var Most, helping atomic.Int32
+
 func (c *offers) help() {
+	n := helping.Add(1)
+	defer helping.Add(-1)
+	if most := Most.Load(); most > 0 && n >= most {
+		return
+	}
 	for {
 		opened := c.opened.Load()
 		o := c.newest((*offer).join)

@@ -11,12 +11,18 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
 // describeMachine returns the prover's offer of slots and memory.
 func describeMachine(b budget) duty.Offer {
 	cores := runtime.GOMAXPROCS(0)
+	if x := int(parallel.Knob("XP", 0)); x > 0 {
+		parallel.Narrow(cores)
+		parallel.Most.Store(int32(cores)+int32(parallel.Knob("XH", 0)))
+		runtime.GOMAXPROCS(cores + x)
+	}
 	return duty.Offer{
 		Slots:         duty.SlotsFor(cores),
 		Memory:        b.tasks,
