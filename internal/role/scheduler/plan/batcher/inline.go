@@ -114,10 +114,19 @@ func (c *Batcher) heldFor(p pending) Reason {
 		return BusyStores
 	case !proversAfford:
 		return FixedCosts
-	case c.work.Unproved(p.version) >= maxUnproved:
+	case c.work.Unproved(p.version) >= maxUnproved, c.yieldsToBacklog(p):
 		return BusyProvers
 	}
 	return Filling
+}
+
+// yieldsToBacklog reports whether a batch must wait for the requests that a new term has found open.
+//
+// Those callers have waited throughout the election. A later request can still be on time, so it would close a small convoy at once. Each such convoy
+// has a stack and a seal of its own, which would take the near provers and sealers from the backlog, and make the longest waits longer.
+func (c *Batcher) yieldsToBacklog(p pending) bool {
+	termIsNew := c.clock.Since(c.clock.Started) < service.InLineWait
+	return termIsNew && p.accepted.After(c.clock.Started) && c.work.HasConvoyFromBefore(c.clock.Started)
 }
 
 // isAlone reports whether nothing is gained by waiting: no more requests are coming, and no convoy is under way. A client that

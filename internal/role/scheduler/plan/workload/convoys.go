@@ -47,6 +47,11 @@ func (w *Workload) HasConvoy() bool {
 	return slices.ContainsFunc(w.Batches, isMember) || slices.ContainsFunc(w.Sealing, holdsMember) || slices.ContainsFunc(w.Storing, holdsMember)
 }
 
+// HasConvoyFromBefore reports whether the provers have a member of a convoy with a request from before some time.
+func (w *Workload) HasConvoyFromBefore(t time.Time) bool {
+	return slices.ContainsFunc(w.Batches, func(b *Batch) bool { return b.Convoy != nil && b.Oldest.Before(t) })
+}
+
 // Unproved counts a version's members of convoys that are still being proved.
 func (w *Workload) Unproved(v *catalog.Version) (n int) {
 	for _, b := range w.Batches {
