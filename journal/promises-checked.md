@@ -529,6 +529,8 @@ An independent tester read the three, used the locked backup from its guide, and
 | `overlap.py --stores 4 --jobs 0.3`, regions | 304 | 111 | 33,761 | 1,283, and 49 jobs | Held |
 | `overlap.py --stores 6 --jobs 0.3 --liar`, regions | 305 | 115 | 27,900 | 1,375, and 36 jobs | Held |
 | `disasters.py --lock 30`, at last to one store | 3 | 3 restores | | 1,267 IDs and jobs | Held that far. It was then stopped, since the script waits for a redundancy that one store never has |
+| After the last fixes, at 2444a3de: `zones.py --rounds 3 --clocks`, regions | 2 | 24 | 12,695 | 1,132, and 18 jobs | Held |
+| At 2444a3de: `disasters.py --lock 30` | 4 | 67, and 4 restores | 20,102 | 980 IDs and jobs | Held |
 
 | What went wrong | Found by | Now |
 |---|---|---|
@@ -540,7 +542,7 @@ An independent tester read the three, used the locked backup from its guide, and
 | `fsck s3://…` reported damage | Hand | A usage error, which says how to check such a backup |
 
 **Six stores.** The reading tried delayed acknowledgements beside a restart, two recoveries in one epoch, an intent that a join drops, two old disks beside the stores that a go-on left out, staged segments and leases. It found no loss.
-With a zone silent, work was accepted 7 s after a store's start at the median, and 25 s at most. One such recovery took 14 s from its coordinator's start to its last store's. We suspect its searches, since each waits 2 s for the silent zone.
+With a zone silent, work was accepted 7 s after a store's start at the median, and 25 s at most (4.5 and 7.9 s in the last run, on less crowded cores). One such recovery took 14 s from its coordinator's start to its last store's. We suspect its searches, since each waits 2 s for the silent zone.
 
 **Left as it is.** `restore` reads no pack, so it exits 0 for a backup whose packs were deleted after their locks had ended. `status` and `fsck` then name the loss, and `store give-up` records it.
 A follower whose folder is from before a new authority said nothing for its first 25 s.
