@@ -32,7 +32,7 @@ func benchScene(t *testing.T, args ...any) (report paidReport) {
 }
 
 func TestADayIsPaidFromEachProversOrderToItsExit(t *testing.T) {
-	r := benchScene(t, "--scene day --duration 2s --reclaim 50%@2s+30s,100%@6s+15s")
+	r := benchScene(t, "--scene day --duration 2s --reclaim 50%@3s+30s,100%@6s+15s") // of which the first is well after the quiet phase
 	// Four cores allow a fortieth of the surge's 10,000 a second.
 	if night, peak := r.Phases[0].Rate, r.Phases[6].Rate; math.Abs(night-100) > 1e-6 || math.Abs(peak-250) > 1e-6 {
 		t.Errorf("the night has %v a second, and the peak %v", night, peak)
