@@ -55,7 +55,7 @@ func BenchmarkPhases(b *testing.B) {
 				for _, row := range filled {
 					inputs, _ = append(inputs, row.Claim.Codes), row.Claim.Commitment() // as fill does
 				}
-				if _, _, err := p.RunSlices(batch.Slices, inputs, func(w *Witness) { kept[w.Node] = w }); err != nil {
+				if _, _, err := p.RunSlices(b.Context(), batch.Slices, inputs, func(w *Witness) { kept[w.Node] = w }); err != nil {
 					b.Fatal(err)
 				}
 			})

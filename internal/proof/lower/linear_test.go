@@ -164,7 +164,7 @@ func TestEverySliceOfASmallBatchHasItsResidualSumsAsSteps(t *testing.T) {
 		_, links := Links(m, s)
 		tensors, _ := m.Forward(programs.Inputs(m, rows, 1), links)
 		var arrays model.Arrays
-		a.Witness, arrays = p.Forward(a.memory, rows, tensors)
+		a.Witness, arrays = p.Forward(t.Context(), a.memory, rows, tensors)
 		for _, id := range links {
 			if !reflect.DeepEqual(m.Pack(id, arrays[id]), tensors[id]) {
 				t.Errorf("slice %v has other values in tensor %d", s, id)

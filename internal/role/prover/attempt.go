@@ -194,6 +194,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		result, err = a.proveStack(ctx, in, lie)
 		return result
 	}
+	if a.Task.Run && len(in.Sources) > 0 {
+		result, err = a.runLeg(ctx, ordered, in, lie)
+		return result
+	}
 	if a.Task.Run {
 		if lie {
 			corruptOne(in.Claims[0])

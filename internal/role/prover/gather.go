@@ -72,7 +72,7 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 				if own == nil {
 					codes = a.fetch(ctx, ref, size, source.Holders)
 				}
-				if own == nil && codes == nil {
+				if own == nil && codes == nil && !a.Task.Run { // A leg gives up, since the chunks are then run side by side.
 					if codes, own, err = a.recompute(ctx, in.Task.Slices, chunk, ref); err != nil {
 						return err
 					}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
@@ -21,8 +20,8 @@ const witnessShare = 1.0 / 16
 type keptWitness struct {
 	*proof.Witness
 	task duty.TaskID
-	// hashes are those of its forward pass's boundaries.
-	hashes map[model.TensorID]duty.Digest
+	// sources has, for each chunk of its forward pass, the hashes of at least those boundaries that it read.
+	sources []proverapi.Source
 }
 
 type witnesses struct {
@@ -57,7 +56,7 @@ func (ws *witnesses) hasRoom(bytes int64) bool {
 	return bytes <= ws.left()
 }
 
-// add releases a witness that doesn't fit, and reports whether it did fit. It can't be taken until it has its hashes.
+// add releases a witness that doesn't fit, and reports whether it did fit. It can't be taken until it has its sources.
 func (ws *witnesses) add(w *keptWitness) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -69,11 +68,11 @@ func (ws *witnesses) add(w *keptWitness) bool {
 	return true
 }
 
-func (ws *witnesses) setHashes(of []*keptWitness, hashes map[model.TensorID]duty.Digest) {
+func (ws *witnesses) setSources(of []*keptWitness, sources ...proverapi.Source) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for _, w := range of {
-		w.hashes = hashes
+		w.sources = sources
 	}
 }
 
@@ -82,7 +81,7 @@ func (ws *witnesses) take(task duty.TaskID, sources []proverapi.Source) *proof.W
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for i, w := range ws.kept {
-		if w.task == task && len(sources) == 1 && w.reads(sources[0]) {
+		if w.task == task && len(sources) > 0 && slices.EqualFunc(w.sources, sources, includes) {
 			ws.kept = slices.Delete(ws.kept, i, i+1)
 			return w.Witness
 		}
@@ -90,13 +89,14 @@ func (ws *witnesses) take(task duty.TaskID, sources []proverapi.Source) *proof.W
 	return nil
 }
 
-func (w *keptWitness) reads(source proverapi.Source) bool {
-	for id, hash := range source.Hashes {
-		if w.hashes[id] != hash {
+// includes reports whether one source has all the hashes of another.
+func includes(all, some proverapi.Source) bool {
+	for id, hash := range some.Hashes {
+		if all.Hashes[id] != hash {
 			return false
 		}
 	}
-	return w.hashes != nil
+	return true
 }
 
 func (ws *witnesses) forgetAllBut(batches []string) {
@@ -117,33 +117,41 @@ func (a *attempt) runChunk(ctx context.Context, in *proverapi.Input) (*proverapi
 		result, _ := a.forward(in.Task.Slices, in.Claims)
 		return result, nil
 	}
-	claims, rowOf := make([][]byte, len(in.Order)), make([]int, len(in.Claims))
-	for row, from := range in.Order {
-		claims[row], rowOf[from] = in.Claims[from], row
-	}
+	rowOf := inverse(in.Order)
 	var kept []*keptWitness
-	tensors, shuffled, err := a.version.prover.RunSlices(in.Task.Slices, claims, func(w *proof.Witness) {
+	tensors, shuffled, err := a.version.prover.RunSlices(ctx, in.Task.Slices, pick(in.Claims, in.Order), func(w *proof.Witness) {
 		if own := (&keptWitness{Witness: w, task: duty.TaskID{Batch: a.Task.Batch, Index: w.Node}}); w.Node > len(kept) {
 			w.Release()
 		} else if a.witnesses.add(own) {
 			kept = append(kept, own)
 		}
-		parallel.PauseOf(ctx)()
 	})
 	if err != nil {
 		return nil, err
 	}
-	outputs := make([][]byte, len(rowOf))
-	for i, row := range rowOf {
-		outputs[i] = shuffled[row]
-	}
 	for id, x := range tensors {
 		tensors[id] = pickRows(x, rowOf)
 	}
-	result, hashes := a.hold(tensors, outputs)
-	a.witnesses.setHashes(kept, hashes)
+	result, hashes := a.hold(tensors, pick(shuffled, rowOf))
+	a.witnesses.setSources(kept, proverapi.Source{Hashes: hashes})
 	result.Witnesses = len(kept)
 	return result, nil
+}
+
+// inverse takes each row of a batch to its row of the forward pass, and returns a row of the batch for each of those.
+func inverse(order []int) []int {
+	rowOf := make([]int, slices.Max(order)+1)
+	for row, from := range order {
+		rowOf[from] = row
+	}
+	return rowOf
+}
+
+func pick(requests [][]byte, rows []int) (picked [][]byte) {
+	for _, row := range rows {
+		picked = append(picked, requests[row])
+	}
+	return picked
 }
 
 func pickRows(x *model.Matrix, rows []int) *model.Matrix {

@@ -133,6 +133,7 @@ type Input struct {
 	// Sources, for a slice, are the chunks of the forward pass. That ran the requests in the order of their
 	// acceptance, and then one row of padding. Row i of the batch is row Order[i] of the forward pass.
 	// A run has an Order too if it is of a whole batch, whose witnesses its prover should keep.
+	// A run that has Sources is a leg of a relay: it runs the layers of Task's slice on all the rows. Only the first leg has Claims.
 	Sources []Source
 	Order   []int
 	// Rows are for the ends.
@@ -169,7 +170,7 @@ type Source struct {
 type Result struct {
 	// Data is a proof, or a run's outputs, row after row.
 	Data []byte
-	// Hashes, for a run, are those of its tensors, in the order of their IDs.
+	// Hashes, for a run, are those of its tensors, in the order of their IDs. A leg has them chunk after chunk.
 	Hashes []byte
 	// Witnesses, for a run, is how many of the first slices' witnesses its prover has kept.
 	Witnesses int
@@ -177,7 +178,7 @@ type Result struct {
 	HadMemo bool
 	// Recomputed lists the chunks that a slice's prover had to run itself.
 	Recomputed []byte
-	// Dispute names one that then came out differently.
+	// Dispute names one that then came out differently, or one that a leg could not fetch.
 	Dispute *int
 	// LeftOut says why a stack lacks some of its members.
 	LeftOut string

@@ -22,7 +22,9 @@ type batch struct {
 	// boundaries are the tensors that a run must keep.
 	boundaries []model.TensorID
 	members    func() []*store.Request
-	proving    provingTimes
+	// passOrder has, for each row of the batch, its row of the forward pass, in which all padding is one.
+	passOrder func() []int
+	proving   provingTimes
 
 	mu     sync.Mutex
 	filled *filledBatch
@@ -51,6 +53,12 @@ func (t *term) newBatch(of *command.Batch, seed [32]byte) *batch {
 	if of.Trial() {
 		b.members = sync.OnceValue(b.madeUp)
 	}
+	b.passOrder = sync.OnceValue(func() (rows []int) {
+		for _, slot := range (&receipt.Batch{Rows: b.Rows, Seed: seed}).Order() {
+			rows = append(rows, min(slot, b.Requests))
+		}
+		return rows
+	})
 	of.Contents = b
 	return b
 }
@@ -112,14 +120,6 @@ func (b *batch) codes(chunk int) (codes [][]byte) {
 		codes = append(codes, b.claim(row).Codes)
 	}
 	return codes
-}
-
-// passOrder takes the slot of each row, and returns its row of the forward pass, in which all padding is one.
-func (b *batch) passOrder(slots []int) (rows []int) {
-	for _, slot := range slots {
-		rows = append(rows, min(slot, b.Requests))
-	}
-	return rows
 }
 
 // withOutputs fills in a forward pass's outputs and computes the batch root, once.

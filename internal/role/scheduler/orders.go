@@ -112,11 +112,12 @@ func inputBytes(a *command.Attempt) (size int) {
 	const besidesCodes = 256 // of one row, or of one tensor's source
 	b := contents(a.Batch)
 	card := b.version.manifest.Card()
-	switch a.Kind {
-	case shape.Run, shape.Ends:
-		return b.Rows * (receipt.Width(card.Inputs) + receipt.Width(card.Outputs) + besidesCodes)
-	case shape.Slice:
-		return 8*b.Rows + len(b.Chunks)*(1+len(b.boundaries))*besidesCodes
+	sources := 8*b.Rows + len(a.Holders)*(1+len(b.boundaries))*besidesCodes
+	switch leg, _ := b.Leg(a.Task); {
+	case a.Kind == shape.Slice || leg > 0:
+		return sources
+	case a.Kind == shape.Run || a.Kind == shape.Ends:
+		return sources + b.Rows*(receipt.Width(card.Inputs)+receipt.Width(card.Outputs)+besidesCodes)
 	}
 	proofs := a.Children
 	for _, m := range a.Members {
@@ -171,10 +172,17 @@ func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (
 // gets only proofs, and nobody gets a tenant's name or a request's ID.
 func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
 	b := contents(a.Batch)
+	if slice, isLeg := b.Leg(a.Task); isLeg {
+		in := &proverapi.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Cut, Node: slice}, Order: b.passOrder(), Sources: b.sources(a, slice)}
+		for chunk := 0; slice == 0 && chunk < len(b.Chunks); chunk++ {
+			in.Claims = append(in.Claims, b.codes(chunk)...)
+		}
+		return in
+	}
 	if a.Kind == shape.Run {
 		in := &proverapi.Input{Task: proof.Task{Slices: b.Cut}, Claims: b.codes(a.Index)}
 		if b.Whole {
-			in.Order = b.passOrder((&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order())
+			in.Order = b.passOrder()
 		}
 		return in
 	}
@@ -186,14 +194,7 @@ func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
 	t.metrics.joining(in.Children)
 	switch a.Kind {
 	case shape.Slice:
-		in.Order = b.passOrder(s.order)
-		for i, chunk := range b.Chunks {
-			source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]shape.Digest{}}
-			for _, id := range b.version.manifest.Tree(b.Cut)[a.Index].Reads {
-				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
-			}
-			in.Sources = append(in.Sources, source)
-		}
+		in.Order, in.Sources = b.passOrder(), b.sources(a, a.Index)
 	case shape.Ends:
 		in.Rows = make([]proof.Row, b.Rows)
 		padding := b.claim(b.Requests)
@@ -205,6 +206,18 @@ func (t *term) inputOf(a *command.Attempt) *proverapi.Input {
 		}
 	}
 	return in
+}
+
+// sources says where an attempt finds what a slice reads.
+func (b *batch) sources(a *command.Attempt, slice int) (sources []proverapi.Source) {
+	for i, chunk := range b.Chunks {
+		source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]shape.Digest{}}
+		for _, id := range b.version.manifest.Tree(b.Cut)[slice].Reads {
+			source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
+		}
+		sources = append(sources, source)
+	}
+	return sources
 }
 
 // stackInput has only proofs, and what they state.

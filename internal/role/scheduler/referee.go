@@ -64,7 +64,7 @@ func (r *referee) arbitrate(b *batch, c command.Arbitrate) {
 		for chunk := range b.Chunks {
 			d.Chunks = append(d.Chunks, b.codes(chunk))
 		}
-		d.Tensors, d.Order = c.Tensors, b.passOrder((&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order())
+		d.Tensors, d.Order = c.Tensors, b.passOrder()
 	}
 	if v, ok := r.settle(b, true, ask); ok {
 		r.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
@@ -94,7 +95,9 @@ func (t *term) recheck(b *batch, c command.Check, data []byte) {
 // check verifies a proof for the statement that the scheduler ordered, or if it is
 // trusted only reads it. Nothing that the prover says has any part in choosing the statement.
 func (b *batch) check(a *command.Attempt, result *proverapi.Result, trusted bool) (answer *dispute.Answer, err error) {
-	if a.Kind == shape.Run {
+	if slice, isLeg := b.Leg(a.Task); isLeg {
+		return b.legAnswer(slice, result)
+	} else if a.Kind == shape.Run {
 		return b.runAnswer(a.Index, result)
 	}
 	defer invalidOnPanic(&err)
@@ -132,13 +135,36 @@ func invalidOnPanic(err *error) {
 
 // runAnswer can check only a run's shape.
 func (b *batch) runAnswer(chunk int, result *proverapi.Result) (*dispute.Answer, error) {
-	v, rows := b.version, b.Chunks[chunk].Hi-b.Chunks[chunk].Lo
-	if len(result.Data) != rows*receipt.Width(v.manifest.Card().Outputs) || len(result.Hashes) != len(b.boundaries)*sha256.Size {
+	parts, err := parseRun(result, b.Chunks[chunk:][:1], b.boundaries, receipt.Width(b.version.manifest.Card().Outputs))
+	if err != nil {
+		return nil, err
+	}
+	parts[0].Witnesses = result.Witnesses
+	return parts[0], nil
+}
+
+// legAnswer can check only a leg's shape. The scheduler, and not the prover, says which tensors the leg names.
+func (b *batch) legAnswer(slice int, result *proverapi.Result) (*dispute.Answer, error) {
+	manifest, width := b.version.manifest, 0
+	if slice == b.Slices-1 {
+		width = receipt.Width(manifest.Card().Outputs)
+	}
+	parts, err := parseRun(result, b.Chunks, manifest.Made(b.Cut, slice), width)
+	return &dispute.Answer{Parts: parts, Witnesses: result.Witnesses}, err
+}
+
+// parseRun cuts a result into an answer for each chunk, which has the hashes of some tensors, and so many bytes of outputs for each row.
+func parseRun(result *proverapi.Result, chunks []shape.Chunk, tensors []model.TensorID, width int) (parts []*dispute.Answer, _ error) {
+	data, hashes := result.Data, result.Hashes
+	if len(data) != (chunks[len(chunks)-1].Hi-chunks[0].Lo)*width || len(hashes) != len(chunks)*len(tensors)*sha256.Size {
 		return nil, errors.New("its outputs or hashes are of the wrong length")
 	}
-	answer := &dispute.Answer{Data: result.Data, Links: map[int]shape.Digest{}, Witnesses: result.Witnesses}
-	for i, id := range b.boundaries {
-		answer.Links[int(id)] = shape.Digest(result.Hashes[i*sha256.Size:])
+	for _, chunk := range chunks {
+		part := &dispute.Answer{Data: data[:(chunk.Hi-chunk.Lo)*width], Links: map[int]shape.Digest{}}
+		for _, id := range tensors {
+			part.Links[int(id)], hashes = shape.Digest(hashes), hashes[sha256.Size:]
+		}
+		parts, data = append(parts, part), data[len(part.Data):]
 	}
-	return answer, nil
+	return parts, nil
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -161,7 +162,9 @@ func (m *simModel) cost(a *command.Attempt) float64 {
 }
 
 func (m *simModel) load(a *command.Attempt) (load shape.Load) {
-	if a.Kind == shape.Run {
+	if slice, isLeg := a.Batch.Leg(a.Task); isLeg {
+		load, _ = m.class(a.Batch).Leg(slice)
+	} else if a.Kind == shape.Run {
 		load, _ = m.class(a.Batch).Chunk(a.Batch.Chunks[a.Index])
 	} else {
 		load, _ = m.class(a.Batch).Node(a.Index)
@@ -213,8 +216,27 @@ func taint(x uint64) shape.Digest {
 // pretendRun answers a run. A lie other than 0 taints the activations from some tensor on.
 func pretendRun(b *command.Batch, lie uint64) *dispute.Answer {
 	answer := &dispute.Answer{Links: map[int]shape.Digest{}}
-	for tensor := int(lie % uint64(b.Slices+1)); lie != 0 && tensor <= b.Slices; tensor++ {
-		answer.Links[tensor] = taint(lie)
+	for tensor := range b.Slices + 1 {
+		if answer.Links[tensor] = (shape.Digest{}); tensor >= int(lie%uint64(b.Slices+1)) {
+			answer.Links[tensor] = taint(lie)
+		}
+	}
+	return answer
+}
+
+// pretendLeg answers a leg. What it writes is tainted by a lie other than 0, or else as what it reads is.
+func pretendLeg(a *command.Attempt, node shape.Node, lie uint64) *dispute.Answer {
+	answer := &dispute.Answer{Witnesses: 1}
+	for _, chunk := range a.Pass.Chunks {
+		part := &dispute.Answer{Links: map[int]shape.Digest{}}
+		for _, tensor := range node.Links {
+			if !slices.Contains(node.Reads, tensor) {
+				part.Links[tensor] = cmp.Or(taint(lie), chunk.Links[node.Reads[0]])
+			} else if tensor == 0 {
+				part.Links[tensor] = shape.Digest{}
+			}
+		}
+		answer.Parts = append(answer.Parts, part)
 	}
 	return answer
 }
@@ -238,6 +260,9 @@ func answering(a *command.Attempt, answer *dispute.Answer) command.Result {
 
 // pretend answers an attempt. A lie other than 0 taints all of a slice's activations.
 func (m *simModel) pretend(a *command.Attempt, lie uint64) *dispute.Answer {
+	if slice, isLeg := a.Batch.Leg(a.Task); isLeg {
+		return pretendLeg(a, m.class(a.Batch).Cut.Nodes[slice], lie)
+	}
 	if a.Kind == shape.Run {
 		return pretendRun(a.Batch, lie)
 	}

@@ -86,8 +86,12 @@ func (p *simProver) newUnits(a *command.Attempt) (units float64) {
 	return units
 }
 
-// witnessSaves returns what a slice is spared if its prover ran the whole batch.
+// witnessSaves returns what a slice is spared if its prover ran the whole batch, or the slice's leg.
 func (p *simProver) witnessSaves(m *simModel, a *command.Attempt) float64 {
+	if a.Kind == shape.Slice && p.kept[duty.TaskID{Batch: a.Batch.ID, Run: true, Index: len(a.Batch.Chunks) + a.Index}] {
+		leg, _ := m.class(a.Batch).Leg(a.Index)
+		return m.trueCost(shape.Load{Rows: min(leg.Rows, m.load(a).Rows/2)})
+	}
 	if a.Kind != shape.Slice || !a.Batch.Whole || !p.kept[duty.TaskID{Batch: a.Batch.ID, Run: true}] {
 		return 0
 	}

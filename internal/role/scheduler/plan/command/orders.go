@@ -31,8 +31,21 @@ type Batch struct {
 // Trial reports whether the batch is one of made-up claims.
 func (b *Batch) Trial() bool { return len(b.Members) == 0 }
 
+// Leg returns the slice whose leg of a relay a task is. It returns 0 and false for any other task.
+func (b *Batch) Leg(t shape.Task) (slice int, isLeg bool) {
+	if t.Kind != shape.Run || t.Index < len(b.Chunks) {
+		return 0, false
+	}
+	return t.Index - len(b.Chunks), true
+}
+
 // TaskName names one of the batch's tasks for the log.
-func (b *Batch) TaskName(t shape.Task) string { return fmt.Sprintf("%v of batch %s", t, b.ID) }
+func (b *Batch) TaskName(t shape.Task) string {
+	if slice, isLeg := b.Leg(t); isLeg {
+		return fmt.Sprintf("leg %d of batch %s", slice, b.ID)
+	}
+	return fmt.Sprintf("%v of batch %s", t, b.ID)
+}
 
 // Orders are all that a prover should be doing. They are sent whole every time,
 // so a lost message needs no repair.
@@ -63,7 +76,7 @@ type Attempt struct {
 	Narrow bool
 	// MaxGap, unless it is zero, is how long the task may compute with no progress before its prover reports it as stalled.
 	MaxGap time.Duration
-	// Pass is nil for a run or a stack. Holders, for a slice, says who has each chunk's
+	// Pass is nil for a chunk's run or a stack, and for a leg has what the earlier legs gave. Holders, for a slice or a leg, says who has each chunk's
 	// boundaries. Children are the proofs to be joined.
 	Pass     *dispute.Pass
 	Holders  [][]duty.Holder

@@ -138,6 +138,12 @@ func (r *round) noteWaiting(t *workload.Task) {
 
 // ready lists a batch's tasks that want another attempt, but for its last join.
 func (d *Dispatcher) ready(b *workload.Batch) (tasks []*workload.Task) {
+	d.judge.ReviewRelay(b)
+	if leg := b.NextLeg(); leg != nil && leg.Assigned() {
+		return nil
+	} else if leg != nil {
+		return []*workload.Task{leg}
+	}
 	for _, t := range b.Runs {
 		if (t.Answer() == nil || d.judge.WantsCheck(t)) && t.Due(d.clock.Now) {
 			tasks = append(tasks, t)
@@ -186,6 +192,10 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	// must not keep an older batch's tasks from ever finding a slot.
 	extra := 0
 	if !r.BackedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Stack) {
+		extra = 1
+	}
+	// Younger batches fill the provers while a live batch's relay goes round, so its legs and their slices would always find them full.
+	if _, isLeg := t.Leg(); !t.Batch.Patient() && (isLeg || r.keeper(t.Task) != nil) {
 		extra = 1
 	}
 	// A convoy's tasks all come at once, and none has the time to wait for a slot.
@@ -278,7 +288,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 			continue
 		}
 		work := r.work.Work(t, c.Prover)
-		wait := r.finish(t.Task, c, work/c.speed)
+		wait := r.finish(t.Task, c, work/c.speed) + t.Awaiting(c.Prover)/c.speed
 		if !anySuits {
 			wait = math.Ldexp(wait, backoffBits*t.Assignments[c.Prover])
 		}

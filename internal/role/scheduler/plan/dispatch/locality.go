@@ -15,11 +15,14 @@ import (
 // preferred returns the provers that would do a task most cheaply: the one that it is
 // dealt to, in the same runs in every batch, and those of a slice's neighbours.
 func (r *round) preferred(t *workload.Task) []*fleet.Prover {
-	if t.Kind == shape.Run || t.Kind == shape.Stack || t.Narrow() {
-		return nil
-	}
 	b := t.Batch
-	dealt := int(b.Class.Cut.Position[t.Index] * float64(len(r.eligible)))
+	node, isLeg := t.Leg() // which goes where its slice would
+	if t.Kind == shape.Run && !isLeg || t.Kind == shape.Stack || t.Narrow() {
+		return nil
+	} else if !isLeg {
+		node = t.Index
+	}
+	dealt := int(b.Class.Cut.Position[node] * float64(len(r.eligible)))
 	// Ends are dealt to the provers in turn. A prover that did all of them could make their expected
 	// time grow without end, by always answering just before it is late.
 	if t.Kind == shape.Ends {

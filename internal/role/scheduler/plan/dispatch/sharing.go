@@ -96,7 +96,7 @@ func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
 		case a.Batch.Convoy != nil && t.Batch.Convoy == nil: // the task is paused until that short one is done
 		case r.urgency(a.Batch) > r.urgency(t.Batch) || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
-		case t.Kind == shape.Slice && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
+		case t.Batch.Whole && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
 			others++
 		}
 	}

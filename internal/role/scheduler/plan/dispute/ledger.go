@@ -21,8 +21,10 @@ type Answer struct {
 	// Links is by tensor: the commitments that the proof exposes, or the hashes of
 	// the chunk's boundaries.
 	Links map[int]shape.Digest
-	// Witnesses is how many of the first slices' witnesses a run's prover says it has kept.
+	// Witnesses is how many of the first slices' witnesses a run's prover says it has kept. A leg has at most its own.
 	Witnesses int
+	// Parts, for a leg, has by chunk what the leg adds to that chunk's answer.
+	Parts []*Answer
 	// HadMemo says that its prover, by its own word, did not have to hash the task's key.
 	HadMemo bool
 	// Recomputed lists the chunks whose boundaries a slice's prover could not fetch.
@@ -85,6 +87,9 @@ type Ledger struct {
 	chunks []chunk
 	nodes  []node
 	pass   *Pass
+	// legs has an entry for each slice, by its node. The first so many slices have been relayed.
+	legs    []entry
+	relayed int
 	// disputed says that two proofs have failed to match, so that the pass is in doubt.
 	disputed bool
 	// discarded counts each prover's leaves that were thrown away under this pass.
@@ -97,7 +102,7 @@ type Ledger struct {
 
 // NewLedger returns a ledger with no answers.
 func NewLedger(cut *shape.Cut, chunks int) *Ledger {
-	return &Ledger{cut: cut, chunks: make([]chunk, chunks), nodes: make([]node, len(cut.Nodes)), discarded: map[string]int{}}
+	return &Ledger{cut: cut, chunks: make([]chunk, chunks), legs: make([]entry, len(cut.Nodes)), nodes: make([]node, len(cut.Nodes)), discarded: map[string]int{}}
 }
 
 // Rulings returns the rulings made since the last call.
@@ -116,10 +121,13 @@ func (l *Ledger) blame(action Action, t shape.Task, prover, why string) {
 }
 
 func (l *Ledger) entry(t shape.Task) *entry {
-	if t.Kind == shape.Run {
+	switch {
+	case t.Kind != shape.Run:
+		return &l.nodes[t.Index].entry
+	case t.Index < len(l.chunks):
 		return &l.chunks[t.Index].entry
 	}
-	return &l.nodes[t.Index].entry
+	return &l.legs[t.Index-len(l.chunks)]
 }
 
 // Answer returns the answer that is in use for a task, or nil, and its prover.

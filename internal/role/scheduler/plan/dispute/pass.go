@@ -20,6 +20,8 @@ type chunk struct {
 	// confirmed says that two provers agree, or that the scheduler has run the chunk itself.
 	confirmed            bool
 	refereeing, refereed bool
+	// byRelay says that the answer in use came from the legs.
+	byRelay bool
 }
 
 func runOf(chunk int) shape.Task { return shape.Task{Kind: shape.Run, Index: chunk} }
@@ -52,6 +54,9 @@ func (l *Ledger) Ran(chunk int, prover string, answer *Answer) {
 	case c.answer == nil:
 		c.answer, c.author, c.holders = answer, prover, []string{prover}
 		l.renewPass()
+		if _, contradicted := l.firstContradicted(chunk, answer); contradicted { // by a leg of a relay that has ended
+			l.Refer(chunk)
+		}
 	case answer.equal(c.answer):
 		c.holders, c.confirmed = append(c.holders, prover), true
 		l.callArbiter()
@@ -101,10 +106,15 @@ func (l *Ledger) Contest(slice shape.Task, prover string, chunk int) {
 func (l *Ledger) Refereed(chunk int, truth *Answer) (restarted bool) {
 	c := &l.chunks[chunk]
 	wasTrue := c.answer.equal(truth)
+	if liar, found := l.firstContradicted(chunk, truth); found && !c.refereed {
+		l.blame(BlameRun, runOf(chunk), liar, "its leg of the forward pass is false")
+	}
 	if !wasTrue {
 		// The other holders may only have said that they ran it again.
-		l.blame(BlameRun, runOf(chunk), c.author, "its forward pass is false")
-		c.holders = nil
+		if !c.byRelay {
+			l.blame(BlameRun, runOf(chunk), c.author, "its forward pass is false")
+		}
+		c.holders, c.byRelay = nil, false
 	}
 	for _, r := range c.rivals {
 		if r.answer == nil && wasTrue || r.answer != nil && !r.answer.equal(truth) {

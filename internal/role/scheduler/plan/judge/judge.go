@@ -49,7 +49,7 @@ func (j *Judge) Trusts(a *workload.Attempt) bool {
 // Conclude ends a delivered attempt, and reports whether its result changed anything. The attempt may have been
 // cancelled while the driver checked its answer. Then only an invalid answer counts, against its prover.
 func (j *Judge) Conclude(order *command.Attempt, r command.Result) bool {
-	if c := r.Disputed; c != nil && (order.Kind != shape.Slice || *c < 0 || *c >= len(order.Batch.Chunks)) {
+	if c := r.Disputed; c != nil && (*c < 0 || *c >= len(order.Holders)) {
 		r = command.Result{Invalid: "it disputes a chunk that it does not read"}
 	}
 	a := j.work.Attempts[order.ID]
@@ -98,7 +98,9 @@ func (j *Judge) answered(a *workload.Attempt, answer *dispute.Answer) {
 			a.Prover.RecordVerified()
 		}
 	}
-	if t.Kind == shape.Run {
+	if _, isLeg := t.Leg(); isLeg {
+		b.Ledger.Relayed(a.Prover.Name, answer)
+	} else if t.Kind == shape.Run {
 		b.Ledger.Ran(t.Index, a.Prover.Name, answer)
 	} else {
 		// The prover may have been caught elsewhere while this answer was being read.
@@ -131,13 +133,29 @@ func (j *Judge) measure(a *workload.Attempt) {
 
 // addHolders makes a prover a holder of the chunks that it had to run itself.
 func (j *Judge) addHolders(a *workload.Attempt, chunks []int) {
-	for chunk, holders := range a.Order.Holders {
+	for chunk := range a.Order.Holders {
 		if slices.Contains(chunks, chunk) && a.Task.Batch.Ledger.AddHolder(chunk, a.Prover.Name) {
-			for _, h := range holders {
-				j.fleet.Prover(h.Name).RecordFetchFailure(j.clock.Now, a.Prover.Name)
-			}
+			j.recordFetchFailure(a, chunk)
 		}
 	}
+}
+
+func (j *Judge) recordFetchFailure(a *workload.Attempt, chunk int) {
+	for _, h := range a.Order.Holders[chunk] {
+		j.fleet.Prover(h.Name).RecordFetchFailure(j.clock.Now, a.Prover.Name)
+	}
+}
+
+// ReviewRelay ends a batch's relay if the attempt at its next leg is late, has been lost, or has failed.
+func (j *Judge) ReviewRelay(b *workload.Batch) {
+	leg := b.NextLeg()
+	if leg == nil || !leg.Assigned() || !leg.Stalled() {
+		return
+	}
+	for _, late := range slices.Clone(leg.Attempts) {
+		j.Overtake(late)
+	}
+	j.work.EndRelay(b)
 }
 
 // failed takes those of an attempt's tasks that its prover could not do.
@@ -156,6 +174,10 @@ func (j *Judge) failed(a *workload.Attempt, tasks []*workload.Task, why string) 
 }
 
 func (j *Judge) disputed(a *workload.Attempt, chunk int) {
+	if _, isLeg := a.Leg(); isLeg { // which runs no chunk itself, and so has only failed to fetch this one
+		j.recordFetchFailure(a, chunk)
+		return
+	}
 	a.Task.Postpone(j.clock.Now.Add(500 * time.Millisecond)) // for the referee to rule
 	a.Task.Batch.Ledger.Contest(a.Task.Task, a.Prover.Name, chunk)
 	j.enforce(a.Task.Batch)

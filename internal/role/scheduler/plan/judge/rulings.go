@@ -81,8 +81,8 @@ func (j *Judge) miss(prover *fleet.Prover) {
 // whenever there is any reason to suspect it.
 func (j *Judge) WantsCheck(run *workload.Task) bool {
 	l := run.Batch.Ledger
-	_, author := l.Answer(run.Task)
-	return l.Unconfirmed(run.Index) && (l.Disputed() || j.fleet.LiedLately(j.clock.Now) || !j.fleet.Prover(author).Proven)
+	isNew := func(prover string) bool { return !j.fleet.Prover(prover).Proven }
+	return l.Unconfirmed(run.Index) && (l.Disputed() || j.fleet.LiedLately(j.clock.Now) || slices.ContainsFunc(l.Runners(run.Index), isNew))
 }
 
 // ReferUncheckable sends the referee each disputed chunk that no prover can check.

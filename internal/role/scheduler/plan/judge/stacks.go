@@ -35,7 +35,7 @@ func (j *Judge) stacked(a *workload.Attempt, r command.Result) {
 
 func (j *Judge) proved(b *workload.Batch) {
 	for chunk := range b.Runs {
-		for _, name := range b.Ledger.Holders(chunk) {
+		for _, name := range b.Ledger.Vouchers(chunk) {
 			j.fleet.Prover(name).SetProven(true)
 		}
 	}

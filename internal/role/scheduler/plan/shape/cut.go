@@ -16,6 +16,8 @@ type Cut struct {
 	// Nodes has children before their parents. The last is of the kind Stack.
 	Nodes  []Node
 	Slices int
+	// InTurn lists the slices' nodes, in the order in which the forward pass goes through them.
+	InTurn []int
 	// Number is what the driver calls the cut. It is Slices, unless the driver changes it.
 	Number int
 	// Parent is by node, and -1 for the last.
@@ -40,7 +42,9 @@ func NewCut(nodes []Node) *Cut {
 	for i, node := range nodes {
 		c.Parent[i], c.Position[i] = -1, float64(count[node.Kind])
 		count[node.Kind]++
-		c.Order = append(c.Order, i)
+		if c.Order = append(c.Order, i); node.Kind == Slice {
+			c.InTurn = append(c.InTurn, i)
+		}
 		for _, child := range node.Children {
 			c.Parent[child], c.height[i] = i, max(c.height[i], c.height[child]+1)
 		}

@@ -204,9 +204,24 @@ func (m *Model) WorthKeeping(c *Class) bool {
 // Chunk predicts the load and the memory of one chunk of the forward pass. A small model's is
 // over sooner than its messages are, so they count too.
 func (c *Class) Chunk(chunk Chunk) (Load, int64) {
-	const messages = 0.02
 	fraction := float64(chunk.Hi-chunk.Lo) / float64(c.Rows)
-	return Load{messages, c.Run.CoreSeconds * fraction}, int64(float64(c.Run.Memory) * fraction)
+	return Load{Messages, c.Run.CoreSeconds * fraction}, int64(float64(c.Run.Memory) * fraction)
+}
+
+const (
+	// Messages is the fixed load of a chunk or a leg.
+	Messages = 0.02
+	// WitnessFactor is how many times longer layers take if their witness is made too. It was measured as 1.1 to 1.5.
+	WitnessFactor = 1.4
+)
+
+// Leg predicts the load and the memory of running one slice's layers on all the rows, and making their witness.
+func (c *Class) Leg(slice int) (Load, int64) {
+	all := 0.0
+	for _, node := range c.Cut.InTurn {
+		all += c.Nodes[node].CoreSeconds
+	}
+	return Load{Messages, WitnessFactor * c.Run.CoreSeconds * c.Nodes[slice].CoreSeconds / all}, c.Nodes[slice].Memory / 2
 }
 
 // Node predicts the load and the memory of one proof.

@@ -37,8 +37,12 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 	w.serial++
 	b, kept := t.Batch, slices.Contains(t.ResumeOn, prover)
 	order := command.Attempt{ID: w.serial, Prover: prover.Name, Batch: b.Batch, Task: t.Task.Task, Memory: t.Memory, Resume: kept, Narrow: t.Narrow()}
+	slice, isLeg := t.Leg()
 	switch t.Kind {
 	case shape.Run:
+		if isLeg {
+			order.Pass = b.Ledger.SoFar()
+		}
 	case shape.Stack:
 		for _, join := range t.Tasks {
 			order.Members = append(order.Members, command.Member{Batch: join.Batch.Batch, Pass: join.Batch.Ledger.Pass(), Children: join.children(), Units: join.Batch.Class.Units})
@@ -47,8 +51,11 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 		order.Pass, order.Children = b.Ledger.Pass(), t.children()
 	}
 	if t.Kind == shape.Slice {
+		slice = t.Index
+	}
+	if t.Kind == shape.Slice || isLeg {
 		for chunk := range b.Runs {
-			order.Holders = append(order.Holders, w.Holders(b, chunk))
+			order.Holders = append(order.Holders, append(w.legHolders(b, chunk, slice), w.Holders(b, chunk)...))
 		}
 	}
 	a := &Attempt{

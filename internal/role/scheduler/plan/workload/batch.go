@@ -57,7 +57,9 @@ type Batch struct {
 	lead float64
 	// narrow says that it is in a convoy, and that its class's forecast was Narrow.
 	narrow bool
-	// keepUntil is zero unless it is Whole.
+	// legs is nil unless it is being relayed, or has been. They are not among its Tasks.
+	legs []*Task
+	// keepUntil is zero unless it is Whole or has legs.
 	keepUntil time.Time
 	// stuckSince is zero unless it is stuck. Its repeats have had so many setbacks since a task was done, and wait until retry.
 	stuckSince, retry time.Time
@@ -119,6 +121,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	}
 	b.Before = w.BacklogBefore(b.Place())
 	b.Left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
+	w.planRelay(b, f)
 	w.out.Emit(command.Open{Batch: b.Batch})
 	return b
 }
@@ -281,7 +284,7 @@ func (w *Workload) Requeue(b *Batch) {
 
 // end stops all work on a batch.
 func (w *Workload) end(b *Batch) {
-	for _, t := range b.Tasks {
+	for _, t := range slices.Concat(b.Tasks, b.legs) {
 		w.CancelAll(t)
 	}
 	if b.members != nil {

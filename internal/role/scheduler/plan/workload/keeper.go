@@ -6,6 +6,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
@@ -40,6 +41,11 @@ func (w *Workload) Keeper(t *Task) *fleet.Prover {
 // holderOfWitness returns the prover that says it has a slice's witness, or nil.
 func (w *Workload) holderOfWitness(t *Task) *fleet.Prover {
 	b := t.Batch
+	if t.Kind == shape.Slice && b.legs != nil {
+		if leg, author := b.Ledger.Answer(dispute.LegOf(t.Index, len(b.Chunks))); leg != nil && leg.Witnesses > 0 {
+			return w.fleet.Prover(author)
+		}
+	}
 	if t.Kind != shape.Slice || !b.Whole {
 		return nil
 	}

@@ -34,6 +34,8 @@ type Workload struct {
 	catalog *catalog.Catalog
 
 	hashed keysByProver
+	// No batch that closes before relaysFrom is relayed.
+	relaysFrom time.Time
 	// The batches that have lately closed had so many predicted core-seconds, with and without the bulk ones. The live ones had so many requests.
 	closed, notBulk, live queue.Rate
 	// serial numbers the batches and the attempts.
