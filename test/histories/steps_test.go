@@ -109,7 +109,7 @@ func (w *world) replaceModel() {
 	old := w.compiled[w.model+w.release]
 	w.generateModel()
 	w.publish()
-	if w.release == "" { // since this release's client can't read an earlier one's stores
+	if w.release == "" || w.database != "" { // since an earlier release's built-in stores refuse this one's client
 		w.learnWeights(old)
 	}
 	w.retire(old)
