@@ -1,103 +1,103 @@
 # 0.3.0: what holds, and what falls short
 
-The release is built in four stages. This page is as of the end of the second. [The first stage's account](0.3.0-stage-1.md) has the wrong answers and losses that were ended, and the baselines.
+The release is built in four stages. This page is as of the end of the third. The accounts of [the first](0.3.0-stage-1.md) and [the second](0.3.0-stage-2.md) have the baselines, and what has not changed since.
+**The formats are now frozen**, by the receipts in `receipt/testdata/format-2`, the files in `test/golden`, and two recorded clusters with their backups in `test/upgrade`.
+
+Unless a figure says otherwise, it is from 32 quiet threads of a Zen 3, with one task in 200 stalling. No quiet Zen 5 was at hand, and nothing ran on many machines in this stage.
 
 ## One second
 
-These are from 32 quiet threads of a Zen 3, in runs of 20 s with one task in 200 stalling. The first row is three runs in turn with 3ea7f577, and each other is one run. Every request verified. [The page](convoys.md#measured) has them all.
-They were built with the two commits that [wait for the third stage](#written-and-not-merged), which change dear batches and floods. Only the first row was repeated without them, at 77f5d400, in turn with b7110b93:
+These ran in turn, three times each, at 2444a3de. In-line runs lasted 18 s, and the 60M model's 25 s. Every request verified, and none was refused.
 
-| The host held the processors back for | 547 s | 747 s | 732 s | 91 s | 1 s | 1 s |
-|---|---|---|---|---|---|---|
-| With those commits: p99, and core-ms | 2.87 s, 36 | | 2.73 s, 31 | | 0.93 s, 25 | |
-| Without | | 2.30 s, 34 | | 0.93 s, 30 | | 0.95 s, 24 |
+| Load | p99, s | Beside it |
+|---|---|---|
+| In line, 300 a second | **0.94, 0.95, 0.96** | 3ea7f577 at its default target: 3.79, 3.79, 3.72 |
+| From three regions, on six stores | **1.06, 1.01, 0.96** | On three stores: 0.93, 1.00, 0.97. All the stores shared one disk |
+| The 60M model at 400 a second, default target | **8.3, 9.1, 8.2** | 3ea7f577: 8.3, 5.9, 7.9. Both were under 5.2 s for the first 10 s, and then fell behind |
 
-So they make no clear difference there, and **the second needs a host that gives the processors**. In the three slow runs it withheld about half of them.
+[Lateness has a bounded price](price-of-time.md), so slow steps no longer multiply convoys. At 2,400 a second p99 is 0.94 to 0.95 s in three runs, against 1.00 to 1.05 before. The 1.51 s of the second stage was probably its host's.
 
-| Load | p99 | Target | Before |
-|---|---|---|---|
-| 300 a second | **0.93 to 0.94 s**, at 1.51 times the cost of 3ea7f577's default | 1 s, at 1.5 times | 2.65 s |
-| 5 a second; a burst of 200 | 0.96 s; 0.96 s | 1 s; 2 s | |
-| From three regions | 0.92 s | 1 s | 3.32 s |
-| Beside files, bulk work and a rollout | 1.02 s | 1 s | |
-| 2,400 a second | **1.51 s** | 1 s | |
-| Beside those and the live 60M model | **1.26 s** | 1 s | |
-| That model | **4.71 s** | 2 s | |
+**Falls short**, in single runs:
 
-[Convoys](convoys.md) leave one wait where there were three. [Protocol 9](protocol-9.md), with [members of one unit](one-unit.md), makes a stack and its seal 3.1 times cheaper, where the aim was five. Compiling a model takes 1.5 to 2 times as long, and a stack's prover now sees raw digests.
-[Thin seals](thin-seals.md) are stored in 28% fewer bytes. Their `restored.txt` must never change once it is released.
+- The 60M model with a target of 2 s has 2.19 s, and 3.2 to 5.5 s beside files and bulk work on a noisy host. In-line calls then have 1.09 to 1.36 s.
+- Beside a rollout on a noisy host, 1.10 s. At 2,400 a second on a noisy host, 1.53 s.
+- After a whole cold start the 60M model has 6.6 s, and 11 requests were refused.
+- The table's last row is no better than 3ea7f577, and may be worse. It was not traced.
+- The cures for slow answers and false stragglers between regions have not run on real machines.
 
-**Falls short.**
-
-- The bold rows after the first. The 60M model's own tasks take 1.9 s on this processor, and no quiet Zen 5 was at hand. The load of 2,400 a second was not traced on one machine.
-- Where the target is out of reach, or the host is noisy, convoys multiply: twice the cost and 5 KB a result. Put a floor under their period.
-- A result takes 2.3 KB at 300 a second. By arithmetic a day's average is 0.9 to 1.4 KB, against 1.
-- `PUT`, `infer`, gRPC and Python have only a p90, of 0.84 to 0.88 s on crowded cores. PostgreSQL and S3 add about 40 ms, and one noisy run of theirs had a p99 of 1.7 s.
-
-## At full size
-
-[The table](where-time-goes.md) is from 212 vCPUs of Zen 4 in three regions. In line at 2,400 a second, p99 fell from 2.93 to 1.54 s. The limit of that hardware is 144 ms.
-The first try of the peak collapsed, with an in-line p99 of 42 s and 15,000 results late. It now has 3.4 s, no election and none late, but **serves only 5,400 of the 10,000 a second**. The refusals came from the one generator's 256 calls a gateway, so use several next time.
-With a region cut off under that load, 99.9% took 10.1 s, and 47 were late at a starved generator. About eight tasks a second are taken for stragglers and are not.
+Next: [finer cuts while threads are idle, and a shorter join](small-batches.md).
 
 ## Regions
 
-[Chains of segments, and a batch in one region](one-region.md), are in. A request makes 4.0 round trips in a row, where it made 11.6. At 70 ms the log stores 105 segments a second, where it stored 4.3. A result sends 7.5 to 8.7 KB between regions.
-With a region lost, 99.9% take 4.0 to 4.6 s, against 8.5 to 9.
+Clusters may have [four or six stores](../docs/design/recovery.md), and six is the default for three zones. Beside a silent region, work resumes 3.4 to 7.9 s after a store's restart, and once took 25 s on crowded cores. S4 and KN38 are now limits of three or five stores.
+Two readers, both checkers and the histories found no loss. The exhaustive searches of six stores are coarse, with whole recoveries and no joins, and the widest search for one planted bug did not finish.
 
-- With delays, `make check-stalls` met 26 of 30 limits. A lost scheduler or machine gave 5.1 to 5.6 s, against 5.
-- PostgreSQL still stores one segment in a transaction: 4.2 a second at 30 ms.
-- The hour of noise has not been run. Six stores are not begun.
+- **Six stores have not been shown to be as quick as three.** They double the bytes between regions. `bench` still takes three by default.
+- With one zone away, a power cut of a whole second zone makes six wait, where three with a pact go on.
+- **A lost scheduler still misses 5 s at times**: 3.3 to 5.9 s on four crowded cores. Small convoys then overtake the backlog.
+- [PostgreSQL](postgres-between-regions.md) takes half the round trips, and the scheduler beside its primary is elected. Between regions the storage's part alone still has a p99 of 1 s, against 1.8 to 3.6. It commits one segment in a transaction.
+- The hour of noise, and `check-stalls` on the new code, have not been run.
 
 ## Notes
 
-[Norm-scaled rows](norm-scaled-rows.md) and [lengths](lengths.md) work from a Hugging Face name to a cluster's receipt. In full batches on Zen 5, the prover alone takes 4.7 core-ms a token for MiniLM's shape and 18 for BERT-base's at 64 tokens, against 7 and 25.
+[Tokens are cheaper](cheaper-tokens.md): a mixed job takes 20 to 28 core-ms a token, against 34 to 38 before, and an aim of 7 on a Zen 5. Live notes had a p99 of 12.6 s in one run of 30 s, against 43 before and an aim of 10. In-line calls beside them had 1.04 s. They are padded 1.64 times, against 1.5.
+`prepare` now converts a model at every length, which closes the gap in its ladder. RoBERTa's error is 0.64%, but the 1.47% was never reproduced.
 
-- **A mixed job takes 17 core-ms a token over all roles, and 32 on a Zen 3.** MiniLM at 512 tokens takes 11.
-- **The scene `notes` overloads 32 threads of a Zen 3:** p99 is 43 to 45 s against 10, and 1.8 to 2.3 s in line beside it. Next are the fixed 2 core-seconds of a batch, and the last layer for one token.
-- **RoBERTa's error on unlike texts is 1.47% of the spread, so it will fail `make check-trained`.** The other eight models are under 1%. Its stream wants a second limb.
-- Qwen3, Gemma 2, BLOOM, DeBERTa and scaled BART are refused. A padded request to ModernBERT is marked. Near ties are not marked under `max_length`.
-- `prepare` tries a ladder of lengths. A rule in an ONNX file that holds only between two of its rungs escapes that comparison.
-- Scaled models have not run on external storage, or in the generator of histories. Models in pieces are not begun.
+[Models are in shards](shards.md). A shape of 1.1B weights publishes with default heaps, runs on provers of 4 GiB in 18 to 22 s, and outlasts a kill.
+
+- **`prepare` refuses SmolLM2 at 1.20% with some samples**, unless it is given `tolerance=0.02`. Its lone request costs 30 to 40 core-seconds on crowded cores, against 30. Eight default provers took 20 GB for its trial.
+- Every prover still fetches the whole model to its disk. `prepare` holds the whole model, and took 26 GiB for 1.1B weights. The 7B shape ran in one process only. SH1 is new.
+- DINOv2 is now kept in floats, unlike the guide's table. That was not traced.
+- Qwen3 and DeBERTa are refused. BERT-base's cost on a cluster, and Jolt Atlas, have not been run.
 
 ## Cost
 
-[Rows](strips.md) cost 0.93 to 0.96 of 0.2.1's, against aims of 0.7 and 0.85. The kernels in doubles serve only Intel, where they were not timed. [Warm keys](warm-keys.md) showed no gain: a cold start has a p99 of about 8 s, and refuses 12%.
-A row of products and `Gelu` in floats still costs 1.28 to 1.41 times 0.2.1's, against a limit of 1.25.
-Not begun: one forward pass, the ceilings, and the scenes `day` and `backlog`.
+| | Measured | Aim |
+|---|---|---|
+| The simulator, at 1 s with regions | 63,000 a second, with a p99 of 1.2 s | 50,000 |
+| A further row of the 60M model, over 0.2.1's | **0.93**, or 0.87 [if it runs once](pipeline.md) | 0.7 |
+| The same with AVX2 | **0.90 to 0.92**, or 0.86 to 0.89 | 0.85 |
+| A row with `Gelu` in floats | 1.21 to 1.24, which is within the noise of its limit | 1.25 |
+| The scene `day`, once, before the last changes | **0.074** paid, with waits missed and 2.5% refused | 0.06 |
+| The scene `backlog`, likewise | **0.025** paid | 0.006 |
+| In line through two reclaims | 1.07 and 0.99 s, against 1.00 | Unmoved |
+
+The ceilings on bulk work are lifted, and the small profile requests 2 cores. Small in-line batches, and others with no keeper, still run the model twice. One new prover took 85 s to be useful, and that was not traced. Gateways don't autoscale.
+`submit --job` now starts to send after 30 s of checking, so a later bad line leaves earlier jobs accepted.
 
 ## Models as trained
 
-[`prepare` takes the fitted model](fitted-models.md) of XGBoost, LightGBM, CatBoost, scikit-learn or MLflow, with `bound=`. All 137 models tried match their own `predict`.
+[`reasons=`](reasons.md) is in, for trees and linear models. Ten reasons cost 1.11 to 1.18 times the score in jobs. A PyTorch module takes a frame. A request may have a million floats (MO16), though a body of 8 MiB holds only 400,000 with all their digits.
 
-- `None` in a column whose training had NaN is scored as that gap, where scikit-learn sees an unseen category. A request has one `null`.
-- CatBoost's combinations of categories show on the card. `GaussianNB`, and isotonic calibration over XGBoost, may need `tolerance=`.
-- Not begun: `reasons=`. MO16 is open.
+- Dates and counts of words stay outside the proof, and the report can't list the steps before the model.
+- Isotonic calibration over XGBoost needs `tolerance=`, and a module is compared within 10^-4.
+- XGBoost's unseen categories may differ from its `predict`, and are marked. Reasons have not run on PostgreSQL or in the histories.
 
-## Evidence, and everything lost
+## Evidence
 
-[Dated receipts](dated-receipts.md) are in, with ML-DSA, and ran against a real witness. Poseidon2's margin is in SECURITY.md, from papers read at second hand.
-[`store give-up`](one-record-of-a-loss.md) ends S10, UO8, GX2 and SA13. [Ended jobs are in the log](filing-jobs.md), so a snapshot with 200,000 of them takes 1.2 KB and not 110 MB (KN37).
-Not begun: the JVM, Windows, the relay, the admin's log, the locked backup, and a restore that serves first.
+[The jar](jvm.md) takes 0.6 ms for a known seal, and the same module runs in Wasmtime. The program builds for Windows, and has not been run there.
+[The relay](relay.md) kept up with 1,000 claims a second from a real Kafka, and outlasts kills. A claim that is resent after its version was unpinned stops it, and records in Confluent's framing are dead letters.
 
-## Written, and not merged
+## Everything lost
 
-c98d455c and e47ad33e, with their page in b7110b93, are in the history and not in the tree. Cherry-pick them. They change defaults, and only the planner's tests have run on them.
-They take IL1 from 18 to 24 s down to 4.8 in simulation. With them the 60M model's load at the default target costs 0.76, 0.83 and 0.89 of 3ea7f577's, where the aim is 0.7. Its p99 was 3.7 to 3.8 s against 4.2, and in the noisy third pair 12.6 against 9.9.
-They also give KN36's test another seed, and change a ratio from 4 to 3 with an absolute bound beside it. Someone else must check both.
+[The locked backup](locked-backup.md) and a restore that serves first are in. The first result comes in 8 s at 10 million results and 16 to 20 s at 100 million, which puts 100 billion at 33 to 45 minutes.
+
+- **The admin's log gave way, so AC18 stays open.** It now needs a new format.
+- A restore into PostgreSQL copies everything first. A new cluster's first backup takes days at ten years' size. `fsck` can't read a bucket's backup, and `restore` reads no pack, so only a later `fsck` finds one missing.
+- Real S3, and the backup's lag under a real peak, have not been run.
 
 ## Checks and documents
 
 | Independent check | Found |
 |---|---|
-| Second readings of protocol 9, chains, norm-scaled ops, lengths, the kernels in doubles, filed jobs and `give-up` | A race in `give-up`, and the numbering after an old backup. Both fixed. `Quantize`, the norm of a `Gather` and the ending in `Exp` were read only after they were merged |
-| [As a new user](as-a-new-user.md) | Two unmarked wrong answers under `max_length`, now refusals. Strings taken for gaps, the logarithm of 0, and five faults of dates. All fixed |
-| [Recorded runs under faults, and histories](promises-checked.md) | No wrong score and no second outcome. `store give-up` took a healthy cluster's newest segment for lost, and could free a job's name in silence. Both fixed. One of 14 recorded runs failed, with a starved recorder: 37 results expired unread, and usage counted one too many |
+| Second readings of even clusters, PostgreSQL's looks, and curves with several values | No loss or false proof. One hardening of the standbys' sighting. The pipeline's blame was read only after it was merged |
+| [Ten recorded runs under faults, with 15 restores](promises-checked.md) | No lost result or second outcome. Six faults in the backup's commands, all fixed |
+| [As a new user](as-a-new-user.md) | Six faults, all fixed. `model exact` could overwrite its source's weights, and two relays could share a group |
 
-Changed tests: the upgrade's bucket test takes either refusal from 0.2.0, the upgrade under load drains first, the guarantor's drill resends after busy, and K9's example moved to world 31603. Cards were pinned anew for protocol 9. The first two are looser than they were. So are the small scenes, whose models now have one slice.
-The test of bills lets another tenant [pay for the start](bill.md), which it failed on once. The flush of an index at each filing has not been timed on a rebuild. Varying lengths have not run under faults, nor a loss beside retention or the cold tier under load.
+**`make check` has still not run whole**, and would take many hours. These parts passed, on code from the stage's first half: `check-damage`, `check-frames`, `check-drills`, `check-external` with 2 of its 12 rounds, and about 11 runs of `check-promises`.
+`check-trained` ran in parts, and `check-worlds` was still running when this was written. The race tests, the mutations, the 200 histories and Kubernetes have not been run on the new code.
 
-**`make check` was stopped after 20 minutes,** when only the race tests of the client and the scheduler had ended. They passed. Nobody has run `check-trained`, the whole of `check-worlds`, or the mutations.
-`make test` takes 15 minutes on quiet cores, and 22 on crowded ones. T70 has no star among the known issues, and no marked test was found for it.
-
-The README has under 1,000 words, and the manual just under 40,000. About 1,300 of the 4,000 that left it went to SECURITY.md, CONTRIBUTING.md and the changelog.
+- **`TestACheapVersionIsServedBesideItsOwnTenantsFlood` passes only by its seed.** Of 24 seeds, 15 are over its 6 s, at up to 9.2. That was so before this stage. It is listed under IL2.
+- Looser tests: the ratio in `classes_test` (with a bound that is stricter), one reversed case of `TestWhoClosesTogether`, XGBoost's unseen categories, and the histories' trace of weights that are retired on an earlier release's built-in stores. A new test of live notes allows 12.5 s.
+- Tests whose setup changed, each with a second reader: the liar's conviction, a batch's expiry, too few provers, C10, KN36, and the day's first reclaim.
+- `make test` took 24 minutes on crowded cores, against 15. The manual has 41,400 words, against 40,000.
