@@ -15,6 +15,9 @@ These ran in turn, three times each, at 2444a3de. In-line runs lasted 18 s, and 
 | From three regions, on six stores | **1.06, 1.01, 0.96** | On three stores: 0.93, 1.00, 0.97. All the stores shared one disk |
 | The 60M model at 400 a second, default target | **8.3, 9.1, 8.2** | 3ea7f577: 8.3, 5.9, 7.9. Both were under 5.2 s for the first 10 s, and then fell behind |
 
+Three more pairs, at 25a6a86f, gave the costs. In line, a result took 24.7, 25.0 and 20.0 core-ms, which is **1.20, 1.46 and 1.12 times** 3ea7f577's default, and about 2 KB. The 60M model's took **0.66, 0.73 and 0.71** of 3ea7f577's, against an aim of 0.7.
+Its p99 was then 9.1, 12.3 and 7.9 s, against 9.7, 10.3 and 5.7. The host held the processors back in the first two pairs.
+
 [Lateness has a bounded price](price-of-time.md), so slow steps no longer multiply convoys. At 2,400 a second p99 is 0.94 to 0.95 s in three runs, against 1.00 to 1.05 before. The 1.51 s of the second stage was probably its host's.
 
 **Falls short**, in single runs:
@@ -95,9 +98,12 @@ The ceilings on bulk work are lifted, and the small profile requests 2 cores. Sm
 | [As a new user](as-a-new-user.md) | Six faults, all fixed. `model exact` could overwrite its source's weights, and two relays could share a group |
 
 **`make check` has still not run whole**, and would take many hours. These parts passed, on code from the stage's first half: `check-damage`, `check-frames`, `check-drills`, `check-external` with 2 of its 12 rounds, and about 11 runs of `check-promises`.
-`check-trained` ran in parts, and `check-worlds` was still running when this was written. The race tests, the mutations, the 200 histories and Kubernetes have not been run on the new code.
+**`check-worlds` fails**: 13 of its 2,000 simulated clusters, and the autoscaler's scene of a lost zone beside bulk work. Of those 14, only two fail at befe67e4, whose whole set was not run. Mend this first in the next stage.
+Eleven refuse some light work: 31091, 31126, 31136, 31166, 31224, 31250, 31349, 31654, 31767, 31783 and 31995, of `TestWorldsWithClasses`. Two of `TestWorlds` are late by minutes: 31481 from b4d1ce31 on, and 31966 from 39de3dbe on. No cause was traced, and none is marked.
+
+`check-trained` ran in parts. The race tests, the mutations, the 200 histories and Kubernetes have not been run on the new code.
 
 - **`TestACheapVersionIsServedBesideItsOwnTenantsFlood` passes only by its seed.** Of 24 seeds, 15 are over its 6 s, at up to 9.2. That was so before this stage. It is listed under IL2.
 - Looser tests: the ratio in `classes_test` (with a bound that is stricter), one reversed case of `TestWhoClosesTogether`, XGBoost's unseen categories, and the histories' trace of weights that are retired on an earlier release's built-in stores. A new test of live notes allows 12.5 s.
 - Tests whose setup changed, each with a second reader: the liar's conviction, a batch's expiry, too few provers, C10, KN36, and the day's first reclaim.
-- `make test` took 24 minutes on crowded cores, against 15. The manual has 41,400 words, against 40,000.
+- `make test` takes 13.5 minutes on quiet cores, and 24 on crowded ones. The manual has 41,400 words, against 40,000.
