@@ -80,7 +80,6 @@ The process peaked at 3.7 GiB. The largest task is predicted to take 3,025 MiB, 
 - A prover could fetch only its slices' shards with no change of format, now that a batch can have a [pipeline](pipeline.md). Its fallback, the chunks, would have to go first.
 - Every shard passes through the scheduler, two calls at a time. A hundred provers of 1.1B weights would take 220 GB from it. Peers could serve shards, since each is checked.
 - A sealer fetches the whole model for each dispute, and has five minutes for that.
-- A prover whose disk damages a constant fails that version's tasks until it is restarted.
 - A perceptron of 2.3 GB in floats no longer crashes `prepare`, but is refused. Dense floats take about seven times their file, and an import may keep four times, as before.
 
 ## What went wrong

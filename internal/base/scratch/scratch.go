@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -37,6 +38,8 @@ type File struct {
 	disk   *os.File // nil until a block needs it
 	cipher cipher.AEAD
 	err    error // which ends all writing
+
+	failure atomic.Pointer[error] // the disk's first, in writing or in reading
 }
 
 // New returns an empty File, which uses the disk only after about so many bytes.
@@ -47,6 +50,20 @@ func (f *File) Size() int64 {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	return f.size()
+}
+
+// Err returns the first failure of the disk, in writing or in reading.
+func (f *File) Err() error {
+	if err := f.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (f *File) failed(cause error) error {
+	err := fmt.Errorf("%w: %w", ErrDisk, cause)
+	f.failure.CompareAndSwap(nil, &err)
+	return err
 }
 
 func (f *File) size() int64 { return (int64(len(f.held))+f.sealed)*blockSize + int64(len(f.last)) }
@@ -71,7 +88,7 @@ func (f *File) Append(data []byte) (offset int64, _ error) {
 		if f.size() <= f.memory {
 			f.held, f.last = append(f.held, f.last), make([]byte, 0, blockSize)
 		} else if err := f.seal(); err != nil {
-			f.err = fmt.Errorf("%w: %w", ErrDisk, err)
+			f.err = f.failed(err)
 		}
 	}
 	return offset, f.err
@@ -117,7 +134,7 @@ func (f *File) ReadAt(to []byte, offset int64) (n int, _ error) {
 		}
 		block, err := f.block(at/blockSize, buffer)
 		if err != nil {
-			return n, fmt.Errorf("%w: reading it back: %w", ErrDisk, err)
+			return n, f.failed(fmt.Errorf("reading it back: %w", err))
 		}
 		n += copy(to[n:], block[at%blockSize:])
 	}

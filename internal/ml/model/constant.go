@@ -7,7 +7,6 @@ package model
 // The choice is fixed, and does not follow use. Every batch reads all the constants in one order, so a cache of the most recent would never hit.
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"sync"
@@ -121,7 +120,6 @@ type Shelf struct {
 	room    int // the bytes that it may still hold in memory
 	onDisk  int
 	sharded constants
-	err     error
 }
 
 // NewShelf returns a Shelf that holds so many bytes in memory.
@@ -136,12 +134,8 @@ func (s *Shelf) OnDisk() int {
 	return s.onDisk
 }
 
-// Err returns the first failure of the disk.
-func (s *Shelf) Err() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.err
-}
+// Err returns the first failure of the disk, in keeping a constant or in reading one back.
+func (s *Shelf) Err() error { return s.file.Err() }
 
 // Close frees the disk. The constants that were there can't be read any more.
 func (s *Shelf) Close() { s.file.Close() }
@@ -189,9 +183,6 @@ func (s *Shelf) fill(c *Constant, a *tensor.Array) (err error) {
 	cpu.LeaveVectors()
 	c.offset, err = s.file.Append(a.Memory())
 	c.last = weak.Make(a)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.err = cmp.Or(s.err, err)
 	return err
 }
 

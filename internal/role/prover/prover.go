@@ -17,6 +17,7 @@ import (
 
 	fetched "github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/release"
@@ -39,6 +40,7 @@ type node struct {
 	credentials *rpc.Credentials
 	metrics     *metrics
 	machine     duty.Offer // the fields that never change
+	heldBytes   int        // how much of each version's constants stays in memory
 	memory      *gate
 	cores       *cores
 	// calls holds a token for each bulky call to the scheduler.
@@ -92,7 +94,7 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.machine.Zone, n.machine.Release = config.Zone, release.Current
-	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
+	n.memory, n.loading, n.heldBytes = newGate(budget), make(chan struct{}, 2), model.HeldBytes
 	n.warming, n.weightCalls = make(chan struct{}, 1), make(chan struct{}, maxWeightCalls)
 	n.cores = newCores(duty.Width(n.machine.Slots))
 	n.manifests = fetched.New[duty.Digest, *proof.Manifest](manifestBytes, manifestTime)

@@ -24,9 +24,20 @@ type version struct {
 	resident   int64              // known before the weights are fetched
 	manifest   *proof.Manifest
 	prover     *proof.Prover
-	warm       bool // see duty.Offer.Warm
+	shelf      *model.Shelf // keeps the model's constants, and those of a large model on the disk
+	warm       bool         // see duty.Offer.Warm
 	err        error
 	failed     time.Time
+}
+
+// drop stops the version's loading and warming, and frees its keys. Tasks that are under way may finish.
+func (v *version) drop() {
+	if v.cancel != nil {
+		v.cancel()
+	}
+	if v.prover != nil {
+		v.prover.DropKeys()
+	}
 }
 
 // load starts to load the wanted versions, and keeps as many of the others as fit, since
@@ -39,7 +50,13 @@ func (n *node) load(wanted []duty.Digest) {
 			n.versions = slices.Delete(n.versions, i, i+1)
 		}
 		if v != nil && v.err != nil && time.Since(v.failed) > reloadAfter {
-			v.cancel()
+			v.drop()
+			v = nil
+		}
+		// A constant that the disk has damaged would fail every task that reads it.
+		if v != nil && v.prover != nil && v.shelf.Err() != nil {
+			n.log.Error("loading a version again, since the disk has damaged it", "model", receipt.Digest(commitment), "error", v.shelf.Err())
+			v.drop()
 			v = nil
 		}
 		if v == nil {
@@ -56,12 +73,7 @@ func (n *node) load(wanted []duty.Digest) {
 			kept++
 			return false
 		}
-		if v.cancel != nil {
-			v.cancel()
-		}
-		if v.prover != nil {
-			v.prover.DropKeys()
-		}
+		v.drop()
 		return true
 	})
 	n.divideMemory()
@@ -135,9 +147,10 @@ func (n *node) ready(commitment duty.Digest) *version {
 }
 
 func (n *node) fetchVersion(ctx context.Context, v *version) {
-	start := time.Now()
-	manifest, prover, err := n.build(ctx, v)
+	start, shelf := time.Now(), model.NewShelf(n.heldBytes)
+	manifest, prover, err := n.build(ctx, v, shelf)
 	if err != nil {
+		shelf = nil
 		n.setResident(v, 0)
 	} else {
 		n.startWarming(ctx, v, manifest, prover)
@@ -152,11 +165,11 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	v.manifest, v.prover, v.err, v.failed = manifest, prover, err, time.Now()
+	v.manifest, v.prover, v.shelf, v.err, v.failed = manifest, prover, shelf, err, time.Now()
 	n.repoll()
 }
 
-func (n *node) build(ctx context.Context, v *version) (_ *proof.Manifest, _ *proof.Prover, err error) {
+func (n *node) build(ctx context.Context, v *version, shelf *model.Shelf) (_ *proof.Manifest, _ *proof.Prover, err error) {
 	defer failOnPanic(&err)
 	manifest, err := n.fetchManifest(ctx, v.commitment)
 	if err != nil {
@@ -168,7 +181,7 @@ func (n *node) build(ctx context.Context, v *version) (_ *proof.Manifest, _ *pro
 	if err != nil {
 		return nil, nil, err
 	}
-	prover, err := proof.LoadProver(manifest, file, model.NewShelf(model.HeldBytes))
+	prover, err := proof.LoadProver(manifest, file, shelf)
 	return manifest, prover, err
 }
 
