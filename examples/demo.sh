@@ -31,9 +31,9 @@ up=$!
 trap stop EXIT
 sliceproof status --dir cluster --wait 2m || { tail up.log cluster/*/node.log; exit 1; }
 
-step "Publish a small quantized fraud model, cut into four slices"
+step "Publish a small quantized fraud model"
 sliceproof model generate fraud.onnx --requests claims.jsonl --count 12
-published=$(sliceproof model publish fraud.onnx --name fraud --slices 4 --dir cluster)
+published=$(sliceproof model publish fraud.onnx --name fraud --dir cluster)
 echo "$published"
 model=$(grep -oE '[0-9a-f]{64}' <<<"$published")
 sliceproof model activate fraud "$model" --dir cluster

@@ -23,13 +23,30 @@ func runScript(t *testing.T, script string) (trace string, err error) {
 	return string(e2e.Must(os.ReadFile(file.Name()))), err
 }
 
-// The README's shell blocks run as one script.
-func TestReadmeCommands(t *testing.T) {
-	t.Parallel()
-	var script string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(e2e.Must(os.ReadFile("../../README.md"))), -1) {
+// readmeBlocks joins the README's blocks of code in one language.
+func readmeBlocks(language string) (script string) {
+	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(string(e2e.Must(os.ReadFile("../../README.md"))), -1) {
 		script += block[1]
 	}
+	return script
+}
+
+func TestReadmePython(t *testing.T) {
+	t.Parallel()
+	const check = `
+verified = sliceproof.verify(proofs.receipts[0], proofs.commitment).outputs["probabilities"]
+assert abs(verified - model.predict_proba(frame[:1])).max() < 1e-5`
+	cmd := exec.CommandContext(t.Context(), e2e.Python(t), "-B", "-c", readmeBlocks("python")+check)
+	cmd.Dir = t.TempDir()
+	cmd.Env = append(os.Environ(), "SLICEPROOF_BIN="+e2e.Binary(), "PYTHONPATH="+e2e.Must(filepath.Abs("../../python/src")))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func TestReadmeCommands(t *testing.T) {
+	t.Parallel()
+	script := readmeBlocks("sh")
 	if trace, err := runScript(t, script); err != nil || script == "" {
 		t.Fatalf("%v\n%s", err, trace)
 	}
