@@ -3,12 +3,14 @@ package client
 // A gateway that is frozen or cut off holds its calls without an answer, and the connection's pings take six seconds to tell.
 // So while calls are open, the client probes every gateway. If one gateway falls silent while another answers, the client ends the
 // calls at the silent gateway, and those calls go on to the others. A gateway that has lost its lease fails the probe too.
+// The probes also show which gateways are in other regions.
 
 import (
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +20,9 @@ import (
 )
 
 var errSilent = errors.New("the gateway has fallen silent or lost its stores, though another gateway answers")
+
+// settleTime is how long the gateways are probed before their distances count. The first probe may include a handshake.
+const settleTime = 4 * pulse.Every
 
 // silence ends the attempts at silent gateways. It is safe for concurrent use.
 type silence struct {
@@ -76,12 +81,15 @@ func (s *silence) guard(g *gateway, c call, attempt *watchdog) (done func()) {
 func (s *silence) watch(ctx context.Context) {
 	watcher := pulse.Watcher[*gateway]{Probe: probePulse, Linger: time.Minute, Life: ctx}
 	pulses, received, receivedAt := make([]*pulse.Pulse, len(s.all)), make([]int64, len(s.all)), make([]time.Time, len(s.all))
-	for process.Sleep(ctx, pulse.Every/2) {
+	for began := time.Now(); process.Sleep(ctx, pulse.Every/2); {
 		for i, g := range s.all {
 			pulses[i] = watcher.Of(g)
 			if bytes := g.downlink.bytes.Load(); bytes-received[i] >= receivedBytes {
 				received[i], receivedAt[i] = bytes, time.Now()
 			}
+		}
+		if time.Since(began) > settleTime {
+			s.markFar(pulse.Near(pulses))
 		}
 		for i, suspect := range pulse.Suspects(pulses) {
 			// A probe waits behind the long answers on its connection, and on a thin link behind all answers.
@@ -89,6 +97,13 @@ func (s *silence) watch(ctx context.Context) {
 				s.endAttemptsAt(s.all[i])
 			}
 		}
+	}
+}
+
+// markFar marks the gateways that are not near, provided that some gateway is.
+func (s *silence) markFar(near []bool) {
+	for i, g := range s.all {
+		g.far.Store(!near[i] && slices.Contains(near, true))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/client"
 )
 
 // holding keeps every call waiting, but answers probes with a status unless that is 0. It counts the submissions that it holds.
@@ -56,5 +58,46 @@ func TestGatewaysThatAreAllSlowKeepTheirCalls(t *testing.T) {
 	c := connect((&gateway{before: slow, probed: slow}).start(t), (&gateway{before: slow, probed: slow}).start(t))
 	if _, err := c.Submit(t.Context(), proved().requests[0]); err != nil || submissions.Load() != 1 {
 		t.Errorf("after %d submissions: %v", submissions.Load(), err)
+	}
+}
+
+func TestAFarGatewayIsUsedOnlyOnceTheNearOneFails(t *testing.T) {
+	t.Parallel()
+	var held, toFar atomic.Int32
+	var nearFails atomic.Bool
+	holds := func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.Contains(r.URL.Path, "held") && holding(0, &held)(w, r)
+	}
+	near := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		return holds(w, r) || nearFails.Load() && answering(http.StatusServiceUnavailable)(w, r)
+	}}
+	var probes atomic.Int32
+	far := &gateway{
+		probed: func(http.ResponseWriter, *http.Request) bool {
+			time.Sleep(200 * time.Millisecond)
+			probes.Add(1)
+			return false
+		},
+		before: func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				toFar.Add(1)
+			}
+			return holds(w, r)
+		},
+	}
+	c := connect(far.start(t), near.start(t))
+	go c.Wait(t.Context(), client.Submission{ID: "held", ModelName: "fraud", Model: proved().card.Commitment()}) // which has the gateways probed
+	for probes.Load() < 10 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, request := range proved().requests {
+		must(c.Submit(t.Context(), request))
+	}
+	if toFar.Load() != 0 {
+		t.Errorf("%d submissions went to the far gateway", toFar.Load())
+	}
+	nearFails.Store(true)
+	if _, err := c.Submit(t.Context(), proved().requests[0]); err != nil {
+		t.Error(err)
 	}
 }
