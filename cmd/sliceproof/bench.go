@@ -256,7 +256,7 @@ func (c *benchCmd) rig(layout *deploy.Layout) (_ *rig.Rig, _ *load.Collector, er
 		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
 	}
 	if len(c.RoundTrips) > 0 {
-		if r.Network, err = wan.New(wan.RoundTrips(c.RoundTrips)); err != nil {
+		if r.Network, err = wan.New(c.distances()); err != nil {
 			return nil, nil, fmt.Errorf("--round-trips: %w", err)
 		}
 		host = wan.Address(wan.Clients).String()

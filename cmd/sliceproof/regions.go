@@ -17,7 +17,8 @@ import (
 
 // regionFlags put a benchmark's three zones far apart.
 type regionFlags struct {
-	RoundTrips []time.Duration `placeholder:"AB,AC,BC" help:"Make three zones into regions, with these round trips between them, as in 30ms,50ms,70ms. The clients are next to every gateway. Needs Linux, but not root."`
+	RoundTrips []time.Duration `placeholder:"AB,AC,BC" help:"Make three zones into regions, with these round trips between them, as in 30ms,50ms,70ms. Needs Linux, but not root."`
+	ClientsIn  int             `placeholder:"N" help:"With --round-trips: the clients are in the first, second or third region. Default: next to every gateway."`
 	LoseRegion []rig.Fault     `placeholder:"HOW@WHEN[+DOWN]" help:"The scheduler's region loses its \"power\", is \"cut\" off from the other regions, or loses one \"link\": that to the stores' leader, if it is elsewhere."`
 }
 
@@ -27,6 +28,9 @@ func (f regionFlags) place(plan *deploy.Plan) error {
 		if !slices.Contains([]string{"power", "cut", "link"}, loss.Who) || len(f.RoundTrips) == 0 {
 			return errors.New("--lose-region takes power, cut or link, as in cut@20s, and needs --round-trips")
 		}
+	}
+	if f.ClientsIn < 0 || f.ClientsIn > wan.Regions || f.ClientsIn > 0 && len(f.RoundTrips) == 0 {
+		return errors.New("--clients-in takes 1, 2 or 3, and needs --round-trips")
 	}
 	if len(f.RoundTrips) == 0 {
 		return nil
@@ -43,6 +47,13 @@ func (f regionFlags) place(plan *deploy.Plan) error {
 	}
 	plan.StoreHosts, plan.GatewayHosts, plan.ProverHosts, plan.BasePort = hosts, hosts, hosts, 8440
 	return nil
+}
+
+func (f regionFlags) distances() wan.Map {
+	if f.ClientsIn == 0 {
+		return wan.Map{RoundTrips: wan.RoundTrips(f.RoundTrips), ClientsIn: wan.Clients}
+	}
+	return wan.Map{RoundTrips: wan.RoundTrips(f.RoundTrips), ClientsIn: f.ClientsIn - 1}
 }
 
 // leaders name the nodes through which every request passes, with their zones. Where they are decides much of a wait between regions.

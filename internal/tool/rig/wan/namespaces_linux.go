@@ -54,7 +54,7 @@ type Network struct {
 }
 
 // New makes the regions. They last as long as the process, since a node dies with the thread that started it.
-func New(trips RoundTrips) (*Network, error) {
+func New(distances Map) (*Network, error) {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) == 0 || interfaces[0].Flags&net.FlagUp != 0 {
 		return nil, errors.Join(errors.New("this process has no new network namespace of its own"), err)
 	}
@@ -82,7 +82,7 @@ func New(trips RoundTrips) (*Network, error) {
 			return nil, err
 		}
 	}
-	n.switchboard = newSwitchboard(devices, trips)
+	n.switchboard = newSwitchboard(devices, distances)
 	return n, nil
 }
 

@@ -20,7 +20,7 @@ func Reenter(context.Context, io.Writer, io.Writer) (int, error) { return 0, err
 type Network struct{ *switchboard }
 
 // New always fails here.
-func New(RoundTrips) (*Network, error) { return nil, errOnlyLinux }
+func New(Map) (*Network, error) { return nil, errOnlyLinux }
 
 // In always fails here.
 func (*Network) In(int, func() error) error { return errOnlyLinux }

@@ -1,6 +1,6 @@
 // Package wan joins three regions of one machine by links that are slow, and that can fail.
 //
-// Each region is a network namespace with one address, and so is the place of the clients, which is next to every region.
+// Each region is a network namespace with one address, and so is the place of the clients.
 // All packets between those pass through this process. So the nodes' own TCP feels the delay, with its handshakes and its
 // slow start, and a failed link drops packets in silence. It promises to leave the machine's own network alone, and needs
 // Linux with user namespaces and /dev/net/tun, but not root. It imports nothing of the project.
@@ -29,11 +29,19 @@ func Address(place int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, 
 // RoundTrips are those between the first region and the second, the first and the third, and the second and the third.
 type RoundTrips [3]time.Duration
 
-func (r RoundTrips) delay(from, to int) time.Duration {
-	if from == Clients || to == Clients {
+// A Map says how far apart the places are.
+type Map struct {
+	RoundTrips RoundTrips
+	// ClientsIn is the region whose delays the clients have. If it is Clients, they are next to every region.
+	ClientsIn int
+}
+
+func (m Map) delay(from, to int) time.Duration {
+	region := [places]int{0, 1, 2, m.ClientsIn}
+	if from, to = region[from], region[to]; from == to || from == Clients || to == Clients {
 		return 0
 	}
-	return r[from+to-1] / 2
+	return m.RoundTrips[from+to-1] / 2
 }
 
 // A switchboard passes IPv4 packets between the places' devices.
@@ -56,12 +64,12 @@ type packet struct {
 	data []byte
 }
 
-func newSwitchboard(devices [places]io.ReadWriteCloser, trips RoundTrips) *switchboard {
+func newSwitchboard(devices [places]io.ReadWriteCloser, distances Map) *switchboard {
 	s := &switchboard{devices: devices}
 	for from := range places {
 		for to := range places {
 			if l := &s.links[from][to]; to != from {
-				l.delay, l.packets = trips.delay(from, to), make(chan packet, linkPackets)
+				l.delay, l.packets = distances.delay(from, to), make(chan packet, linkPackets)
 				go l.deliver(devices[to])
 			}
 		}

@@ -15,7 +15,7 @@ func TestLinksDelayCountAndFail(t *testing.T) {
 		for i := range places {
 			devices[i], hosts[i] = net.Pipe()
 		}
-		s := newSwitchboard(devices, RoundTrips{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond})
+		s := newSwitchboard(devices, Map{RoundTrips{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond}, Clients})
 		defer s.Close()
 		const lost = time.Second
 		expect := func(from, to int, want time.Duration) {
@@ -43,4 +43,13 @@ func TestLinksDelayCountAndFail(t *testing.T) {
 		mend()
 		expect(1, 0, 15*time.Millisecond)
 	})
+}
+
+func TestClientsInARegionHaveItsDelays(t *testing.T) {
+	m := Map{RoundTrips{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond}, 1}
+	for region, want := range []time.Duration{15 * time.Millisecond, 0, 35 * time.Millisecond} {
+		if there, back := m.delay(Clients, region), m.delay(region, Clients); there != want || back != want {
+			t.Errorf("region %d is %v and %v away", region, there, back)
+		}
+	}
 }
