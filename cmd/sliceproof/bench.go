@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ type benchCmd struct {
 	Exact bool `help:"Only that cut, and no coarser ones."`
 	trafficFlags
 
-	Stores        int           `default:"3" help:"Storage nodes."`
+	Stores        int           `placeholder:"N" help:"Storage nodes. Default: 3, or 6 with --round-trips and no --program."`
 	Gateways      int           `default:"2" help:"Gateways."`
 	Schedulers    int           `placeholder:"N" help:"Schedulers. Default: as many as gateways."`
 	Sealers       int           `placeholder:"N" help:"Sealers. Default: as many as gateways."`
@@ -190,7 +191,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 // plan checks the flags that say what cluster to run.
 func (c *benchCmd) plan() (deploy.Plan, error) {
 	plan := deploy.Plan{
-		Stores: c.Stores, Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
+		Stores: c.stores(), Gateways: c.Gateways, Schedulers: c.Schedulers, Sealers: c.Sealers, Provers: c.Provers, Tenants: c.Tenants,
 		Zones: c.Zones, Deadline: c.Deadline, TargetLatency: c.TargetLatency,
 	}
 	if c.Autoscale {
@@ -214,6 +215,14 @@ func (c *benchCmd) plan() (deploy.Plan, error) {
 		return plan, fmt.Errorf("--faults: %w", err)
 	}
 	return plan, nil
+}
+
+// stores gives regions the stores that init would give them. Another program may be a release that has no even clusters.
+func (c *benchCmd) stores() int {
+	if len(c.RoundTrips) > 0 && c.Program == "" {
+		return cmp.Or(c.Stores, storesOfThreeZones)
+	}
+	return cmp.Or(c.Stores, storesOfOneSite)
 }
 
 // program is nil if the nodes are this build's.

@@ -142,14 +142,16 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 	return deploy.Init(c.Dir, plan)
 }
 
+const storesOfOneSite, storesOfThreeZones = 3, 6
+
 // defaultStores gives three zones two stores each, so that any store may restart while a zone is away. If two stores shared a host, they would
 // restart together, which six can't outlast then and three with a pact can.
 func (c *initCmd) defaultStores() int {
 	hosts := len(slices.Compact(slices.Sorted(slices.Values(c.StoreHosts))))
 	if len(c.Zones) == 3 && (hosts == 0 || hosts >= 6) {
-		return 6
+		return storesOfThreeZones
 	}
-	return 3
+	return storesOfOneSite
 }
 
 func tryCold(ctx context.Context, config *cluster.Config) error {
