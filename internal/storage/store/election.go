@@ -10,7 +10,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
 )
 
-// A Term is one scheduler's time as the elected one.
+// The failure. The elected scheduler freezes, and closes no connection. A standby must take over within a second. But if only the link
+// between the two schedulers has failed, or only the storage is away, a takeover would interrupt every batch for nothing.
+//
+// So the storage holds one LeaderRecord, which the elected scheduler renews, and which a standby replaces by compare-and-swap on its
+// Heartbeat. Campaign says when a standby does so. No promise rests on the election, since the storage decides each request once.
+
+// A Term is one scheduler's time as the elected scheduler.
 type Term struct {
 	Holder string // empty if there has been none
 	Number int64  // grows from one term to the next
@@ -40,9 +46,9 @@ type LeaderRecord struct {
 // An ElectRequest renews the leader's record if the record has its Token. It replaces the record if its heartbeat is still
 // Stale, or if it is a Challenge with a greater Reach. Otherwise, or with no Token, it only reads.
 type ElectRequest struct {
-	Holder, Token string
-	Stale         int64
-	Challenge     bool `cbor:",omitempty"`
+	Holder, Token string // the caller's name, and its campaign's token
+	Stale         int64  // the heartbeat after which the caller takes the elected scheduler to have stopped
+	Challenge     bool   `cbor:",omitempty"` // the caller has had the greater Reach for a while
 	Standing
 }
 
@@ -126,8 +132,9 @@ func Campaign(ctx context.Context, s Store, name string, standing func() Standin
 		silent := w.Silent != nil && w.Silent(leader.Term.Holder)
 		renewalOverdue := asked.Sub(seenAt) > heartbeatEvery+pulse.Every+3*time.Since(asked)
 		seconded := silent && (renewalOverdue || w.Seconded != nil && w.Seconded(leader.Term.Holder))
+		stoppedRenewing, vacated := missed >= missedHeartbeats*heartbeatEvery, leader.Reach == Vacant
 		leftOver := leader.Term.Holder == name // from before a restart or a resignation
-		if seconded || missed >= missedHeartbeats*heartbeatEvery || leader.Reach == Vacant || leftOver {
+		if seconded || stoppedRenewing || vacated || leftOver {
 			request.Stale, paused = seen, 0
 			continue
 		}

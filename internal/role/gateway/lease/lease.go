@@ -49,7 +49,7 @@ type Holder struct {
 	Config
 	Tokens *tokens.Table
 
-	witness atomic.Bool // see rollcall.go
+	isGuard atomic.Bool // the node is a rollback guard; see rollcall.go
 
 	taking sync.Mutex // held while a lease's tokens are put into force
 	heard  bool       // whether any has been

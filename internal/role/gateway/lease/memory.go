@@ -41,7 +41,7 @@ func Saved(node *cluster.Config) store.Tokens { return readFile[store.Tokens](pa
 func (h *Holder) load() {
 	h.Tokens.Merge(Saved(h.Node), store.Tokens{})
 	h.mark = readFile[store.Mark](h.path("mark"))
-	h.witness.Store(!readFile[bool](h.path("unsure")) && h.mark != store.Mark{}) // so a disk of release 0.2.0 is a witness's
+	h.isGuard.Store(!readFile[bool](h.path("unsure")) && h.mark != store.Mark{}) // a disk with a mark and no other file is a guard's
 }
 
 // keepSaving writes each file when it has changed, until ctx ends, and then once more.
@@ -57,8 +57,8 @@ func (h *Holder) keepSaving(ctx context.Context) {
 			h.mu.Lock()
 			mark := h.mark
 			h.mu.Unlock()
-			err := update(h.path("unsure"), &savedUnsure, !h.witness.Load())
-			if err == nil { // since a mark by itself makes a witness
+			err := update(h.path("unsure"), &savedUnsure, !h.isGuard.Load())
+			if err == nil { // since a mark by itself makes a guard
 				err = update(h.path("mark"), &savedMark, mark)
 			}
 			err = errors.Join(err, update(h.path("tokens"), &savedTokens, h.Tokens.Committed()))

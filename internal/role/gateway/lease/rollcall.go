@@ -1,8 +1,11 @@
 package lease
 
-// Stores that have all restarted may have gone back, and a node with an empty disk can't tell. So a node is a witness only once it
-// knows that they have not, and keeps that on its disk. It knows if a witness has shown one of the running stores its mark, or if
-// every node that could be a witness has. A scheduler stands for election only as a witness, so no work is accepted until then.
+// The failure. All the stores stop, and restart from old disks. Gateway A remembers how far they had got, but is still down. Scheduler B has
+// an empty disk, so B can't tell. If B were elected, the cluster would accept again an ID that already has an outcome.
+//
+// So a scheduler stands for election only as a rollback guard: a node that knows that the stores have not gone back, and keeps their
+// high-water mark on its disk. A node becomes a guard once a guard has shown its mark to a running store, or once every node that could be
+// a guard has. Until then no work is accepted.
 
 import (
 	"cmp"
@@ -19,14 +22,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 )
 
-// A rollCaller is the built-in stores' client. A database has its bucket for a witness.
+// A rollCaller is the built-in stores' client. With PostgreSQL, the bucket shows a rollback.
 type rollCaller interface {
-	CallRoll(ctx context.Context, witness bool) builtin.Roll
+	CallRoll(ctx context.Context, isGuard bool) builtin.Roll
 }
 
-// AwaitWitness returns true once the node is one, or false if ctx ends first.
-func (h *Holder) AwaitWitness(ctx context.Context) bool {
-	for !h.witness.Load() {
+// AwaitGuard returns true once the node is a rollback guard, or false if ctx ends first.
+func (h *Holder) AwaitGuard(ctx context.Context) bool {
+	for !h.isGuard.Load() {
 		if !process.Sleep(ctx, 20*time.Millisecond) {
 			return false
 		}
@@ -36,19 +39,19 @@ func (h *Holder) AwaitWitness(ctx context.Context) bool {
 
 func (h *Holder) keepCallingRoll(ctx context.Context) {
 	stores, ok := h.Direct.(rollCaller)
-	if ok && !h.witness.Load() && !h.awaitRoll(ctx, stores) {
+	if ok && !h.isGuard.Load() && !h.awaitRoll(ctx, stores) {
 		return
 	}
-	for h.witness.Store(true); ok && process.Sleep(ctx, time.Second); {
+	for h.isGuard.Store(true); ok && process.Sleep(ctx, time.Second); {
 		if h.EverHeld() { // and so the calls carry the saved mark
 			stores.CallRoll(ctx, true)
 		}
 	}
 }
 
-// possibleWitnesses lists every gateway and scheduler, since stores that have gone back can't say which have run. But until an
+// possibleGuards lists every gateway and scheduler, since stores that have gone back can't say which have run. But until an
 // incarnation has its first segment, it lists only those that have run in it, so that a new or a restored cluster can start without some.
-func (h *Holder) possibleWitnesses(ctx context.Context) ([]string, error) {
+func (h *Holder) possibleGuards(ctx context.Context) ([]string, error) {
 	settings, unread := retention.ReadSettings(ctx, h.Stores, h.Credentials.Roster())
 	now, unknown := h.Stores.Incarnation(ctx)
 	head, err := h.Stores.Head(ctx)
@@ -69,11 +72,11 @@ func (h *Holder) awaitRoll(ctx context.Context, stores rollCaller) bool {
 			continue
 		}
 		soon, cancel := context.WithTimeout(ctx, limit.StoreTime)
-		expected, err := h.possibleWitnesses(soon)
+		expected, err := h.possibleGuards(soon)
 		cancel()
 		roll := stores.CallRoll(ctx, false)
 		absent := slices.DeleteFunc(expected, func(node string) bool { return slices.Contains(roll.Present, node) })
-		if roll.Witnessed || err == nil && len(absent) == 0 {
+		if roll.Guarded || err == nil && len(absent) == 0 {
 			return true
 		}
 		if err == nil && time.Since(start) > limit.StoreTime {

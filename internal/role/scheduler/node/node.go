@@ -60,7 +60,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		n.Go(func(life context.Context) { n.Fail(stores.Watch(life)) })
 		n.Go(func(context.Context) { retention.KeepDeclaring(n.Life, stores, n.Config.Name) })
 		// All that follows may add to the log. An incarnation's first segment would make the wait one for every node in the roster.
-		if !held.AwaitWitness(ctx) {
+		if !held.AwaitGuard(ctx) {
 			return nil
 		}
 		n.Go(stores.KeepSwitchesLogged)

@@ -27,8 +27,9 @@ import (
 type succession struct {
 	pulse pulse.Pulse
 	heard bool // whether a leader's message has come since the last tick
-	// term is the one whose leader was found silent, and ticksLeft is how much longer this member hurries to replace that leader.
-	term      uint64
+	// term is the Raft term whose leader was found silent.
+	term uint64
+	// ticksLeft is how much longer this member hurries to replace that leader.
 	ticksLeft int
 	// favourite is the member that this member backs while it hurries.
 	favourite uint64
@@ -51,13 +52,14 @@ func (n *Node[R]) watchLeader(now time.Time) {
 		s.pulse.Withdraw()
 	}
 	if n.hurrying() {
-		if s.ticksLeft--; s.favourite == id(n.config.Self) && n.writingSince.Load() == nil {
+		backsItself, diskIdle := s.favourite == id(n.config.Self), n.writingSince.Load() == nil
+		if s.ticksLeft--; backsItself && diskIdle {
 			n.raw.Campaign()
 		}
 	}
 }
 
-// hurrying needs n.mu.
+// hurrying reports whether this member has lately found its leader silent, and no election has begun since. It needs n.mu.
 func (n *Node[R]) hurrying() bool {
 	status := n.raw.BasicStatus()
 	return n.succession.ticksLeft > 0 && status.GetTerm() == n.succession.term && status.Lead == raft.None

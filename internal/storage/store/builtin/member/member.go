@@ -1,8 +1,8 @@
 // Package member decides when a store's voter runs, by doing what package recovery advises.
 //
-// A store starts with its voter off. It turns it on by joining a quorum, or by being chosen in a recovery.
-// The voter then settles: it confirms its state with a majority, and announces itself by a barrier. Only
-// after that does WithQuorum let anyone use it. It is turned off when it fails, is damaged, or is left out.
+// A store's voter is its member of Raft. A store starts with the voter off, and turns the voter on by joining a quorum, or by being chosen in a
+// recovery. The voter then settles: it confirms its state with a majority, and commits a barrier entry. Only then does WithQuorum let callers
+// use the voter. The voter is turned off when it fails, when its disk is damaged, or when the cluster has begun an incarnation without it.
 //
 // It promises that no answer comes from a voter whose disk may have forgotten something. It imports packages
 // voter, copies, peers, state, consensus, archive, incarnation, recovery, builtin, store, rpc and cluster.
@@ -60,17 +60,17 @@ type Member struct {
 	lifecycle sync.Mutex
 	gate      recovery.Gate
 	stopped   bool
-	floor     floor          // as given to the last turnOn
+	floor     floor          // how far the archives reached in the last recovery
 	duties    sync.WaitGroup // the goroutine that runs attend
 
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[voter.Voter]
 	needsRecovery    atomic.Pointer[voter.Voter] // a voter that can't settle on what its recovery has told it
 	hasLog, copying  atomic.Bool
-	intact           atomic.Pointer[recovery.LogReport] // what it had when a pact's recovery turned it off; see resume.go
-	unused           atomic.Bool                        // the log is as a new cluster's is founded, and has had no leader
+	intact           atomic.Pointer[recovery.LogReport] // the log when a pact's recovery turned the voter off; see resume.go
+	unused           atomic.Bool                        // the log has only the founding entry, and has had no leader
 	established      atomic.Bool                        // the state has applied the first command of the store's incarnation
-	operatorCalled   atomic.Pointer[time.Time]          // when a go-on last called this store
+	operatorCalled   atomic.Pointer[time.Time]          // when a forced recovery last called this store
 	started          atomic.Pointer[time.Time]          // when the voter last started
 	coordinating     atomic.Bool
 	detail           atomic.Value          // a string: why the store is not answering

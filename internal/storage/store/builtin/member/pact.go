@@ -37,10 +37,11 @@ var (
 	errNoPromise = errors.New("a store can't promise to shut those out")
 )
 
-// LongSilence is how long a store that may still be voting is left in. A pact has a price: if that store returns after one
-// of the pact has gone, it is taken back only after PromiseTerm. A store that has stopped would need the one that has gone anyway.
-// The surveys that find a store silent, and confirm it, take 8 s more, and the calls their round trips. The pact must be made within 30 s.
-// Only tests change it.
+// LongSilence is how long the survivors wait before they shut out a store that is silent, and so may still be voting. A pact has a price: if a
+// survivor is lost and the silent store returns, work stops for PromiseDuration. A store that has stopped is shut out at once, since its
+// return would need the lost survivor anyway.
+//
+// The pact must be made within 30 s, and the surveys before and after this wait take 8 s. Only tests change LongSilence.
 var LongSilence = 20 * time.Second
 
 // pactTime bounds an attempt to make a pact or to leave one.
@@ -53,7 +54,7 @@ type lockedPact struct {
 	pact     recovery.Pact
 	renewals recovery.Renewals
 	asked    [recovery.MaxStores]time.Time // when each store last asked for a promise that may lapse, or for its renewal
-	stopped  recovery.Set                  // those whose hosts refused the last call
+	stopped  recovery.Set                  // the stores whose hosts refused the last call
 	stopping bool                          // this process will leave no pact any more
 }
 
@@ -69,7 +70,7 @@ func (m *Member) Pact() (pact recovery.Pact) {
 	return pact
 }
 
-// keepPact makes this store a guarantor while only a bare majority answer, and leaves the pact when another store does.
+// keepPact makes this store a guarantor while only a bare majority answer, and leaves the pact when an absent store answers.
 func (m *Member) keepPact(ctx context.Context) {
 	var silentSince [recovery.MaxStores]time.Time
 	for process.Sleep(ctx, 100*time.Millisecond) {
@@ -86,10 +87,12 @@ func (m *Member) keepPact(ctx context.Context) {
 			continue
 		}
 		reports, stopped := m.ask(ctx)
+		isGuarantor, stillSilent := pact.Spares() != 0, recovery.Silent(reports) == silent
+		awayOrStopped := silent&^(away|stopped) == 0
 		if recovery.Returned(m.Peers.Self, pact.Out(), reports) {
 			m.leavePact(ctx)
-		} else if pact.Spares() == 0 && recovery.Silent(reports) == silent && silent&^(away|stopped) == 0 {
-			m.Guarantee(ctx, silent) // or else it is tried again
+		} else if !isGuarantor && stillSilent && awayOrStopped {
+			m.Guarantee(ctx, silent) // after a failure, the next turn tries again
 		}
 	}
 }
@@ -140,7 +143,7 @@ func (m *Member) getPromises(ctx context.Context, out recovery.Set) error {
 			}
 			first[peer.Name] = *nonce
 		}
-		if pass == 0 { // the second then shows that these renew the same promises
+		if pass == 0 { // the second pass then shows that these renewals were of the same promises
 			m.pact.do(func(*recovery.Pact) { m.pact.renewals.Reset(time.Now()) })
 			if err := m.getRenewals(ctx, out); err != nil {
 				return err
@@ -196,7 +199,7 @@ func (m *Member) Release(context.Context, builtin.None) (none builtin.None, _ er
 	return none, nil
 }
 
-// leaveGuarantors is for a store that is about to stop. If that ends the quorum, the others can then vouch for its return.
+// leaveGuarantors is for a store that is about to stop. If the stop ends the quorum, the other stores can then vouch for this store's return.
 func (m *Member) leaveGuarantors() {
 	ctx, cancel := context.WithTimeout(context.Background(), pactTime)
 	defer cancel()

@@ -28,7 +28,7 @@ var RecoveryCall = rpc.Method[RecoveryRequest, RecoveryReply]{
 // A RecoveryRequest is one call of a recovery.
 type RecoveryRequest struct {
 	Call recovery.Call
-	// ByOperator asks the store to coordinate no recovery of its own for a while, which would spoil this one.
+	// ByOperator asks the store to coordinate no recovery of its own for a while, which would spoil the operator's.
 	ByOperator bool
 
 	// The rest is for Begin and Start. An archive counts if it is of the incarnation that the recovery keeps.
@@ -45,8 +45,8 @@ type RecoveryRequest struct {
 	TookPart [recovery.MaxStores]bool
 	// Record is the incarnation in which the best log was reported.
 	Record incarnation.Record
-	// Keyring is the latest of the archives that count. The best log may be behind it, and no other way leads a keyring into a
-	// new incarnation.
+	// Keyring is the latest keyring in the archives that count. The best log may have an older keyring, and only this field carries
+	// a keyring into a new incarnation.
 	Keyring store.Keyring
 	// Named lists the segments, model files and jobs' inputs that the best log refers to. A store that may have lost them copies them before it votes.
 	Named archive.Inventory `cbor:",omitzero"`
@@ -68,7 +68,8 @@ type RecoveryReply struct {
 	Unread string
 	// Keyring is the archive's copy.
 	Keyring store.Keyring `cbor:",omitzero"`
-	// Named is all that the log names, applied or not. It is only for a recovery that may start an empty store and undo nothing.
+	// Named lists the segments, model files and jobs' inputs that the log refers to, applied or not. It is set only in a recovery that may
+	// start an empty store and undoes nothing.
 	Named archive.Inventory `cbor:",omitzero"`
 }
 
@@ -80,7 +81,7 @@ func incarnationValue() uint64 { return rand.Uint64() | 1 }
 // An Operator is told of the incarnation that a recovery begins, before any store has entered it. An error ends the recovery.
 type Operator func(recovery.Incarnation) error
 
-// GoOn holds an operator's recovery, without some stores. It begins an incarnation whose counter is greater than after.
+// GoOn holds a forced recovery, without some stores. It begins an incarnation whose counter is greater than after.
 func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, operator Operator) error {
 	stores := credentials.Stores()
 	run, err := recovery.Forced(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
@@ -210,8 +211,8 @@ func (m *Member) noteIntent(call recovery.Call) (reply RecoveryReply) {
 	return reply
 }
 
-// confirm answers Confirm in an odd cluster. It finds out whether a promise has lapsed before it vouches for a pact. A store that is no guarantor asks too, so that the promises
-// which the recovery has made to it can lapse.
+// confirm answers Confirm in an odd cluster. A guarantor renews the other stores' promises before it vouches for a pact, since a promise may
+// have lapsed. A store that is no guarantor asks for renewals too, so that the promises which the recovery has made to that store can lapse.
 func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply RecoveryReply, _ error) {
 	if call.Without != 0 {
 		if err := m.getRenewals(ctx, call.Without); err != nil && m.Pact().Spares() != 0 {
@@ -225,7 +226,7 @@ func (m *Member) confirm(ctx context.Context, call recovery.Call) (reply Recover
 	return reply, nil
 }
 
-// next is the incarnation that a recovery begins, or in which it goes on.
+// next is the incarnation in which a recovery starts the stores.
 func (m *Member) next(r RecoveryRequest) incarnation.Record {
 	if r.undoesNothing() {
 		return r.Record
@@ -279,7 +280,7 @@ func (m *Member) startChosen(ctx context.Context, r RecoveryRequest) error {
 	return nil
 }
 
-// followBest moves this store into the incarnation of the one with the best log.
+// followBest moves this store into the incarnation of the best log's store.
 func (m *Member) followBest(ctx context.Context, r RecoveryRequest) error {
 	holder, chain := r.Call.Best, r.Floor // which has copied the longest archive, with no gap
 	if r.undoesNothing() {
@@ -289,20 +290,20 @@ func (m *Member) followBest(ctx context.Context, r RecoveryRequest) error {
 	if err != nil {
 		return err
 	}
-	// An archive that counts in a go-on may have segments beyond the best log, and the files that those need.
+	// An archive that counts in a forced recovery may have segments beyond the best log, and the files that those need.
 	if m.Peers.Incarnation().Incarnation != r.Record.Incarnation && len(r.Named.Files) > 0 {
 		history.Committed = &r.Named
 	}
 	return m.enter(m.next(r), history)
 }
 
-// searchedSegments is more than a crash takes from an index. A store that has its log, and lacks no more, looks for them one by one,
-// so that it can do without one that is lost. Any other waits for the whole chain.
+// searchedSegments is more than a crash takes from an index. A store that has its log, and lacks no more segments than that, looks for
+// the segments one by one, so that a lost segment does not stop the store. Any other store waits for the whole chain.
 const searchedSegments = 1000
 
-// gather copies all that the best log names, since this store is about to count as one of its few copies. It does without what no
-// store that answers has, and gives none of that up: a store that is away may have it. If the recovery names nothing, it goes by the log
-// that this store is to start with.
+// gather copies all that the best log names, since this store is about to count as one of the few copies. A file that no answering
+// store has is skipped, and is not given up: an absent store may have the file. If the recovery names nothing, gather goes by the log that
+// this store is to start with.
 //
 // In an even cluster the log's tail may yet be dropped, and a file that the tail retires is then needed again. The syncer fetches that file once
 // the voter has settled. Until then the store is not caught up, so it still counts as impaired, and no other store is told that it may restart.
@@ -334,7 +335,7 @@ func (m *Member) gather(ctx context.Context, r RecoveryRequest, own func() (*sto
 	return nil
 }
 
-// copyBest takes the state of the store with the best log, if the recovery calls for that, and all that this names.
+// copyBest takes the state of the store with the best log, if the recovery calls for that, and the files that the state names.
 func (m *Member) copyBest(ctx context.Context, r RecoveryRequest) (err error) {
 	var seed *voter.Seed
 	promised := m.Disk.Promised

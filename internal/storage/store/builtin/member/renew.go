@@ -1,6 +1,6 @@
 package member
 
-// This file makes the calls that keep a pact's promises from lapsing. recovery/term.go has the rules.
+// This file makes the calls that keep a pact's promises from lapsing. recovery/lapse.go has the rules.
 
 import (
 	"context"
@@ -16,14 +16,14 @@ import (
 // RenewCall names its caller. It is answered in any incarnation.
 var RenewCall = rpc.Method[recovery.Set, recovery.Renewal]{Path: "/peer/renew", Callers: peers.StoresOnly}
 
-// PromiseTerm is how long work stops if a store of a pact is lost and the absent ones return. A store that crashes while they
-// stay silent has nearly as long to come back. Only tests change it, since all stores must agree on it.
-var PromiseTerm = 30 * time.Second
+// PromiseDuration is how long work stops if a store of a pact is lost and the absent stores return. A store that crashes while
+// the absent stores stay silent has nearly as long to come back. Only tests change the duration, since all stores must agree on it.
+var PromiseDuration = 30 * time.Second
 
 func (m *Member) keepRenewing(ctx context.Context) {
-	for process.Sleep(ctx, min(PromiseTerm/10, time.Second)) {
+	for process.Sleep(ctx, min(PromiseDuration/10, time.Second)) {
 		if out := m.Pact().Spares(); out != 0 {
-			m.getRenewals(ctx, out) // or else they become overdue
+			m.getRenewals(ctx, out) // after a failure, the next renewal finds out whether a promise has lapsed
 		}
 	}
 }
@@ -35,7 +35,7 @@ func (m *Member) getRenewals(ctx context.Context, out recovery.Set) (failures er
 		renewal, err := RenewCall.Call(soon, m.Peers, peer, new(recovery.Set(1<<m.Peers.Self)))
 		cancel()
 		m.pact.do(func(p *recovery.Pact) {
-			if err == nil && m.pact.renewals.Add(i, *renewal, asked, time.Now(), PromiseTerm) {
+			if err == nil && m.pact.renewals.Add(i, *renewal, asked, time.Now(), PromiseDuration) {
 				p.Release()
 			} else if !m.pact.renewals.ForGood(i) {
 				failures = errors.Join(failures, err)
@@ -49,7 +49,8 @@ func (m *Member) getRenewals(ctx context.Context, out recovery.Set) (failures er
 func (m *Member) Renew(_ context.Context, holder recovery.Set) (r recovery.Renewal, _ error) {
 	m.pact.do(func(p *recovery.Pact) {
 		m.pact.noteAsked(holder, time.Now())
-		if p.Out()&^m.pact.stopped == 0 { // they can't vote without the holder, so a lapse would gain nothing
+		// A store that has stopped can't vote again without the holder, so a lapse would gain nothing.
+		if allAbsentHaveStopped := p.Out()&^m.pact.stopped == 0; allAbsentHaveStopped {
 			p.Bind()
 		}
 		needsRecovery := p.Out() == 0 && m.running.Load() == nil
@@ -69,12 +70,12 @@ func (l *lockedPact) noteAsked(holder recovery.Set, when time.Time) {
 	}
 }
 
-// untilLapse returns how long a promise will bind this store if its holder asks no more, or pactTime if that is less.
+// untilLapse returns how long a promise will bind this store if its holder asks no more, or pactTime if pactTime is less.
 func (m *Member) untilLapse(holder int) time.Duration {
 	left := pactTime
 	m.pact.do(func(p *recovery.Pact) {
 		if asked := m.pact.asked[holder]; !asked.IsZero() && !p.ForGood() {
-			left = min(left, PromiseTerm-min(time.Since(asked), time.Since(*m.started.Load())))
+			left = min(left, PromiseDuration-min(time.Since(asked), time.Since(*m.started.Load())))
 		}
 	})
 	return left

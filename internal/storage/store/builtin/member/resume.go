@@ -1,10 +1,12 @@
 package member
 
-// A pact's recovery turns off the voters of the stores that have kept running. If the recovery's other store is then lost, they must still
-// be able to go on with those that return. That is safe, since such a store is intact: it has forgotten nothing, so to Raft it was
-// only paused. It has all that the pact committed, and a store that the recovery has started shuts the absent ones out until it has settled.
+// The failure. A and B have a pact without C. B restarts, and the recovery turns off A's voter. B is then lost for good, and C returns with
+// its voter on. A can't join, since C has no leader, and a recovery needs B. Yet A has forgotten nothing.
 //
-// No other recovery leaves a store intact. One that was not chosen could outvote the best log, together with one that was.
+// So a store whose voter only a pact's recovery has turned off is intact, and may resume. To Raft, that store was only paused. It has all that
+// the pact committed, and any store that the recovery has started shuts the absent stores out until its own state is confirmed.
+//
+// No other recovery leaves a store intact. A store that was not chosen could outvote the best log, together with a store that was chosen.
 
 import (
 	"errors"

@@ -21,8 +21,8 @@ import (
 // coordinatorStagger is how much longer each store waits than the one before it, before it coordinates a recovery.
 const coordinatorStagger = 3 * time.Second
 
-// firstPatience is how long a store waits for the voters to elect a leader without it. That doubles with each of its recoveries
-// until there is one, in case the elections are only slow.
+// firstPatience is how long a store that is not voting waits for the voters to elect a leader. The wait doubles with each recovery
+// until there is a leader, in case the elections are only slow.
 const firstPatience = 5 * time.Second
 
 // Run does what package recovery advises, until ctx ends or the store must stop. It then hands over the
@@ -63,9 +63,9 @@ func (m *Member) Run(ctx context.Context) error {
 			return <-m.fatal
 		}
 		reports := m.Peers.Survey(ctx, m.report)
-		// A survey waits for a silent store, so it may have heard one that has since died beside one that has since woken.
-		// A recovery of all would then stop this store's voter for nothing.
-		// An even cluster loses nothing by that, since the next recovery starts the voter again without the other stores.
+		// A survey waits for a silent store. Suppose that B answers and dies, and that C then wakes and answers. The survey shows all the
+		// stores, but a recovery of all would fail, after stopping this store's voter. So two surveys in a row must agree on who is silent.
+		// An even cluster needs no such care, since its next recovery starts the voter again without B.
 		steady := recovery.Silent(reports) == silent || recovery.Even(m.Peers.Count)
 		silent = recovery.Silent(reports)
 		own := reports[m.Peers.Self]
@@ -86,17 +86,18 @@ func (m *Member) Run(ctx context.Context) error {
 		if action != recovery.Coordinate || slices.ContainsFunc(reports, coordinating) {
 			lastFine = time.Now()
 		}
+		offButIntact := !own.Voting && m.intact.Load() != nil
 		switch status, fault := m.running.Load().Status(), m.Disk.Retry(); {
 		case m.Syncer.Diverged() != nil:
-		case fault != nil: // it still takes part in another store's recovery
+		case fault != nil: // this store still takes part in another store's recovery
 			m.explain(ctx, "waiting", fault)
-		case action != recovery.Coordinate && !own.Voting && m.intact.Load() != nil && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
+		case action != recovery.Coordinate && offButIntact && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
 			m.explain(ctx, "resuming", m.resume())
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Coordinate:
-			// The first store that answers coordinates. The others step in later, in case it can't reach everyone. Recoveries spoil
-			// each other, so none begins while another store reports one, however long that takes.
+			// The first store that answers coordinates. The other stores step in later, in case the first can't reach everyone. Recoveries
+			// spoil each other, so no store begins a recovery while another store says that it coordinates, however long that takes.
 			before := m.others((1<<m.Peers.Self - 1) &^ recovery.Silent(reports))
 			if steady && time.Since(lastFine) >= pause+time.Duration(len(before))*coordinatorStagger {
 				m.explain(ctx, "coordinating", m.holdRecovery(ctx, run))
@@ -118,8 +119,8 @@ func (m *Member) Run(ctx context.Context) error {
 	return nil
 }
 
-// holdRecovery coordinates the stores, which wait for it meanwhile. So it first makes sure that it can reach them all.
-// The survey has shown that of every store but this one.
+// holdRecovery coordinates a recovery. The other stores wait meanwhile, so this store must be able to call every store that takes part.
+// The survey has called the other stores, which leaves this store's own address.
 func (m *Member) holdRecovery(ctx context.Context, run recovery.Recovery) error {
 	stores := m.Peers.Stores()
 	if _, err := peers.ReportCall.Call(ctx, m.Peers, stores[m.Peers.Self], &builtin.None{}); err != nil {
@@ -131,7 +132,7 @@ func (m *Member) holdRecovery(ctx context.Context, run recovery.Recovery) error 
 	return coordinate(ctx, m.Peers, stores, run, nil)
 }
 
-// inForcedRecovery reports whether a go-on may still be making its calls. The command can't say when it has been killed.
+// inForcedRecovery reports whether `store go-on` may still be making its calls. The command can't say when it has been killed.
 func (m *Member) inForcedRecovery() bool {
 	const patience = 10 * time.Second
 	called := m.operatorCalled.Load()

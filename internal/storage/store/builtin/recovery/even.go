@@ -11,9 +11,7 @@ package recovery
 // other stores, at most a minority have lost anything.
 //
 //	stores   must take part if one has restarted   if all have
-//	3        3                                     3
 //	4        3                                     3
-//	5        4                                     5
 //	6        4                                     5
 //
 // The stores that are left out may still be voting, and nobody can tell them to stop. Four more rules make that safe. Each has the story
@@ -25,7 +23,7 @@ package recovery
 //     candidate in a high term, the candidate is cut off, and both voters lose their disks. The others go on in a low term, and commit.
 //     The candidate needs only one more vote, and then overwrites that commit.
 //  3. A majority write down the recovery's Intent before any store starts, or enters a new incarnation. So the next recovery finds the epoch,
-//     however far this one got. It also finds an operator's act that was cut short. Suppose that a go-on has moved only one store into a new
+//     however far this one got. It also finds an operator's act that was cut short. Suppose that a forced recovery has moved only one store into a new
 //     incarnation, and that store falls silent. If the others went on in the old incarnation, its return would undo all that they had committed.
 //  4. A store that has once been seen to forget does not remember again until its voter has run. Suppose that each reading of the log were
 //     compared only with the reading before. A disk that goes back while its store is frozen would fail one recovery, and pass the next.
@@ -55,7 +53,7 @@ func Even(stores int) bool { return stores%2 == 0 }
 func Minority(stores int) int { return stores - Majority(stores) }
 
 // Enough reports whether the stores that are present include, of every majority, one that has forgotten nothing.
-// restarted is how many of them don't Remember.
+// restarted is how many of the present stores don't Remember.
 func Enough(stores, present, restarted int) bool {
 	inEveryMajority := present - Minority(stores)
 	mayHaveForgotten := min(restarted, Minority(stores))

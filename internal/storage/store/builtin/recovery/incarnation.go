@@ -2,16 +2,16 @@ package recovery
 
 import "slices"
 
-// An Incarnation is one unbroken history of a cluster. The first begins when the cluster is
-// founded, and another with each restore or go-on, since those may undo what was committed.
-// Logs and archives can be compared only within one incarnation.
+// An Incarnation is one unbroken history of a cluster. Suppose that an operator restores a backup while store C is down. C returns with
+// a longer log than the restored stores have, and Raft would prefer that log to all that they have committed since. So each restore or forced
+// recovery begins a new incarnation, and logs and archives are compared only within one incarnation.
 //
 // A store with no readable record has the zero Incarnation. A store that has been restored from a
 // backup has a Counter and no Value, until a recovery makes a new incarnation of it.
 //
 // A new counter exceeds each running gateway's, and the time in seconds, since an old disk may know of an incarnation that nobody
-// else does. A restore whose counter is still below a gateway's mark, which takes a wrong clock and a lost folder, stops the
-// stores until a go-on.
+// else does. With a wrong clock and a lost folder, a restore's counter may still be below a gateway's high-water mark. The gateway then
+// stops the stores until a forced recovery.
 type Incarnation struct {
 	Counter uint64 // grows from one incarnation to the next
 	Value   uint64 // random, to tell apart two that were begun without knowledge of each other
@@ -27,10 +27,10 @@ func (i Incarnation) Restored() bool { return i.Value == 0 && i.Counter > 0 }
 
 // A Census is what the incarnations of some stores add up to.
 type Census struct {
-	// Newest is the begun incarnation with the highest counter. Split says that another has the
-	// same counter, and then only an operator can say which history is to be kept.
+	// Newest is the begun incarnation with the highest counter.
 	Newest Incarnation
-	Split  bool
+	// Split says that a second incarnation has the same counter as Newest. Only an operator can then say which history is to be kept.
+	Split bool
 	// Restoring says that the cluster is to start from a backup: a majority of its stores have
 	// been restored and MayUndo holds, or some have been restored and no other is in an incarnation.
 	Restoring bool
@@ -56,7 +56,9 @@ func TakeCensus(stores []Incarnation) (c Census) {
 		}
 	}
 	c.MayUndo = slices.ContainsFunc(stores, func(i Incarnation) bool { return i.MayUndo && i.Counter >= c.Newest.Counter })
-	c.Restoring = restored >= Majority(len(stores)) && c.MayUndo || restored > 0 && !c.Newest.Begun()
+	replacesHistory := restored >= Majority(len(stores)) && c.MayUndo
+	onlyBackups := restored > 0 && !c.Newest.Begun()
+	c.Restoring = replacesHistory || onlyBackups
 	c.Split = c.Split && !c.Restoring
 	return c
 }
@@ -82,18 +84,19 @@ func CensusOf(reports []*Report) Census {
 	return censusBeside(unused, stores)
 }
 
-// censusBeside counts the stores that have never been used as empty, if any has been restored. They would otherwise outvote
+// censusBeside counts the stores that have never been used as empty, if any store has been restored. The unused stores would otherwise outvote
 // the backup, and found a cluster without it.
 func censusBeside(unused Set, stores []Incarnation) Census {
 	for i, in := range stores {
-		if unused.Has(i) && in.Begun() && in.Counter == 1 && slices.ContainsFunc(stores, Incarnation.Restored) {
+		neverUsed := unused.Has(i) && in.Begun() && in.Counter == 1
+		if neverUsed && slices.ContainsFunc(stores, Incarnation.Restored) {
 			stores[i] = Incarnation{}
 		}
 	}
 	return TakeCensus(stores)
 }
 
-// Confirms reports whether a majority of the stores are in an incarnation. Any later one is begun by a
+// Confirms reports whether a majority of the stores are in an incarnation. Any later incarnation is begun by a
 // majority too, so a store that was left out while it was down finds out before it answers anything.
 func Confirms(reports []*Report, i Incarnation) bool {
 	count := 0

@@ -19,29 +19,35 @@ func (s Set) CallsForPact(stores int) bool {
 // ErrNoGuarantor ends a recovery in a pact.
 var ErrNoGuarantor = errors.New("no store can tell that nothing was committed with those that don't answer")
 
-// A Pact lets a bare majority outlast the restart of one of them. A recovery needs every store, because the restarted one
-// may have committed entries with the absent ones, and then lost them. A pact rules that out beforehand.
+// A Pact lets a bare majority of three or five stores outlast the restart of one of them.
+//
+// The failure. C's zone is silent, and A and B go on. A then restarts. For all that B can tell, A committed an entry with C just before, and
+// has lost the entry with its disk. So a recovery needs C, and all work waits for the zone. A pact rules that entry out beforehand: A and B
+// promise to exchange no Raft messages with C. B is then a guarantor, which can vouch that a recovery without C loses nothing.
 //
 // A store becomes a guarantor in three steps:
 //
-//  1. It shuts the absent stores out of its Raft traffic, by Propose.
-//  2. It gets each other store's Promise to do so too, and then gets them all again. If no nonce has changed, there was
-//     an instant at which all held. Otherwise one store could have restarted, and joined through another that had yet to promise.
-//  3. It commits a new entry, and calls Conclude.
+//  1. The store shuts the absent stores out of its Raft traffic, by Propose.
+//  2. The store gets every other survivor's Promise to do so too, and then gets all the promises again. If no nonce has changed, there was an
+//     instant at which all the promises held. Otherwise a survivor could have restarted, and joined through a survivor that had yet to promise.
+//  3. The store commits a new entry, and calls Conclude.
 //
 // While any store is a guarantor:
 //
-//  1. Every store of the pact that votes shuts the others out. One that restarts forgets its promise, but it has no
-//     majority to join, and a recovery in a pact makes it promise again.
-//  2. So every committed entry has been on all the stores of the pact, and a recovery among them finds it.
+//  1. Every survivor that votes shuts the absent stores out. A survivor that restarts forgets its promise, but has no majority to join, and a
+//     recovery in a pact makes that survivor promise again.
+//  2. So every committed entry has been on all the survivors, and a recovery among the survivors finds the entry.
 //
-// A Pact is one store's part. It is never kept on disk, so no old disk brings it back.
+// A Pact value is one store's part. It is never kept on disk, so no old disk brings a pact back. lapse.go says how a pact ends if a survivor is lost.
 type Pact struct {
-	out   Set
-	owed  Set   // the stores that have had its promise
-	nonce Nonce // names the unbroken time in which it has kept them
+	out   Set   // the absent stores, which this store shuts out
+	owed  Set   // the stores to which this store has given its promise
+	nonce Nonce // names the unbroken time for which this store has kept its promise
 
-	proposing, guarantor, leaving, forGood bool
+	proposing bool // between Propose and Conclude, unless Release came between
+	guarantor bool // this store can vouch for a recovery without out
+	leaving   bool // between Withdraw and Leave, unless Promise came between
+	forGood   bool // this store's promise does not lapse
 }
 
 // Out returns the stores with which this one must have no Raft traffic.
@@ -55,7 +61,7 @@ func (p Pact) Spares() Set {
 	return 0
 }
 
-// shut shuts some stores out, unless others are.
+// shut shuts a set of stores out. It reports false if a different set is shut out already.
 func (p *Pact) shut(out Set) bool {
 	if p.out == 0 {
 		p.out = out
@@ -69,7 +75,7 @@ func (p *Pact) Propose(out Set) bool {
 	return p.proposing
 }
 
-// Promise binds this store until those that it promises have released it. It returns zero if it can't.
+// Promise binds this store to shut out some stores, until every store in to has called Release. It returns zero if this store is in another pact.
 func (p *Pact) Promise(to, out Set, fresh Nonce) Nonce {
 	if !p.shut(out) {
 		return 0
@@ -87,27 +93,28 @@ func (p *Pact) Bind() { p.forGood = p.out != 0 }
 // ForGood reports whether Bind has been called.
 func (p Pact) ForGood() bool { return p.forGood }
 
-// Conclude makes this store a guarantor, unless it has released another since Propose.
+// Conclude makes this store a guarantor, unless Release has been called since Propose.
 func (p *Pact) Conclude() { p.guarantor, p.proposing = p.guarantor || p.proposing, false }
 
-// Release frees the others from their promises to this store.
+// Release frees the other stores from their promises to this store, which is then no guarantor.
 func (p *Pact) Release() { p.guarantor, p.proposing = false, false }
 
-// Withdraw begins to take the absent stores back. It returns those that must Release this one, or let its promise lapse, before it calls Leave.
+// Withdraw begins to take the absent stores back. It returns the holders of this store's promise. Each holder must Release the promise, or let
+// the promise lapse, before this store calls Leave.
 func (p *Pact) Withdraw() (owed Set) {
 	p.leaving = true
 	return p.owed
 }
 
-// Leave takes the absent stores back, unless this one has promised again since Withdraw. Its voter must have applied an
-// entry from after it started. Until then it may have an old log, and could outvote the best one together with them.
+// Leave takes the absent stores back, unless this store has promised again since Withdraw. The voter must have applied an entry from after
+// its start. Until then this store may have an old log, and could outvote the best log together with the absent stores.
 func (p *Pact) Leave() {
 	if p.leaving {
 		*p = Pact{}
 	}
 }
 
-// Claimed says that the store's Gate has been claimed: by a recovery without some stores or, if that is zero, by any other
+// Claimed says that the store's Gate has been claimed: by a recovery in a pact or, if without is zero, by any other
 // recovery or by a join. The voter is off, so to forget another pact is no worse than to restart.
 func (p *Pact) Claimed(stores int, without Set, fresh Nonce) {
 	if p.out != without {
@@ -152,8 +159,8 @@ func Spared(reports []*Report) (out Set) {
 	return out
 }
 
-// Returned reports whether a store should leave its pact. One that has no leader keeps it for a recovery, unless a store
-// that returns can vote at once.
+// Returned reports whether a store should leave its pact. A store that has no leader keeps its pact for a recovery, unless
+// an absent store has returned and can vote at once.
 func Returned(self int, out Set, reports []*Report) bool {
 	for i, r := range reports {
 		if out.Has(i) && r != nil && (r.Voting || reports[self].Led) {
@@ -163,8 +170,8 @@ func Returned(self int, out Set, reports []*Report) bool {
 	return false
 }
 
-// Stranded reports whether a store that can't yet Leave its pact should stop voting, since the others could go on without
-// it. It can then join them, or be in a recovery of all.
+// Stranded reports whether a store that can't yet Leave its pact should stop voting, since the other stores could go on
+// without that store. The store can then join them, or take part in a recovery of all.
 func Stranded(out Set, reports []*Report) bool {
 	for i, r := range reports {
 		if out.Has(i) && r != nil && (r.Led || Silent(reports) == 0) {

@@ -72,24 +72,24 @@ func (g *Gate) Open(nonce Nonce) bool {
 }
 
 // Generations say which machine is each store, as far as one store has been told. A replaced store's old machine may
-// still be running, so stores work together only while their Generations are equal. If they did not, a leader that had
-// missed a replacement could count the old machine in one majority, while its successor counted in another.
+// still be running, so stores work together only while their Generations are equal. Otherwise a leader that had
+// missed a replacement could count the old machine in one majority, while the new machine counted in another.
 type Generations [MaxStores]int
 
-// A Report is what a store tells whoever asks. It may be stale by the time that
-// it is read, so it guides what is tried and safety never rests on it.
+// A Report is what a store tells whoever asks. A report may be stale by the time that it is read, so reports only guide what a store
+// tries. Safety rests on LogReports.
 type Report struct {
 	Incarnation Incarnation
 	Generations Generations
-	Process     uint64 // drawn at each start
+	Process     uint64 // a random number that is drawn at each start of the process
 
-	Voting       bool // its voter is on
-	Leaderless   bool // its voter is on, and knows of no leader
-	Led          bool // its voter knows of a leader, and has settled
-	HasLog       bool
-	Full         bool
-	Coordinating bool // it is making a recovery's calls, or is in an operator's recovery
-	Failing      bool // its disk returns errors
+	Voting       bool // the voter is on
+	Leaderless   bool // the voter is on, and knows of no leader
+	Led          bool // the voter knows of a leader, and has confirmed its state with a majority
+	HasLog       bool // the disk has a Raft log that can be used
+	Full         bool // the disk has no room for new work
+	Coordinating bool // the store is making a recovery's calls, or is in a forced recovery
+	Failing      bool // the disk returns errors
 
 	// These predict the fields of a LogReport that have the same names.
 	Beginning, Unused      bool
@@ -103,9 +103,9 @@ type Report struct {
 type Action int
 
 const (
-	Wait Action = iota
-	Join
-	Coordinate
+	Wait       Action = iota
+	Join              // copy the state of a store that has a leader
+	Coordinate        // make the calls of a Recovery
 )
 
 // Next says what a store should try, given every store's report, nil for those
@@ -135,11 +135,14 @@ func Next(self int, reports []*Report) (Action, []int) {
 	}
 	n := len(reports)
 	dispensable, _ := Dispensable(reports)
-	allCanRecover := answered == n && (logs >= Majority(n) || census.Restoring && logs > 0 || beginning)
-	// A store that has a leader may have it from stores that this one can't reach.
-	someCanRecover := dispensable != 0 && len(donors) == 0 && !reports[self].Led
+	enoughLogs := logs >= Majority(n) || census.Restoring && logs > 0 || beginning
+	allCanRecover := answered == n && enoughLogs
+	// A store that reports a leader may form a majority with stores that this store can't reach.
+	noLeader := len(donors) == 0 && !reports[self].Led
+	someCanRecover := dispensable != 0 && noLeader
+	pactCanRecover := Spared(reports) != 0
 	switch {
-	case voting < Majority(n) && (allCanRecover || someCanRecover || Spared(reports) != 0):
+	case voting < Majority(n) && (allCanRecover || someCanRecover || pactCanRecover):
 		return Coordinate, nil
 	case !reports[self].Voting && len(donors) > 0:
 		return Join, donors
@@ -147,8 +150,8 @@ func Next(self int, reports []*Report) (Action, []int) {
 	return Wait, nil
 }
 
-// Parted reports whether the voters may be unable to talk to each other, while a store that is not voting could join them
-// up. It can't join without a leader. So if this lasts, it should coordinate a recovery Through itself.
+// Parted reports whether the voters may be unable to talk to each other. Suppose that A and B vote, the link between them has failed, and C
+// has just started. C reaches both, but can't join, since there is no leader. So if that lasts, C should coordinate a recovery Through itself.
 func Parted(self int, reports []*Report) bool {
 	voting := 0
 	dispensable, _ := Dispensable(reports)

@@ -12,21 +12,21 @@ type LogReport struct {
 	Nonce       Nonce
 	Incarnation Incarnation
 	Generations Generations
-	Log         Position
-	Applied     Position // how far its state has got
+	Log         Position // the log's last entry
+	Applied     Position // the last entry that the state has applied
 	// Hidden takes the place of Log while the disk returns errors, and says how far the log may go. Such a disk has lost
 	// nothing, so it is not among the minority that may be impaired, and its log may be the only one with some entry.
 	Hidden   Position
-	Term     uint64 // the highest that it has seen
-	Segments uint64 // the length of its archive
-	Full     bool
-	// Beginning says that a recovery has moved this log into its incarnation, and has not started it. That store is
+	Term     uint64 // the highest term that the store has seen
+	Segments uint64 // the length of the archive
+	Full     bool   // the disk has no room for new work
+	// Beginning says that a recovery has moved this log into its incarnation, and has not started this store. This store is
 	// started last, so the incarnation has committed nothing, and the operator's act has yet to be completed.
 	Beginning bool
-	// Spares is from its Pact, and is its answer to Confirm. An earlier one would not do, since a frozen guarantor may
-	// release a store that has yet to be frozen.
+	// Spares is the absent stores that this store, as a guarantor, vouches a recovery can do without. Only the answer to Confirm counts, since
+	// a frozen guarantor may still release a store that has yet to be frozen.
 	Spares Set
-	// Unused says that the log is as a new cluster's is founded, and has had no leader.
+	// Unused says that the log has only the entry with which every cluster is founded, and has had no leader.
 	Unused bool `cbor:",omitempty"`
 
 	// Only an Even cluster uses the rest.
@@ -35,7 +35,7 @@ type LogReport struct {
 	Remembers bool `cbor:",omitempty"`
 	// Established says that the state has applied the first command of the store's incarnation, which has therefore had a leader.
 	Established bool `cbor:",omitempty"`
-	// Intent is the one on the store's disk. It is also the store's answer to Confirm.
+	// Intent is what the store's disk says that a recovery was about to do. The answer to Confirm has the new Intent.
 	Intent Intent `cbor:",omitzero"`
 	// SeenVoting has, for each store, the latest generation that this store's process has seen vote.
 	SeenVoting Generations `cbor:",omitzero"`
@@ -53,7 +53,7 @@ const (
 	Confirm
 	// Begin moves the best log into a new incarnation, if the recovery may undo what was committed.
 	// The best log goes first, so that a recovery that is cut short leaves no worse log ahead of it.
-	// For the same reason its store first copies the longest archive, which no longer counts afterwards.
+	// For the same reason the best log's store first copies the longest archive, which no longer counts afterwards.
 	Begin
 	// Start opens the gate, raises the store's term, and starts its voter.
 	Start
@@ -69,18 +69,18 @@ type Call struct {
 	// Term is above every term that ever had a leader. If a term were used twice, a disk restored later could show
 	// a longer log of the same term that lacks what has been committed since.
 	Term uint64
-	// Incarnation is the one in which the stores start.
+	// Incarnation is the history in which the stores start.
 	Incarnation Incarnation
-	// Best is the store with the best log. If Copy is set, the store to be started
-	// has no log of that incarnation or, in a recovery in a pact, an old one. It must first copy that one's state.
+	// Best is the store with the best log.
 	Best int
+	// Copy says that the store to be started can't use its own log, and must first copy the state of Best.
 	Copy bool
-	// Longest is the store with the longest archive of those that count. What is in it was
-	// committed, so the log of outcomes goes on from there, even if the best log is behind it.
+	// Longest is the store with the longest archive of the history that the recovery keeps. All of that archive was
+	// committed, so the log of outcomes goes on from its end, even if the best log is behind.
 	Longest int
-	// Without is zero, except in a recovery in a pact.
+	// Without is the absent stores of a recovery in a pact. It is zero in any other recovery.
 	Without Set
-	// Through says that the recovery is one through a store.
+	// Through says that the recovery must start a certain store, which reaches all the others.
 	Through bool `cbor:",omitempty"`
 	// Begins says that the recovery is going to begin Incarnation. It is set from when that is decided.
 	Begins bool `cbor:",omitempty"`
@@ -110,27 +110,26 @@ var (
 		"which refuses if they hold anything newer")
 )
 
-// A Recovery restarts a cluster that has no quorum. Its coordinator makes each Call in
-// turn, reports it with Succeeded, and abandons the recovery if one fails. Anyone may
-// coordinate one at any time: recoveries that overlap spoil each other's nonces.
+// A Recovery restarts a cluster that has no quorum. The coordinator makes each Call in turn, reports the answer with Succeeded, and abandons
+// the recovery if a call fails. Any store may coordinate at any time: a later Freeze replaces the nonce, so the earlier recovery's next call fails.
 type Recovery struct {
 	stores  int
-	forced  bool
+	forced  bool            // the recovery may undo commits, and so begins an incarnation
 	partial bool            // set by Partial
 	without Set             // set by InPact
 	bridge  [MaxStores]bool // set by Through
 	logs    [MaxStores]LogReport
-	// next is the incarnation to begin, if one is needed. Once the stores are chosen, it is theirs.
+	// next is the incarnation to begin, if the recovery needs a new one. After decide, next is the incarnation in which the stores start.
 	next     Incarnation
-	longest  int
-	counting Set
-	// term is the one in which the stores start. It is zero until the recovery has been decided.
+	longest  int // the store with the longest archive
+	counting Set // the stores of the history that the recovery keeps
+	// term is the Raft term in which the stores start. It is zero until the recovery has been decided.
 	term uint64
 
 	verb  Verb
-	step  int // how many calls of this verb are done
-	order [MaxStores]int
-	count int // the length of order
+	step  int            // how many calls of this verb are done
+	order [MaxStores]int // the stores to call
+	count int            // the length of order
 }
 
 // OfAll returns a recovery that needs every store, and logs on a majority. Then
@@ -161,9 +160,8 @@ func (r Recovery) Through(store int) Recovery {
 	return r
 }
 
-// Forced returns an operator's recovery, which goes on without some stores, and
-// with as little as one log. It loses whatever only the others knew, so it begins the
-// incarnation next, with a higher counter if some store has got as far.
+// Forced returns the recovery of `store go-on`, by which an operator goes on without some stores, and with as little as one log. That
+// loses whatever only the absent stores knew, so the recovery begins the incarnation next. The counter is raised above every store's.
 func Forced(stores int, without []int, next Incarnation) (Recovery, error) {
 	var out Set
 	for _, i := range without {
@@ -269,8 +267,9 @@ func (r *Recovery) confirmed() error {
 func (r *Recovery) decide() error {
 	reported := r.logs
 	census := r.discount()
+	generationsDiffer := r.some(func(i int) bool { return reported[i].Generations != reported[r.order[0]].Generations })
 	switch {
-	case r.some(func(i int) bool { return reported[i].Generations != reported[r.order[0]].Generations }):
+	case generationsDiffer:
 		return ErrUntold
 	case census.Split, r.forced && r.outranksMost(reported, census):
 		return ErrSplit
@@ -282,7 +281,8 @@ func (r *Recovery) decide() error {
 			return err
 		}
 	case r.without != 0:
-		if !r.some(func(i int) bool { return r.logs[i].Spares == r.without && r.logs[i].Log != Position{} }) {
+		isGuarantor := func(i int) bool { return r.logs[i].Spares == r.without && r.logs[i].Log != Position{} }
+		if !r.some(isGuarantor) {
 			return ErrNoGuarantor
 		}
 		r.next = census.Newest
@@ -309,8 +309,9 @@ func (r *Recovery) some(f func(store int) bool) bool {
 	return slices.ContainsFunc(r.order[:r.count], f)
 }
 
-// passesOver reports whether the recovery would give up a longer archive than its own that it has no leave to give up.
-// A restore that accepted no loss may give up none, and a go-on none that was restored in the present incarnation.
+// passesOver reports whether the recovery would give up a store's archive, though that archive is the longest and the operator has not
+// accepted its loss. A restore that accepted no loss may give up no archive. A forced recovery may give up no backup that was restored in
+// the present incarnation.
 func (r *Recovery) passesOver(p LogReport, census Census) bool {
 	switch {
 	case p.Segments <= r.logs[r.longest].Segments:
@@ -321,8 +322,8 @@ func (r *Recovery) passesOver(p LogReport, census Census) bool {
 	return census.Restoring && !census.MayUndo
 }
 
-// outranksMost reports whether the highest counter would have a go-on give up the outcomes of an incarnation that a
-// majority are in. They may have been rolled back, or theirs may be the later one, begun by a clock that was behind.
+// outranksMost reports whether the highest counter would have a forced recovery give up the outcomes of an incarnation that a
+// majority are in. That majority may have been rolled back. Or their incarnation may be the later one, begun by a clock that was behind.
 // Only an operator can tell.
 func (r *Recovery) outranksMost(reported [MaxStores]LogReport, census Census) bool {
 	if census.Restoring || r.some(func(i int) bool { return reported[i].Beginning && census.Counts(reported[i].Incarnation) }) {
@@ -333,7 +334,8 @@ func (r *Recovery) outranksMost(reported [MaxStores]LogReport, census Census) bo
 		for _, p := range reported {
 			holders += rank(p.Incarnation == in)
 		}
-		return in.Begun() && !census.Counts(in) && reported[i].Segments > 0 && holders >= Majority(r.stores)
+		outcomesGivenUp := in.Begun() && !census.Counts(in) && reported[i].Segments > 0
+		return outcomesGivenUp && holders >= Majority(r.stores)
 	})
 }
 
@@ -366,15 +368,15 @@ func (r *Recovery) discount() Census {
 	}
 	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {
 		p, q := r.logs[i], r.logs[j]
-		// An archive that is empty comes before one that is only counted so, since the recovery goes on from its real head.
+		// An empty archive of the kept history wins over another history's, which only counts as empty: the recovery goes on from the winner's real head.
 		return cmp.Or(cmp.Compare(p.Segments, q.Segments), rank(census.Counts(p.Incarnation))-rank(census.Counts(q.Incarnation)))
 	})
 	return census
 }
 
-// choose narrows the order to the stores that start, with the best log last, so that it is still frozen while others copy it.
+// choose narrows the order to the stores that start, with the best log last, so that the best log is still frozen while other stores copy it.
 //
-// Those are a bare majority. In an odd cluster, one store more could outvote the best log. An Even cluster also starts every store that
+// A bare majority start. In an odd cluster, one store more could outvote the best log. An Even cluster also starts every store that
 // remembers, which costs nothing. Any other store joins later, so that the cluster does not wait for its copy.
 func (r *Recovery) choose() error {
 	byLog := func(i, j int) int {
@@ -406,14 +408,15 @@ func (r *Recovery) choose() error {
 	return nil
 }
 
-// Hider returns a store whose disk may hide a later log than any that was reported, or -1. Not even an operator's recovery
-// gives that up, unless it leaves the store out.
+// Hider returns a store whose disk may hide a later log than any that was reported, or -1. Not even a forced recovery
+// gives that log up, unless the operator leaves the store out.
 func (r *Recovery) Hider() int {
 	return slices.IndexFunc(r.logs[:], func(hider LogReport) bool {
 		return !slices.ContainsFunc(r.logs[:], func(p LogReport) bool { return !p.Log.Before(hider.Hidden) })
 	})
 }
 
+// rank is 1 for true, and 0 for false.
 func rank(b bool) int {
 	if b {
 		return 1

@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 		member.LongSilence = must(time.ParseDuration(silence))
 	}
 	if term := os.Getenv("SLICEPROOF_TEST_TERM"); term != "" {
-		member.PromiseTerm = must(time.ParseDuration(term))
+		member.PromiseDuration = must(time.ParseDuration(term))
 	}
 	debug.SetMemoryLimit(server.HeapLimit)
 	process.RelaxTimers()
@@ -75,7 +75,7 @@ type drill struct {
 	network *network // nil unless the stores were wired through one
 	// smallDisks says that the drill may fill them.
 	smallDisks bool
-	// Unless they are empty, these are the stores' member.LongSilence and member.PromiseTerm.
+	// Unless they are empty, these are the stores' member.LongSilence and member.PromiseDuration.
 	longSilence, promiseTerm string
 }
 

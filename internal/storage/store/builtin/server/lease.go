@@ -78,12 +78,12 @@ func (s *server) unlessBehind(h http.Handler) http.Handler {
 }
 
 // callRoll answers builtin.RollCall, behind unlessBehind.
-func (s *server) callRoll(_ context.Context, witness bool) (roll builtin.Roll, _ error) {
-	s.witnessed.CompareAndSwap(false, witness)
+func (s *server) callRoll(_ context.Context, isGuard bool) (roll builtin.Roll, _ error) {
+	s.guarded.CompareAndSwap(false, isGuard)
 	for name := range s.present.Range {
 		roll.Present = append(roll.Present, name.(string))
 	}
-	roll.Witnessed = s.witnessed.Load()
+	roll.Guarded = s.guarded.Load()
 	return roll, nil
 }
 

@@ -65,8 +65,8 @@ type server struct {
 	synced    lastSync
 
 	// These make up the builtin.Roll.
-	present   sync.Map
-	witnessed atomic.Bool
+	present sync.Map
+	guarded atomic.Bool
 }
 
 // Run runs a store until ctx ends. It then hands over the lead, if it has that, and returns nil.
