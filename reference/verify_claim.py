@@ -331,19 +331,18 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint, tenant=b"",
     """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None.
     Retired keys may follow the log's key, each after a comma."""
     names, key_ids, keys = zip(*map(parse_key, log_key.split(",")))
-    name = names[0]
-    require(set(names) == {name} and len(set(key_ids)) == len(keys),
-            "log.md", "the keys must be different keys of one log")
+    require(len(set(key_ids)) == len(keys), "log.md", "one of the log's keys is given twice")
     parts = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9][0-9]*)\n((?:\S{44}\n)*)\n"
                          r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
     require(parts, "log.md", "the inclusion file is malformed")
     extra, index, path, checkpoint, origin, size, root, signature_lines = parts.groups()
     require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra, root] + path.split()),
             "log.md", "the inclusion file's base64 is not canonical")
-    signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
-    require(any(has_signed(key_id, key, checkpoint, signatures) for key_id, key in zip(key_ids, keys)),
-            "log.md", "the log's key has not signed the checkpoint")
-    require(re.fullmatch(re.escape(name) + "(/[1-9][0-9]*-[0-9a-f]{16})?", origin),
+    lines = chunks(signature_lines.split(), 3)
+    signers = [i for i, name in enumerate(names)
+               if has_signed(key_ids[i], keys[i], checkpoint, [unbase64(line[2]) for line in lines if line[1] == name])]
+    require(signers, "log.md", "the log's key has not signed the checkpoint")
+    require(re.fullmatch(re.escape(names[signers[0]]) + "(/[1-9][0-9]*-[0-9a-f]{16})?", origin),
             "log.md", "the checkpoint is of another log")
 
     extra = Reader(unbase64(extra), "log.md")
@@ -360,7 +359,7 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint, tenant=b"",
             "log.md", "the log has the leaf under another tenant, or none")
     require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
     require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
-    return {"origin": origin, "size": int(size), "retired_key": not has_signed(key_ids[0], keys[0], checkpoint, signatures)}
+    return {"origin": origin, "size": int(size), "retired_key": signers[0] > 0}
 
 
 # ---- The whole check ----

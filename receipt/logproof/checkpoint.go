@@ -37,12 +37,13 @@ var (
 
 // A Key verifies what one cluster's log signs. It is public.
 type Key struct {
-	// verifiers has the log's present key, and then any retired ones. They have one name.
+	// verifiers has the log's present key, and then any retired ones.
 	verifiers []note.Verifier
 }
 
-// ParseKey reads a verifier key, such as log_key in cluster.json. Retired keys of the same log may follow,
-// each after a comma. What they signed is then accepted too.
+// ParseKey reads a verifier key, such as log_key in cluster.json. Retired keys may follow,
+// each after a comma. What they signed is then accepted too. Their names may differ, since a cluster that is
+// restored without its old folder continues the log under a new name.
 func ParseKey(text string) (*Key, error) {
 	var k Key
 	for each := range strings.SplitSeq(text, ",") {
@@ -50,8 +51,8 @@ func ParseKey(text string) (*Key, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the log's key: %w", err)
 		}
-		if slices.ContainsFunc(k.verifiers, func(other note.Verifier) bool { return other.Name() != v.Name() || other.KeyHash() == v.KeyHash() }) {
-			return nil, errors.New("the log's keys must be different keys of one log")
+		if slices.ContainsFunc(k.verifiers, func(other note.Verifier) bool { return other.KeyHash() == v.KeyHash() }) {
+			return nil, errors.New("one of the log's keys is given twice")
 		}
 		k.verifiers = append(k.verifiers, v)
 	}

@@ -67,8 +67,7 @@ func includeFor(owner string, record []byte, seal receipt.Digest, by note.Signer
 }
 
 func TestBadKeys(t *testing.T) {
-	_, other := newKey("another")
-	for _, text := range []string{"log", public + "," + public, public + "," + other} {
+	for _, text := range []string{"log", public + "," + public} {
 		if _, err := ParseKey(text); err == nil {
 			t.Errorf("accepted %s", text)
 		}
@@ -183,6 +182,21 @@ type falseSigner struct {
 }
 
 func (f falseSigner) Sign([]byte) ([]byte, error) { return make([]byte, f.length), nil }
+
+func TestEachKeySignsOnlyUnderItsOwnName(t *testing.T) {
+	next, nextPublic := newKey("restored")
+	both := must(ParseKey(nextPublic + "," + public))
+	for _, c := range []struct {
+		origin string
+		by     note.Signer
+		want   error
+	}{{"log", signer, nil}, {"restored", next, nil}, {"restored", signer, ErrMalformed}, {"log", next, ErrMalformed}} {
+		_, err := both.OpenCheckpoint(must(Checkpoint{Origin: c.origin}.Sign(c.by)))
+		expect(t, c.origin+" signed by "+c.by.Name(), err, c.want)
+	}
+	_, err := both.Present().OpenCheckpoint(must(Checkpoint{Origin: "log"}.Sign(signer)))
+	expect(t, "the retired key in place of the present one", err, ErrSignature)
+}
 
 func TestAFalseLineVoidsNoSignature(t *testing.T) {
 	next, nextPublic := newKey("log")

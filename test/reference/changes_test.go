@@ -289,14 +289,14 @@ func TestChangedInclusionFiles(t *testing.T) {
 		"fine: signed by the present key": signer + ", " + newKey("sliceproof/test"),
 		"fine: signed by a retired key":   newKey("sliceproof/test") + "," + signer,
 		"signed by neither key":           newKey("sliceproof/test") + "," + newKey("sliceproof/test"),
-		"the keys of two logs":            signer + "," + newKey("sliceproof/other"),
+		"fine: signed under an old name":  newKey("sliceproof/other") + "," + signer,
 		"one key twice":                   signer + "," + signer,
 	} {
 		c := good
 		c.inclusion, c.logKeys = file, keys
 		trials[name] = c
 	}
-	agreeOnAll(t, trials, "different keys of one log", "is malformed", "has not signed", "of another log", "does not fit its tree", "not under the checkpoint",
+	agreeOnAll(t, trials, "given twice", "is malformed", "has not signed", "of another log", "does not fit its tree", "not under the checkpoint",
 		"not under the entry", "under another tenant", "not this receipt's", "another seal", "another request", "not begin with an entry")
 }
 
