@@ -31,7 +31,7 @@ type backupCmd struct {
 
 	Follow bool           `group:"A bucket" help:"Keep the backup up to date, until this is stopped."`
 	Every  *time.Duration `group:"A bucket" placeholder:"30s" help:"How often --follow updates the backup."`
-	Lock   *time.Duration `group:"A bucket" placeholder:"35d" help:"For how long nobody, you included, can delete what an update needs. An erasure takes up to half as long again to reach the bucket."`
+	Lock   *time.Duration `group:"A bucket" placeholder:"35d" help:"For how long nobody, you included, can delete what an update needs. An erasure takes up to 1.6 times as long to reach the bucket."`
 	Cache  string         `group:"A bucket" type:"path" placeholder:"DIR" help:"A folder for a copy of the backup's index, which is as large as a store's. Default: in the user's cache."`
 
 	// Reread is taken for the scripts that give it. Every update of a folder reads all of the backup.

@@ -131,7 +131,7 @@ func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 			return err
 		}
 	}
-	result, next := describeBackup(m), "Start the gateways and the provers."
+	result, next := describeBackup(m), "Start every node."
 	var tokens *store.Tokens
 	if stores == nil {
 		err = withExternal(operator, func(s *external.Store) error {
