@@ -1,4 +1,4 @@
-# Trying lengths, dates and fitted models as a new user
+# Trying the new features and the release as a new user
 
 Three new features were tried on models and data that their own tests lack.
 
@@ -71,3 +71,29 @@ Another model's data was refused only because a scale came out as NaN. Exporters
 **Requests of 2^20 floats** were proved alone and in a job, through a backup and a restore, and through a full stop on PostgreSQL. With all their digits they take 20 MB of JSON, and are refused for the limit of 8 MiB on a body.
 
 **XGBoost 3.2** takes an unseen category for a neighbour, and a prepared file takes it for a gap. Scores differed by up to 0.63, and each such result was marked.
+
+## The release, installed and followed as it is written
+
+From a fresh clone with Go 1.26.8, `make demo`, `make release` and `make image` passed, and Helm linted and packaged the chart. The wheel and a git URL each took a fitted XGBoost model to a verified score outside the checkout. The jar and the npm package verified a cluster's receipt.
+The guides then ran once with the installed program, on two shared cores of a Zen 5:
+
+| Guide | What ran |
+|---|---|
+| The locked backup | Under light load on SeaweedFS, all 23 names were overwritten and deleted, and every node was killed and its folder removed. With new keys, the restore took 0.5 s, and 12 new results came 4 s after the nodes started. Four old receipts were compared, and had the same bytes. All 3,156 results passed an audit against an earlier checkpoint |
+| The upgrade | A cluster of 0.2.1 with two versions migrated in 1.7 s after `--prepare`. The scores were the same, and an audit of both releases' results passed |
+| The relay | 3,000 claims from Kafka had one result each, through a kill. Sent to a webhook, each passed the Standard Webhooks library, and one that got 503 came again |
+| The others | Keys, tokens, an erasure, a witness, a replica, a lost disk, `store replace`, and restores into six stores with a cold tier and into PostgreSQL |
+
+No result was wrong or lost. These misled:
+
+| Fault | Cure |
+|---|---|
+| The regulator's SQL read a column `score`, which no fitted classifier has | It reads `probabilities[2]`, and has a third question |
+| The README's Python could not run as it stood, and its commands had `--slices` | Both run as tests, and neither they nor the demo need that flag |
+| The guide's audit of a folder's dates lacked `--model` | Mended |
+| `restore` into PostgreSQL said to start only the gateways and the provers | It says every node |
+| The guide did not say that `store go-on` needs a majority running. With two of four stores, `status` still suggests that command, which then refuses and gives the remedy | The guide says so |
+| No golden file had a bound column, lengths in floats, or a tenant's folder of receipts | Each has one now |
+
+About 190 respellings of a table, JSON lines, a request file, two keys and an inclusion file, and 19 kinds of Parquet, gave the same result, a warning, or a refusal that named its cause.
+A misspelled field in `node.json` is ignored in silence, by its reader's code. That was left, since a node must read the files of other releases.
