@@ -120,6 +120,20 @@ class Scaled(unittest.TestCase):
                 self.prepare(original)
                 self.check(texts(20))
 
+    def test_a_stream_keeps_its_small_values_beside_a_massive_one(self) -> None:
+        """The stream is never normalized itself. One of its values is 3,000 times the others, from the second layer to the last."""
+        layers = [
+            f"n{i} = LayerNormalization(s{i}, gain, bias) b{i} = MatMul(n{i}, up) c{i} = Gelu(b{i}) d{i} = MatMul(c{i}, down) "
+            f"s{i + 1} = Sum(s{i}, d{i}{added})"
+            for i, added in enumerate(["", ", massive", *[""] * 6, ", undone"], 10)
+        ]
+        head = f"s10 = Identity(h) {' '.join(layers)} z = LayerNormalization(s19, gain, bias) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)"
+        original = encoder(head)
+        massive = f32(3000 * (np.arange(WIDTH) == 5))
+        original.graph.initializer.extend([onnx.numpy_helper.from_array(massive, "massive"), onnx.numpy_helper.from_array(-massive, "undone")])
+        self.prepare(original)
+        self.check(texts(20))
+
     def test_a_receipt_has_the_files_own_answer(self) -> None:
         self.prepare(encoder(HEADS["the last token"]))
         given = {"ids": [np.array([3, 1, 4]), np.arange(LONGEST)], "mask": [np.ones(3, int), np.ones(LONGEST, int)]}

@@ -9,12 +9,11 @@ import numpy as np
 
 from ..graph import Array, Unsupported
 from . import limbs, sums
-from .program import AIM, WIDE, Node, Program
+from .program import AIM, MAX_RUN_LOG, Node, Program, middles
 from .reals import Dense, Integers, Real
 
 _DIGITS = 13  # of an argument
 _FINEST = 2.0**-12  # the step between small arguments
-_MAX_RUN_LOG = 16
 _FEW = 64  # One row in so many may get a curve of its own.
 
 
@@ -24,15 +23,6 @@ class Function:
 
     base: Real
     f: Callable[[Array], Array]
-
-
-def _middles(finest: int) -> Array:
-    """Lists the middle of each run from 0 up, as model.Grid cuts them."""
-    logs = np.repeat(np.arange(finest, _MAX_RUN_LOG + 1), 1 << (_DIGITS - 1))
-    logs = np.concatenate([logs[: 1 << (_DIGITS - 1)], logs, np.full(WIDE >> _MAX_RUN_LOG, _MAX_RUN_LOG)])
-    lengths = 2.0**logs
-    starts = np.cumsum(lengths) - lengths
-    return np.asarray((starts + (lengths - 1) / 2)[starts <= WIDE])
 
 
 @dataclass(frozen=True)
@@ -49,10 +39,9 @@ class _Tabulated:
 
     @staticmethod
     def at(x: Node, unit: float, f: Callable[[Array], Array]) -> "_Tabulated":
-        finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, _MAX_RUN_LOG))
-        middles = _middles(finest)
+        finest = int(np.clip(math.floor(math.log2(_FINEST / unit)), 0, MAX_RUN_LOG))
         with np.errstate(all="ignore"):
-            values = np.asarray(f(np.concatenate([-1 - middles[::-1], middles]) * unit), np.float64)
+            values = np.asarray(f(middles(finest, _DIGITS) * unit), np.float64)
         if not np.isfinite(values).all():
             raise Unsupported("a function of an activation can be infinite or NaN")
         return _Tabulated(x, finest, values)
@@ -62,8 +51,7 @@ class _Tabulated:
         return max(float(np.abs(self.values).max()), 1e-30) / most
 
     def read(self, p: Program, integers: Array) -> Node:
-        table, first = p.constant(integers), -len(self.values) // 2
-        return p.node("Curve", [self.x, table], table.shape[:-1] + self.x.shape, table.lo, table.hi, finest=self.finest, digits=_DIGITS, first=first)
+        return p.curve(self.x, self.finest, _DIGITS, integers)
 
 
 def _curve(p: Program, y: Function, most: float) -> tuple[Node, float]:

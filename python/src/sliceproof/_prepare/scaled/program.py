@@ -18,6 +18,17 @@ NORMALIZED = NORM - 256  # the norm of one that has been normalized
 WIDE = 2**30 - 2**24  # bounds every value
 AIM = 1.03e9  # what sums are scaled to, which leaves room for roundings
 MAX_SHIFT = 14
+MAX_RUN_LOG = 16
+
+
+def middles(finest: int, digits: int) -> Array:
+    """Lists the middle of each run of a curve's arguments, as model.Grid cuts them."""
+    logs = np.repeat(np.arange(finest, MAX_RUN_LOG + 1), 1 << (digits - 1))
+    logs = np.concatenate([logs[: 1 << (digits - 1)], logs, np.full(WIDE >> MAX_RUN_LOG, MAX_RUN_LOG)])
+    lengths = 2.0**logs
+    starts = np.cumsum(lengths) - lengths
+    upwards = (starts + (lengths - 1) / 2)[starts <= WIDE]
+    return np.concatenate([-1 - upwards[::-1], upwards])
 
 
 @dataclass(frozen=True)
@@ -114,6 +125,11 @@ class Program:
     def gather(self, table: Any, index: Node) -> Node:
         values = self.constant(table)
         return self.node("Gather", [values, index], values.shape[:-1] + index.shape, values.lo, values.hi)
+
+    def curve(self, x: Node, finest: int, digits: int, values: Array) -> Node:
+        """The last axis of values has an integer for each of the middles."""
+        table, first = self.constant(values), -values.shape[-1] // 2
+        return self.node("Curve", [x, table], table.shape[:-1] + x.shape, table.lo, table.hi, finest=finest, digits=digits, first=first)
 
     def fit(self, x: Node) -> tuple[Node, Node]:
         """Returns m and e, where x is about m·2^(e + 1)."""

@@ -12,6 +12,7 @@ from ..graph import Array, Shape, Unsupported
 from . import codes
 from .codes import Coded
 from .program import MAX_SHIFT, NORM, WIDE, Node, Program
+from .rests import Rest
 
 
 @dataclass(eq=False)
@@ -26,6 +27,8 @@ class Integers:
     # If it is a function's result: that result in two limbs, given the most that the least group's values may be. It returns
     # each group's limbs and rows, and the unit of the low limbs.
     in_limbs: Callable[[float], tuple[list[tuple[Node, Array]], float]] | None = None
+    rest: Rest | None = None  # what its fit rounded off, if it is a stream
+
     @property
     def rows(self) -> int:
         return math.prod(self.node.shape[:-1])

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from ..graph import Array, Shape, Unsupported
-from . import codes, limbs
+from . import codes, limbs, rests
 from .codes import Coded
 from .program import AIM, NORM, NORMALIZED, WIDE, Factor, Node, Program, Term
 from .reals import Dense, Integers, Lookup, Part, Real, as_dense, fitted
@@ -73,6 +73,8 @@ class _Piece:
     room: int
     exponent: Coded | None = None
     gains: Array | None = None  # of the channels, each at most 1 in size. They are rounded only once the multiplier is known
+    rest: rests.Rest | None = None
+    is_update: bool = False  # whether it is a layer's result
 
 
 def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None, least: int = -200) -> _Piece:
@@ -95,7 +97,12 @@ def _dense_piece(p: Program, layer: Dense, is_fixed: bool, is_in_stream: bool) -
     size = float(norms(layer.weights.ravel())) * x.size * 1.1 + 2.0 ** (shift + 15 + (x.exponent.values.max() if x.exponent else 0)) * float(norms(gains))
     norm = max(_spectral(layer.weights) * NORM / 2.0 ** (shift + 15), q.size)
     share = 0.15 if is_in_stream else 0.3  # of the sum's range. A stream's sum may have two updates
-    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(share * WIDE / norm)), x.exponent)
+    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(share * WIDE / norm)), x.exponent, is_update=True)
+
+
+def _is_stream(x: Real) -> bool:
+    """Whether a part of a sum is an earlier sum that has not been normalized."""
+    return any(isinstance(part.source, Integers) and part.source.exponent for part in x.parts)
 
 
 def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Array]:
@@ -110,10 +117,10 @@ def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Arr
     # In a fixed unit, the product with the gains leaves no room for the token's exponent.
     if isinstance(source, Dense) or not is_in_order or is_fixed and has_gains and fitted(p, source).exponent:
         layer = as_dense(p, source, rows, gain)
-        is_in_stream = any(isinstance(other.source, Integers) and other.source.exponent for other in x.parts)
-        return _dense_piece(p, layer, is_fixed, is_in_stream), layer.bias[:, None]
+        return _dense_piece(p, layer, is_fixed, _is_stream(x)), layer.bias[:, None]
     source = fitted(p, source)
-    return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gain / 2.0**shift if has_gains else None), np.zeros(())
+    gains, rest = (gain / 2.0**shift, None) if has_gains else (None, source.rest)
+    return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gains, rest), np.zeros(())
 
 
 def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
@@ -124,7 +131,7 @@ def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
     return pieces
 
 
-def _terms(p: Program, piece: _Piece, shifts: Array, code: Coded | None, is_fixed: bool) -> list[Term]:
+def _terms(p: Program, piece: _Piece, shifts: Array, code: Coded | None, keeps_small: bool) -> list[Term]:
     """Multiplies a piece by a power of two: one for all tokens, or one for each value of their code."""
     by, factor = np.floor(2.0**shifts), (piece.node, piece.letters)
 
@@ -138,27 +145,35 @@ def _terms(p: Program, piece: _Piece, shifts: Array, code: Coded | None, is_fixe
         return [(1, factor, (p.constant(table[:, 0]), "o") if code is None or len(by) == 1 else (p.gather(table, codes.index(p, code)), piece.letters))]
     if piece.node.name in p.constants and len(by) == 1 and by[0] == 0:  # a bias that is small beside what the others could be
         return [(1, (p.constant(p.constants[piece.node.name] * 2.0 ** shifts[0]), piece.letters))]
-    if is_fixed and (by == 0).any():
-        # A fixed unit suits the greatest possible token. A small one is taken from its leading bits, so no error is over 2^7 units.
+    if keeps_small and (by == 0).any():
+        # A fixed unit suits the greatest possible token, and a stream's unit suits the stream. A small piece is taken from its
+        # leading bits, so no error is over 2^7 units.
         leading = p.rounded(piece.letters, 1 << 7, piece.node.size, (1, factor))
         return [times(factor, by), times((leading, piece.letters), np.floor(2.0 ** (shifts + 7)) * (by == 0))]
     return [times(factor, by)]
 
 
-def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool) -> tuple[Node, Coded | int]:
+def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool, keeps_rest: bool = False) -> tuple[Node, Coded | int]:
     """Returns the sum, and the exponent of its unit. That is the least for which no piece passes its room, for each token or for all."""
     varying = [piece for piece in pieces if piece.exponent]
     exponents = codes.joined(p, *(piece.exponent for piece in varying if piece.exponent)) if varying else []
     own = {id(piece): exponent.values for piece, exponent in zip(varying, exponents, strict=True)}
     shifts = [own.get(id(piece), np.zeros(1)) + piece.shift for piece in pieces]
     # No token is to overflow its fit. A sum with a fixed unit is never fitted, and may fill the whole range.
-    extra = math.floor(math.log2(0.95 * WIDE / sum((piece.node.size if is_fixed else piece.norm) * 2.0**piece.room for piece in pieces)))
+    share = rests.SHARE if keeps_rest else 0.95
+    extra = math.floor(math.log2(share * WIDE / sum((piece.node.size if is_fixed else piece.norm) * 2.0**piece.room for piece in pieces)))
     rooms = [piece.room + (extra if is_fixed else min(extra, 0)) for piece in pieces]
     unit = np.max(np.broadcast_arrays(*(shift - room for shift, room in zip(shifts, rooms, strict=True))), 0)
     unit = unit.max(keepdims=True) if is_fixed else unit
     code = exponents[0] if exponents else None
-    y = p.sum("o" + x.letter, WIDE - 1, *(term for piece, shift in zip(pieces, shifts, strict=True) for term in _terms(p, piece, shift - unit, code, is_fixed)))
-    return y, replace(exponents[0], values=unit) if len(unit) > 1 else int(unit[0])
+    terms: list[Term] = []
+    for piece, shift in zip(pieces, shifts, strict=True):
+        terms += _terms(p, piece, shift - unit, code, is_fixed or keeps_rest and piece.is_update)
+    if len(unit) == 1:
+        return p.sum("o" + x.letter, WIDE - 1, *terms), int(unit[0])
+    units = replace(exponents[0], values=unit)
+    terms += [rests.term(p, piece.rest, piece.shift, units) for piece in pieces if piece.rest]
+    return p.sum("o" + x.letter, WIDE - 1, *terms), units
 
 
 def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, float]:
@@ -174,7 +189,10 @@ def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, f
         x.parts, x.bias = Real.of(source, x.shape, x.token, gain).parts, np.zeros(())
         return source, gain
     pieces = _pieces(p, x, False)
-    y, unit = _add_up(p, x, pieces, False)
+    # A stream's roundings add up over the layers. So with just one update it stays as it was, for the next sum to read.
+    stays = len(x.parts) == 2 and all(piece.exponent for piece in pieces[:2])
+    keeps_rest = _is_stream(x) and not stays
+    y, unit = _add_up(p, x, pieces, False, keeps_rest)
     size, gain = sum(piece.size for piece in pieces) * 1.01, 1.0
     if isinstance(unit, int):
         size, gain = size / 2.0**unit, 2.0**unit
@@ -184,8 +202,9 @@ def settle(p: Program, x: Real, is_embedding: bool = False) -> tuple[Integers, f
     else:
         source = fitted(p, Integers(y, size, False, None if isinstance(unit, int) else unit))
     assert source.rows == channels
-    # A stream's roundings add up over the layers. So with just one update it stays as it was, for the next sum to read.
-    if len(x.parts) != 2 or not all(piece.exponent for piece in pieces[:2]):
+    if keeps_rest and not isinstance(unit, int):
+        source.rest = rests.of_fit(p, y, unit)
+    if not stays:
         settled = Real.of(source, x.shape, x.token, gain)
         x.parts, x.bias = settled.parts, settled.bias
     return source, gain
