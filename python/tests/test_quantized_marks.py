@@ -4,6 +4,7 @@ import contextlib
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
@@ -88,6 +89,18 @@ class LargeModelsTest(test_prepare.PrepareTest):
 
     def test_a_large_model_takes_a_finer_precision_if_that_will_do(self) -> None:
         self.assertEqual(self.holds("auto", 60).bits, 16)
+
+
+class FaintPicturesTest(test_prepare.PrepareTest):
+    def test_a_picture_is_marked_if_all_its_channels_are_faint(self) -> None:
+        """make check-trained has a model that needs this mark. Here the search is made to choose a doubt."""
+        text = "(float[N, 2, 8, 8] x) => (float[N, 3] y) { a = Conv(x, u) h = Relu(a) f = Flatten(h) y = MatMul(f, w) }"
+        with mock.patch("sliceproof._prepare.search._DOUBTS", (4,)):
+            self.prepare(self.model(text, u=normal(4, 2, 3, 3), w=normal(144, 3)), {"x": normal(400, 2, 8, 8)}, self.out, bits=16, quiet=True)
+        contrasts = np.float32([[1, 1], [1e-3, 1], [1, 1e-3], [1e-3, 1e-3]])[..., None, None]
+        colour = np.float32([0.5, -0.5])[:, None, None]
+        with self.assertWarns(UserWarning):
+            self.assertEqual(list(sliceproof.run(self.out, {"x": colour + contrasts * normal(4, 2, 8, 8)}).marked), [3])
 
 
 def _quantized(test: Callable[[Any], None]) -> Callable[[QuantizedMarksTest], None]:

@@ -18,6 +18,7 @@ from sliceproof._prepare.report import compare
 from sliceproof._prepare.rewrite import rewrite
 
 EMBEDDINGS = ("dinov2",)
+IN_FLOATS = "distilgpt2", "gpt2"  # They end in an argmax at every position.
 TIMED = "resnet18", "gpt2"
 SLICES = 7
 
@@ -59,8 +60,9 @@ def main(folder: Path, names: list[str]) -> None:
     missed = []
     for model in [folder / f"{name}.onnx" for name in names] or sorted(folder.glob("*.onnx")):
         began, prepared = core_seconds(), model.with_suffix(".prepared")
-        sliceproof.prepare(model, dict(np.load(model.with_suffix(".npz"))), prepared, bits="auto")
+        report = sliceproof.prepare(model, dict(np.load(model.with_suffix(".npz"))), prepared, bits="auto")
         print(f"{model.stem}: prepared in {core_seconds() - began:.0f} core-seconds, {prepared.stat().st_size >> 20} MiB", flush=True)
+        missed += [f"{model.stem} (kept in floats)"] * (report.bits is None and model.stem not in IN_FLOATS)
         missed += [f"{model.stem} ({part})" for part in ("like", "unlike") if not holds(model, prepared, part)]
         if model.stem in TIMED:
             prove(model, prepared)

@@ -512,6 +512,9 @@ class Quantizer(Coder):
                 bias = bias + shift
             plain.append(term)
         operands, small = self._with_fine_gains(t, self._operands(t, plain), public)
+        for term in plain:
+            if self.doubt and term.product and term.product.op == "Conv" and term.operand.raw and not term.operand.integer:
+                steep.mark_faint(self, term.operand, self._fine(term.operand), self.doubt)
         terms = [(replace(term, weights=term.weights * codes.scale), codes) for term, codes in operands]
         # A low digit's product is base times smaller than the high one's, and has as much room on both sides of zero.
         spare = max([3 / codes.base for _, codes in terms if isinstance(codes, digits.Digits)], default=0)

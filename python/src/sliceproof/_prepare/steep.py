@@ -38,6 +38,14 @@ def mark_flat_rows(c: Coder, t: Tensor, codes: Codes, doubt: int) -> None:
         c.mark(c.values(_exceeds(c, high, low, least)), 0)
 
 
+def mark_faint(c: Coder, t: Tensor, codes: Codes, doubt: int) -> None:
+    """Is for a picture or a signal that a convolution reads. If every channel is nearly flat, only a few codes say what it shows."""
+    channels = math.prod(t.shape[:2])
+    flat = replace(codes, name=c.rounded(c.writer.reshape(c.values(codes), (channels, t.size // channels)), codes))
+    varies = _exceeds(c, _extreme(c, "ReduceMax", flat), _extreme(c, "ReduceMin", flat), doubt / FAR)
+    c.mark(c.writer.node("ReduceMax", c.values(varies), integers(1)), 0)
+
+
 def mark_ties(c: Coder, count: int, codes: Codes, doubt: int) -> None:
     """Is for an ArgMax of so many values."""
     beaten = _exceeds(c, _extreme(c, "ReduceMax", codes), codes, doubt)
