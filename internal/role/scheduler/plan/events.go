@@ -17,6 +17,7 @@ func (p *Planner) Tick(now time.Time) {
 		for _, prover := range p.fleet.Silent(now) {
 			p.lose(prover, "it fell silent")
 		}
+		p.fleet.FindAbsent(now)
 	}
 	refresh := p.catalog.Stale()
 	if refresh {

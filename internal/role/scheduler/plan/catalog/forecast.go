@@ -40,7 +40,7 @@ func (c *Catalog) Refresh() {
 	pools := pools{meter: c.meter}
 	c.meter.Refresh(c.clock.Now, metered(c.fleet.Live()))
 	c.Teams = nil
-	c.team(c.fleet.Live())
+	c.team(fleet.Present(slices.Clone(c.fleet.Live())))
 	tail, growth := 0.0, c.clock.Mark(clock.GrowthMark)
 	for _, v := range c.Versions {
 		if v.Shape == nil {
@@ -73,7 +73,7 @@ func (c *Catalog) Refresh() {
 				}
 			}
 			if len(able) > 0 {
-				v.Forecasts = append(v.Forecasts, c.meter.Forecast(class, &v.Rates, pools.of(able), 1+c.MaxProofs()/len(class.Nodes)))
+				v.Forecasts = append(v.Forecasts, c.meter.Forecast(class, &v.Rates, pools.of(fleet.Present(able)), 1+c.MaxProofs()/len(class.Nodes)))
 			}
 		}
 		v.Menu = capacity.NewMenu(v.Forecasts, capacity.Limits{

@@ -43,6 +43,7 @@ type Prover struct {
 	host      *host // nil if it is dead
 	heard     time.Time
 	suspected bool
+	absent    bool
 	ended     uint64 // the last session to have left
 	slots     int    // as many as it offers, unless that is more than is usual
 	jobs      []*Job
@@ -140,7 +141,7 @@ func (f *Fleet) Hear(now time.Time, name string, offer Offer) (p *Prover, joined
 			p.has[model] = true
 		}
 	}
-	p.Offer, p.heard, p.suspected = offer, now, false
+	p.Offer, p.heard, p.suspected, p.absent = offer, now, false, false
 	if p.Alive() {
 		return p, false
 	}
@@ -166,6 +167,25 @@ func (f *Fleet) EndSession(name string, session uint64) *Prover {
 		return nil
 	}
 	return p
+}
+
+// FindAbsent notes the live provers whose heartbeats are overdue.
+func (f *Fleet) FindAbsent(now time.Time) {
+	for _, p := range f.live {
+		p.absent = !p.beating(now)
+	}
+}
+
+// Present leaves the absent provers out of a list, unless all are absent. It may change the list's elements.
+//
+// Suppose that the fastest prover dies just as a flood begins. It counts as alive until Silence has passed, and all that time
+// the gateways would admit work at its speed, which the other provers would then need minutes for. So an absent prover,
+// which gets no new task, counts in no forecast either.
+func Present(provers []*Prover) []*Prover {
+	if !slices.ContainsFunc(provers, func(p *Prover) bool { return !p.absent }) {
+		return provers
+	}
+	return slices.DeleteFunc(provers, func(p *Prover) bool { return p.absent })
 }
 
 // Silent lists the live provers that have not been heard for Silence.
