@@ -210,6 +210,34 @@ func TestTheExtraIsOnlyForASmallTenantBesideAGiant(t *testing.T) {
 	want(t, "a small tenant", drain(&w, start, "small", dear), 4)
 }
 
+// asking returns a controller that has only extra room, and whose tenants have asked for so many times the cluster's capacity.
+func asking(fractions map[string]float64) *Controller {
+	var w Controller
+	w.Renew(start, Grant{Gateways: 1, Terms: map[[32]byte]Terms{dear: {Price: 0.001, Live: Room{Headroom: -1, Extra: 10}}}})
+	for tenant, fraction := range fractions {
+		w.Excuse(service.Ask{Tenant: tenant, Job: "file", Model: dear, Count: int(fraction * demandPeriod / 0.001)})
+	}
+	return &w
+}
+
+func TestTheExtraGoesToTenantsThatCouldNotFillTheClusterBetweenThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		fractions map[string]float64
+		admitted  bool
+	}{
+		"beside a flood of just under the capacity":    {map[string]float64{"flood": 0.95, "other": 0.3, "asker": 0.01}, true},
+		"beside two floods":                            {map[string]float64{"flood": 1.9, "second": 1.9, "asker": 0.02}, true},
+		"beside a flood, with others just over full":   {map[string]float64{"flood": 8, "other": 0.7, "asker": 0.4}, true},
+		"beside a flood, with others at twice as much": {map[string]float64{"flood": 8, "other": 1, "asker": 1}, false},
+		"one of several that overload it together":     {map[string]float64{"first": 0.4, "second": 0.4, "asker": 0.35}, false},
+		"the flooder": {map[string]float64{"asker": 1.1, "other": 0.01}, false},
+	} {
+		if permit, _ := asking(c.fractions).Admit(start, one("asker", dear)); (permit != nil) != c.admitted {
+			t.Errorf("%s: admitted is %v, want %v", name, permit != nil, c.admitted)
+		}
+	}
+}
+
 func TestOnlyTheExcusedGetTheExtraRoom(t *testing.T) {
 	var w Controller
 	w.Renew(start, Grant{Terms: map[[32]byte]Terms{dear: {Price: 1, Standard: Room{Headroom: -1, Extra: 100}}}})
