@@ -122,9 +122,11 @@ const passingFlood = 6
 
 func TestACheapVersionIsServedBesideItsOwnTenantsFlood(t *testing.T) {
 	t.Parallel()
-	s := newInLineSim(t, 2, prompt.Target)
-	s.serve(90*time.Second, s.flood(s.notes, service.Live, prompt.Target, s.sameTenants))
-	s.mustKeep(passingFlood)
+	for seed := range uint64(4) {
+		s := newInLineSim(t, seed, prompt.Target)
+		s.serve(90*time.Second, s.flood(s.notes, service.Live, prompt.Target, s.sameTenants))
+		s.mustKeep(passingFlood)
+	}
 }
 
 func TestAFloodOfOneVersionMakesNoOtherQuiet(t *testing.T) {
@@ -248,5 +250,22 @@ func TestAFloodStillOverflowsAfterAnElection(t *testing.T) {
 	s.serve(30*time.Second, flood)
 	if s.drain(); s.inLine().slowest > deadline.Seconds()/4 {
 		t.Error("the other tenants waited for the flood:", s.inLine())
+	}
+}
+
+// The last scheduler had closed ten seconds of the flood's batches, and its record does not say that they had overflowed.
+func TestAFloodsRecoveredBatchesHoldUpNoOtherLiveWork(t *testing.T) {
+	t.Parallel()
+	const election = 2500 * time.Millisecond
+	for seed := range uint64(4) {
+		s := newInLineSim(t, seed, prompt.Target)
+		flood := s.flood(s.notes, service.Live, prompt.Target, s.otherTenants)
+		s.serve(time.Minute, flood)
+		s.planner = nil
+		s.serve(election, flood)
+		s.elect()
+		s.reset()
+		s.serve(time.Minute, flood)
+		s.mustKeep(passingFlood + election.Seconds())
 	}
 }

@@ -66,7 +66,7 @@ type Batcher struct {
 	flooded bool
 	// pressed says that some work which is not in line would not be done by LateMark.
 	pressed bool
-	// behind says that some standard work is so far past its due time that new live requests would miss the target behind it.
+	// behind says that some standard or overflowing work is so far past its due time that new live requests would miss the target behind it.
 	behind bool
 
 	pacer, inLinePacer pacer

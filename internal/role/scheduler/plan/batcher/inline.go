@@ -18,7 +18,7 @@ import (
 // Only names that ask for less than the cluster's target are in line. Work that goes first has small batches and stacks
 // of its own, and a cluster of many versions can't afford those for all of its live work.
 //
-// But suppose that a zone is lost beside a flood of standard work. The provers that are left come to that work only after it
+// But suppose that a zone is lost beside a flood, of standard work or of live work that has overflowed. The provers that are left come to that work only after it
 // is due, and live requests, which are due later, would wait for all of it. So while such work is behind, the cluster's target
 // counts as in line too. That work must have time to give: the target must be far below the deadline, and nothing may be about to miss that.
 // On a slow cluster it may be live work that has put the other behind, and going first would then help neither.

@@ -10,8 +10,8 @@ import (
 // it, and so before it knows any price. No tenant then seems to hold any work, and the whole flood joins the live lane. It would
 // stay there, ahead of every later request of every other tenant. So those requests are placed again once their price is known.
 
-// Reprice gives their prices to the lone live requests that came before their versions had any. Those that still wait overflow
-// if their tenants are over their shares. It must follow FindLight and Share.
+// Reprice gives their prices to the lone live requests that came before their versions had any. They overflow
+// if their tenants are over their shares, and so do the recovered groups that are mostly such requests. It must follow FindLight and Share.
 func (t *Table) Reprice(now time.Time) {
 	priced := map[*Queue]bool{}
 	for _, q := range t.queues {
@@ -22,14 +22,14 @@ func (t *Table) Reprice(now time.Time) {
 	if len(priced) == 0 {
 		return
 	}
-	var waiting []*request
+	var placed []*request
 	for _, r := range t.arrivals {
 		if priced[r.queue] && t.open[r.Key] == r && r.price == 0 && r.Class == service.Live {
 			t.shares.count(r, -1)
 			r.price = r.queue.price
 			t.shares.count(r, 1)
-			if r.lane == Live && r.group == nil && !r.gone {
-				waiting = append(waiting, r)
+			if r.lane == Live && !r.gone {
+				placed = append(placed, r)
 			}
 		}
 	}
@@ -38,12 +38,21 @@ func (t *Table) Reprice(now time.Time) {
 	waits := t.shares.waits
 	waits.Longest = waits.Most
 	t.Share(waits)
-	for _, r := range waiting {
+	for _, r := range placed {
 		t.shares.count(r, -1)
 	}
-	for _, r := range waiting {
+	overflowed := map[*Group]int{}
+	for _, r := range placed {
 		r.lane, r.Due = t.shares.place(r.Class, t.heldAgainst(r, r.Due.Sub(r.Accepted)), r.Accepted, r.Due)
-		t.shares.count(r, 1)
+		if t.shares.count(r, 1); r.lane == Live {
+			continue
+		}
+		r.queue.punctual.Add(r.Accepted, -1)
+		if g := r.group; g != nil && g.Lane == Live {
+			if overflowed[g]++; 2*overflowed[g] > len(g.members) {
+				g.follow(r)
+			}
+		}
 	}
 	for q := range priced {
 		live, overflow := &q.lanes[Live], &q.lanes[Overflow]
@@ -56,4 +65,11 @@ func (t *Table) Reprice(now time.Time) {
 		overflow.sort()
 		overflow.heard = now
 	}
+}
+
+// follow moves a group to the lane and the due time of one of its members.
+func (g *Group) follow(r *request) {
+	g.queue.lanes[g.Lane].groups--
+	g.first, g.Lane, g.Class, g.Due = r, r.lane, r.lane.class(), r.Due
+	g.queue.lanes[g.Lane].groups++
 }

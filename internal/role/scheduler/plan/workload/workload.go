@@ -60,8 +60,9 @@ func (w *Workload) Refresh() {
 	w.limitStacks()
 	w.catalog.Refresh()
 	for _, b := range w.Batches {
-		if w.revise(b); b.Service == service.Bulk {
-			b.Due = b.members.Due // which moves when its job becomes urgent
+		// A bulk batch moves when its job becomes urgent, and a recovered batch when it turns out to be a flood's.
+		if w.revise(b); b.Service == service.Bulk || b.Recovered {
+			b.Due, b.Service = b.members.Due, b.members.Class
 		}
 	}
 	w.sort()
