@@ -262,7 +262,7 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	costs = m.costsOf(costs, t.Kind)
 	rates := costs.Rates()
 	work := rates.Work(t.Kind, t.Load)
-	if work <= 0 || t.Service <= 0 {
+	if work <= 0 || t.Service <= 0 || m.isAllMessages(t, work) {
 		return
 	}
 	s := m.age(t)
@@ -292,6 +292,18 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 		t.Load.Fixed = 0 // messages take no cores, so many at once show nothing of the fleet's capacity
 	}
 	m.recordDone(t.Started, t.Ended, rates.Work(t.Kind, t.Load))
+}
+
+// A task that should take under messageTime, and is answered within slowMessages, says nothing of any speed.
+const slowMessages = 0.05
+
+// isAllMessages reports whether an attempt is too short to learn from. Suppose that an idle prover is given a run of tasks which
+// take a millisecond each. Their times are those of their messages, and may make the prover seem slow. A slow prover gets only
+// such tasks, so no longer task would ever correct that. A prover's first timing counts all the same, or the prover would have no speed.
+func (m *Meter) isAllMessages(t Timing, work float64) bool {
+	_, timedBefore := m.record.Provers[t.Prover]
+	atBest := work / m.speed(Speed{Factor: Factor{Log: m.best}})
+	return timedBefore && atBest < messageTime && t.Service < slowMessages
 }
 
 // Overtaken learns from an attempt that lost to its copy. Its prover is at least as slow as that shows,
