@@ -77,9 +77,25 @@ func (w *world) send(tenant, requests int) {
 		}
 		return
 	}
-	if h.unsent += requests; requests == 0 || w.now.Sub(epoch)%time.Second >= 4*step {
-		return
+	if h.unsent += requests; requests > 0 && w.now.Sub(epoch)%time.Second < 4*step {
+		w.sendFiles(tenant)
 	}
+}
+
+// flushFiles ends a period's traffic. A tenant sends its files only when one more line comes, so most of a burst could
+// otherwise wait for minutes, and then arrive all at once in a period that is meant to be calm.
+func (w *world) flushFiles() {
+	for tenant := range w.uses {
+		if w.habits[tenant].unsent > 0 {
+			w.sendFiles(tenant)
+			w.habits[tenant].unsent = 0
+		}
+	}
+}
+
+// sendFiles offers as many whole files as a tenant's unsent lines make.
+func (w *world) sendFiles(tenant int) {
+	h, m := &w.habits[tenant], w.uses[tenant]
 	request, _ := w.price(m)
 	if lines := 1 + int(w.config.Deadline.Seconds()/100/request); h.unsent >= lines && w.mayAsk(m) {
 		for ; h.unsent >= lines; h.unsent -= lines {

@@ -160,6 +160,7 @@ func (w *world) harm(rates traffic) (mend func()) {
 
 // calm offers under half of the capacity.
 func (w *world) calm() {
+	w.flushFiles()
 	rates := w.within(between(w.rand, 0.1, 0.5), 1)
 	w.offer(rates, 3*w.config.Deadline)
 	w.reset()
